@@ -249,6 +249,9 @@ private:
         case Effect::Helper:
             callRuntime(builder, effects.name, arguments);
             break;
+        case Effect::GivesUp:
+            callRuntime(builder, "failing", {});
+            return commit();
         case Effect::Prints:
             callRuntime(builder, "print", {effects.pointer == NoArgument ? Constant::getNullValue(builder.getPtrTy()) : arguments[effects.pointer]});
             break;

@@ -44,6 +44,8 @@ const Row Rows[] = {
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
      "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p"},
     {{Effect::Helper, NoArgument, NoArgument, false, "jump"}, "longjmp _longjmp siglongjmp __longjmp_chk"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "accept"}, "accept accept4"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "address"}, "getpeername getsockname"},
     {{Effect::Helper, NoArgument, NoArgument, false, "split"}, "strtok_r"},
     {{Effect::Helper, NoArgument, NoArgument, false, "separate"}, "strsep"},
     {{Effect::Helper, NoArgument, NoArgument, false, "split_plain"}, "strtok"},
@@ -84,6 +86,7 @@ const Row Rows[] = {
     {{Effect::Prints, 0, NoArgument, true}, "fprintf vfprintf fflush"},
     {{Effect::Prints, 1, NoArgument, true}, "fputs fputc putc"},
     {{Effect::Prints, 3, NoArgument, true}, "fwrite"},
+    {{Effect::GivesUp}, "abort exit _exit _Exit __assert_fail err errx _ZSt9terminatev"},
     {{Effect::Sorts}, "qsort"},
     {{Effect::Scans}, "sscanf"},
 };

@@ -9,7 +9,7 @@ namespace cordon::undo {
 
 enum class Effect {
     None,          // Nothing, or only what the runtime's allocator notes by itself.
-    Allocates,     // The same, but the call may be made to fail.
+    Allocates,     // The same, but a rewind may go back to it.
     StandIn,       // `cordon_logged_NAME` is called in its place.
     ReadsInput,    // The same, even in a dormant function, which may be armed by the time the call returns.
     Helper,        // `cordon_undo_HELPER` is called first, with the same arguments.
@@ -20,6 +20,7 @@ enum class Effect {
     Formats,       // It is like `snprintf`, with its format in the argument `amount`.
     FormatsList,   // It is like `vsnprintf`, likewise.
     Prints,        // It writes to the stream in the argument `pointer`, or else to standard output.
+    GivesUp,       // It ends the process.
     Sorts,
     Scans,
 };

@@ -18,6 +18,7 @@ bool cordon_find_object(const char *address, struct object *found) {
 void cordon_raise(struct cordon_fault fault, bool intact) {
     int saved_errno = errno;
     uint32_t origin = cordon_origin;
+    if (fault.kind == CORDON_WILD) cordon_undo_failing();
     if (cordon_judge(&fault) == CORDON_STOP) cordon_contain(&fault, intact);
     cordon_origin = origin;
     errno = saved_errno;

@@ -79,6 +79,7 @@ void cordon_pools_release(const char *start, size_t bytes) {
 
 /* A listed allocator returns this function's result in place of `block`. */
 void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
+    if (cordon_undo_enlargement(origin_key(origin)) == CORDON_UNDO_REFUSED) return NULL;
     bool wanted = cordon_mode & (WATCHES_EVERYTHING | BOUNDS_EVERYTHING) || *origin_roles(origin);
     if (!wanted || (uintptr_t)block < NULL_BYTES || !bytes || bytes > BLOCK_BYTES_MAX) return block;
     if (in_heap(block)) {
@@ -95,7 +96,7 @@ void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
     char *copy = cordon_allocate(bytes, alignment, origin);
     if (!copy) {
         recycle_slot(record);
-        return cordon_undo_refuses(origin_key(origin)) ? NULL : block;
+        return block;
     }
     struct stand_in *stand_in = (struct stand_in *)slot_start(record);
     *stand_in = (struct stand_in){.start = block, .end = block + bytes, .block = memcpy(copy, block, bytes)};

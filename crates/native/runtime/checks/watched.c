@@ -1,6 +1,7 @@
 /* What happens to heap blocks while the program is armed. A block whose origin is watched is padded, its
  * surroundings are marked in the shadow, and once freed it waits in quarantine, marked all over. */
 #include <errno.h>
+#include <string.h>
 
 #include "checks.h"
 #include "cordon_undo.h"
@@ -65,7 +66,7 @@ static void take_back(void *block) { cordon_release(slot_at(block)); }
 
 static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, bool watched) {
     struct slot slot = {NULL, 0};
-    if (bytes > BLOCK_BYTES_MAX || (watched && cordon_undo_refuses(origin_key(origin)))) return slot;
+    if (bytes > BLOCK_BYTES_MAX) return slot;
     if (watched && *origin_roles(origin) & NAMED_FOR_FREED) {
         lock(&cordon_quarantine_lock);
         slot = cordon_one_way_take(with_padding(bytes) > alignment ? with_padding(bytes) : alignment);
@@ -78,6 +79,8 @@ static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, boo
 
 void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     bool watched = cordon_mode && is_watched(origin);
+    size_t added = cordon_mode && bytes <= BLOCK_BYTES_MAX ? cordon_undo_enlargement(origin_key(origin)) : 0;
+    bytes += added;
     struct slot slot = slot_for(bytes, alignment, origin, watched);
     if (!slot.index) {
         errno = ENOMEM;
@@ -88,6 +91,7 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
         cordon_shadow_clear(slot_start(slot), bytes);
         mark_surroundings(slot);
     }
+    if (added) memset(slot_start(slot) + bytes - added, 0, added);
     if (cordon_undo_open()) cordon_undo_allocated(slot_start(slot), bytes, take_back);
     return slot_start(slot);
 }
@@ -125,7 +129,7 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     if (slot_state(slot) != (watched ? BLOCK_MARKED : BLOCK_LIVE)) return false;
     bool fits = is_one_way(slot) ? with_padding(bytes) - slot.region->slot_bytes / 2 - 1 < slot.region->slot_bytes / 2
                                  : slot.region - cordon_regions == region_for(bytes, 16, watched);
-    if (!fits) return false;
+    if (!fits || cordon_undo_enlargement(origin_key(origin))) return false;
     size_t kept = round_down(smaller(bytes, block_bytes(slot)), CORDON_GRANULE);
     if (cordon_undo_open()) log_tag(slot, watched);
     set_tag(slot, bytes, origin, slot_state(slot));

@@ -27,6 +27,7 @@ static unsigned module_count;
 static uint64_t arming;
 
 void cordon_undo_arming(bool complete) {
+    if (complete) cordon_expect_faults();
     if (complete != (__atomic_load_n(&arming, __ATOMIC_RELAXED) & 1)) __atomic_add_fetch(&arming, 1, __ATOMIC_SEQ_CST);
 }
 
@@ -110,7 +111,7 @@ __attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind
     return FIRST_TIME;
 }
 
-static bool is_loop(const struct frame *frame) {
+bool cordon_undo_is_loop(const struct frame *frame) {
     for (unsigned index = 0; index < cordon_undo.loop_frame_count; index++)
         if (cordon_undo.loop_frames[index] == frame) return cordon_undo.loop_returns[index] == frame->return_address;
     return false;
@@ -121,7 +122,7 @@ void cordon_undo_leave(struct frame *frame) {
     if (undo->pauses) return; /* A signal handler may run on a stack of its own. */
     bool expected = ~cordon_undo_log.inverted_top == (uintptr_t)&frame->return_address;
     bool logged = expected && is_clone(frame->return_address);
-    if (!logged || is_loop(frame->caller)) {
+    if (!logged || cordon_undo_is_loop(frame->caller)) {
         undo->owned = false;
         if (!logged || undo->kind != AT_CLIENT || !undo->valid) cordon_undo_commit();
     }
@@ -134,7 +135,7 @@ void cordon_undo_leave(struct frame *frame) {
 void cordon_undo_waiting(struct frame *frame) {
     struct undo *undo = &cordon_undo;
     undo->owned = false;
-    undo->refusals = 0;
+    undo->has_refused = false;
     watch_return(NULL);
     for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
         undo->loop_frames[undo->loop_frame_count] = frame;
@@ -143,17 +144,21 @@ void cordon_undo_waiting(struct frame *frame) {
     }
 }
 
+/* After a rewind it takes the checkpoint again, because this very block may need to grow further. */
 void cordon_undo_allocating(void) {
-    uint64_t refused = cordon_undo.refused_origin;
     uint32_t origin = cordon_origin;
-    if (cordon_checkpoint(AT_ALLOCATION, THIS_FRAME->caller) == FIRST_TIME) cordon_undo.refused_origin = refused;
+    struct enlargement enlargement;
+    do enlargement = cordon_undo.enlargement;
+    while (cordon_checkpoint(AT_ALLOCATION, THIS_FRAME->caller) != FIRST_TIME);
+    cordon_undo.enlargement = enlargement;
     cordon_origin = origin;
 }
 
-bool cordon_undo_refuses(uint64_t origin) {
-    if (cordon_undo.pauses) return false;
+size_t cordon_undo_enlargement(uint64_t origin) {
+    if (cordon_undo.pauses) return 0;
+    if (origin) cordon_undo.latest_origin = origin;
     *origin_word(origin) |= origin_bit(origin);
-    return origin && origin == cordon_undo.refused_origin;
+    return origin == cordon_undo.enlargement.origin ? cordon_undo.enlargement.bytes : 0;
 }
 
 bool cordon_prepare_rewind(void) {
@@ -171,6 +176,7 @@ bool cordon_prepare_rewind(void) {
 
 static _Noreturn void undo_and_resume(void) {
     cordon_undo_apply();
+    cordon_withdraw_claims();
     cordon_stack_restore(cordon_undo.fresh_stack_end);
     cordon_restore_registers(&cordon_undo.registers);
 }

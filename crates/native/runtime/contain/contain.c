@@ -3,11 +3,12 @@
  * 1. Rewind to where the running handler read from its client or replied to it, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory.
- * 3. Let the hook recover with nothing undone, if it agrees and no lock is in the way.
- * 4. Rewind, and run again with the allocation of the faulting object failing.
+ * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough.
+ * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way.
  * 5. Rewind to the last read although its handler has returned. That client may be innocent, but it would
- *    be lost anyway in the next step.
- * 6. End the process.
+ *    be lost anyway in the last step.
+ * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
+ * 7. End the process.
  *
  * journal/containment.md has the reasons. */
 #include <sys/syscall.h>
@@ -17,7 +18,7 @@
 #include "descriptors.h"
 #include "undo.h"
 
-enum { WORKER_ENDED_STATUS = 86, REFUSALS_MAX = 64 };
+enum { WORKER_ENDED_STATUS = 86, ENLARGEMENT_BYTES_MIN = 1024, ENLARGEMENT_BYTES_MAX = 8 << 20 };
 
 struct attempt {
     struct attempt *outer;
@@ -25,7 +26,7 @@ struct attempt {
     struct registers registers;
 };
 
-/* The fault that a hook is recovering from. It cannot be on the stack, which is about to be abandoned. */
+/* The fault that a hook or the program is recovering from. It cannot be on the stack, which is about to be abandoned. */
 static __thread struct cordon_fault recovering;
 
 void cordon_contain_enable(bool enabled) {
@@ -54,14 +55,35 @@ static void try_rewinding(const struct cordon_fault *fault) {
     cordon_rewind(RESUME_FAILING);
 }
 
-static void try_refusing_allocation(const struct cordon_fault *fault) {
+/* A loop overruns by one element at first, so the block grows further each time that the fault recurs. Only one
+ * site is enlarged at a time, or two could take turns for ever. */
+static void try_enlarging_object(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
-    if (!fault->object || !undo->repeatable || !(*origin_word(fault->object) & origin_bit(fault->object))) return;
-    if (fault->object == undo->refused_origin || undo->refusals++ >= REFUSALS_MAX || !cordon_prepare_rewind()) return;
+    if (fault->kind != CORDON_BOUNDS || !fault->object || fault->extent > ENLARGEMENT_BYTES_MAX) return;
+    if (!undo->repeatable || !(*origin_word(fault->object) & origin_bit(fault->object))) return;
+    if (undo->enlargement.bytes && undo->enlargement.origin != fault->object) return;
+    size_t bytes = 4 * undo->enlargement.bytes + fault->extent + ENLARGEMENT_BYTES_MIN;
+    if (bytes > ENLARGEMENT_BYTES_MAX || !cordon_prepare_rewind()) return;
     cordon_live_contained(fault, CORDON_REWOUND);
     drop_owner();
-    undo->refused_origin = fault->object;
+    undo->enlargement = (struct enlargement){fault->object, bytes};
     cordon_rewind(RESUME_REPEATING);
+}
+
+static void try_refusing_allocation(const struct cordon_fault *fault) {
+    struct undo *undo = &cordon_undo;
+    if (!undo->repeatable || !undo->latest_origin || undo->enlargement.bytes == CORDON_UNDO_REFUSED) return;
+    if (!cordon_prepare_rewind()) return;
+    cordon_live_contained(fault, CORDON_REWOUND);
+    drop_owner();
+    recovering = *fault;
+    undo->has_refused = true;
+    undo->enlargement = (struct enlargement){undo->latest_origin, CORDON_UNDO_REFUSED};
+    cordon_rewind(RESUME_REPEATING);
+}
+
+void cordon_undo_failing(void) {
+    if (cordon_undo.has_refused) end_worker(&recovering);
 }
 
 static void try_abandoning_attempt(const struct cordon_fault *fault) {
@@ -76,6 +98,7 @@ static void try_abandoning_attempt(const struct cordon_fault *fault) {
 
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
+    cordon_expect_faults();
     if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
     if (intact) {
         cordon_live_contained(fault, CORDON_QUARANTINED);
@@ -83,9 +106,10 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
         drop_owner();
         return;
     }
+    try_enlarging_object(fault);
     try_abandoning_attempt(fault);
-    try_refusing_allocation(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
+    try_refusing_allocation(fault);
     end_worker(fault);
 }
 

@@ -2,9 +2,14 @@
  *
  * An unlock shows other threads what a rewind would undo. Delaying it can deadlock, so it happens at once,
  * and every release of a lock is counted. A rewind takes the lock back, and goes ahead only if the count shows
- * that no other thread has had it. */
-#include <dlfcn.h>
+ * that no other thread has had it.
+ *
+ * Under a stream of attacks that would soon fail. So for a while after each fault or new signature, a thread
+ * also claims the locks that it has released, and others wait a bounded time for its commit. */
+#include <errno.h>
 #include <pthread.h>
+#include <sched.h>
+#include <time.h>
 
 #include "descriptors.h"
 #include "next.h"
@@ -12,15 +17,49 @@
 
 enum {
     COUNTER_BITS = 14,
+    CLAIM_WAIT_MS_MAX = 50,
+    CLAIMING_MS = 60000,
     /* The bits of glibc's `__kind` that mark a mutex as robust, prioritised or shared between processes. */
     SPECIAL_MUTEX_KINDS = 0xf0,
 };
 
 /* Locks that share a counter can only make a rewind fail. */
 static uint32_t counters[1 << COUNTER_BITS];
+/* The claiming thread's `cordon_undo`, which is only compared. */
+static const struct undo *claims[1 << COUNTER_BITS];
+/* Zero if threads make no claims. */
+static uint64_t claiming_until_ms;
 
-static uint32_t *releases_of(const void *lock) {
-    return &counters[(uintptr_t)lock * 0x9e3779b97f4a7c15 >> (64 - COUNTER_BITS)];
+static size_t index_of(const void *lock) { return (uintptr_t)lock * 0x9e3779b97f4a7c15 >> (64 - COUNTER_BITS); }
+static uint32_t *releases_of(const void *lock) { return &counters[index_of(lock)]; }
+
+static uint64_t now_ms(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+    return (uint64_t)time.tv_sec * 1000 + (uint64_t)time.tv_nsec / 1000000;
+}
+
+void cordon_expect_faults(void) { __atomic_store_n(&claiming_until_ms, now_ms() + CLAIMING_MS, __ATOMIC_RELAXED); }
+
+static bool is_claiming(void) {
+    uint64_t until_ms = __atomic_load_n(&claiming_until_ms, __ATOMIC_RELAXED);
+    if (!until_ms || now_ms() < until_ms) return until_ms != 0;
+    __atomic_store_n(&claiming_until_ms, 0, __ATOMIC_RELAXED);
+    return false;
+}
+
+static bool is_claimed_by_other(const void *lock) {
+    const struct undo *claimant = __atomic_load_n(&claims[index_of(lock)], __ATOMIC_RELAXED);
+    return claimant && claimant != &cordon_undo;
+}
+
+void cordon_withdraw_claims(void) {
+    for (unsigned index = 0; index < cordon_undo.lock_count; index++) {
+        const struct undo *own = &cordon_undo;
+        const struct undo **claim = &claims[index_of(cordon_undo.locks[index].address)];
+        __atomic_compare_exchange_n(claim, &own, NULL, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED);
+    }
+    cordon_undo.has_claims = false;
 }
 
 static void count_release(const void *lock) {
@@ -105,13 +144,51 @@ static void releasing(void *address, enum lock_kind kind) {
         *lock = cordon_undo.locks[--cordon_undo.lock_count];
         return;
     }
+    if (is_claiming()) {
+        __atomic_store_n(&claims[index_of(address)], &cordon_undo, __ATOMIC_RELAXED);
+        cordon_undo.has_claims = true;
+    }
     lock->held = false;
     lock->published = true;
     lock->releases = __atomic_load_n(releases_of(address), __ATOMIC_RELAXED) + 1;
 }
 
-int cordon_logged_pthread_mutex_lock(pthread_mutex_t *mutex) { return taken(mutex, MUTEX, pthread_mutex_lock(mutex)); }
+static int acquire(void *lock, enum lock_kind kind) {
+    if (kind == MUTEX) return pthread_mutex_lock(lock);
+    return kind == READ_LOCK ? pthread_rwlock_rdlock(lock) : pthread_rwlock_wrlock(lock);
+}
 
+/* This release is not counted, because the thread has not looked at anything under the lock. */
+static void give_back(void *lock, enum lock_kind kind) {
+    if (kind == MUTEX)
+        NEXT(pthread_mutex_unlock)(lock);
+    else
+        NEXT(pthread_rwlock_unlock)(lock);
+}
+
+/* A claim that outlasts the wait is removed, so that only one wait is lost to it. */
+static int take(void *lock, enum lock_kind kind) {
+    int error = acquire(lock, kind);
+    for (uint64_t deadline_ms = 0; !error && is_claimed_by_other(lock); error = acquire(lock, kind)) {
+        if (!deadline_ms) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
+        if (now_ms() >= deadline_ms) {
+            __atomic_store_n(&claims[index_of(lock)], NULL, __ATOMIC_RELAXED);
+            break;
+        }
+        give_back(lock, kind);
+        /* Two threads may each want what the other has claimed. The one with the lower address gives way. */
+        if (cordon_undo.has_claims && &cordon_undo < __atomic_load_n(&claims[index_of(lock)], __ATOMIC_RELAXED))
+            cordon_withdraw_claims();
+        while (is_claimed_by_other(lock) && now_ms() < deadline_ms) sched_yield();
+    }
+    return taken(lock, kind, error);
+}
+
+int cordon_logged_pthread_mutex_lock(pthread_mutex_t *mutex) { return take(mutex, MUTEX); }
+int cordon_logged_pthread_rwlock_rdlock(pthread_rwlock_t *lock) { return take(lock, READ_LOCK); }
+int cordon_logged_pthread_rwlock_wrlock(pthread_rwlock_t *lock) { return take(lock, WRITE_LOCK); }
+
+/* It never fails for a claim, since the program may know that nobody holds the lock. */
 int cordon_logged_pthread_mutex_trylock(pthread_mutex_t *mutex) {
     return taken(mutex, MUTEX, pthread_mutex_trylock(mutex));
 }
@@ -121,21 +198,18 @@ int cordon_logged_pthread_mutex_unlock(pthread_mutex_t *mutex) {
     return pthread_mutex_unlock(mutex);
 }
 
-int cordon_logged_pthread_rwlock_rdlock(pthread_rwlock_t *lock) {
-    return taken(lock, READ_LOCK, pthread_rwlock_rdlock(lock));
-}
-
-int cordon_logged_pthread_rwlock_wrlock(pthread_rwlock_t *lock) {
-    return taken(lock, WRITE_LOCK, pthread_rwlock_wrlock(lock));
-}
-
 int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) {
     releasing(lock, WRITE_LOCK);
     return pthread_rwlock_unlock(lock);
 }
 
+/* Another thread may have the lock for just long enough to see the claim. */
 static bool retake(const struct lock *lock) {
-    return (lock->kind == MUTEX ? pthread_mutex_trylock(lock->address) : pthread_rwlock_trywrlock(lock->address)) == 0;
+    for (uint64_t deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX; !seen_by_others(lock) && now_ms() < deadline_ms; sched_yield()) {
+        int error = lock->kind == MUTEX ? pthread_mutex_trylock(lock->address) : pthread_rwlock_trywrlock(lock->address);
+        if (error != EBUSY) return !error;
+    }
+    return false;
 }
 
 static void let_go(const struct lock *lock) { (lock->kind == MUTEX ? release_mutex : release_rwlock)(lock->address); }

@@ -43,7 +43,8 @@ static void give_back_pages(void) {
 void cordon_undo_commit(void) {
     struct undo *undo = &cordon_undo;
     cordon_undo_abandon();
-    undo->refused_origin = 0;
+    if (undo->has_claims) cordon_withdraw_claims();
+    undo->enlargement = (struct enlargement){0};
     if (undo->pauses || (!undo->action_count && cordon_undo_log.cursor <= undo->memory + RESIDENT_BYTES_MAX)) return;
     int saved_errno = errno;
     undo->pauses++;
@@ -87,6 +88,7 @@ bool cordon_undo_begin(void) {
     if (!undo->memory && !reserve()) return false;
     undo->lock_count = 0;
     undo->strtok_position = NULL;
+    undo->latest_origin = 0;
     undo->fresh_block_count = 0;
     memset(undo->origins, 0, sizeof undo->origins);
     cordon_undo_log.cursor = undo->memory;
@@ -144,7 +146,8 @@ void cordon_undo_pause(void) {
 
 void cordon_undo_unpause(void) {
     struct undo *undo = &cordon_undo;
-    if (!undo->pauses || --undo->pauses || !undo->valid) return;
+    if (undo->pauses) undo->pauses--;
+    if (undo->pauses || !undo->valid) return;
     cordon_undo_log.end = undo->memory + LOG_BYTES;
     __atomic_signal_fence(__ATOMIC_SEQ_CST);
     if (!undo->valid) cordon_undo_abandon();

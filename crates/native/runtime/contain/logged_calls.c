@@ -127,6 +127,13 @@ void cordon_undo_save_format(char *to, size_t capacity, const char *format, ...)
     va_end(arguments);
 }
 
+void cordon_undo_address(int descriptor, struct sockaddr *address, socklen_t *bytes) {
+    (void)descriptor;
+    if (!bytes || *bytes > sizeof(struct sockaddr_storage)) return cordon_undo_commit();
+    cordon_undo_save(address, *bytes);
+    cordon_undo_save(bytes, sizeof *bytes);
+}
+
 /* Logs the delimiter that ends the next token, and returns where the one after may start. */
 static char *save_token_end(char *text, const char *delimiters) {
     text += strspn(text, delimiters);

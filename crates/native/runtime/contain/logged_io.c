@@ -43,13 +43,15 @@ static bool take_checkpoint(int descriptor, struct frame *caller) {
 bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
     struct undo *undo = &cordon_undo;
     cordon_poll();
+    if (!is_owner(descriptor) && is_connection(cordon_descriptor(descriptor))) undo->owned = false;
     if (!received || !cordon_undo_wanted()) return false;
     if (!is_live_client(descriptor) && !has_role(descriptor, ROLE_DATAGRAM) && !has_role(descriptor, ROLE_BACK_END))
         return false;
+    undo->has_refused = false;
+    undo->owned_by_loop = cordon_undo_is_loop(caller);
     undo->owned = true;
     undo->owner = descriptor;
     undo->owner_input_ns = cordon_serving.recorded_ns;
-    undo->refusals = 0;
     return !cordon_descriptor(descriptor)->dropped && take_checkpoint(descriptor, caller);
 }
 
@@ -81,6 +83,7 @@ bool cordon_before_write(int descriptor) {
     const struct descriptor *entry = cordon_descriptor(descriptor);
     /* A line in the server's own log acknowledges nothing to a client. */
     if ((descriptor != STDOUT_FILENO && descriptor != STDERR_FILENO) || is_connection(entry)) cordon_undo_commit();
+    if (cordon_undo.owned_by_loop && !is_owner(descriptor) && is_connection(entry)) cordon_undo.owned = false;
     if (!entry || !entry->dropped) return true;
     /* The real call would raise SIGPIPE, which a reset does not do at once. */
     errno = EPIPE;
@@ -217,6 +220,12 @@ ssize_t cordon_logged_sendmsg(int descriptor, const struct msghdr *message, int 
 
 ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t length) {
     SEND(descriptor, sendfile(descriptor, file, offset, length))
+}
+
+/* The pass calls this before `accept`. */
+void cordon_undo_accept(void) {
+    cordon_undo_commit();
+    cordon_undo.owned = false;
 }
 
 /* ---- Streams. After a rewind, a stream loses what it had buffered, and its read fails like any other. */

@@ -67,6 +67,11 @@ struct extent {
     char *end;
 };
 
+struct enlargement {
+    uint64_t origin;
+    size_t bytes;
+};
+
 struct attempt;
 
 struct undo {
@@ -100,13 +105,17 @@ struct undo {
     int locks_held_at_checkpoint;
     /* A Bloom filter of the sites that have allocated since the checkpoint. */
     uint64_t origins[ORIGIN_WORDS];
+    uint64_t latest_origin;
     char *strtok_position;
     struct lock locks[LOCKS_MAX];
     unsigned lock_count;
+    bool has_claims;
 
     /* The client that the running event handler has read from, if `owned`. */
     bool owned;
     int owner;
+    /* The event loop read from it directly, so no return marks the end of the handler. */
+    bool owned_by_loop;
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
     /* The frames that last waited for events. What they call is an event handler. */
     struct frame *loop_frames[LOOP_FRAMES_MAX];
@@ -116,9 +125,10 @@ struct undo {
 
     struct attempt *attempt;
     int locks_held;
-    uint64_t refused_origin;
-    /* Refusals since the last input. A limit on them stops a program that retries for ever. */
-    unsigned refusals;
+    /* It lasts from a rewind until the next commit. */
+    struct enlargement enlargement;
+    /* An allocation has been made to fail, and the thread has not yet waited or read again. */
+    bool has_refused;
     sigset_t signal_mask;
 };
 extern __thread struct undo cordon_undo;
@@ -161,6 +171,7 @@ void cordon_undo_leave(struct frame *frame);
 void cordon_undo_call(const void *callee);
 /* Compiled code calls this before it allocates, if the log is closed. */
 void cordon_undo_allocating(void);
+bool cordon_undo_is_loop(const struct frame *frame);
 /* Notes that `frame` is about to wait for events. */
 void cordon_undo_waiting(struct frame *frame);
 /* Whether the checkpoint can be rewound to. If so, the thread is now committed to `cordon_rewind`. */
@@ -172,6 +183,9 @@ _Noreturn void cordon_rewind(enum resumption resumption);
 /* Takes back the locks that the thread has released since the checkpoint. It fails if another thread has had
  * one of them, and so may have seen what a rewind would undo. */
 bool cordon_retake_locks(void);
+/* Notes that a fault has been stopped, or a signature has arrived. For a while, threads then wait for each other's commits. */
+void cordon_expect_faults(void);
+void cordon_withdraw_claims(void);
 
 static inline uint64_t *origin_word(uint64_t origin) { return &cordon_undo.origins[origin / 64 % ORIGIN_WORDS]; }
 static inline uint64_t origin_bit(uint64_t origin) { return (uint64_t)1 << origin % 64; }

@@ -68,6 +68,9 @@ void cordon_contain_enable(bool enabled);
 /* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
  * that is still in quarantine. It returns only if it lets such an access go ahead. */
 void cordon_contain(const struct cordon_fault *fault, bool intact);
+/* Comes before a wild access is judged, and before the program gives up. If the cause may be an allocation that
+ * containment made fail, it ends the process and reports that. */
+void cordon_undo_failing(void);
 /* Writes the recent input as a transcript, and returns its length, or 0 if it does not fit. */
 size_t cordon_record_copy(void *buffer, size_t capacity);
 /* Gives the address of the client that this thread last read from, or returns false. */

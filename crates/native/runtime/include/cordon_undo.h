@@ -34,7 +34,9 @@ void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *));
 /* Calls `action(argument)` once this call can no longer be undone, and never if it is undone. `bytes` is
  * the memory that stays in use until then. If it returns false, the caller must act at once. */
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes);
-/* Whether an allocation at this site must fail, because its block was overrun before a rewind. */
-bool cordon_undo_refuses(uint64_t origin);
+/* How many zeroed bytes to add to a block from this site, because it was overrun before a rewind. Or it
+ * returns CORDON_UNDO_REFUSED, which is more than any allocation can get. */
+#define CORDON_UNDO_REFUSED ((size_t)1 << 48)
+size_t cordon_undo_enlargement(uint64_t origin);
 
 #endif

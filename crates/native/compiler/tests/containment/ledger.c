@@ -37,7 +37,7 @@ struct entry {
 static struct entry *entries;
 static long total, counter, *on_main_stack;
 static volatile sig_atomic_t signals;
-static char *volatile old_block, *volatile huge, *journal;
+static char *volatile old_block, *volatile huge, *volatile kept, *journal;
 static volatile size_t past_end = 24, journal_bytes = 1;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_rwlock_t rwlock = PTHREAD_RWLOCK_INITIALIZER;
@@ -130,9 +130,11 @@ static int trip(const char *step) {
         old_block[past_end] = 1;
     } else if (!strcmp(step, "overrun-new")) {
         char *volatile block = malloc(24);
-        if (!block) return -1;
         *(volatile char *)(block + past_end) = 1;
         free(block);
+    } else if (!strcmp(step, "overrun-far")) {
+        volatile char *block = malloc(24);
+        for (size_t at = 0; at < 100 * past_end; at++) block[at] = 1;
     } else if (!strcmp(step, "overrun-main")) {
         copy_to((char *)on_main_stack, past_end);
     } else if (!strcmp(step, "stale")) {
@@ -179,6 +181,9 @@ static int run(struct client *client, char *steps) {
     for (char *step; !failed && (step = strsep(&steps, " "));) {
 #define IS(name) !strcmp(step, name)
         if (IS("add")) add();
+        else if (IS("allocate")) failed = !(kept = malloc(8));
+        else if (IS("allocate-or-abort")) (kept = malloc(8)) ? (void)0 : abort();
+        else if (IS("allocate-blindly")) *(kept = malloc(8)) = 1;
         else if (IS("pop")) pop();
         else if (IS("get")) describe(client, &failed);
         else if (IS("ok")) reply(client, "ok\n", &failed);

@@ -108,13 +108,25 @@ fn the_worker_ends_when_nothing_else_is_safe() {
 }
 
 #[test]
-fn with_no_read_to_go_back_to_the_faulting_allocation_fails() {
+fn with_no_read_to_go_back_to_the_overrun_block_is_enlarged() {
     let mut server = Server::ledger("loop");
-    for before in ["save", "later"] {
-        let request = format!("{before} add overrun-new ok");
-        assert_eq!(server.attack(&request), dropped(How::Rewound), "{before}");
-    }
+    assert_eq!(server.attack("save add overrun-new ok"), dropped(How::Rewound));
+    // In a later turn there is nobody to blame, so the request is served.
+    assert_eq!(server.connect().ask("later overrun-far add ok"), "ok");
+    assert_eq!([server.contained(), server.contained()], [How::Rewound, How::Rewound]);
     assert_eq!(server.connect().state(), state(2));
+}
+
+#[test]
+fn a_failed_allocation_is_the_last_chance() {
+    let mut server = Server::ledger("loop");
+    assert_eq!(server.attack("add later allocate overrun ok"), dropped(How::Rewound));
+    assert_eq!(server.connect().state(), state(1));
+    for step in ["allocate-or-abort", "allocate-blindly"] {
+        let mut server = Server::ledger("loop");
+        assert_eq!(server.attack(&format!("later {step} overrun ok")), dropped(How::Rewound));
+        assert_eq!((server.contained(), server.exit_code()), (How::WorkerEnded, ENDED), "{step}");
+    }
 }
 
 #[test]
