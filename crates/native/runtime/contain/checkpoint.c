@@ -123,8 +123,9 @@ void cordon_undo_leave(struct frame *frame) {
     bool expected = ~cordon_undo_log.inverted_top == (uintptr_t)&frame->return_address;
     bool logged = expected && is_clone(frame->return_address);
     if (!logged || cordon_undo_is_loop(frame->caller)) {
+        bool has_replied = undo->redo.replied || undo->redo.stage != REDO_IDLE;
+        if (!logged || undo->kind != AT_CLIENT || !undo->valid || has_replied) cordon_undo_commit();
         undo->owned = false;
-        if (!logged || undo->kind != AT_CLIENT || !undo->valid) cordon_undo_commit();
     }
     if (undo->valid)
         save_frame(frame + 1, frame->caller);
@@ -186,5 +187,5 @@ void cordon_rewind(enum resumption resumption) {
     undo->resumption = resumption;
     undo->attempt = undo->attempt_at_checkpoint;
     undo->locks_held = undo->locks_held_at_checkpoint;
-    cordon_run_on_stack(undo->memory + LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES, undo_and_resume);
+    cordon_run_on_stack(undo->memory + REPLIES_OFFSET, undo_and_resume);
 }

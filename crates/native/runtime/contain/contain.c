@@ -1,7 +1,8 @@
 /* Decides how a stopped fault is contained. The first of these that is possible is taken:
  *
  * 1. Rewind to where the running handler read from its client or replied to it, and fail that call. Or rewind
- *    to the start of the program's hook, and let that recover.
+ *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
+ *    answered, redo.c runs them again.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way.
@@ -35,7 +36,7 @@ void cordon_contain_enable(bool enabled) {
     __atomic_store_n(&cordon_contain_enabled, enabled, __ATOMIC_SEQ_CST);
 }
 
-static _Noreturn void end_worker(const struct cordon_fault *fault) {
+void cordon_end_worker(const struct cordon_fault *fault) {
     static const char message[] = "cordon: stopped a memory fault that could not be contained, so this process ends\n";
     cordon_live_contained(fault, CORDON_WORKER_ENDED);
     if (!is_connection(cordon_descriptor(STDERR_FILENO))) syscall(SYS_write, STDERR_FILENO, message, sizeof message - 1);
@@ -83,7 +84,7 @@ static void try_refusing_allocation(const struct cordon_fault *fault) {
 }
 
 void cordon_undo_failing(void) {
-    if (cordon_undo.has_refused) end_worker(&recovering);
+    if (cordon_undo.has_refused) cordon_end_worker(&recovering);
 }
 
 static void try_abandoning_attempt(const struct cordon_fault *fault) {
@@ -99,6 +100,8 @@ static void try_abandoning_attempt(const struct cordon_fault *fault) {
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
+    cordon_try_redoing(fault, intact);
+    if (undo->redo.replied) cordon_undo_commit();
     if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
     if (intact) {
         cordon_live_contained(fault, CORDON_QUARANTINED);
@@ -110,14 +113,14 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     try_abandoning_attempt(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
     try_refusing_allocation(fault);
-    end_worker(fault);
+    cordon_end_worker(fault);
 }
 
 /* Whether the open checkpoint is as good as a new one for the work that is about to start. */
 static bool is_covered(void) {
     const struct undo *undo = &cordon_undo;
     bool blames_this_request = undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned);
-    return cordon_undo_open() && blames_this_request && cordon_undo_is_roomy();
+    return cordon_undo_open() && blames_this_request && !undo->redo.replied && cordon_undo_is_roomy();
 }
 
 /* It lies among the clones, so that a checkpoint taken inside `work` survives the return to it. */
@@ -129,7 +132,7 @@ __attribute__((section("cordon_clones"), noinline)) void cordon_attempt(void (*w
     if (abandoned || (!is_covered() && cordon_checkpoint(AT_ATTEMPT, THIS_FRAME) != FIRST_TIME)) {
         struct cordon_fault fault = recovering;
         cordon_undo.attempt = attempt.outer;
-        if (!recover(argument, !abandoned)) end_worker(&fault);
+        if (!recover(argument, !abandoned)) cordon_end_worker(&fault);
         cordon_live_contained(&fault, CORDON_RECOVERED);
         cordon_undo_commit();
     } else {

@@ -16,7 +16,7 @@ enum {
     RESIDENT_BYTES_MAX = 256 << 10,
     ENTRY_BYTES_MAX = 1 << 15,
     SIZE_SHIFT = 48,
-    MEMORY_BYTES = LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES + ACTIONS_MAX * sizeof(struct action),
+    MEMORY_BYTES = REPLIES_OFFSET + REPLIES_BYTES_MAX + ACTIONS_MAX * sizeof(struct action),
 };
 
 __thread struct cordon_undo_log cordon_undo_log;
@@ -42,6 +42,7 @@ static void give_back_pages(void) {
 
 void cordon_undo_commit(void) {
     struct undo *undo = &cordon_undo;
+    if (undo->redo.input_bytes && !undo->pauses) cordon_redo_committing();
     cordon_undo_abandon();
     if (undo->has_claims) cordon_withdraw_claims();
     undo->enlargement = (struct enlargement){0};
@@ -75,7 +76,7 @@ static bool reserve(void) {
         /* With huge pages, every thread would hold megabytes. */
         madvise(memory, MEMORY_BYTES, MADV_NOHUGEPAGE);
         cordon_undo.memory = memory;
-        cordon_undo.actions = (struct action *)(memory + LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES);
+        cordon_undo.actions = (struct action *)(memory + REPLIES_OFFSET + REPLIES_BYTES_MAX);
         pthread_setspecific(memory_key, memory);
     }
     errno = saved_errno;

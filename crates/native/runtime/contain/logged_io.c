@@ -33,7 +33,10 @@ static bool is_owner(int descriptor) { return cordon_undo.owned && cordon_undo.o
 
 /* Returns true after a rewind, once the client or its datagram has been dropped. */
 static bool take_checkpoint(int descriptor, struct frame *caller) {
-    if (cordon_checkpoint(AT_CLIENT, caller) != RESUME_FAILING) return false;
+    enum resumption resumption;
+    do resumption = cordon_checkpoint(AT_CLIENT, caller);
+    while (resumption == RESUME_REPEATING && cordon_undo.redo.stage == REDO_REWINDING);
+    if (resumption != RESUME_FAILING) return false;
     cordon_undo.owned = true;
     cordon_undo.owner = descriptor;
     cordon_drop(descriptor, cordon_undo.owner_input_ns);
@@ -68,6 +71,7 @@ char *cordon_staging(size_t capacity) {
 char *cordon_staging_for_read(int descriptor, size_t capacity) {
     /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
     bool same_client = cordon_undo.kind == AT_CLIENT && is_owner(descriptor) && is_live_client(descriptor);
+    if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
     if (!same_client && !cordon_opened_since_checkpoint(descriptor)) return NULL;
     cordon_undo.repeatable &= !same_client;
     return cordon_staging(capacity);
@@ -102,7 +106,8 @@ static bool may_read_again(int descriptor, int flags) {
     for (;;) {                                                                                                  \
         cordon_undo_commit();                                                                                   \
         ssize_t length = (call);                                                                                \
-        if (!cordon_input_rewound(descriptor, length > 0 && !((flags) & MSG_PEEK), CALLER)) return length;      \
+        bool received = length > 0 && !((flags) & MSG_PEEK);                                                    \
+        if (!cordon_input_rewound(descriptor, received, CALLER)) return cordon_redo_input(length);              \
         if (!may_read_again(descriptor, flags)) return 0;                                                       \
     }
 
@@ -190,36 +195,50 @@ int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned co
     }
 }
 
-#define SEND(descriptor, call)                                                                                  \
-    if (!cordon_before_write(descriptor)) return -1;                                                            \
-    ssize_t sent = (call);                                                                                      \
-    if (!cordon_reply_rewound(descriptor, sent >= 0, CALLER)) return sent;                                      \
-    errno = EPIPE;                                                                                              \
+static ssize_t after_write(int descriptor, ssize_t sent, struct frame *caller) {
+    if (!cordon_reply_rewound(descriptor, sent >= 0, caller)) return sent;
+    errno = EPIPE;
     return -1;
+}
+
+#define SEND(descriptor, parts, count, call)                                                                    \
+    const struct iovec *reply = (parts);                                                                        \
+    ssize_t sent = cordon_redo_swallow(descriptor, reply, count);                                               \
+    if (sent >= 0) return cordon_redo_is_over() ? after_write(descriptor, sent, CALLER) : sent;                 \
+    bool keeps = cordon_redo_can_keep(descriptor, reply, count);                                                \
+    if (!keeps && !cordon_before_write(descriptor)) return -1;                                                  \
+    sent = (call);                                                                                              \
+    if (keeps && cordon_redo_keep(reply, count, sent)) return sent;                                             \
+    if (keeps) cordon_undo_commit();                                                                            \
+    return after_write(descriptor, sent, CALLER);
+
+#define ONE_PART(bytes, length) (&(struct iovec){(void *)(bytes), length})
 
 ssize_t cordon_logged_write(int descriptor, const void *bytes, size_t length) {
-    SEND(descriptor, write(descriptor, bytes, length))
+    SEND(descriptor, ONE_PART(bytes, length), 1, write(descriptor, bytes, length))
 }
 
 ssize_t cordon_logged_writev(int descriptor, const struct iovec *parts, int count) {
-    SEND(descriptor, writev(descriptor, parts, count))
+    SEND(descriptor, parts, count > 0 ? count : 0, writev(descriptor, parts, count))
 }
 
 ssize_t cordon_logged_send(int descriptor, const void *bytes, size_t length, int flags) {
-    SEND(descriptor, send(descriptor, bytes, length, flags))
+    SEND(descriptor, ONE_PART(bytes, length), 1, send(descriptor, bytes, length, flags))
 }
 
 ssize_t cordon_logged_sendto(int descriptor, const void *bytes, size_t length, int flags, const struct sockaddr *to,
                              socklen_t to_bytes) {
-    SEND(descriptor, sendto(descriptor, bytes, length, flags, to, to_bytes))
+    SEND(descriptor, ONE_PART(bytes, length), 1, sendto(descriptor, bytes, length, flags, to, to_bytes))
 }
 
 ssize_t cordon_logged_sendmsg(int descriptor, const struct msghdr *message, int flags) {
-    SEND(descriptor, sendmsg(descriptor, message, flags))
+    size_t count = message->msg_controllen ? 0 : message->msg_iovlen;
+    SEND(descriptor, message->msg_iov, count, sendmsg(descriptor, message, flags))
 }
 
 ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t length) {
-    SEND(descriptor, sendfile(descriptor, file, offset, length))
+    if (!cordon_before_write(descriptor)) return -1;
+    return after_write(descriptor, sendfile(descriptor, file, offset, length), CALLER);
 }
 
 /* The pass calls this before `accept`. */

@@ -3,6 +3,7 @@
 #define CORDON_LOGGED_IO_H
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include "undo.h"
 
@@ -20,5 +21,17 @@ char *cordon_staging_for_read(int descriptor, size_t capacity);
 char *cordon_staging(size_t capacity); /* For a read that consumes nothing. */
 void cordon_unstage(void *buffer, const char *staged, ssize_t length);
 bool cordon_opened_since_checkpoint(int descriptor);
+
+/* ---- redo.c */
+
+/* Follows a read's checkpoint, and returns how many of its bytes the program is to get. */
+ssize_t cordon_redo_input(ssize_t length);
+/* If the reply is the next of those that were sent before a rewind, returns its length. Otherwise returns -1. */
+ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count);
+/* Whether the last run, on the whole input, has just given its last reply. */
+bool cordon_redo_is_over(void);
+/* Whether the log may stay open across this reply. If so, `cordon_redo_keep` follows it, and has the last word. */
+bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t count);
+bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent);
 
 #endif

@@ -1,6 +1,7 @@
 /* A thread's checkpoint and its undo log.
  *
- * A thread has at most one checkpoint, and never keeps it past anything that the outside could have seen.
+ * A thread has at most one checkpoint, and never keeps it past anything that the outside could have seen,
+ * but for the replies that redo.c can make true again.
  * Nothing that the program asks for is delayed, except the reuse of freed memory. So a request that trips no
  * fault runs as it would have, and the log can be given up at any moment. */
 #ifndef CORDON_CONTAIN_UNDO_H
@@ -17,6 +18,8 @@ enum {
     /* Inline code may write this far past `cordon_undo_log.end`. */
     LOG_SLACK_BYTES = 4096,
     REWIND_STACK_BYTES = 128 << 10,
+    REPLIES_OFFSET = LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES,
+    REPLIES_BYTES_MAX = 4096,
     ORIGIN_WORDS = 8,
     LOCKS_MAX = 16,
     LOOP_FRAMES_MAX = 12,
@@ -72,10 +75,24 @@ struct enlargement {
     size_t bytes;
 };
 
+/* See redo.c. */
+struct redo {
+    enum { REDO_IDLE, REDO_REWINDING, REDO_RUNNING } stage;
+    /* What the checkpoint's read returned. Zero if the checkpoint is at anything else. */
+    size_t input_bytes;
+    /* The bytes of replies since the checkpoint: in this run, and in the run that sent them. */
+    size_t replied;
+    size_t acknowledged;
+    size_t prefix;
+    size_t too_short;
+    size_t too_long;
+    struct cordon_fault fault;
+};
+
 struct attempt;
 
 struct undo {
-    /* The log, then the stack that a rewind runs on, then the actions. */
+    /* The log, then the stack that a rewind runs on, then the replies, then the actions. */
     char *memory;
     struct action *actions;
     size_t action_count;
@@ -123,6 +140,7 @@ struct undo {
     unsigned loop_frame_count;
     int watcher; /* The epoll descriptor that it last waited on. */
 
+    struct redo redo;
     struct attempt *attempt;
     int locks_held;
     /* It lasts from a rewind until the next commit. */
@@ -177,6 +195,17 @@ void cordon_undo_waiting(struct frame *frame);
 /* Whether the checkpoint can be rewound to. If so, the thread is now committed to `cordon_rewind`. */
 bool cordon_prepare_rewind(void);
 _Noreturn void cordon_rewind(enum resumption resumption);
+
+/* ---- contain.c */
+
+_Noreturn void cordon_end_worker(const struct cordon_fault *fault);
+
+/* ---- redo.c */
+
+/* Returns only if the fault is left to the other means. */
+void cordon_try_redoing(const struct cordon_fault *fault, bool intact);
+/* Comes first in a commit. It does not return if a repeated run has not yet given all the earlier replies. */
+void cordon_redo_committing(void);
 
 /* ---- locks.c */
 

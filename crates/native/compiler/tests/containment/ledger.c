@@ -187,6 +187,8 @@ static int run(struct client *client, char *steps) {
         else if (IS("pop")) pop();
         else if (IS("get")) describe(client, &failed);
         else if (IS("ok")) reply(client, "ok\n", &failed);
+        else if (IS("careless-ok")) reply(client, "ok\n", &(int){0});
+        else if (IS("roll")) reply(client, (char[]){(char)('a' + rand() % 26), '\n', 0}, &failed);
         else if (IS("lock")) pthread_mutex_lock(&mutex);
         else if (IS("unlock")) pthread_mutex_unlock(&mutex);
         else if (IS("glance")) pthread_mutex_lock(&mutex), pthread_mutex_unlock(&mutex);

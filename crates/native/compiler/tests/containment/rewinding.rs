@@ -98,6 +98,22 @@ fn work_that_was_acknowledged_stays_done() {
 }
 
 #[test]
+fn answered_requests_in_the_same_read_are_done_again_exactly() {
+    for mode in ["loop", "threads"] {
+        let mut server = Server::ledger(mode);
+        let answered = "lock add unlock careless-ok\nadd careless-ok";
+        let attack = format!("{answered}\nadd overrun\nadd ok\nadd ok\nadd ok");
+        assert_eq!(server.attack(&attack), ("ok\nok\n".into(), How::Rewound), "{mode}");
+        assert_eq!(server.connect().state(), state(2));
+        // No prefix helps if the request that was answered is the one that faults.
+        assert_eq!(server.attack("add ok add overrun"), ("ok\n".into(), How::Rewound));
+        assert_eq!(server.connect().state(), state(3));
+        // This reply cannot be made true again.
+        assert_eq!(server.attack("roll roll roll\noverrun").1, How::WorkerEnded);
+    }
+}
+
+#[test]
 fn the_worker_ends_when_nothing_else_is_safe() {
     for before in ["save", "fill", "signal", "disarm arm", "later"] {
         let mut server = Server::ledger("loop");

@@ -1,0 +1,110 @@
+/* Contains a fault in a request that arrived in the same read as others, which have been answered.
+ *
+ * Failing the last reply is not enough, because many programs ignore that and carry on. So the log stays open across
+ * short replies, and the thread goes back to the read, which then returns only a prefix of its bytes, as any read
+ * may. The replies are not sent again, but compared. A binary search finds a prefix that gives exactly the same
+ * replies and no fault, so all that the client was told is true again before anyone can look.
+ *
+ * If there is no such prefix, the fault belongs to a request that was answered. A last run on the whole input then
+ * takes an ordinary checkpoint at the last reply. */
+#include <string.h>
+
+#include "descriptors.h"
+#include "logged_io.h"
+
+static char *replies(void) { return cordon_undo.memory + REPLIES_OFFSET; }
+
+static size_t total_bytes(const struct iovec *parts, size_t count) {
+    size_t bytes = 0;
+    for (size_t index = 0; index < count && bytes <= REPLIES_BYTES_MAX; index++)
+        bytes += parts[index].iov_len <= REPLIES_BYTES_MAX ? parts[index].iov_len : REPLIES_BYTES_MAX + 1;
+    return bytes;
+}
+
+/* The caller has prepared the rewind. */
+static _Noreturn void run_again(void) {
+    struct redo *redo = &cordon_undo.redo;
+    bool has_middle = redo->too_long - redo->too_short > 1;
+    redo->prefix = has_middle ? redo->too_short + (redo->too_long - redo->too_short) / 2 : redo->input_bytes;
+    redo->stage = REDO_REWINDING;
+    cordon_undo.owned = true;
+    cordon_rewind(RESUME_REPEATING);
+}
+
+/* Work that was acknowledged is undone at this point, so if the search cannot go on, nothing may. */
+static _Noreturn void continue_search(size_t *bound) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->prefix == redo->input_bytes || !cordon_prepare_rewind()) cordon_end_worker(&redo->fault);
+    *bound = redo->prefix;
+    run_again();
+}
+
+void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->stage == REDO_RUNNING) continue_search(&redo->too_long);
+    if (intact || !redo->replied || !cordon_prepare_rewind()) return;
+    *redo = (struct redo){.input_bytes = redo->input_bytes,
+                          .acknowledged = redo->replied,
+                          .too_long = redo->input_bytes,
+                          .fault = *fault};
+    run_again();
+}
+
+ssize_t cordon_redo_input(ssize_t length) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->stage == REDO_REWINDING) {
+        redo->stage = REDO_RUNNING;
+        redo->replied = 0;
+        return (ssize_t)redo->prefix;
+    }
+    if (length > 0 && cordon_undo_open()) redo->input_bytes = length;
+    return length;
+}
+
+void cordon_redo_committing(void) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->stage == REDO_REWINDING) return;
+    if (redo->stage == REDO_RUNNING) {
+        if (redo->replied < redo->acknowledged) continue_search(&redo->too_short);
+        if (redo->prefix < redo->input_bytes) {
+            cordon_live_contained(&redo->fault, CORDON_REWOUND);
+            cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
+        }
+    }
+    redo->stage = REDO_IDLE;
+    redo->input_bytes = 0;
+    redo->replied = 0;
+}
+
+ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->stage != REDO_RUNNING || cordon_undo.pauses || descriptor != cordon_undo.owner || !count) return -1;
+    size_t bytes = total_bytes(parts, count);
+    if (redo->replied == redo->acknowledged || bytes > redo->acknowledged - redo->replied) return -1;
+    const char *expected = replies() + redo->replied;
+    for (size_t index = 0; index < count; expected += parts[index++].iov_len)
+        if (memcmp(expected, parts[index].iov_base, parts[index].iov_len) != 0) return -1;
+    redo->replied += bytes;
+    return (ssize_t)bytes;
+}
+
+bool cordon_redo_is_over(void) {
+    const struct redo *redo = &cordon_undo.redo;
+    return redo->prefix == redo->input_bytes && redo->replied == redo->acknowledged;
+}
+
+bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t count) {
+    const struct undo *undo = &cordon_undo;
+    if (!cordon_undo_open() || undo->redo.stage != REDO_IDLE || !undo->redo.input_bytes || !undo->repeatable) return false;
+    const struct descriptor *entry = cordon_descriptor(descriptor);
+    return undo->owned && undo->owner == descriptor && entry && !entry->dropped && entry->role == ROLE_CLIENT && count && cordon_undo_is_roomy() &&
+           undo->redo.replied + total_bytes(parts, count) <= REPLIES_BYTES_MAX;
+}
+
+bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
+    struct redo *redo = &cordon_undo.redo;
+    if (sent != (ssize_t)total_bytes(parts, count)) return false;
+    for (size_t index = 0; index < count; redo->replied += parts[index++].iov_len)
+        memcpy(replies() + redo->replied, parts[index].iov_base, parts[index].iov_len);
+    return true;
+}
