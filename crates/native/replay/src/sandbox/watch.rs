@@ -18,9 +18,7 @@ pub const FAULTS_MAX: usize = 4096;
 const LISTENERS_MAX: usize = 256;
 const LOOSE_ENDS_MAX: usize = 256;
 const OUTPUT_BYTES_MAX: usize = 2048;
-/// The supervisor only yields for this long, because most events take less time than a sleep would.
-const SPIN: Duration = Duration::from_micros(200);
-/// It checks the budget this often, and sleeps no longer.
+/// The supervisor checks the budget this often, and sleeps no longer.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// Files cost more to measure, so only one check in this many includes them.
 const CHECKS_PER_FILE_CHECK: u64 = 16;
@@ -129,12 +127,8 @@ impl Watch {
     pub fn settle(&mut self) -> Result<(), Stop> {
         let began = Instant::now();
         loop {
-            let waited = began.elapsed();
-            if waited < SPIN {
-                std::thread::yield_now();
-            }
-            let patience =
-                if waited < SPIN { Duration::ZERO } else { CHECK_INTERVAL.min(waited / 8) };
+            // A short sleep beats yielding, which on a busy host gives away a whole time slice.
+            let patience = (began.elapsed() / 8).clamp(Duration::from_micros(1), CHECK_INTERVAL);
             let idle =
                 !self.serve(patience)? && self.tasks.is_idle() && !self.serve(Duration::ZERO)?;
             self.check_budget_if_due()?;
