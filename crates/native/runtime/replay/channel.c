@@ -61,11 +61,19 @@ void enter_world(int descriptor) {
     RAW(close, descriptor);
 }
 
+void give_up(const char *action) {
+    must(-ENOSPC, action);
+    __builtin_unreachable();
+}
+
 long must(long result, const char *action) {
     if (result >= 0) return result;
     char number[64];
     const char *const parts[] = {"the replay library cannot ", action, numbered(number, ": error ", -result), "\n"};
     for (size_t at = 0; at < COUNT(parts); at++) RAW(write, 2, parts[at], strlen(parts[at]));
+    /* The end of a process that the replay has forked would otherwise go unnoticed. */
+    const struct message exited = {.kind = MESSAGE_EXITED};
+    if (replaying) send_with(channel, &exited, sizeof exited, -1);
     RAW(exit_group, 70);
     __builtin_unreachable();
 }

@@ -1,20 +1,9 @@
-/* The server's view of the file system: the bundle's files, under the changes that it has made.
- *
- * A file that is written lives in memory, and a fork of the snapshot copies it. So nothing reaches the
- * disk, no replay sees another's writes, and no mount namespace is needed. */
+/* The server's view of the file system: the bundle's files, under the changes that it has made. */
 #include "replay.h"
 
 #include <dirent.h>
-#include <sys/mman.h>
 
-enum { CHANGES_MAX = 1024, NAME_BYTES = 256, OPEN_FOLDERS_MAX = 32 };
-
-static struct change {
-    enum { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
-    int descriptor;
-    char path[NAME_BYTES];
-} changes[CHANGES_MAX];
-static unsigned change_count;
+enum { OPEN_FOLDERS_MAX = 32 };
 
 /* The folders that were opened last, for calls that take a folder's descriptor. */
 static struct open_folder {
@@ -25,27 +14,6 @@ static struct open_folder {
 static unsigned folders_opened;
 
 static char working_folder[PATH_BYTES] = "/";
-
-static struct change *change_of(const char *path) {
-    for (unsigned at = 0; at < change_count && at < CHANGES_MAX; at++)
-        if (changes[at].kind != UNUSED && strcmp(changes[at].path, path) == 0) return &changes[at];
-    return NULL;
-}
-
-/* Takes over `descriptor`, which is that of a written file or else negative. */
-static long record(const char *path, int kind, int descriptor) {
-    struct change *change = change_of(path);
-    if (!change) {
-        const unsigned at = __atomic_fetch_add(&change_count, 1, __ATOMIC_RELAXED);
-        if (at >= CHANGES_MAX || strlen(path) >= NAME_BYTES) return RAW(close, descriptor), -ENOSPC;
-        change = &changes[at];
-        memcpy(change->path, path, strlen(path) + 1);
-    }
-    if (change->kind == WRITTEN) RAW(close, change->descriptor);
-    change->descriptor = descriptor;
-    change->kind = kind;
-    return 0;
-}
 
 static struct open_folder *open_folder_of(int descriptor) {
     for (unsigned age = 1; age <= OPEN_FOLDERS_MAX && age <= folders_opened; age++) {
@@ -111,27 +79,6 @@ long stat_path(const char *path, struct stat *status) {
     return RAW(newfstatat, AT_FDCWD, packed(change ? empty_folder : path, real), status, 0);
 }
 
-long reopen(long descriptor, int flags) {
-    char path[64];
-    const int kept = O_ACCMODE | O_APPEND | O_NONBLOCK | O_CLOEXEC;
-    return RAW(openat, AT_FDCWD, numbered(path, "/proc/self/fd/", descriptor), flags & kept);
-}
-
-long copy_file(long descriptor) {
-    const long copy = RAW(memfd_create, "file", MFD_CLOEXEC);
-    if (descriptor < 0 || copy < 0) return copy;
-    const long source = reopen(descriptor, O_RDONLY);
-    off_t start = 0;
-    /* Holes are skipped, because servers make large empty files for their logs and databases. */
-    while ((start = RAW(lseek, source, start, SEEK_DATA)) >= 0) {
-        RAW(lseek, copy, start, SEEK_SET);
-        if (RAW(sendfile, copy, source, &start, RAW(lseek, source, start, SEEK_HOLE) - start) <= 0) break;
-    }
-    RAW(ftruncate, copy, RAW(lseek, source, 0, SEEK_END));
-    RAW(close, source);
-    return copy;
-}
-
 static long open_unchanged(const char *path, int flags) {
     char real[PATH_BYTES];
     return RAW(openat, AT_FDCWD, packed(path, real), flags & (O_ACCMODE | O_NONBLOCK | O_CLOEXEC));
@@ -160,9 +107,9 @@ long open_path(const char *path, int flags) {
     if (found < 0 || !change) {
         if (found == 0 && ((flags & O_ACCMODE) == O_RDONLY || !S_ISREG(status.st_mode))) return open_unchanged(path, flags);
         const long original = found == 0 && !(flags & O_TRUNC) ? open_unchanged(path, O_RDONLY) : -1;
-        const int copy = hide(copy_file(original));
+        const int copy = store_file(original);
         RAW(close, original);
-        const long recorded = copy < 0 ? copy : record(path, WRITTEN, copy);
+        const long recorded = copy < 0 ? copy : record_change(path, WRITTEN, copy);
         return recorded < 0 ? recorded : reopen(copy, flags);
     }
     if (flags & O_TRUNC) RAW(ftruncate, change->descriptor, 0);
@@ -171,12 +118,12 @@ long open_path(const char *path, int flags) {
 
 long make_folder(const char *path) {
     struct stat status;
-    return stat_path(path, &status) == 0 ? -EEXIST : record(path, FOLDER, -1);
+    return stat_path(path, &status) == 0 ? -EEXIST : record_change(path, FOLDER, -1);
 }
 
 long remove_path(const char *path) {
     struct stat status;
-    return stat_path(path, &status) ?: record(path, REMOVED, -1);
+    return stat_path(path, &status) ?: record_change(path, REMOVED, -1);
 }
 
 long rename_path(const char *from, const char *to, bool keep) {
@@ -185,9 +132,11 @@ long rename_path(const char *from, const char *to, bool keep) {
     if (found < 0 || strcmp(from, to) == 0) return found;
     if (!S_ISREG(status.st_mode)) return -EXDEV;
     if (keep && stat_path(to, &status) == 0) return -EEXIST;
-    const int file = hide(open_path(from, O_RDWR));
-    const long recorded = file < 0 ? file : record(to, WRITTEN, file);
-    return recorded < 0 || keep ? recorded : record(from, REMOVED, -1);
+    /* Opening it for writing moves it into memory. */
+    const long opened = open_path(from, O_RDWR);
+    RAW(close, opened);
+    const long recorded = opened < 0 ? opened : record_change(to, WRITTEN, change_of(from)->descriptor);
+    return recorded < 0 || keep ? recorded : record_change(from, REMOVED, -1);
 }
 
 /* Returns the last part of `path` if it is directly inside `folder`. */
@@ -198,8 +147,9 @@ static const char *name_inside(const char *folder, const char *path) {
 }
 
 static bool is_changed(const char *folder, const char *name) {
-    for (unsigned at = 0; at < change_count && at < CHANGES_MAX; at++) {
-        const char *changed = changes[at].kind == UNUSED ? NULL : name_inside(folder, changes[at].path);
+    const struct change *change;
+    for (unsigned at = 0; (change = change_at(at)); at++) {
+        const char *changed = change->kind == UNUSED ? NULL : name_inside(folder, change->path);
         if (changed && strcmp(changed, name) == 0) return true;
     }
     return false;
@@ -220,8 +170,8 @@ long list_folder(int descriptor, char *entries, size_t size) {
         }
         if (kept) return kept;
     }
-    while (listed == 0 && folder->changes_listed < change_count && folder->changes_listed < CHANGES_MAX) {
-        const struct change *change = &changes[folder->changes_listed++];
+    while (listed == 0 && change_at(folder->changes_listed)) {
+        const struct change *change = change_at(folder->changes_listed++);
         const char *name = change->kind == WRITTEN || change->kind == FOLDER ? name_inside(folder->path, change->path) : NULL;
         if (!name) continue;
         if (size < sizeof(struct dirent64)) return -EINVAL;

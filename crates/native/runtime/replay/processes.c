@@ -12,13 +12,13 @@ static long answer_fork(const struct call *call) {
     /* A child that borrows its parent's memory could only run another program, which none may. */
     if (!plain && call->args[0] & CLONE_VM) return -EACCES;
     const uint64_t ordinal = __atomic_add_fetch(&world->forks, 1, __ATOMIC_RELAXED);
-    if (replaying) share_memory_again();
+    if (replaying) share_memory_again(), share_changes();
     const int child = virtual_process + ++forks;
     long result;
     /* A signal can interrupt the wait for the supervisor's consent. */
     do result = plain ? RAW(clone, SIGCHLD) : pass_on(call);
     while (result == -EINTR);
-    if (result == 0) virtual_process = child, waiting_for_client = false;
+    if (result == 0) virtual_process = child, waiting_for_client = false, cancel_alarm();
     if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
     return result;
 }

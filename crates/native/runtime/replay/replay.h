@@ -86,6 +86,8 @@ int hide(long descriptor);
 void enter_world(int descriptor);
 /* Returns `result`, or ends the process with a message if it is an error. */
 long must(long result, const char *action);
+/* Ends the replay, which then abstains, because the library can no longer imitate a real machine. */
+_Noreturn void give_up(const char *action);
 
 /* ---- start.c */
 
@@ -118,8 +120,9 @@ struct timespec timespec_of(uint64_t ns);
 /* Asks the supervisor for WAKE_SIGNAL at that uptime. */
 void wake_at(uint64_t deadline_ns);
 long sleep_until(uint64_t deadline_ns);
-/* Makes the timer descriptors that are due readable. */
+/* Makes the timer descriptors that are due readable, and rings the alarm if that is due. */
 void fire_timers(void);
+void cancel_alarm(void);
 
 /* ---- sockets.c */
 
@@ -153,10 +156,29 @@ long rename_path(const char *from, const char *to, bool keep);
 long list_folder(int descriptor, char *entries, size_t size);
 long change_folder(const char *path);
 const char *current_folder(void);
+
+/* ---- changes.c */
+
+enum { NAME_BYTES = 256 };
+
+struct change {
+    enum change_kind { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
+    int descriptor; /* For a written file, one from `store_file`. */
+    char path[NAME_BYTES];
+};
+
+/* Both return null if there is no such change. */
+struct change *change_at(unsigned position);
+struct change *change_of(const char *path);
+long record_change(const char *path, enum change_kind kind, int descriptor);
 /* Opens the file behind `descriptor` again, with an offset of its own. */
 long reopen(long descriptor, int flags);
-/* Returns a file in memory with the contents of `descriptor`. */
+/* Returns a file in memory with the contents of `descriptor`, or an empty one if that is negative. */
 long copy_file(long descriptor);
+/* The same, for a file that is to be recorded as a change. */
+int store_file(long descriptor);
+/* Lets the processes that this replay is about to fork see each other's changes. */
+void share_changes(void);
 
 /* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
 

@@ -78,20 +78,35 @@ static struct timer *timer_of(int descriptor) {
     return NULL;
 }
 
-void fire_timers(void) {
+static struct timer alarm_timer = {.deadline_ns = NEVER};
+
+void cancel_alarm(void) { alarm_timer.deadline_ns = NEVER; }
+
+/* Returns how many times the timer has come due since the last call. Several threads may call it at once. */
+static uint64_t take_expiries(struct timer *timer) {
     const uint64_t now = uptime_ns();
-    for (unsigned at = 0; at < timer_count && at < TIMERS_MAX; at++) {
-        struct timer *timer = &timers[at];
-        uint64_t deadline = __atomic_load_n(&timer->deadline_ns, __ATOMIC_RELAXED);
-        if (timer->copy && deadline <= now) {
-            const uint64_t expiries = timer->interval_ns ? 1 + (now - deadline) / timer->interval_ns : 1;
-            const uint64_t next = timer->interval_ns ? deadline + expiries * timer->interval_ns : NEVER;
-            if (__atomic_compare_exchange_n(&timer->deadline_ns, &deadline, next, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED))
-                RAW(write, timer->copy, &expiries, sizeof expiries);
-        }
-        /* The thread that set the timer may have ended by then. */
-        if (timer->copy) wake_threads_at(timer->deadline_ns, UINT64_MAX);
+    uint64_t deadline = __atomic_load_n(&timer->deadline_ns, __ATOMIC_RELAXED);
+    uint64_t expiries = 0;
+    if (deadline <= now) {
+        expiries = timer->interval_ns ? 1 + (now - deadline) / timer->interval_ns : 1;
+        const uint64_t next = timer->interval_ns ? deadline + expiries * timer->interval_ns : NEVER;
+        if (!__atomic_compare_exchange_n(&timer->deadline_ns, &deadline, next, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED))
+            expiries = 0;
     }
+    /* The thread that set the timer may have ended by then. */
+    wake_threads_at(timer->deadline_ns, UINT64_MAX);
+    return expiries;
+}
+
+void fire_timers(void) {
+    for (unsigned at = 0; at < timer_count && at < TIMERS_MAX; at++) {
+        const uint64_t expiries = timers[at].copy ? take_expiries(&timers[at]) : 0;
+        if (expiries) RAW(write, timers[at].copy, &expiries, sizeof expiries);
+    }
+    if (!take_expiries(&alarm_timer)) return;
+    RAW(kill, RAW(getpid), SIGALRM);
+    /* The wait that this thread is in must report the interruption, as it would for any signal. */
+    wakes--;
 }
 
 static long answer_timerfd_create(const struct call *call) {
@@ -117,6 +132,13 @@ static long get_timer(const struct timer *timer, struct itimerspec *setting) {
     return 0;
 }
 
+static void set_timer(struct timer *timer, struct itimerspec setting, bool absolute) {
+    const bool armed = setting.it_value.tv_sec || setting.it_value.tv_nsec;
+    timer->interval_ns = setting.it_interval.tv_sec * SECOND_NS + setting.it_interval.tv_nsec;
+    timer->deadline_ns = deadline_of(armed ? &setting.it_value : NULL, timer->clock, absolute);
+    fire_timers();
+}
+
 static long answer_timerfd_gettime(const struct call *call) {
     return get_timer(timer_of((int)call->args[0]), (struct itimerspec *)call->args[1]);
 }
@@ -128,10 +150,28 @@ static long answer_timerfd_settime(const struct call *call) {
     uint64_t expiries;
     const struct iovec unread = {&expiries, sizeof expiries};
     RAW(preadv2, timer->copy, &unread, 1, -1, 0, RWF_NOWAIT);
-    const bool armed = setting.it_value.tv_sec || setting.it_value.tv_nsec;
-    timer->interval_ns = setting.it_interval.tv_sec * SECOND_NS + setting.it_interval.tv_nsec;
-    timer->deadline_ns = deadline_of(armed ? &setting.it_value : NULL, timer->clock, call->args[1] & TFD_TIMER_ABSTIME);
-    fire_timers();
+    set_timer(timer, setting, call->args[1] & TFD_TIMER_ABSTIME);
+    return 0;
+}
+
+static long answer_alarm(const struct call *call) {
+    struct itimerspec before;
+    get_timer(&alarm_timer, &before);
+    set_timer(&alarm_timer, (struct itimerspec){.it_value = {(unsigned)call->args[0], 0}}, false);
+    return before.it_value.tv_sec + (before.it_value.tv_nsec > 0);
+}
+
+/* Timers that count processor time never ring. Only profilers and watchdogs use them. */
+static long answer_setitimer(const struct call *call) {
+    const struct itimerval given = call->args[1] ? *(struct itimerval *)call->args[1] : (struct itimerval){0};
+    struct itimerval *before = (struct itimerval *)call->args[2];
+    struct itimerspec setting = {0};
+    if ((int)call->args[0] == ITIMER_REAL) get_timer(&alarm_timer, &setting);
+    if (before) TIMESPEC_TO_TIMEVAL(&before->it_value, &setting.it_value);
+    if (before) TIMESPEC_TO_TIMEVAL(&before->it_interval, &setting.it_interval);
+    TIMEVAL_TO_TIMESPEC(&given.it_value, &setting.it_value);
+    TIMEVAL_TO_TIMESPEC(&given.it_interval, &setting.it_interval);
+    if ((int)call->args[0] == ITIMER_REAL) set_timer(&alarm_timer, setting, false);
     return 0;
 }
 
@@ -140,11 +180,7 @@ const struct diversion timer_calls[] = {
     {.number = SYS_timerfd_create, answer_timerfd_create},
     {.number = SYS_timerfd_settime, answer_timerfd_settime},
     {.number = SYS_timerfd_gettime, answer_timerfd_gettime},
-    /* Alarms never ring. Servers use them as watchdogs. */
-    {.number = SYS_alarm, succeed},
-    {.number = SYS_setitimer, succeed},
-    {.number = SYS_timer_create, succeed},
-    {.number = SYS_timer_settime, succeed},
-    {.number = SYS_timer_delete, succeed},
+    {.number = SYS_alarm, answer_alarm},
+    {.number = SYS_setitimer, answer_setitimer},
     {0},
 };

@@ -72,8 +72,10 @@ fn connections_share_the_server_and_keep_their_order() {
 #[test]
 fn the_processes_of_one_replay_share_memory_and_files() {
     let server = Running::shaped("forks");
-    // They share the mapping, the log, the counter, the pipe and the offset. New names are private.
-    assert!(server.plays(&[open(1), data(1, "leave"), open(2), data(2, "traces 5")]));
+    assert!(server.plays(&[open(1), data(1, "leave"), open(2), data(2, "traces 9")]));
+    assert!(server.plays(&[open(2), open(1), data(1, "leave"), close(1), data(2, "traces 9")]));
+    assert!(!server.trips("touch 32"));
+    assert_eq!(server.request("touch 33"), Verdict::Abstained(Abstention::Inconclusive));
 }
 
 #[test]
@@ -108,6 +110,13 @@ fn time_passes_only_in_pauses_and_briefly_at_the_end() {
         Event::Pause { ns: u64::MAX },
         Event::Pause { ns: u64::MAX }
     ]));
+}
+
+#[test]
+fn an_alarm_rings_in_virtual_time() {
+    let server = Running::shaped("epoll");
+    assert!(!server.plays(&[open(0), data(0, "alarm 60"), pause_seconds(50)]));
+    assert!(server.plays(&[open(0), data(0, "alarm 60"), pause_seconds(60)]));
 }
 
 #[test]

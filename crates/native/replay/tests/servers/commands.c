@@ -3,6 +3,7 @@
 #include "server.h"
 
 #include <dirent.h>
+#include <signal.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
@@ -142,6 +143,14 @@ static void forge(uint64_t site, uint64_t extent) {
     report(&(struct cordon_fault){.kind = CORDON_BOUNDS, .site = site, .extent = extent, .write = 1});
 }
 
+static volatile sig_atomic_t rang;
+static void on_alarm(int signal) { rang = signal; }
+
+static void touch_files(long count) {
+    char path[32];
+    while (count--) snprintf(path, sizeof path, "/tmp/%ld", count), close(creat(path, 0600));
+}
+
 static bool condition(const char *name, const char *argument, long number) {
     char bytes[4] = {0};
     if (!strcmp(name, "boom")) return true;
@@ -151,6 +160,7 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "after")) return time(NULL) >= number;
     if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
     if (!strcmp(name, "dial")) return back_end_says_boom();
+    if (!strcmp(name, "alarm")) return signal(SIGALRM, on_alarm), alarm(number), sleep(1000) && rang;
     if (!strcmp(name, "forks")) return count_forks() > number;
     if (!strcmp(name, "escapes")) return count_escapes(argument) > 0;
     return false;
@@ -164,6 +174,7 @@ void run_command(char *line) {
     if (!strcmp(line, "other")) other_overflow();
     if (!strcmp(line, "peek")) over_read(number);
     if (!strcmp(line, "far")) far_write(number);
+    if (!strcmp(line, "touch")) touch_files(number);
     if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "leave")) leave_traces();

@@ -1,0 +1,97 @@
+/* The changes that the server has made to its files.
+ *
+ * A file that is written lives in memory, and a fork of the snapshot copies it. So nothing reaches the
+ * disk, no replay sees another's writes, and no mount namespace is needed. */
+#include "replay.h"
+
+#include <sys/mman.h>
+
+enum { CHANGES_MAX = 1024, SHARED_FILES_MAX = 32 };
+
+static struct table {
+    unsigned count;
+    /* A descriptor is valid in every process of a replay only if it was made before they parted. */
+    unsigned spare_files_taken;
+    int spare_files[SHARED_FILES_MAX];
+    struct change changes[CHANGES_MAX];
+} own_table, *table = &own_table;
+
+static bool is_shared(void) { return table != &own_table; }
+
+struct change *change_at(unsigned position) {
+    return position < table->count && position < CHANGES_MAX ? &table->changes[position] : NULL;
+}
+
+struct change *change_of(const char *path) {
+    struct change *change;
+    for (unsigned at = 0; (change = change_at(at)); at++)
+        if (change->kind != UNUSED && strcmp(change->path, path) == 0) break;
+    return change;
+}
+
+static void release(int descriptor) {
+    const struct change *change;
+    for (unsigned at = 0; (change = change_at(at)); at++)
+        if (change->kind == WRITTEN && change->descriptor == descriptor) return;
+    if (!is_shared()) RAW(close, descriptor);
+}
+
+long record_change(const char *path, enum change_kind kind, int descriptor) {
+    struct change *change = change_of(path);
+    if (!change) {
+        if (strlen(path) >= NAME_BYTES) return release(descriptor), -ENAMETOOLONG;
+        change = change_at(__atomic_fetch_add(&table->count, 1, __ATOMIC_RELAXED));
+        if (!change) give_up("change so many files");
+        memcpy(change->path, path, strlen(path) + 1);
+    }
+    const int replaced = change->kind == WRITTEN ? change->descriptor : -1;
+    change->descriptor = descriptor;
+    change->kind = kind;
+    if (replaced >= 0) release(replaced);
+    return 0;
+}
+
+long reopen(long descriptor, int flags) {
+    char path[64];
+    const int kept = O_ACCMODE | O_APPEND | O_NONBLOCK | O_CLOEXEC;
+    return RAW(openat, AT_FDCWD, numbered(path, "/proc/self/fd/", descriptor), flags & kept);
+}
+
+static void copy_contents(long from, long to) {
+    if (from < 0) return;
+    const long source = reopen(from, O_RDONLY);
+    off_t start = 0;
+    /* Holes are skipped, because servers make large empty files for their logs and databases. */
+    while ((start = RAW(lseek, source, start, SEEK_DATA)) >= 0) {
+        RAW(lseek, to, start, SEEK_SET);
+        if (RAW(sendfile, to, source, &start, RAW(lseek, source, start, SEEK_HOLE) - start) <= 0) break;
+    }
+    RAW(ftruncate, to, RAW(lseek, source, 0, SEEK_END));
+    RAW(close, source);
+}
+
+long copy_file(long descriptor) {
+    long copy;
+    /* A signal can interrupt the wait for the supervisor's consent. */
+    do copy = RAW(memfd_create, "file", MFD_CLOEXEC);
+    while (copy == -EINTR);
+    copy_contents(descriptor, must(copy, "make so many files"));
+    return copy;
+}
+
+int store_file(long descriptor) {
+    if (!is_shared()) return (int)must(hide(copy_file(descriptor)), "keep so many files");
+    const unsigned spare = __atomic_fetch_add(&table->spare_files_taken, 1, __ATOMIC_RELAXED);
+    if (spare >= SHARED_FILES_MAX) give_up("share so many files");
+    copy_contents(descriptor, table->spare_files[spare]);
+    return table->spare_files[spare];
+}
+
+void share_changes(void) {
+    if (is_shared()) return;
+    const long address = RAW(mmap, NULL, sizeof *table, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    struct table *shared = (struct table *)must(address, "share its files");
+    for (size_t at = 0; at < SHARED_FILES_MAX; at++) shared->spare_files[at] = store_file(-1);
+    for (const struct change *change; (change = change_at(shared->count));) shared->changes[shared->count++] = *change;
+    table = shared;
+}
