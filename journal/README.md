@@ -66,6 +66,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Upgrades](upgrades.md): each known bug is proved again on a new build before that build is active.
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
+- [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
 
 ## Real programs
@@ -150,6 +151,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
+| replay-1 | [A raw request that faults only after a long wait replays as clean](bug-long-wait.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |

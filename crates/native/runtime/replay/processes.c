@@ -6,11 +6,17 @@
 
 void set_signal_mask(uint64_t mask) { RAW(rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask); }
 
+static long answer_execve(const struct call *call) {
+    (void)call;
+    tell(MESSAGE_EXEC, 0, 0, -1);
+    return -EACCES;
+}
+
 static long answer_fork(const struct call *call) {
     static int forks;
     const bool plain = call->number != SYS_clone;
     /* A child that borrows its parent's memory could only run another program, which none may. */
-    if (!plain && call->args[0] & CLONE_VM) return -EACCES;
+    if (!plain && call->args[0] & CLONE_VM) return answer_execve(call);
     const uint64_t ordinal = __atomic_add_fetch(&world->forks, 1, __ATOMIC_RELAXED);
     if (replaying) share_memory_again(), share_changes();
     const int child = virtual_process + ++forks;
@@ -38,11 +44,6 @@ EXPORTED pid_t fork(void) {
     const uint64_t deadline = uptime_ns() + SECOND_NS / 1000;
     while (child > 0 && !replaying && sleep_until(deadline) == -EINTR) {}
     return child;
-}
-
-static long answer_execve(const struct call *call) {
-    (void)call;
-    return -EACCES;
 }
 
 static long real_process(int process) { return process == virtual_process ? RAW(getpid) : process; }

@@ -1,5 +1,6 @@
 /* What the replay library and its supervisor say to each other. `sandbox/wire.rs` in the crate
- * `cordon-replay` has the same layouts. */
+ * `cordon-replay` has the same layouts. A bundle carries its own copy of the library, so a change here
+ * needs a new version of the bundle's format. */
 #ifndef CORDON_REPLAY_WIRE_H
 #define CORDON_REPLAY_WIRE_H
 
@@ -25,11 +26,12 @@ enum message_kind {
     MESSAGE_EXITED = 10,   /* The program has ended, with the wait status `number`. */
     MESSAGE_FORKED = 11,   /* The process `number` came from fork `id` of start-up. */
     MESSAGE_LOOSE_END = 12, /* Carries the end of a pipe or a pair that only another process had. */
+    MESSAGE_EXEC = 13,      /* The server tried to run another program. */
     /* From the supervisor. */
-    MESSAGE_START = 13, /* Carries the settings, the world, and the Landlock rules for replays. */
-    MESSAGE_FORK = 14,  /* Carries a new replay's channel and world. `id` names the replay. */
-    MESSAGE_END = 15,   /* The replay `id` is over. */
-    MESSAGE_ARM = 16,   /* Carries a world with the names that later replays are to arm. */
+    MESSAGE_START = 14, /* Carries the settings, the world, and the Landlock rules for replays. */
+    MESSAGE_FORK = 15,  /* Carries a new replay's channel and world. `id` names the replay. */
+    MESSAGE_END = 16,   /* The replay `id` is over. */
+    MESSAGE_ARM = 17,   /* Carries a world with the names that later replays are to arm. */
 };
 
 struct message {

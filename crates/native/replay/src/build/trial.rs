@@ -105,7 +105,7 @@ impl Lessons {
     ) -> Result<(), Error> {
         let name = format!("benign/{}", path.file_name().unwrap_or_default().display());
         let why = match (outcome.stop, outcome.heard.faults.last()) {
-            (None, _) => None,
+            (None, _) => outcome.heard.tried_exec.then_some("it needs another program"),
             (Some(Stop::Failed(cause)), _) => return Err(cause.into()),
             (Some(Stop::Faulted), Some(fault)) if is_known(bundle, fault) => {
                 let what = describe(bundle, fault);

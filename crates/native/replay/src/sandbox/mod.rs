@@ -215,7 +215,9 @@ fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
     let faults: Vec<_> = heard.faults.iter().copied().filter(|it| !is_tolerated(it)).collect();
     match stop {
         _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
-        None if outcome.called_for_help => Verdict::Abstained(Abstention::Inconclusive),
+        None if outcome.called_for_help || heard.tried_exec => {
+            Verdict::Abstained(Abstention::Inconclusive)
+        }
         // Far accesses alone are as good as clean to most callers, so the replay must have finished.
         None if !faults.is_empty() => Verdict::Faulted(faults),
         None => Verdict::Clean,

@@ -68,6 +68,8 @@ pub struct Heard {
     pub forks: BTreeMap<i32, u64>,
     pub frozen: bool,
     pub plaintext: bool,
+    /// Whether a request made the server try to run another program, which the sandbox refuses.
+    pub tried_exec: bool,
     pub exit_status: Option<i32>,
     /// The end of what start-up printed.
     pub output: Vec<u8>,
@@ -253,6 +255,7 @@ impl Watch {
             (Kind::Fault, _) => return self.hear_fault(Fault::decode(&fault), number != 0),
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
+            (Kind::Exec, _) => self.heard.tried_exec |= !trusted,
             (Kind::Plaintext, _) => self.heard.plaintext = true,
             (Kind::Listener, _) => add(&mut self.peers.listeners),
             (Kind::Datagrams, _) => add(&mut self.peers.datagram_sockets),

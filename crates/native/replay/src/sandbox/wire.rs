@@ -38,6 +38,7 @@ pub enum Kind {
     Exited,
     Forked,
     LooseEnd,
+    Exec,
     Start,
     Fork,
     End,

@@ -147,6 +147,8 @@ fn a_replay_that_runs_away_or_ends_abstains_and_leaves_the_snapshot_whole() {
     assert_eq!(server.request("hog"), OVER_BUDGET);
     assert_eq!(server.request("fill"), OVER_BUDGET);
     assert_eq!(server.request("exit"), INCONCLUSIVE);
+    assert_eq!(server.request("run true"), INCONCLUSIVE);
+    assert!(server.trips("run true\nboom"));
     assert_eq!(server.request("abort"), INCONCLUSIVE);
     assert!(server.trips("forks 200") && !server.trips("forks 256"));
     assert!(server.trips("traces 0"));

@@ -99,7 +99,6 @@ fn a_large_write_arrives_whole_and_a_huge_one_arrives_at_all() {
 fn time_passes_only_in_pauses_and_briefly_at_the_end() {
     let server = Running::shaped("pool");
     assert!(server.trips("wait 300\nboom"));
-    assert!(!server.trips("wait 30000\nboom"));
     let waiting = [open(0), data(0, "wait 30000\nboom"), pause_seconds(10), pause_seconds(10)];
     assert!(!server.plays(&waiting));
     assert!(server.plays(&[&waiting[..], &[pause_seconds(10)]].concat()));

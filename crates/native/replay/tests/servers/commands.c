@@ -181,6 +181,7 @@ void run_command(char *line) {
     if (!strcmp(line, "wait")) wait_ms(number);
     if (!strcmp(line, "forge")) forge(number, 1);
     if (!strcmp(line, "fingerprint")) forge(number, fingerprint());
+    if (!strcmp(line, "run") && system(argument) == 0) abort();
     if (!strcmp(line, "exit")) exit(0);
     if (!strcmp(line, "abort")) abort();
     if (!strcmp(line, "spin-in-child") && fork() > 0) return;
