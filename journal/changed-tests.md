@@ -585,5 +585,6 @@ The mended `joined_is_enrolled` is this reader's own change. Another reader acce
 | `cases/server.c` was overwritten | **A test was broken by accident. Undone** |
 | `health.md` ignored the exit status of `cordon status` with a failing disk | **Tightened** |
 
-Three changes are this reader's own, and nobody else has read them. `dashboard.md` waits for the drill before it looks at the page. The audit's `verified` accepts any key that the log has given a reporter, and not only the roster's.
+Four changes are this reader's own, and nobody else has read them. The simulator excuses a removed host's detections once more before it judges them, because `kept` now comes 4 s late.
+`dashboard.md` waits for the drill before it looks at the page. The audit's `verified` accepts any key that the log has given a reporter, and not only the roster's.
 `session_keeps_retired_build.py` failed its control on 388460d0 too, because the active build's copies in memory count as deleted files. It now allows as many as one build has.

@@ -226,7 +226,7 @@ impl RandomRun {
             && (0..world.homes.len() as u32).map(HostId).filter(counts).count() <= world.plan.f()
     }
 
-    /// It is the operator's tool that waits for a leaver's detections, and that is not simulated.
+    /// A detection that is only kept is lost if its host is removed before the bug is confirmed.
     pub(super) fn excuse_leavers(&mut self) {
         let leavers = self.hardships.iter().flat_map(|it| &it.leavers);
         leavers.for_each(|&host| self.world.checker.excuse(host));
@@ -236,7 +236,9 @@ impl RandomRun {
     pub(super) fn keep_promises(&mut self) -> Verdict {
         let (Some(_), world) = (&self.hardships, &mut self.world) else { return Ok(()) };
         world.run_until(RECOVERY, |world| world.checker.broken_promise().is_none())?;
-        world.checker.broken_promise().map_or(Ok(()), |(host, signature, height)| {
+        // A host that has missed its own removal says `Kept` 4 s after the detection.
+        self.excuse_leavers();
+        self.world.checker.broken_promise().map_or(Ok(()), |(host, signature, height)| {
             let bug = sandbox::number(signature);
             let how = format!("h{host} took bug {bug} at #{height}, and no later block has it");
             Err(Promise::Progress.broken(how))
