@@ -78,3 +78,32 @@ fn old_evidence_is_judged_by_the_seats_and_keys_of_its_day() {
     assert!(good.backs_the_log(&chain) && !good.is_sealed(&chain));
     assert!(!bad.backs_the_log(&chain));
 }
+
+/// An open bug: see `testing/known-bugs/README.md`.
+mod known_bugs {
+    use super::*;
+
+    /// Whether reports from members of both committees back a signature that the second has ordered.
+    fn members_back_it(ordered_by_first: &[Entry]) -> bool {
+        let mut chain = chain(4, 1, 20, 0);
+        if !ordered_by_first.is_empty() {
+            append(&mut chain, ordered_by_first);
+        }
+        let outgoing = chain.committee().hosts().next().unwrap();
+        draw(&mut chain);
+        let accepted = acceptances(&chain);
+        append(&mut chain, &accepted);
+        let sitting = chain.committee().hosts().find(|&host| host != outgoing).unwrap();
+        let bad = candidate(&chain, &[outgoing.min(sitting).0, outgoing.max(sitting).0]);
+        assert!(chain.committee().epoch() == Epoch(1) && bad.check_reporters(&chain).is_err());
+        append(&mut chain, &[Entry::Signature(signature(1))]);
+        bad.backs_the_log(&chain)
+    }
+
+    #[test]
+    #[should_panic(expected = "committee-70: members' reports pass as evidence")]
+    fn old_evidence_needs_ordinary_reporters_even_after_a_term_with_no_signature() {
+        assert!(!members_back_it(&[Entry::Signature(signature(2))]), "the control");
+        assert!(!members_back_it(&[]), "committee-70: members' reports pass as evidence");
+    }
+}
