@@ -14,7 +14,7 @@ use crate::arming::Table;
 use crate::fault::Fault;
 use crate::transcript::TRANSCRIPT_BYTES_MAX;
 
-/// The longest frame. Only a table or a report comes near it.
+/// The longest frame. Only a table or a transcript comes near it.
 pub const FRAME_BYTES_MAX: usize = TRANSCRIPT_BYTES_MAX + 1024;
 /// The most counts in one message.
 pub const COUNTS_MAX: usize = 256;
@@ -102,12 +102,10 @@ pub struct Armed {
 pub enum ToAgent {
     Armed(Armed),
     Counts(Vec<Count>),
-    /// A fault with no signature, and the server's recent input. The sidecar sends no other report
-    /// until it has [`ToSidecar::Answer`].
-    Report {
-        fault: Fault,
-        transcript: Bytes,
-    },
+    /// A fault with no signature. The sidecar sends no other report until it has [`ToSidecar::Answer`].
+    Report(Fault),
+    /// The server's recent input, in answer to [`ToSidecar::WantTranscript`].
+    Transcript(Bytes),
     /// The server has ended. If the socket closes without this, the sidecar was killed.
     Ended,
 }
@@ -116,6 +114,8 @@ pub enum ToAgent {
 pub enum ToSidecar {
     /// The whole table, and whether the fleet has chosen this server as a detector.
     Table { table: Table, chosen: bool },
+    /// The report's turn has come. Its transcript waits for this, so that it holds up no other message.
+    WantTranscript,
     /// The agent has dealt with the report, and says whether a signature may follow.
     Answer { submitted: bool },
 }

@@ -77,7 +77,8 @@ struct cordon_mailbox {
     _Atomic uint32_t forks;
     _Atomic int32_t pids[CORDON_PIDS];
     struct cordon_report reports[CORDON_REPORTS];
-    uint8_t unused[3632];
+    _Atomic uint64_t holds_paid_at_ns;
+    uint8_t unused[3624];
     struct cordon_tally tallies[CORDON_TALLIES];
     uint8_t transcripts[CORDON_REPORTS][CORDON_TRANSCRIPT_BYTES_MAX];
 };

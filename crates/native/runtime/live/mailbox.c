@@ -13,6 +13,9 @@
 enum { SECOND_NS = 1000000000 };
 /* The fleet promises to confirm a signature within a second. */
 static const uint64_t HOLD_NS = SECOND_NS;
+/* One request can trip dozens of names. So beyond its first second, a server spends at most a tenth of its
+ * time in holds. A hold that could last less than a tenth of a second is saved for later. */
+static const uint64_t HOLD_COST = 10, HOLD_MIN_NS = SECOND_NS / 10;
 /* A fault that could not be reproduced is reported again, since other input may reproduce it. */
 static const uint64_t REPORT_AGAIN_NS = 2ULL * SECOND_NS;
 
@@ -88,15 +91,25 @@ void cordon_report(const struct cordon_fault *fault) {
     tally->report_after_ns = 0;
 }
 
-/* Every thread that meets the name during its hold waits for the same deadline. The sidecar moves the
- * deadline into the past if the agent says that no signature is coming. */
-bool cordon_hold(const struct cordon_fault *fault, uint64_t generation) {
-    struct cordon_tally *tally = tally_of(fault);
-    if (!tally) return false;
-    uint64_t never_held = 0;
-    if (cordon_mailbox->linked && tally->hold_until_ns == 0) {
-        atomic_compare_exchange_strong(&tally->hold_until_ns, &never_held, now_ns() + HOLD_NS);
-    }
+/* Sets the name's deadline, unless another thread has just done so. */
+static void begin_hold(struct cordon_tally *tally, uint64_t now) {
+    uint64_t never_held = 0, paid_at = cordon_mailbox->holds_paid_at_ns;
+    uint64_t spent = paid_at > now ? (paid_at - now) / HOLD_COST : 0;
+    if (!cordon_mailbox->linked || spent + HOLD_MIN_NS > HOLD_NS) return;
+    atomic_compare_exchange_strong(&tally->hold_until_ns, &never_held, now + HOLD_NS - spent);
+}
+
+static void pay_for_hold(uint64_t began) {
+    uint64_t now = now_ns(), paid_at = cordon_mailbox->holds_paid_at_ns, later = 0;
+    do {
+        later = (paid_at > began ? paid_at : began) + (now - began) * HOLD_COST;
+        /* Many threads may have been held at once, but the debt is never more than one whole hold's. */
+        if (later > now + HOLD_NS * HOLD_COST) later = now + HOLD_NS * HOLD_COST;
+    } while (!atomic_compare_exchange_weak(&cordon_mailbox->holds_paid_at_ns, &paid_at, later));
+}
+
+/* Returns whether the table has changed. */
+static bool wait_for_answer(const struct cordon_tally *tally, uint64_t generation) {
     for (;;) {
         uint32_t answers = cordon_mailbox->answers;
         uint64_t now = now_ns(), until = tally->hold_until_ns;
@@ -106,4 +119,17 @@ bool cordon_hold(const struct cordon_fault *fault, uint64_t generation) {
                                 .tv_nsec = (long)((until - now) % SECOND_NS)};
         kernel(SYS_futex, (long)&cordon_mailbox->answers, FUTEX_WAIT, answers, (long)&left);
     }
+}
+
+/* Every thread that meets the name during its hold waits for the same deadline. The sidecar moves the
+ * deadline into the past if the agent says that no signature is coming. */
+bool cordon_hold(const struct cordon_fault *fault, uint64_t generation) {
+    struct cordon_tally *tally = tally_of(fault);
+    if (!tally) return false;
+    uint64_t began = now_ns();
+    if (tally->hold_until_ns == 0) begin_hold(tally, began);
+    if (tally->hold_until_ns <= began) return cordon_table->generation != generation;
+    bool has_changed = wait_for_answer(tally, generation);
+    pay_for_hold(began);
+    return has_changed;
 }

@@ -69,7 +69,8 @@ pub struct Tally {
     key: AtomicU64,
     /// When the name's one hold ends, on the monotonic clock. It is 0 until that begins.
     pub hold_until_ns: AtomicU64,
-    report_after_ns: AtomicU64,
+    /// The earliest time for the name's next report.
+    pub report_after_ns: AtomicU64,
     pub fault: SharedBytes<FAULT_BYTES>,
     /// The start of a `struct sockaddr`.
     pub client: SharedBytes<32>,
@@ -101,7 +102,9 @@ pub struct MailboxFile {
     pub forks: AtomicU32,
     pub pids: [AtomicI32; PIDS],
     pub reports: [Report; REPORTS],
-    unused: SharedBytes<3632>,
+    /// When the server will again have a whole second to spend on holds.
+    holds_paid_at_ns: AtomicU64,
+    unused: SharedBytes<3624>,
     pub tallies: [Tally; TALLIES],
     pub transcripts: [SharedBytes<TRANSCRIPT_BYTES_MAX>; REPORTS],
 }
@@ -182,7 +185,8 @@ mod tests {
             .chain(offsets!("cordon_tally", Tally: client, counts, has_fault))
             .chain(offsets!("cordon_report", Report: state, tally, length, fault))
             .chain(offsets!("cordon_mailbox", MailboxFile: doorbell, answers, linked, forks, pids))
-            .chain(offsets!("cordon_mailbox", MailboxFile: reports, tallies, transcripts));
+            .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns))
+            .chain(offsets!("cordon_mailbox", MailboxFile: tallies, transcripts));
         let mut source = "#include \"cordon_runtime.h\"\n#include \"cordon_shared.h\"\n".to_owned();
         source
             .extend(equalities.map(|(c, rust)| format!("_Static_assert({c} == {rust}, \"\");\n")));

@@ -12,9 +12,11 @@
 
 mod layout;
 mod mailbox;
+mod priority;
 mod run;
 mod sidecar;
 mod table;
 
+pub use priority::wake_promptly;
 pub use run::Run;
 pub use sidecar::Sidecar;

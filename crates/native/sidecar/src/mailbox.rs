@@ -18,6 +18,7 @@ use rustix::fs::{FallocateFlags, SealFlags, fallocate, fcntl_add_seals};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use rustix::thread::futex;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::layout::{FREE, MailboxFile, Mapped, OUTCOMES, PIDS, READY, REPORTS, TALLIES};
 
@@ -136,10 +137,13 @@ impl Mailbox {
         read.map_or_else(|_| Bytes::new(), |()| transcript.into())
     }
 
-    /// Ends the hold of the fault that is reported in `slot`.
-    pub fn release(&self, slot: usize) {
-        let tally = self.shared.reports[slot].tally.load(SeqCst) as usize;
-        self.shared.tallies[tally % TALLIES].hold_until_ns.store(1, SeqCst);
+    /// Ends the hold of the fault that is reported in `slot`, and has its next report wait for `pause`.
+    pub fn release(&self, slot: usize, pause: Duration) {
+        let index = self.shared.reports[slot].tally.load(SeqCst) as usize;
+        let tally = &self.shared.tallies[index % TALLIES];
+        let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+        tally.report_after_ns.fetch_max((now + pause).as_nanos() as u64, SeqCst);
+        tally.hold_until_ns.store(1, SeqCst);
         self.wake_held();
     }
 

@@ -26,7 +26,9 @@ const RECONNECT_EVERY: Duration = Duration::from_millis(50);
 /// How often the counts are sent, if the doorbell does not ring.
 const TICK: Duration = Duration::from_secs(1);
 /// A server that rings all the time gets no more of the sidecar's time, or the agent's, than this allows.
-const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(5);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(1);
+/// A name whose report came to nothing waits this many times as long as that took, to leave time for others.
+const FUTILE_REPORT_BACKOFF: u32 = 3;
 /// A report that takes this long to write belongs to a worker that has died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// How long the sidecar outlives its server, if that is needed to deliver the server's last reports.
@@ -59,8 +61,9 @@ struct State {
 struct Connection {
     stream: Arc<UnixStream>,
     told: Option<Armed>,
-    /// The slot of the report that the agent has yet to answer.
-    reporting: Option<usize>,
+    /// The slot of the report that the agent has yet to answer, and when it was sent.
+    reporting: Option<(usize, Instant)>,
+    wants_transcript: bool,
 }
 
 impl Sidecar {
@@ -175,6 +178,7 @@ impl Shared {
     }
 
     fn follow_agent(&self, mut stream: Option<Arc<UnixStream>>) {
+        crate::wake_promptly();
         loop {
             if let Some(stream) = stream {
                 while self.receive(&stream).is_ok() {}
@@ -196,17 +200,26 @@ impl Shared {
         let state = &mut *self.state();
         let connection = state.connection.get_or_insert_with(|| {
             self.mailbox.set_linked(true);
-            Connection { stream: stream.clone(), told: None, reporting: None }
+            Connection {
+                stream: stream.clone(),
+                told: None,
+                reporting: None,
+                wants_transcript: false,
+            }
         });
         match message {
             ToSidecar::Table { table, chosen } => {
                 (state.table, state.chosen) = (table.after(&state.table), chosen);
                 self.publish(state);
             }
+            ToSidecar::WantTranscript => {
+                connection.wants_transcript = true;
+                self.mailbox.ring();
+            }
             ToSidecar::Answer { submitted } => {
-                let slot = connection.reporting.take().ok_or(io::ErrorKind::InvalidData)?;
+                let (slot, sent) = connection.reporting.take().ok_or(io::ErrorKind::InvalidData)?;
                 if !submitted {
-                    self.mailbox.release(slot);
+                    self.mailbox.release(slot, sent.elapsed() * FUTILE_REPORT_BACKOFF);
                 }
                 self.mailbox.free(slot);
                 self.mailbox.ring();
@@ -265,17 +278,20 @@ impl Shared {
         if connection.told.replace(*armed) != Some(*armed) {
             messages.push(ToAgent::Armed(*armed));
         }
-        let slot = connection.reporting.is_none().then(|| self.mailbox.next_report(*last_slot));
-        let (slot, stream) = (slot.flatten(), connection.stream.clone());
-        connection.reporting = connection.reporting.or(slot.map(|(slot, _)| slot));
+        if connection.reporting.is_none()
+            && let Some((slot, fault)) = self.mailbox.next_report(*last_slot)
+        {
+            (*last_slot, connection.reporting) = (slot, Some((slot, Instant::now())));
+            messages.push(ToAgent::Report(fault));
+        }
+        let wanted =
+            connection.reporting.filter(|_| std::mem::take(&mut connection.wants_transcript));
+        let stream = connection.stream.clone();
         drop(state);
 
+        messages.extend(wanted.map(|(slot, _)| ToAgent::Transcript(self.mailbox.transcript(slot))));
         let counts = self.mailbox.new_counts(told);
         messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
-        if let Some((slot, fault)) = slot {
-            *last_slot = slot;
-            messages.push(ToAgent::Report { fault, transcript: self.mailbox.transcript(slot) });
-        }
         (Some(stream), messages)
     }
 }

@@ -6,13 +6,15 @@ use std::time::Duration;
 pub const SERVERS_MAX: usize = 512;
 pub const SERVERS_PER_USER_MAX: usize = 128;
 
-/// The pause after each message of a sidecar, and after each new connection.
-pub const SERVER_FRAME_PAUSE: Duration = Duration::from_millis(1);
+/// A user's sidecars may send a thousand messages a second, after a burst of 100. New connections are
+/// accepted at the same rate.
+pub const SERVER_FRAME_COST: Duration = Duration::from_millis(1);
+pub const SERVER_FRAME_BURST: Duration = Duration::from_millis(100);
 
 /// A sidecar that takes longer to finish a message loses its connection.
 pub const SERVER_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A longer message is read only in its group's turn, which bounds the memory that they take.
+/// The longest message of a sidecar, other than a transcript.
 pub const SMALL_SERVER_FRAME_BYTES_MAX: usize = 32 << 10;
 
 /// How many groups' reports are replayed at once.
@@ -23,6 +25,10 @@ pub const SERVER_REPLAY_BUDGET: Duration = Duration::from_secs(2);
 
 /// The longest search for the part of a transcript that the fault needs.
 pub const MINIMISE_FOR: Duration = Duration::from_secs(10);
+
+/// After a burst, a group's reports that come to nothing take at most half of one core.
+pub const FUTILE_REPLAY_COST: u32 = 2;
+pub const FUTILE_REPLAY_BURST: Duration = Duration::from_secs(30);
 
 /// How often a busy host tries a report, and the pause between two tries.
 pub const SERVER_REPORT_ATTEMPTS: usize = 20;

@@ -1,25 +1,48 @@
 //! The connections of the servers' sidecars. Whoever connects may have been taken over, so each is
 //! limited in its memory, its rate of messages and its share of the connections.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
+use cordon_ledger::{RateLimiter, Time};
 use cordon_native::link::{self, FRAME_BYTES_MAX, Hello, ToAgent, ToSidecar};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::limits::ACCEPT_RETRY;
 use crate::locks::lock_mutex;
 use crate::servers::counts::CountLog;
 use crate::servers::limits::{
-    SERVER_FRAME_PAUSE, SERVER_FRAME_TIMEOUT, SERVERS_MAX, SERVERS_PER_USER_MAX,
+    SERVER_FRAME_BURST, SERVER_FRAME_COST, SERVER_FRAME_TIMEOUT, SERVERS_MAX, SERVERS_PER_USER_MAX,
     SMALL_SERVER_FRAME_BYTES_MAX,
 };
 use crate::servers::{Group, Server, reports};
 use crate::shared::Agent;
+
+struct User {
+    uid: u32,
+    messages: Mutex<RateLimiter>,
+}
+
+impl User {
+    /// All of a user's connections share one rate, so that more of them do not delay arming more.
+    async fn pay_for_message(&self, now: Time) {
+        let allowed_from = {
+            let mut messages = lock_mutex(&self.messages);
+            messages.charge(now, SERVER_FRAME_COST);
+            messages.allowed_from()
+        };
+        match allowed_from.checked_sub(now) {
+            Some(wait) => sleep(wait).await,
+            None => tokio::task::yield_now().await,
+        }
+    }
+}
 
 pub(super) async fn accept(listener: &UnixListener) -> UnixStream {
     loop {
@@ -32,26 +55,28 @@ pub(super) async fn accept(listener: &UnixListener) -> UnixStream {
 
 /// Serves `stream` and every later sidecar. One that is refused keeps its table, and tries again.
 pub(super) async fn serve(agent: Arc<Agent>, listener: UnixListener, mut stream: UnixStream) {
-    // Each connection holds its user's id, so that this list counts them.
-    let mut users: Vec<Arc<u32>> = Vec::new();
+    // Each connection holds its user, so the references count the connections.
+    let mut users: BTreeMap<u32, Arc<User>> = BTreeMap::new();
+    let connections = |user: &Arc<User>| Arc::strong_count(user) - 1;
     for id in 0.. {
-        let user = stream.peer_cred().map_or(u32::MAX, |peer| peer.uid());
-        users.retain(|user| Arc::strong_count(user) > 1);
-        let of_user = users.iter().filter(|other| ***other == user).count();
-        if users.len() < SERVERS_MAX && of_user < SERVERS_PER_USER_MAX {
-            let (agent, user) = (agent.clone(), Arc::new(user));
-            users.push(user.clone());
-            tokio::spawn(async move { serve_sidecar(&agent, id, *user, stream).await });
+        users.retain(|_, user| connections(user) > 0);
+        let in_all: usize = users.values().map(connections).sum();
+        let uid = stream.peer_cred().map_or(u32::MAX, |peer| peer.uid());
+        let messages = RateLimiter::new(SERVER_FRAME_BURST).into();
+        let user = users.entry(uid).or_insert_with(|| Arc::new(User { uid, messages }));
+        if in_all < SERVERS_MAX && connections(user) < SERVERS_PER_USER_MAX {
+            let (agent, user) = (agent.clone(), user.clone());
+            tokio::spawn(async move { serve_sidecar(&agent, id, &user, stream).await });
         } else {
             agent.metrics.servers_refused.inc();
             drop(stream);
         }
-        sleep(SERVER_FRAME_PAUSE).await;
+        sleep(SERVER_FRAME_COST).await;
         stream = accept(&listener).await;
     }
 }
 
-async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: u32, mut stream: UnixStream) {
+async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: UnixStream) {
     let (mut reader, writer) = stream.split();
     let hello = async {
         let length = read_length(&mut reader, 256).await?;
@@ -61,20 +86,21 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: u32, mut stream: UnixS
     else {
         return;
     };
-    let (group, (outbox, tables)) = (agent.servers.group(service, user), watch::channel(None));
+    let (group, (outbox, tables)) =
+        (agent.servers.group(agent.started.elapsed(), service, user.uid), watch::channel(None));
     let server =
         Server { group: group.clone(), program, detect, lot: rand::random(), armed: None, outbox };
     lock_mutex(&agent.servers.linked).insert(id, server);
     agent.servers.review();
 
     // A sidecar's last messages are read even if it can no longer be written to.
-    let (answer, answers) = mpsc::channel(1);
+    let (answer, answers) = mpsc::channel(2);
     let writing = async {
         write_to_sidecar(writer, tables, answers).await.ok();
         std::future::pending().await
     };
     let ended = tokio::select! {
-        ended = read_from_sidecar(agent, id, &group, reader, answer) => ended,
+        ended = read_from_sidecar(agent, id, user, &group, reader, answer) => ended,
         never = writing => never,
     };
     let server = lock_mutex(&agent.servers.linked).remove(&id);
@@ -90,7 +116,7 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: u32, mut stream: UnixS
 async fn write_to_sidecar(
     mut writer: WriteHalf<'_>,
     mut tables: watch::Receiver<Option<(Arc<cordon_native::Table>, bool)>>,
-    mut answers: mpsc::Receiver<bool>,
+    mut answers: mpsc::Receiver<ToSidecar>,
 ) -> io::Result<()> {
     loop {
         let message = tokio::select! {
@@ -99,7 +125,7 @@ async fn write_to_sidecar(
                 let Some((table, chosen)) = tables.borrow_and_update().clone() else { continue };
                 ToSidecar::Table { table: Arc::unwrap_or_clone(table), chosen }
             }
-            Some(submitted) = answers.recv() => ToSidecar::Answer { submitted },
+            Some(answer) = answers.recv() => answer,
             else => return Ok(()),
         };
         writer.write_all(&link::frame(&message)).await?;
@@ -110,44 +136,50 @@ async fn write_to_sidecar(
 async fn read_from_sidecar(
     agent: &Arc<Agent>,
     id: u64,
+    user: &User,
     group: &Arc<Group>,
     mut reader: ReadHalf<'_>,
-    answer: mpsc::Sender<bool>,
+    to_sidecar: mpsc::Sender<ToSidecar>,
 ) -> io::Result<()> {
-    let mut log = CountLog::default();
+    let (mut log, mut report) = (CountLog::default(), None::<Awaited>);
     loop {
-        // Only a report is long, and there is no reason to take one for a service that is not enrolled.
-        let is_enrolled = || agent.guard.active_build(&group.service).is_some();
         let length = read_length(&mut reader, FRAME_BYTES_MAX).await?;
-        let mut turn = None;
-        if length > SMALL_SERVER_FRAME_BYTES_MAX {
-            if !is_enrolled() {
-                let mut body = (&mut reader).take(length as u64);
-                tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
-                answer.try_send(false).ok();
-                sleep(ACCEPT_RETRY).await;
-                continue;
-            }
-            turn = Some(group.reports.turn().await);
-        }
+        // Only a transcript is long, and a group is asked for one at a time. That bounds their memory.
+        let is_long = length > SMALL_SERVER_FRAME_BYTES_MAX;
+        let mut wanted = if is_long { Some(asked_for(&mut report)?) } else { None };
         let message = read_message(&mut reader, length);
         match timeout(SERVER_FRAME_TIMEOUT, message).await?? {
             ToAgent::Armed(armed) => {
                 lock_mutex(&agent.servers.linked).entry(id).and_modify(|it| it.armed = Some(armed));
             }
             ToAgent::Counts(counts) => log.record(agent, group, &counts),
-            ToAgent::Report { fault, transcript } => {
-                let turn = if let Some(turn) = turn { turn } else { group.reports.turn().await };
-                let (agent, group, answer) = (agent.clone(), group.clone(), answer.clone());
-                tokio::spawn(async move {
-                    reports::take(&agent, &group, fault, transcript, answer).await;
-                    drop(turn);
-                });
+            ToAgent::Report(fault) => {
+                let (ask, asked) = oneshot::channel();
+                // This drops any earlier report that still waits for its turn.
+                report = Some(asked);
+                tokio::spawn(reports::take(
+                    agent.clone(),
+                    group.clone(),
+                    fault,
+                    ask,
+                    to_sidecar.clone(),
+                ));
+            }
+            ToAgent::Transcript(bytes) => {
+                wanted.take().map_or_else(|| asked_for(&mut report), Ok)?.send(bytes).ok();
             }
             ToAgent::Ended => return Ok(()),
         }
-        sleep(SERVER_FRAME_PAUSE).await;
+        user.pay_for_message(agent.started.elapsed()).await;
     }
+}
+
+/// Once a report's turn has come, this yields the channel for its transcript.
+type Awaited = oneshot::Receiver<oneshot::Sender<Bytes>>;
+
+fn asked_for(report: &mut Option<Awaited>) -> io::Result<oneshot::Sender<Bytes>> {
+    let wanted = report.take().and_then(|mut asked| asked.try_recv().ok());
+    wanted.filter(|it| !it.is_closed()).ok_or(io::Error::other("nobody asked for this transcript"))
 }
 
 async fn read_length(reader: &mut ReadHalf<'_>, bytes_max: usize) -> io::Result<usize> {

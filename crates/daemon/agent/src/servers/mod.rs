@@ -12,9 +12,9 @@ mod reports;
 mod tables;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 
-use cordon_ledger::{BuildId, RateLimiter};
+use cordon_ledger::{BuildId, RateLimiter, Time};
 use cordon_native::Table;
 use cordon_native::link::{Armed, Detect};
 use serde::Serialize;
@@ -26,7 +26,7 @@ use crate::files::setup::Secret;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
 use crate::servers::election::Election;
-use crate::servers::limits::{SERVER_LINES_BURST, SERVER_REPORTS_AT_ONCE};
+use crate::servers::limits::{FUTILE_REPLAY_BURST, SERVER_LINES_BURST, SERVER_REPORTS_AT_ONCE};
 use crate::shared::Agent;
 
 /// One running server, with all of its workers.
@@ -51,6 +51,7 @@ struct Group {
     user: u32,
     /// The group has one report at a time in the agent's memory.
     reports: Lane,
+    futile_replays: Mutex<RateLimiter>,
     log_lines: Mutex<RateLimiter>,
 }
 
@@ -67,7 +68,7 @@ pub(crate) struct Servers {
     /// The name for log lines. It is kept here so that no server waits for the protocol's lock.
     host_name: String,
     linked: Mutex<BTreeMap<u64, Server>>,
-    groups: Mutex<Vec<Weak<Group>>>,
+    groups: Mutex<Vec<Arc<Group>>>,
     /// The tables in the agent's folder, which an earlier agent may have written.
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
@@ -113,14 +114,21 @@ impl Servers {
         *self.changed.borrow()
     }
 
-    fn group(&self, service: String, user: u32) -> Arc<Group> {
+    fn group(&self, now: Time, service: String, user: u32) -> Arc<Group> {
         let mut groups = lock_mutex(&self.groups);
-        groups.retain(|group| group.strong_count() > 0);
-        let mut living = groups.iter().filter_map(Weak::upgrade);
-        living.find(|group| group.service == service && group.user == user).unwrap_or_else(|| {
+        // A group outlives its servers until it has paid for its replays, or reconnecting would clear that debt.
+        let owes = |group: &Group| {
+            lock_mutex(&group.futile_replays).allowed_from()
+                > now.saturating_sub(FUTILE_REPLAY_BURST)
+        };
+        groups.retain(|group| Arc::strong_count(group) > 1 || owes(group));
+        let known = groups.iter().find(|group| group.service == service && group.user == user);
+        known.cloned().unwrap_or_else(|| {
             let log_lines = Mutex::new(RateLimiter::new(SERVER_LINES_BURST));
-            let group = Arc::new(Group { service, user, reports: Lane::new(1), log_lines });
-            groups.push(Arc::downgrade(&group));
+            let (reports, futile_replays) =
+                (Lane::new(1), RateLimiter::new(FUTILE_REPLAY_BURST).into());
+            let group = Arc::new(Group { service, user, reports, futile_replays, log_lines });
+            groups.push(group.clone());
             group
         })
     }
@@ -134,6 +142,7 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
         let first = link::accept(&listener).await.into_std()?;
         let (agent, listener) = (agent.clone(), listener.into_std()?);
         let work = move || {
+            cordon_sidecar::wake_promptly();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
                 let (listener, first) =

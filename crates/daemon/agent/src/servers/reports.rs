@@ -8,15 +8,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_host::{Detection, Reply};
+use cordon_native::link::ToSidecar;
 use cordon_native::{Abstention, BugName, Class, Fault, Transcript, Verdict};
 use cordon_replay::{Sandbox, minimise};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::guard::detection::DetectionOutcome;
 use crate::limits::{DETECTION_TIMEOUT, REPORTABLE_BYTES_MAX};
+use crate::locks::lock_mutex;
 use crate::servers::limits::{
-    MINIMISE_FOR, SERVER_REPLAY_BUDGET, SERVER_REPORT_ATTEMPTS, SERVER_REPORT_RETRY,
+    FUTILE_REPLAY_COST, MINIMISE_FOR, SERVER_FRAME_TIMEOUT, SERVER_REPLAY_BUDGET,
+    SERVER_REPORT_ATTEMPTS, SERVER_REPORT_RETRY,
 };
 use crate::servers::{Group, counts, tables};
 use crate::shared::Agent;
@@ -24,8 +27,6 @@ use crate::shared::Agent;
 /// Why a report did not become a detection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Refusal {
-    /// The committee or an operator has decided on the fault since the server reported it.
-    Decided,
     /// The host cannot replay or submit at the moment.
     Busy,
     Unreproduced(&'static str),
@@ -33,32 +34,53 @@ enum Refusal {
 
 const FLAKY: Refusal = Refusal::Unreproduced("replays of the recorded input do not all have it");
 
-/// Deals with one report, and then sends `answer` whether a signature may follow.
+/// Deals with one report in its group's turn, and tells the sidecar whether a signature may follow.
+///
+/// `ask` is given the channel on which the transcript is expected. It closes if the sidecar goes away.
 pub(super) async fn take(
-    agent: &Arc<Agent>,
-    group: &Group,
+    agent: Arc<Agent>,
+    group: Arc<Group>,
     fault: Fault,
-    transcript: Bytes,
-    answer: mpsc::Sender<bool>,
+    mut ask: oneshot::Sender<oneshot::Sender<Bytes>>,
+    to_sidecar: mpsc::Sender<ToSidecar>,
 ) {
+    let _turn = tokio::select! {
+        turn = group.reports.turn() => turn,
+        () = ask.closed() => return,
+    };
+    let allowed_from = lock_mutex(&group.futile_replays).allowed_from();
+    sleep(allowed_from.saturating_sub(agent.started.elapsed())).await;
+    let answer = |submitted| _ = to_sidecar.try_send(ToSidecar::Answer { submitted });
+    let table = tables::current(&agent, &group.service);
+    let mut decided = table.enforced().chain(table.lifted());
+    if !is_reportable(&fault) || decided.any(|name| name.covers(fault.name)) {
+        return answer(true);
+    }
+    let (sender, transcript) = oneshot::channel();
+    ask.send(sender).ok();
+    to_sidecar.try_send(ToSidecar::WantTranscript).ok();
+    let Ok(Ok(transcript)) = timeout(SERVER_FRAME_TIMEOUT, transcript).await else {
+        return answer(false);
+    };
+
     let began = Instant::now();
-    let mut outcome = submit(agent, &group.service, fault, &transcript).await;
+    let mut outcome = submit(&agent, &group.service, fault, &transcript).await;
     for _ in 1..SERVER_REPORT_ATTEMPTS {
         if outcome != Err(Refusal::Busy) {
             break;
         }
         sleep(SERVER_REPORT_RETRY).await;
-        outcome = submit(agent, &group.service, fault, &transcript).await;
+        outcome = submit(&agent, &group.service, fault, &transcript).await;
     }
-    answer.try_send(matches!(outcome, Ok(()) | Err(Refusal::Decided))).ok();
+    answer(outcome.is_ok());
     let why = match outcome {
-        Ok(()) | Err(Refusal::Decided) => return,
+        Ok(()) => return,
         Err(Refusal::Busy) => "this host could not replay or submit it in time",
         Err(Refusal::Unreproduced(why)) => why,
     };
-    counts::show_unreproduced(agent, group, fault, why);
-    // The group's next report waits for this, so futile reports take at most half of one core.
-    sleep(began.elapsed().min(MINIMISE_FOR)).await;
+    counts::show_unreproduced(&agent, &group, fault, why);
+    let cost = began.elapsed() * FUTILE_REPLAY_COST;
+    lock_mutex(&group.futile_replays).charge(began - agent.started, cost);
 }
 
 async fn submit(
@@ -87,11 +109,6 @@ fn prepare(
     reported: Fault,
     input: Bytes,
 ) -> Result<(Detection, Duration), Refusal> {
-    let table = tables::current(agent, service);
-    let mut decided = table.enforced().chain(table.lifted());
-    if !is_reportable(&reported) || decided.any(|name| name.covers(reported.name)) {
-        return Err(Refusal::Decided);
-    }
     let active = agent.guard.active_build(service).ok_or(Refusal::Busy)?;
     let program = agent.programs.get(active.module).ok_or(Refusal::Busy)?;
     let sandbox = program.native().ok_or(Refusal::Unreproduced("the build is not a server's"))?;

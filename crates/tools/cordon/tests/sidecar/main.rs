@@ -5,10 +5,11 @@ mod rig;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::process::Command;
+use std::time::Instant;
 
 use cordon_native::link::{self, COUNTS_MAX, Outcome, ToAgent, ToSidecar};
 use cordon_native::{BugName, Class, Fault, SiteKey, TRANSCRIPT_BYTES_MAX, Table, Tolerated};
-use rig::{Agent, Host};
+use rig::{Agent, Host, PATIENCE};
 
 fn name(site: u64, object: u64) -> BugName {
     let [site, object] = [site, object].map(|key| SiteKey::new(key).unwrap());
@@ -68,7 +69,7 @@ fn a_fault_is_judged_by_the_first_rule_that_applies() {
 
     let (mut counted, mut reported) = (BTreeMap::new(), Vec::new());
     while let Some(message) = agent.receive() {
-        if let ToAgent::Report { fault, .. } = message {
+        if let ToAgent::Report(fault) = message {
             reported.push(fault);
             agent.send(&ToSidecar::Answer { submitted: true });
         } else if let ToAgent::Counts(counts) = message {
@@ -103,6 +104,14 @@ fn an_undecided_fault_is_reported_and_held_once() {
     agent.publish(&table, false);
     assert_eq!(agent.armed().signatures, 2);
     assert!(server.stops(write(3, 4)));
+}
+
+#[test]
+fn a_request_with_many_names_is_not_held_for_each() {
+    let host = Host::new();
+    let (mut server, _agent) = host.linked("", &certified([name(1, 2)]));
+    let began = Instant::now();
+    assert!((10..2000).all(|site| !server.stops(write(site, 0)) && began.elapsed() < PATIENCE));
 }
 
 #[test]
@@ -165,8 +174,7 @@ fn a_server_starts_with_the_saved_table_if_the_agent_is_dead_or_stuck() {
         fs::write(folder.join("depot"), &bytes).unwrap();
         let mut server = host.start("");
         assert!(server.stops(write(1, 2)));
-        // Each would be held for a second if there were an agent to wait for.
-        assert!((10..1000).all(|site| !server.stops(write(site, 0))));
+        assert!(!server.stops(write(3, 4)));
 
         fs::write(folder.join("depot"), &bytes[..bytes.len() - 1]).unwrap();
         assert_eq!(host.start("--detect always").ask("armed"), "0");
@@ -201,10 +209,7 @@ fn a_server_that_is_taken_over_cannot_change_its_table_or_send_more_than_the_lim
     let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
     assert_eq!(server.ask("tamper"), "refused");
     assert_eq!(server.ask("scribble"), "done");
-    let transcript = agent.wait_for(|message| match message {
-        ToAgent::Report { transcript, .. } => Some(transcript),
-        _ => None,
-    });
+    let (_, transcript) = agent.report();
     assert_eq!(transcript.len(), TRANSCRIPT_BYTES_MAX);
     agent.send(&ToSidecar::Answer { submitted: false });
     let counts = agent.wait_for(|it| if let ToAgent::Counts(it) = it { Some(it) } else { None });

@@ -13,7 +13,7 @@ use cordon_native::{Fault, Table};
 use tempfile::TempDir;
 
 /// A test that waits this long for a message has failed.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 fn puppet() -> &'static Path {
     static PROGRAM: OnceLock<PathBuf> = OnceLock::new();
@@ -157,9 +157,10 @@ impl Agent {
     }
 
     pub fn report(&mut self) -> (Fault, Vec<u8>) {
-        self.wait_for(|message| match message {
-            ToAgent::Report { fault, transcript } => Some((fault, transcript.into())),
-            _ => None,
-        })
+        let fault = self.wait_for(|it| if let ToAgent::Report(it) = it { Some(it) } else { None });
+        self.send(&ToSidecar::WantTranscript);
+        let bytes =
+            self.wait_for(|it| if let ToAgent::Transcript(it) = it { Some(it) } else { None });
+        (fault, bytes.into())
     }
 }
