@@ -48,15 +48,15 @@ static void reply_number(const struct client *client, unsigned number) {
     reply(client, text);
 }
 
-/* This reads whole words, and so up to three bytes past its copy, which it then ignores. benign/ has
+/* This reads in groups of four, and so a little past its copy, which it then ignores. benign/ has
  * examples, so the read is tolerated. */
 static struct item **find(const char *key) {
     size_t length = strlen(key);
     char *copy = strdup(key);
     uint32_t hash = 0;
-    for (size_t at = 0; at < length; at += 4) {
-        uint32_t word = *(volatile uint32_t *)(copy + at);
-        hash = hash * 31 + (length - at < 4 ? word & ((1U << 8 * (length - at)) - 1) : word);
+    for (size_t at = 0; at < length || at % 4; at++) {
+        unsigned char byte = ((volatile char *)copy)[at];
+        if (at < length) hash = hash * 31 + byte;
     }
     free(copy);
     struct item **link = &buckets[hash % BUCKETS];
@@ -70,9 +70,9 @@ static unsigned sum(const char *text) {
     char *copy = malloc(length + 1);
     memcpy(copy, text, length + 1);
     unsigned total = 0;
-    for (size_t at = 0; at < length; at += 8) {
-        uint64_t word = *(volatile uint64_t *)(copy + at);
-        for (size_t i = at; i < length && i < at + 8; i++, word >>= 8) total += word & 0xff;
+    for (size_t at = 0; at < length || at % 8; at++) {
+        unsigned char byte = ((volatile char *)copy)[at];
+        if (at < length) total += byte;
     }
     free(copy);
     return total;
