@@ -283,8 +283,9 @@ components:
           additionalProperties: { type: integer }
     Status:
       type: object
-      required: [host, ready, height, head, certificates, epoch, committee, nominees, rotation_stalled, archivists, whole_log, services]
+      required: [version, host, ready, height, head, certificates, epoch, committee, nominees, rotation_stalled, archivists, whole_log, services, servers]
       properties:
+        version: { type: string, description: The version of Cordon that the agent runs }
         host: { type: integer }
         name: { type: string, description: "Absent until the host's own log has the entry that enrols it" }
         address: { type: string, description: "The UDP address that the host's own log gives it. Absent unless that log has it enrolled" }
@@ -306,6 +307,18 @@ components:
         archivists: { $ref: "#/components/schemas/Hosts", description: Well-known hosts that keep the whole log. So does every eligible host }
         whole_log: { type: boolean, description: Whether this host has every block from the first }
         services: { type: array, items: { type: string } }
+        servers:
+          description: The servers that `cordon run` has started on this host, each with all its workers
+          type: array
+          items:
+            type: object
+            required: [service, pid, build, detector, signatures]
+            properties:
+              service: { type: string }
+              pid: { type: integer, description: "Its oldest process, as its own namespace numbers it" }
+              build: { type: [integer, "null"], description: "The active or staged build that has the same executable, if any" }
+              detector: { type: boolean, description: Whether all its checks are armed }
+              signatures: { type: integer, description: How many signatures are armed in it now }
         overrides: { $ref: "#/components/schemas/Overrides" }
         leader: { type: integer, description: "Who leads the next round that has a leader. Only members give this field and those below it" }
         leaders: { $ref: "#/components/schemas/Hosts", description: That leader and those whose turns follow }

@@ -1,0 +1,52 @@
+# Choosing the detectors
+
+Each host draws a secret ticket for each service every hour, and runs a detector if the ticket is in the lowest 32nd. A host that knows of no detector
+volunteers. The detector with the lowest ticket spreads a beacon every 10 s, which costs each host 0.4 datagrams a second in a fleet of any size.
+
+## The problem
+
+A detector runs fully armed, at about half the speed. So only a small share of a service's servers should be detectors, and an attacker must not know which.
+There must be at least one, even if one host in 2,000 runs the service. But no host knows which others run it, and no host's load may grow with the fleet.
+
+## The options
+
+We built only the last. The figures for the others are arithmetic.
+
+| Option | At least one | Against |
+|---|---|---|
+| Each server detects with a chance of 1 in 32 | No | Eight servers have no detector 78% of the time |
+| One server on each host | Yes | Most hosts have one server, so nearly all would be detectors |
+| A hash of the host's id and the epoch | No | The chosen host may not run the service, and anyone with the roster can work out who it is |
+| The log records who runs what | Yes | Every start of a server becomes an entry, which every host must store |
+| The committee, or a few hosts for each service, hand out leases | Yes | Their load grows with the number of servers, and they know every detector |
+| **The chance of 1 in 32, and a beacon that stops further volunteers** | Yes | A liar can forge the beacon |
+
+## How it works
+
+A beacon holds a service, a ticket, a stamp and how long it counts. It names no host. A host passes on a beacon that is new to it, to four random hosts,
+and answers a worse beacon with the better one. Hosts that do not run the service do this too, so a server that starts later finds a detector in place, and leaves it there.
+
+- The first server of a service detects from its first request, since its host has heard no beacon.
+- When a detector's server ends, its host withdraws the beacon. Each other host waits for its ticket's share of 3 s, so the lowest volunteers first.
+- When a detector's host dies, the beacon lapses within 35 s. Until then a small fleet may have no detector.
+- A ticket comes from the host's secret key, so a restarted agent recognises its own beacon. With random tickets it would give way to its own ghost for 35 s.
+- A chosen host arms one of the service's servers for each user, by lot. A program that poses as many servers therefore cannot take the role from another user's.
+- Hosts remember the last 64 withdrawals. Our first version did not, and a host that had missed one "corrected" its neighbours with the withdrawn beacon.
+  The seeded tests then found fleets with no detector.
+
+In virtual time, with every host running the service:
+
+| Hosts | Detectors | Datagrams that each host receives in a second |
+|---|---|---|
+| 20 | 1 | 0.40 |
+| 1,000 | 37 | 0.46 |
+
+A fleet that runs no native server sends none.
+
+## What a liar can do
+
+A forged beacon with a low ticket stops the volunteers, but not the one host in 32. A service with few hosts may then have no detector. No design without a trusted
+list of servers can prevent that, because a liar can always claim to run the service and to detect. `cordon run --detect always` does not depend on any other host.
+
+A liar can also withdraw a beacon, which makes more hosts detect for a while. It cannot make a host send more than two rounds of beacons a second.
+A host that is sent a beacon straight from its source cannot tell that from one that was passed on, but an observer of the whole network could.
