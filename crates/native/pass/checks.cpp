@@ -17,6 +17,8 @@ namespace {
 
 // One load of the shadow covers an access of up to this size, however it is aligned.
 constexpr uint64_t InlineBytesMax = 48;
+// A named site slows the others in its group. Each group takes a word of the processor's cache.
+constexpr size_t GroupAnchors = 4;
 
 // A run of granules, counted from the one that an anchor points into.
 struct Granules {
@@ -171,7 +173,10 @@ void Checker::run() {
             neighbours[{access.stretch, access.anchor}].push_back(&access);
         }
     }
-    for (const auto &[place, list] : neighbours) checkShadow(list);
+    for (auto [number, entry] : enumerate(neighbours)) {
+        if (number % GroupAnchors == GroupAnchors - 1) unit.startGroup();
+        checkShadow(entry.second);
+    }
     for (Instruction *instruction : others) {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
             checkLibraryCall(*call, *this);
@@ -296,7 +301,7 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
             // Calculating the address again here lets the access itself keep its addressing mode.
             Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, access->offset);
             Constant *site = siteOf(*access->instruction, access->bytes, flagsOf(*access));
-            callRarely(builder, "cordon_check_access", {site, address, base});
+            callRarely(builder, "cordon_check_access", {site, address, base, builder.getInt32(access->bytes)});
         }
     }
 }

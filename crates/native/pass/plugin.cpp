@@ -103,7 +103,6 @@ private:
     }
 
     void instrument(Function &original, const Waits &waits) {
-        unit.startFunction();
         Function &copy = *checked[&original];
         cloned.push_back({&original, {&copy}, {}});
         const Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);

@@ -90,10 +90,10 @@ static Constant *offsetFrom(GlobalVariable *global, uint64_t bytes) {
     return ConstantExpr::getGetElementPtr(builder.getInt8Ty(), global, builder.getInt64(bytes));
 }
 
-Constant *Unit::addressMask() const { return offsetFrom(masksPlaceholder, (functionCount - 1) * sizeof(uint64_t)); }
+Constant *Unit::addressMask() const { return offsetFrom(masksPlaceholder, (groupCount - 1) * sizeof(uint64_t)); }
 
 Constant *Unit::addSite(uint64_t key, uint64_t bytes, unsigned flags) {
-    sites.push_back({key, functionCount - 1, static_cast<uint16_t>(bytes), static_cast<uint16_t>(flags)});
+    sites.push_back({key, groupCount - 1, static_cast<uint16_t>(bytes), static_cast<uint16_t>(flags)});
     return offsetFrom(sitesPlaceholder, (sites.size() - 1) * sizeof(cordon_site));
 }
 
@@ -123,12 +123,12 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
         builder.getInt32(0),
         builder.getInt32(origins.size()),
         builder.getInt32(sites.size()),
-        builder.getInt32(functionCount),
+        builder.getInt32(groupCount),
         builder.getInt32(globals.size()),
         null,
         table(ConstantDataArray::get(context, origins), true),
         table(ConstantDataArray::getString(context, siteBytes, false), true, sitesPlaceholder),
-        table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), functionCount)), false, masksPlaceholder),
+        table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), groupCount)), false, masksPlaceholder),
         globals.empty() ? null : table(ConstantArray::get(ArrayType::get(globals[0]->getType(), globals.size()), globals), true),
         runtime.armed(),
     });

@@ -50,8 +50,8 @@ public:
     // The stand-in for `first_origin`, which code needs before the optimiser runs.
     static llvm::GlobalVariable *firstOrigin(llvm::Module &module);
 
-    // Sites that are added from now on belong to a new function.
-    void startFunction() { functionCount++; }
+    // Sites that are added from now on share a new address mask.
+    void startGroup() { groupCount++; }
     llvm::Constant *addressMask() const;
     llvm::Constant *addSite(uint64_t key, uint64_t bytes, unsigned flags);
     void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t key);
@@ -64,7 +64,7 @@ private:
     llvm::GlobalVariable *sitesPlaceholder, *masksPlaceholder;
     std::vector<cordon_site> sites;
     std::vector<llvm::Constant *> globals;
-    uint32_t functionCount = 0;
+    uint32_t groupCount = 0;
 };
 
 } // namespace cordon

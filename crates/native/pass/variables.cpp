@@ -204,6 +204,7 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
 
 void publishFrame(Instruction *start, const Variables &variables, Sites &sites, Unit &unit) {
     const auto all = to_vector(make_pointer_range(instructions(*start->getFunction())));
+    unit.startGroup();
     Publisher publisher(start, sites, unit);
     publisher.addFixed(variables);
     SmallVector<Instruction *> exits;

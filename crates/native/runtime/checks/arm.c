@@ -33,13 +33,13 @@ static unsigned needs_of(const struct cordon_unit *unit) {
     return mode;
 }
 
-/* A unit lists its sites function by function. Each mask is written only once, because its function may be running. */
-static void arm_functions(const struct cordon_unit *unit, unsigned mode) {
+/* A unit lists its sites group by group. Each mask is written only once, because its checks may be running. */
+static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
     const struct cordon_site *site = unit->sites, *end = site + unit->site_count;
-    for (uint32_t number = 0; number < unit->function_count; number++) {
+    for (uint32_t number = 0; number < unit->group_count; number++) {
         uint64_t mask = round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
         bool records = mode & WATCHES_EVERYTHING;
-        for (; site < end && site->function == number; site++) {
+        for (; site < end && site->group == number; site++) {
             if (LIKELY(!roles_of(site->key))) continue;
             if (site->bytes) mask = 0;
             if (site->flags & CORDON_SITE_ESCAPES) records = true;
@@ -72,7 +72,7 @@ static void arm_globals(const struct cordon_unit *unit, unsigned mode) {
 
 static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
     arm_origins(unit);
-    arm_functions(unit, mode);
+    arm_sites(unit, mode);
     arm_globals(unit, mode);
 }
 

@@ -117,8 +117,9 @@ static COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cor
 }
 
 /* Checked code calls this when a load or a store finds a mark in or beside its shadow. */
-COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base) {
-    size_t end = (uintptr_t)address % CORDON_GRANULE + site->bytes;
+COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base,
+                                    unsigned bytes) {
+    size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
     const int8_t *shadow = shadow_of(address);
     for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
     if (may_be_named(site) || (*shadow && *shadow < (int)end)) look_at_access(site, address, base);

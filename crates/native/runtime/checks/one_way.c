@@ -13,6 +13,8 @@
 enum {
     /* A chunk's shadow is whole pages. A larger slot is a chunk by itself. */
     CHUNK_BYTES_MIN = PAGE_BYTES * CORDON_GRANULE,
+    /* Chunks are opened and retired in runs, to save system calls. */
+    RUN_BYTES = 256 << 10,
     RESIDENT_BYTES_MAX = 16 << 20,
     MARKS_BYTES = 2 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
@@ -24,7 +26,8 @@ enum { UNFINISHED_MASK = (1 << CORDON_ORIGIN_SHIFT) - 1 };
 
 static struct cycle {
     uint32_t *chunks; /* How many of its slots have yet to leave quarantine, and the origin of one. */
-    uint32_t next_slot;
+    uint32_t next_slot, open_end;
+    size_t retiring_first, retiring_count;
 } cycles[ONE_WAY_COUNT];
 static size_t resident_bytes;
 static char *marks;
@@ -53,26 +56,67 @@ static bool start_cycle(struct region *region, struct cycle *cycle) {
     return cycle->chunks;
 }
 
-/* Opens the next chunk that has no block left from the last time round. */
-static bool open_chunk(struct region *region, struct cycle *cycle) {
-    size_t bytes = chunk_bytes(region), slots = bytes / region->slot_bytes;
-    if (resident_bytes + bytes > RESIDENT_BYTES_MAX || (!cycle->chunks && !start_cycle(region, cycle))) return false;
-    size_t chunk = cycle->next_slot / slots;
-    while (!chunk || chunk == CYCLE_BYTES / bytes || cycle->chunks[chunk] & UNFINISHED_MASK) {
-        chunk = chunk % (CYCLE_BYTES / bytes) + 1;
+static struct slot first_slot(struct region *region, size_t chunk) {
+    return (struct slot){region, chunk * chunk_bytes(region) / region->slot_bytes};
+}
+
+/* Whether no chunk is in use in the aligned stretch of `bytes` that has this one. */
+static bool all_retired(const struct region *region, size_t chunk, size_t bytes) {
+    size_t count = bytes / chunk_bytes(region) ?: 1, first = round_down(chunk, count);
+    while (count && !(cycle_of(region)->chunks[first + count - 1] & UNFINISHED_MASK)) count--;
+    return !count;
+}
+
+/* The run lies within one aligned stretch of RUN_BYTES, or is one chunk. Retired memory reads as zeros, because the
+ * check of a string reads it before it judges. */
+static void retire_run(struct region *region, struct cycle *cycle) {
+    size_t first = cycle->retiring_first, count = cycle->retiring_count, bytes = count * chunk_bytes(region);
+    if (!count) return;
+    cycle->retiring_count = 0;
+    resident_bytes -= bytes;
+    uintptr_t start = (uintptr_t)slot_start(first_slot(region, first));
+    /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
+    mremap(marks + start / CORDON_GRANULE % MARKS_BYTES, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED,
+           shadow_of((void *)start));
+    /* The kernel frees a page table only if one call covers all of it. */
+    if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
+        map_afresh((void *)round_down(start, PAGE_TABLE_SPAN), PAGE_TABLE_SPAN, PROT_READ, 0);
+    } else {
+        map_afresh((void *)start, bytes, PROT_READ, 0);
     }
-    struct slot first = {region, chunk * slots};
-    char *start = slot_start(first);
-    if (!map_afresh(start, bytes, PROT_READ | PROT_WRITE, slots > 1 ? MAP_POPULATE : 0) ||
-        !map_afresh(shadow_of(start), bytes / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE) ||
-        mprotect(tag_page(first), PAGE_BYTES, PROT_READ | PROT_WRITE)) {
+    size_t tag_page_span = PAGE_BYTES / sizeof(uint32_t) / region->tag_words * region->slot_bytes;
+    for (size_t chunk = first; chunk < first + count; chunk++) {
+        void *page = tag_page(first_slot(region, chunk));
+        bool is_new_page = chunk == first || page != tag_page(first_slot(region, chunk - 1));
+        if (is_new_page && all_retired(region, chunk, tag_page_span)) map_afresh(page, PAGE_BYTES, PROT_READ, 0);
+    }
+}
+
+/* Opens the next chunks that have no block left from the last time round. */
+static bool open_run(struct region *region, struct cycle *cycle) {
+    size_t each = chunk_bytes(region), total = CYCLE_BYTES / each, count = 1;
+    retire_run(region, cycle);
+    if (resident_bytes + each > RESIDENT_BYTES_MAX || (!cycle->chunks && !start_cycle(region, cycle))) return false;
+    size_t first = chunk_of((struct slot){region, cycle->next_slot});
+    while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
+    /* A size that is seldom asked for gets only one chunk, as there are many sizes. */
+    while (cycle->next_slot && (first + count) * each % RUN_BYTES && !(cycle->chunks[first + count] & UNFINISHED_MASK) &&
+           resident_bytes + (count + 1) * each <= RESIDENT_BYTES_MAX) {
+        count++;
+    }
+    struct slot begin = first_slot(region, first), end = first_slot(region, first + count);
+    char *start = slot_start(begin), *tags = tag_page((struct slot){region, end.index - 1});
+    if (!map_afresh(start, count * each, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0) ||
+        !map_afresh(shadow_of(start), count * each / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE) ||
+        mprotect(tags, (char *)tag_page(begin) + PAGE_BYTES - tags, PROT_READ | PROT_WRITE)) {
         return false;
     }
-    memset(shadow_of(start), SHADOW_MARK, bytes / CORDON_GRANULE);
-    cycle->chunks[chunk] = slots;
-    cycle->next_slot = first.index;
-    resident_bytes += bytes;
-    if (region->used < first.index + slots) region->used = first.index + slots;
+    memset(shadow_of(start), SHADOW_MARK, count * each / CORDON_GRANULE);
+    for (size_t chunk = first; chunk < first + count; chunk++) cycle->chunks[chunk] = each / region->slot_bytes;
+    cycle->next_slot = begin.index;
+    cycle->open_end = end.index;
+    resident_bytes += count * each;
+    if (region->used < end.index) region->used = end.index;
     return true;
 }
 
@@ -82,36 +126,19 @@ struct slot cordon_one_way_take(size_t padded_bytes) {
     cordon_heap_start_once();
     struct region *region = &cordon_regions[ONE_WAY_REGIONS + power];
     struct cycle *cycle = cycle_of(region);
-    bool is_at_boundary = !(cycle->next_slot * region->slot_bytes & (chunk_bytes(region) - 1));
-    if (is_at_boundary && !open_chunk(region, cycle)) return (struct slot){NULL, 0};
+    if (cycle->next_slot == cycle->open_end && !open_run(region, cycle)) return (struct slot){NULL, 0};
     return (struct slot){region, cycle->next_slot++};
 }
 
-/* Whether every chunk is retired in the aligned run of `bytes` around this slot. */
-static bool all_retired(struct slot slot, size_t bytes) {
-    size_t count = bytes / chunk_bytes(slot.region) ?: 1, first = chunk_of(slot) / count * count;
-    while (count && !(cycle_of(slot.region)->chunks[first + count - 1] & UNFINISHED_MASK)) count--;
-    return !count;
-}
-
-/* Retired memory reads as zeros, because a check of a string reads it before it judges. */
 void cordon_one_way_finish(struct slot slot) {
-    uint32_t *chunk = &cycle_of(slot.region)->chunks[chunk_of(slot)];
+    struct cycle *cycle = cycle_of(slot.region);
+    size_t chunk = chunk_of(slot), unfinished = (cycle->chunks[chunk] & UNFINISHED_MASK) - 1;
     set_state(slot, BLOCK_FREE);
-    *chunk = slot_origin(slot) | ((*chunk & UNFINISHED_MASK) - 1);
-    if (*chunk & UNFINISHED_MASK) return;
-
-    size_t bytes = chunk_bytes(slot.region), shadow_bytes = bytes / CORDON_GRANULE;
-    uintptr_t start = round_down((uintptr_t)slot_start(slot), bytes);
-    resident_bytes -= bytes;
-    /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
-    mremap(marks + start / CORDON_GRANULE % MARKS_BYTES, 0, shadow_bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
-           shadow_of((void *)start));
-    /* The kernel frees a page table only if one call covers all of it. */
-    if (bytes < PAGE_TABLE_SPAN && all_retired(slot, PAGE_TABLE_SPAN)) bytes = PAGE_TABLE_SPAN;
-    map_afresh((void *)round_down(start, bytes), bytes, PROT_READ, 0);
-    size_t slots_in_page = PAGE_BYTES / sizeof(uint32_t) / slot.region->tag_words;
-    if (all_retired(slot, slots_in_page * slot.region->slot_bytes)) map_afresh(tag_page(slot), PAGE_BYTES, PROT_READ, 0);
+    cycle->chunks[chunk] = slot_origin(slot) | unfinished;
+    if (unfinished) return;
+    if (chunk != cycle->retiring_first + cycle->retiring_count) retire_run(slot.region, cycle);
+    if (!cycle->retiring_count++) cycle->retiring_first = chunk;
+    if ((chunk + 1) * chunk_bytes(slot.region) % RUN_BYTES == 0) retire_run(slot.region, cycle);
 }
 
 uint32_t cordon_one_way_origin(struct slot slot) {

@@ -5,7 +5,7 @@
 #include "checks.h"
 #include "cordon_undo.h"
 
-enum { BUCKET_COUNT = 1 << 14, ALIGNMENT_MAX = 64 };
+enum { BUCKET_COUNT = 1 << 20, ALIGNMENT_MAX = 64 };
 
 /* The lists are by the page of the original block, from the highest address down, as a pool mostly counts up. */
 struct stand_in {
@@ -18,7 +18,10 @@ cordon_lock cordon_pools_lock;
 static struct stand_in *buckets[BUCKET_COUNT];
 static size_t stand_in_count;
 
-static struct stand_in **bucket_of(uintptr_t page) { return &buckets[page * 0x9e3779b97f4a7c15 >> 50]; }
+/* Neighbouring pages have neighbouring buckets, so little of the table is touched and the lists seldom mix. */
+static struct stand_in **bucket_of(uintptr_t page) {
+    return &buckets[(page + page / BUCKET_COUNT * 0x9e3779b1) % BUCKET_COUNT];
+}
 
 /* Moves the stand-ins that start in `page` and overlap the range to `removed`, and returns where `start` belongs. */
 static struct stand_in **remove_overlaps(uintptr_t page, const char *start, const char *end, struct stand_in **removed) {

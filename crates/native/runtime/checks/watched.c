@@ -11,20 +11,24 @@ enum {
     PAD_BYTES_MAX = 2048,
     /* Only this much of a huge freed block is marked, because the marks take an eighth as much memory. */
     MARKED_BYTES_MAX = 16 << 20,
-    QUARANTINE_BLOCKS_MAX = 1 << 18,
     /* A block leaves quarantine long after it left the processor's cache, and is then used again at once. */
     PREFETCH_BLOCKS = 8,
 };
 
-/* When a quarantine is full, its oldest block is reused. */
+/* A ring of freed blocks. When it is full, the oldest leaves. */
 struct quarantine {
-    size_t bytes, first, count;
-    char *blocks[QUARANTINE_BLOCKS_MAX];
+    size_t bytes_max, bytes, first, count;
+    char **blocks;
 };
 
+/* Each has a place for every 32 bytes, and no more, because it goes round all its places. */
+#define QUARANTINE(limit) {.bytes_max = (limit), .blocks = (char *[(limit) / 32]){0}}
+static size_t place(const struct quarantine *quarantine, size_t age) {
+    return (quarantine->first + age) & (quarantine->bytes_max / 32 - 1);
+}
+
 /* Named origins have a quarantine of their own, so that other blocks cannot flush it. */
-static struct quarantine for_named, for_others;
-enum { NAMED_BYTES_MAX = 4 << 20, DETECTOR_BYTES_MAX = 8 << 20, BRIEF_BYTES_MAX = 64 << 10 };
+static struct quarantine for_named = QUARANTINE(4 << 20), for_detectors = QUARANTINE(8 << 20), brief = QUARANTINE(64 << 10);
 /* A named origin's blocks that are older than its signature have ordinary slots. Up to this much of those is never
  * used again. */
 enum { ABANDONED_BYTES_MAX = 2 << 20 };
@@ -155,24 +159,24 @@ static void reuse(struct slot slot) {
     recycle_slot(slot);
 }
 
-static void hold(struct quarantine *quarantine, struct slot slot, size_t bytes_max) {
+static void hold(struct quarantine *quarantine, struct slot slot) {
     set_state(slot, BLOCK_HELD);
     lock(&cordon_quarantine_lock);
-    while (quarantine->count && (quarantine->count == QUARANTINE_BLOCKS_MAX ||
-                                 quarantine->bytes + slot.region->slot_bytes > bytes_max)) {
+    while (quarantine->count && (place(quarantine, quarantine->count) == quarantine->first ||
+                                 quarantine->bytes + slot.region->slot_bytes > quarantine->bytes_max)) {
         struct slot oldest = slot_at(quarantine->blocks[quarantine->first]);
-        quarantine->first = (quarantine->first + 1) % QUARANTINE_BLOCKS_MAX;
+        quarantine->first = place(quarantine, 1);
         quarantine->count--;
         quarantine->bytes -= oldest.region->slot_bytes;
         reuse(oldest);
     }
-    if (quarantine->count > PREFETCH_BLOCKS) {
-        char *soon = quarantine->blocks[(quarantine->first + PREFETCH_BLOCKS) % QUARANTINE_BLOCKS_MAX];
+    if (quarantine != &brief && quarantine->count > PREFETCH_BLOCKS) {
+        char *soon = quarantine->blocks[place(quarantine, PREFETCH_BLOCKS)];
         __builtin_prefetch(soon);
         __builtin_prefetch(shadow_of(soon));
         __builtin_prefetch(slot_tag(slot_at(soon)));
     }
-    quarantine->blocks[(quarantine->first + quarantine->count++) % QUARANTINE_BLOCKS_MAX] = slot_start(slot);
+    quarantine->blocks[place(quarantine, quarantine->count++)] = slot_start(slot);
     quarantine->bytes += slot.region->slot_bytes;
     unlock(&cordon_quarantine_lock);
 }
@@ -184,11 +188,11 @@ static bool is_named_for_freed(struct slot slot) {
 static void hold_or_recycle(struct slot slot) {
     unsigned mode = cordon_mode;
     if (is_named_for_freed(slot) || is_one_way(slot)) {
-        hold(&for_named, slot, NAMED_BYTES_MAX);
+        hold(&for_named, slot);
     } else if (mode & WATCHES_EVERYTHING) {
-        hold(&for_others, slot, DETECTOR_BYTES_MAX);
+        hold(&for_detectors, slot);
     } else if (mode & HOLDS_EVERYTHING) {
-        hold(&for_others, slot, BRIEF_BYTES_MAX);
+        hold(&brief, slot);
     } else {
         recycle_slot(slot);
     }

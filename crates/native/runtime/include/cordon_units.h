@@ -27,8 +27,8 @@ static inline uint64_t cordon_padded_bytes(uint64_t bytes) {
 /* The room for the values that a running function hands to its checked copy. */
 enum { CORDON_RESUME_BYTES = 4096 };
 
-/* Small stack variables are many, and seldom overrun. A function puts them on record only if its address mask has
- * this bit, which is too low to affect the shadow's address. */
+/* Small stack variables are many, and seldom overrun. A function puts them on record only if their group's address
+ * mask has this bit, which is too low to affect the shadow's address. */
 enum { CORDON_RECORDS_SMALL_VARIABLES = 1 };
 
 enum cordon_site_flag {
@@ -46,7 +46,7 @@ enum cordon_site_flag {
 /* One check, or one variable, in one function's machine code. */
 struct cordon_site {
     uint64_t key;
-    uint32_t function; /* An index into the unit's `address_masks`. */
+    uint32_t group;    /* An index into the unit's `address_masks`. */
     uint16_t bytes;    /* The size of the access, if that is constant. */
     uint16_t flags;
 };
@@ -59,12 +59,13 @@ struct cordon_global {
 
 struct cordon_unit {
     uint32_t first_origin; /* Set by the runtime, and already shifted by CORDON_ORIGIN_SHIFT. */
-    uint32_t origin_count, site_count, function_count, global_count;
+    uint32_t origin_count, site_count, group_count, global_count;
     struct cordon_unit *next;
     const uint64_t *origins; /* The keys of the calls that may allocate. */
     const struct cordon_site *sites;
-    /* A function masks each address with its word here before it reads the shadow. The word is zero if a signature
-     * names one of its sites. Every access then looks like a null pointer, and so gets a closer look. */
+    /* A few neighbouring checks form a group. They mask each address with the group's word before they read its
+     * shadow. The word is zero if a signature names one of them. Every access then looks like one through a null
+     * pointer, and so gets a closer look. */
     volatile uint64_t *address_masks;
     const struct cordon_global *globals;
     /* While this is nonzero, functions run their checked copies. The units of one ELF file share it. */
