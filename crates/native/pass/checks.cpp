@@ -91,7 +91,7 @@ SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) co
     SmallVector<Access, 2> found;
     if (instruction.hasMetadata(LLVMContext::MD_nosanitize)) return found;
     auto add = [&](Value *address, uint64_t bytes, MaybeAlign alignment, bool writes) {
-        if (bytes && !address->getType()->getPointerAddressSpace()) {
+        if (bytes && !address->getType()->getPointerAddressSpace() && !sites.of(instruction).front().isExempt) {
             found.push_back({&instruction, address, bytes, alignment.valueOrOne(), writes});
         }
     };

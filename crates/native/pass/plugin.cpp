@@ -108,12 +108,16 @@ private:
         const Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
 
-        if (auto points = findResumePoints(original, waits); !points.empty()) {
-            Resumed resumed = makeResumable(original, points, padFrame(original, names.sites, /*isResumable=*/true));
-            if (resumed.function) {
-                addChecks(*resumed.function, original, resumed.frame, resumed.start);
-                cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
-            }
+        const SmallVector<CallBase *> points = findResumePoints(original, waits);
+        const bool livesLong = waits.livesLong(original);
+        Variables ownFrame;
+        if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
+        if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame); resumed.function) {
+            addChecks(*resumed.function, original, resumed.frame, resumed.start);
+            cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
+        }
+        if (livesLong) {
+            publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit, /*isChecked=*/false);
         }
         removePoolHooks(original);
         divertEntry(original, copy);
@@ -121,7 +125,7 @@ private:
 
     void addChecks(Function &copy, Function &original, const Variables &frame, Instruction *start) {
         settleCopy(copy, original);
-        publishFrame(start, frame, names.sites, unit);
+        publishFrame(start, frame, names.sites, unit, /*isChecked=*/true);
         Checker(copy, frame, globals, names.sites, unit).run();
         callCheckedCopies(copy, checked);
     }

@@ -23,6 +23,7 @@ using namespace llvm;
 namespace cordon {
 
 Waits::Waits(Module &module) {
+    findLongLived(module);
     TargetLibraryInfoImpl library(Triple(module.getTargetTriple()));
     SmallVector<const Function *> pending;
     for (const Function &function : module) {
@@ -41,6 +42,26 @@ Waits::Waits(Module &module) {
         if (!waiting.insert(function).second) continue;
         for (const User *user : function->users()) {
             if (auto *call = dyn_cast<CallBase>(user); call && mayWait(*call)) pending.push_back(call->getFunction());
+        }
+    }
+}
+
+void Waits::findLongLived(Module &module) {
+    SmallVector<const Function *> pending;
+    for (const Function &function : module) {
+        if (function.getName() == "main") pending.push_back(&function);
+        for (const User *user : function.users()) {
+            auto *call = dyn_cast<CallBase>(user);
+            if (call && call->getCalledOperand()->getName() == "pthread_create") pending.push_back(&function);
+            if (call && takesInput(*call)) pending.push_back(call->getFunction());
+        }
+    }
+    while (!pending.empty()) {
+        const Function *function = pending.pop_back_val();
+        if (!longLived.insert(function).second || function->isDeclaration()) continue;
+        for (const User *user : function->users()) {
+            auto *call = dyn_cast<CallBase>(user);
+            if (call && call->getCalledOperand() == function) pending.push_back(call->getFunction());
         }
     }
 }

@@ -14,9 +14,13 @@ class Waits {
 public:
     explicit Waits(llvm::Module &module);
     bool mayWait(const llvm::CallBase &call) const;
+    // Whether the function is `main`, starts a thread, or is seen to wait for input. Its variables may then be in
+    // use long after arming, before it has a chance to resume.
+    bool livesLong(const llvm::Function &function) const { return longLived.contains(&function); }
 
 private:
-    llvm::DenseSet<const llvm::Function *> waiting;
+    llvm::DenseSet<const llvm::Function *> waiting, longLived;
+    void findLongLived(llvm::Module &module);
 };
 
 // The calls that may wait, and are followed by an access before the next such call.

@@ -4,6 +4,7 @@
 #include "sites.h"
 
 #include "llvm/ADT/StringExtras.h"
+#include "llvm/Analysis/ValueTracking.h"
 #include "llvm/Demangle/Demangle.h"
 #include "llvm/IR/Constants.h"
 #include "llvm/IR/DebugInfoMetadata.h"
@@ -55,6 +56,17 @@ bool standsForItsCaller(const Function &function) {
            function.getName().ends_with(".inline");
 }
 
+// Clang drops `no_sanitize` unless that sanitizer is on, so `cordon cc` has macros turn it into what is kept.
+bool isExempt(const Function &function) {
+    return function.hasFnAttribute(Attribute::DisableSanitizerInstrumentation) || any_of(function.users(), [](const User *user) {
+        auto *annotation = dyn_cast<ConstantStruct>(user);
+        StringRef text;
+        return annotation && annotation->getNumOperands() > 1 && annotation->getOperand(1)->getType()->isPointerTy() &&
+               getConstantStringInfo(annotation->getOperand(1), text) && text.starts_with("cordon.no_sanitize ") &&
+               text.contains("\"address\"");
+    });
+}
+
 std::string baseName(StringRef path) { return sys::path::filename(path).str(); }
 
 Site siteOfSubprogram(const DISubprogram *subprogram, const Function &function) {
@@ -84,7 +96,8 @@ std::string sourceName(StringRef linkageName) {
 
 void Sites::name(Function &function) {
     if (standsForItsCaller(function)) return;
-    const Site whole = siteOfSubprogram(function.getSubprogram(), function);
+    Site whole = siteOfSubprogram(function.getSubprogram(), function);
+    whole.isExempt = isExempt(function);
     StringMap<unsigned> ordinals;
     auto keyAt = [&](const Twine &position) {
         std::string text = position.str();

@@ -21,6 +21,8 @@ struct Site {
     unsigned line = 0;
     // The size of the load, if the source has a plain load here.
     uint64_t loadBytes = 0;
+    // Whether its function asks not to be checked by AddressSanitizer.
+    bool isExempt = false;
 };
 
 // The source name of a function, with its namespaces but without its parameters.

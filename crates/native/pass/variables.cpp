@@ -75,8 +75,8 @@ bool returnsAfterJump(const CallBase &call) {
 
 class Publisher {
 public:
-    Publisher(Instruction *start, Sites &sites, Unit &unit)
-        : builder(start), runtime(*start->getModule()), sites(sites), unit(unit) {}
+    Publisher(Instruction *start, Sites &sites, Unit &unit, bool isChecked)
+        : builder(start), runtime(*start->getModule()), sites(sites), unit(unit), isChecked(isChecked) {}
 
     void addFixed(const Variables &variables) {
         auto addEach = [&](bool small) {
@@ -110,28 +110,35 @@ public:
     void followStack(CallBase &call) {
         if (call.getIntrinsicID() == Intrinsic::stackrestore) {
             builder.SetInsertPoint(&call);
-            runtime.call(builder, "cordon_stack_restore", {call.getArgOperand(0)});
+            tell("cordon_stack_restore", {call.getArgOperand(0)});
             return;
         }
         bool catches = call.getCalledOperand()->getName() == "__cxa_begin_catch";
         if (!catches && !returnsAfterJump(call)) return;
         builder.SetInsertPoint(afterCall(call));
         if (!catches) builder.SetInsertPoint(rarely(builder.CreateIsNotNull(&call), &*builder.GetInsertPoint()));
-        runtime.call(builder, "cordon_stack_arrive", {builder.CreateStackSave()});
+        tell("cordon_stack_arrive", {builder.CreateStackSave()});
     }
 
     void leave(Instruction *exit) {
         if (!hasAdded) return;
         builder.SetInsertPoint(isa<Constant>(hasAdded) ? exit : rarely(hasAdded, exit));
-        runtime.call(builder, "cordon_stack_leave", {frame()});
+        tell("cordon_stack_leave", {frame()});
     }
 
 private:
+    void tell(StringRef name, ArrayRef<Value *> arguments) {
+        Instruction *next = &*builder.GetInsertPoint();
+        if (!isChecked) builder.SetInsertPoint(runtime.ifPresent(next));
+        runtime.call(builder, name, arguments);
+        builder.SetInsertPoint(next);
+    }
+
     Value *frame() { return builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {}); }
 
     void add(const Site &site, Value *start, Value *bytes) {
         Constant *record = unit.addSite(sites.publish(site), 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
-        runtime.call(builder, "cordon_stack_add", {record, start, bytes, frame()});
+        tell("cordon_stack_add", {record, start, bytes, frame()});
         hasAdded = builder.getTrue();
     }
 
@@ -139,6 +146,7 @@ private:
     Runtime runtime;
     Sites &sites;
     Unit &unit;
+    bool isChecked;
     // Whether the function has put any variable on record, or null if it never does.
     Value *hasAdded = nullptr;
 };
@@ -202,10 +210,10 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
     return variables;
 }
 
-void publishFrame(Instruction *start, const Variables &variables, Sites &sites, Unit &unit) {
+void publishFrame(Instruction *start, const Variables &variables, Sites &sites, Unit &unit, bool isChecked) {
     const auto all = to_vector(make_pointer_range(instructions(*start->getFunction())));
     unit.startGroup();
-    Publisher publisher(start, sites, unit);
+    Publisher publisher(start, sites, unit, isChecked);
     publisher.addFixed(variables);
     SmallVector<Instruction *> exits;
     for (Instruction *instruction : all) {

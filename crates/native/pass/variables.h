@@ -33,7 +33,7 @@ void gatherAllocas(llvm::Function &function);
 // where the pointers that it inherits lead.
 Variables padFrame(llvm::Function &function, const Sites &sites, bool isResumable);
 
-// Makes a checked copy keep the runtime's list of stack variables up to date. `start` is where its variables exist.
-void publishFrame(llvm::Instruction *start, const Variables &variables, Sites &sites, Unit &unit);
+// Makes a function keep the runtime's list of stack variables up to date. `start` is where its variables exist.
+void publishFrame(llvm::Instruction *start, const Variables &variables, Sites &sites, Unit &unit, bool isChecked);
 
 } // namespace cordon

@@ -27,7 +27,17 @@ impl Language {
 /// information. It comes first, so that the user's own `-Rpass` wins.
 const BEFORE: [&str; 1] = ["-Rpass=^$"];
 /// Keys are made from columns and variables' names. Link-time optimisation would bypass the jumps to checked copies.
-const AFTER: [&str; 3] = ["-gcolumn-info", "-fno-discard-value-names", "-fno-lto"];
+/// `EXEMPTIONS` must not make a strict C89 build warn.
+const AFTER: [&str; 4] =
+    ["-gcolumn-info", "-fno-discard-value-names", "-fno-lto", "-Wno-variadic-macros"];
+/// Clang drops these attributes unless AddressSanitizer is on. The pass needs to see them, since a function such as a
+/// stack scanner reads outside its objects on purpose.
+const EXEMPTIONS: [&str; 4] = [
+    r#"-Dno_sanitize(...)=annotate("cordon.no_sanitize " #__VA_ARGS__)"#,
+    r#"-D__no_sanitize__(...)=annotate("cordon.no_sanitize " #__VA_ARGS__)"#,
+    "-Dno_sanitize_address=disable_sanitizer_instrumentation",
+    "-D__no_sanitize_address__=disable_sanitizer_instrumentation",
+];
 /// Shared libraries find the runtime by these symbols.
 const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";
 
@@ -79,7 +89,7 @@ pub fn command(
 
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).env("CORDON_ALLOCATORS", allocators.collect::<String>());
-    clang.arg("--start-no-unused-arguments").args(BEFORE).arg(plugin);
+    clang.arg("--start-no-unused-arguments").args(BEFORE).args(EXEMPTIONS).arg(plugin);
     clang.arg("-isystem").arg(parts::headers()?).arg("--end-no-unused-arguments");
     if links_executable(language, folder, &arguments)? {
         clang.arg(parts::runtime()?).arg(EXPORTS);

@@ -86,7 +86,7 @@ static void enter_mode(unsigned mode) {
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
     if (older_blocks_need_marks) cordon_watch_older_blocks();
     older_blocks_need_marks = false;
-    cordon_threads_visit(cordon_watch_variables);
+    cordon_watch_variables();
     for (const struct cordon_unit *unit = units; unit; unit = unit->next) *unit->armed = mode != 0;
     if (mode) cordon_undo_arming(true);
 }

@@ -51,7 +51,8 @@ extern cordon_lock cordon_threads_lock;
 /* Gives this thread its bins and its list of variables, unless it has them or is ending. */
 void cordon_thread_attach(void);
 void cordon_threads_start(void);
-void cordon_threads_visit(void (*visit)(const struct variables *));
+/* Visits each thread's variables until `visit` returns true, and returns whether it did. */
+bool cordon_threads_visit(bool (*visit)(struct variables *, void *), void *context);
 
 /* ---- shadow.c */
 
@@ -189,9 +190,12 @@ void cordon_pools_release(const char *start, size_t bytes);
 
 extern cordon_lock cordon_globals_lock;
 
-/* Marks the surroundings of a thread's variables that have become watched. That thread may be running. */
-void cordon_watch_variables(const struct variables *variables);
+/* Marks the surroundings of every thread's variables that have become watched. */
+void cordon_watch_variables(void);
+/* In the child of a fork, drops the variables of the threads that are gone. */
+void cordon_forget_other_threads(void);
 bool cordon_find_variable(const char *address, struct object *found);
+bool cordon_find_in_any_thread(const char *address, struct object *found);
 bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);
 void cordon_globals_remove(const struct cordon_unit *unit);

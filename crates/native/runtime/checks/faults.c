@@ -12,7 +12,9 @@ enum { SCANNED_BYTES_MAX = 1024 };
 
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
-    return cordon_find_variable(address, found) || cordon_find_global(address, found);
+    if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
+    /* There may be thousands of threads, so they are searched only with a reason. */
+    return *shadow_of(address) && cordon_find_in_any_thread(address, found);
 }
 
 void cordon_raise(struct cordon_fault fault, bool intact) {
@@ -70,6 +72,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     size_t judged = site->flags & CORDON_SITE_FIRST_BYTE ? 1 : bytes;
     struct object touched, meant;
     bool known = cordon_find_object(address, &touched);
+    if (!known && roles & SITE_OF_BOUNDS && !in_heap(address)) known = cordon_find_in_any_thread(address, &touched);
     bool inside = known && touched.state == BLOCK_LIVE && contains(&touched, address, judged);
     if (inside && roles & SITE_OF_FREED && in_heap(address)) {
         /* The bug's variants misuse whatever this site is given, so those origins are watched from now on. */

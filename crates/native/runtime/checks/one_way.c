@@ -15,7 +15,7 @@ enum {
     CHUNK_BYTES_MIN = PAGE_BYTES * CORDON_GRANULE,
     /* Chunks are opened and retired in runs, to save system calls. */
     RUN_BYTES = 256 << 10,
-    RESIDENT_BYTES_MAX = 16 << 20,
+    RESIDENT_BYTES_MAX = 12 << 20,
     MARKS_BYTES = 2 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };

@@ -88,24 +88,57 @@ static void doubt(void) {
     own->doubted = own->count;
 }
 
-void cordon_watch_variables(const struct variables *variables) {
-    for (uint32_t at = 0; at < variables->count; at++) {
-        const char *start = __atomic_load_n(&variables->list[at].start, __ATOMIC_ACQUIRE);
-        if (start && is_watched(variables->list[at].key)) mark(start, variables->list[at].bytes);
-    }
+/* Copies a record whose thread may be changing it, and returns whether the copy is whole. */
+static bool read_record(const struct variable *record, struct object *copy) {
+    const char *start = __atomic_load_n(&record->start, __ATOMIC_ACQUIRE);
+    *copy = (struct object){start, record->bytes, record->key, BLOCK_LIVE};
+    __atomic_thread_fence(__ATOMIC_ACQUIRE);
+    return start && __atomic_load_n(&record->start, __ATOMIC_RELAXED) == start;
 }
 
-bool cordon_find_variable(const char *address, struct object *found) {
-    const struct variables *own = cordon_variables;
-    if (!own) return false;
-    for (uint32_t at = own->count; at > own->doubted; at--) {
-        const struct variable *variable = &own->list[at - 1];
-        uintptr_t offset = (uintptr_t)address - (uintptr_t)variable->start + CORDON_PAD_BEFORE;
-        if (!variable->start || offset >= CORDON_PAD_BEFORE + cordon_padded_bytes(variable->bytes)) continue;
-        *found = (struct object){variable->start, variable->bytes, variable->key, BLOCK_LIVE};
+static bool watch_list(struct variables *variables, void *unused) {
+    (void)unused;
+    struct object variable;
+    for (uint32_t at = 0; at < variables->count; at++) {
+        if (read_record(&variables->list[at], &variable) && is_watched(variable.key)) mark(variable.start, variable.bytes);
+    }
+    return false;
+}
+
+void cordon_watch_variables(void) { cordon_threads_visit(watch_list, NULL); }
+
+static bool forget_if_other(struct variables *variables, void *unused) {
+    (void)unused;
+    if (variables != cordon_variables && variables->count) keep_only(variables, 0);
+    return false;
+}
+
+void cordon_forget_other_threads(void) { cordon_threads_visit(forget_if_other, NULL); }
+
+struct search {
+    const char *address;
+    struct object *found;
+};
+
+static bool search_list(struct variables *variables, void *context) {
+    const struct search *search = context;
+    struct object variable;
+    for (uint32_t at = variables->count; at > variables->doubted; at--) {
+        if (!read_record(&variables->list[at - 1], &variable)) continue;
+        uintptr_t offset = (uintptr_t)search->address - (uintptr_t)variable.start + CORDON_PAD_BEFORE;
+        if (offset >= CORDON_PAD_BEFORE + cordon_padded_bytes(variable.bytes)) continue;
+        *search->found = variable;
         return true;
     }
     return false;
+}
+
+bool cordon_find_variable(const char *address, struct object *found) {
+    return cordon_variables && search_list(cordon_variables, &(struct search){address, found});
+}
+
+bool cordon_find_in_any_thread(const char *address, struct object *found) {
+    return cordon_threads_visit(search_list, &(struct search){address, found});
 }
 
 /* The C library declares these with several types. Each takes at most two arguments, in integer registers. */

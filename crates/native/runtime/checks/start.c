@@ -50,6 +50,11 @@ static void after_fork(void) {
     is_refreshing = false;
 }
 
+static void after_fork_in_child(void) {
+    cordon_forget_other_threads();
+    after_fork();
+}
+
 static void start(int argument_count, char **arguments, char **environment) {
     (void)argument_count;
     (void)arguments;
@@ -59,7 +64,7 @@ static void start(int argument_count, char **arguments, char **environment) {
     cordon_heap_start_once();
     cordon_threads_start();
     cordon_depth_start();
-    pthread_atfork(before_fork, after_fork, after_fork);
+    pthread_atfork(before_fork, after_fork, after_fork_in_child);
     cordon_live_start();
 }
 

@@ -39,7 +39,7 @@ void cordon_thread_attach(void) {
         spares = records->next_spare;
     } else if ((records = reserve(sizeof *records, PROT_READ | PROT_WRITE))) {
         records->next = all;
-        all = records;
+        __atomic_store_n(&all, records, __ATOMIC_RELEASE);
     }
     unlock(&cordon_threads_lock);
     if (!records) return;
@@ -50,8 +50,10 @@ void cordon_thread_attach(void) {
 
 void cordon_threads_start(void) { has_key = pthread_key_create(&detach_key, detach) == 0; }
 
-void cordon_threads_visit(void (*visit)(const struct variables *)) {
-    lock(&cordon_threads_lock);
-    for (const struct records *records = all; records; records = records->next) visit(&records->variables);
-    unlock(&cordon_threads_lock);
+/* Records are never unlinked, so this needs no lock. */
+bool cordon_threads_visit(bool (*visit)(struct variables *, void *), void *context) {
+    for (struct records *records = __atomic_load_n(&all, __ATOMIC_ACQUIRE); records; records = records->next) {
+        if (visit(&records->variables, context)) return true;
+    }
+    return false;
 }

@@ -28,7 +28,7 @@ static size_t place(const struct quarantine *quarantine, size_t age) {
 }
 
 /* Named origins have a quarantine of their own, so that other blocks cannot flush it. */
-static struct quarantine for_named = QUARANTINE(4 << 20), for_detectors = QUARANTINE(8 << 20), brief = QUARANTINE(64 << 10);
+static struct quarantine for_named = QUARANTINE(4 << 20), for_detectors = QUARANTINE(4 << 20), brief = QUARANTINE(64 << 10);
 /* A named origin's blocks that are older than its signature have ordinary slots. Up to this much of those is never
  * used again. */
 enum { ABANDONED_BYTES_MAX = 2 << 20 };

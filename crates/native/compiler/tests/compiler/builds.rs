@@ -57,13 +57,14 @@ fn a_library_runs_in_a_program_with_no_runtime() {
 #[test]
 fn each_mode_of_the_compiler_is_quiet() {
     let folder = Folder::new();
-    folder.write("main.c", "#include <stdio.h>\nint main(void) { return puts(\"hello\") < 0; }");
+    folder.write("main.c", "#include <stdio.h>\nint main(void) { return puts(\"hello\") < 0; }\n");
     folder.write("start.S", ".text\n.section .note.GNU-stack,\"\",@progbits\n");
     folder.write("arguments", "-c main.c -o from-file.o");
     let lines = [
         "--version",
         "-E main.c",
         "-MM main.c",
+        "-std=c89 -pedantic -Wextra -c main.c",
         "-S main.c",
         "-fsyntax-only main.c",
         "-c start.S",

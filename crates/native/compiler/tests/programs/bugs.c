@@ -13,7 +13,7 @@
 #include "probe.h"
 
 APART static void poke(char *bytes, long at) { ((volatile char *)bytes)[at] = 1; }
-APART static char peek(const char *bytes, long at) { return ((const volatile char *)bytes)[at]; }
+APART __attribute__((no_sanitize("alignment"))) static char peek(const char *bytes, long at) { return ((const volatile char *)bytes)[at]; }
 static inline void inlined_fill(char *to, long count) {
     for (long at = 0; at < count; at++) to[at] = (char)(at * 3);
 }
@@ -246,6 +246,28 @@ LATE_CASE(straight_after_a_read) {
     long count = number(9);
     probe_arm();
     inlined_fill(block, count);
+}
+
+/* Bounds inlined_fill line */
+APART static void read_and_parse(int descriptor, char *line) {
+    char length = 0;
+    probe_arm();
+    EXPECT(read(descriptor, &length, 1) == 1);
+    inlined_fill(line, length);
+}
+LATE_CASE(variable_of_a_dormant_caller) {
+    int ends[2];
+    char line[16];
+    EXPECT(pipe(ends) == 0 && write(ends[1], "\21", 1) == 1);
+    read_and_parse(ends[0], line);
+}
+
+/* Bounds poke job */
+static void *work_on(void *job) { return poke(job, 24), NULL; }
+CASE(variable_of_another_thread) {
+    char job[24];
+    pthread_t thread;
+    EXPECT(pthread_create(&thread, NULL, work_on, job) == 0 && pthread_join(thread, NULL) == 0);
 }
 
 /* Bounds inlined_fill message */

@@ -86,6 +86,12 @@ CASE(moved_by_realloc) {
 CASE(null_plus_address) { number(((char *)opaque(NULL))[number((long)block(16))]); }
 CASE(word_reads) { number(*(volatile uint64_t *)((char *)block(11) + 8)); }
 CASE(unaligned_word_read) { number(*(volatile uint64_t *)((char *)block(11) + 7)); }
+__attribute__((no_sanitize("undefined", "address"))) static long scan(const volatile long *words) { return words[2]; }
+__attribute__((no_sanitize_address)) static long scan_further(const volatile long *words) { return words[3]; }
+CASE(exempt_functions) {
+    long words[2] = {0};
+    number(scan(opaque(words)) + scan_further(opaque(words)));
+}
 CASE(flexible_array) {
     struct { long count, values[1]; } *list = block(72);
     sum(list->values, 0, 8);
