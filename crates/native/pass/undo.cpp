@@ -248,6 +248,7 @@ private:
             break;
         case Effect::Helper:
             callRuntime(builder, effects.name, arguments);
+            if (effects.pointer != NoArgument) save(arguments[effects.pointer], builder.getInt64(effects.amount));
             break;
         case Effect::GivesUp:
             callRuntime(builder, "failing", {});

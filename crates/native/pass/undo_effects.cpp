@@ -25,6 +25,7 @@ const Row Rows[] = {
      "floorl ceill lround llround llroundl lrint llrint llrintl "
      "_ZdlPv _ZdlPvm _ZdaPv _ZdaPvm _ZdlPvSt11align_val_t _ZdlPvmSt11align_val_t __dynamic_cast _ZSt11_Hash_bytesPKvmm "
      "_ZNSt6chrono3_V212steady_clock3nowEv _ZNSt6chrono3_V212system_clock3nowEv "
+     "_ZNKSt5ctypeIcE13_M_widen_initEv "
      "_ZNSaIcEC1Ev _ZNSaIcEC2Ev _ZNSaIcEC1ERKS_ _ZNSaIcEC2ERKS_ _ZNSaIcED1Ev _ZNSaIcED2Ev "
      "pcre2_get_ovector_count_8 pcre2_get_ovector_pointer_8 SSL_get_fd SSL_pending SSL_in_init SSL_get_shutdown "
      "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data"},
@@ -57,6 +58,33 @@ const Row Rows[] = {
     {{Effect::Helper, NoArgument, NoArgument, false, "list_unhook"}, "_ZNSt8__detail15_List_node_base9_M_unhookEv"},
     {{Effect::Helper, NoArgument, NoArgument, false, "list_transfer"},
      "_ZNSt8__detail15_List_node_base11_M_transferEPS0_S1_"},
+    // The string streams of libstdc++: their constructors, and then what they do to themselves and their arguments.
+    {{Effect::Helper, 0, 376, false, "stream_made"},
+     "_ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEEC1Ev "
+     "_ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEEC1ERKNS_12basic_stringIcS2_S3_EESt13_Ios_Openmode"},
+    {{Effect::Helper, 0, 384, false, "stream_made"},
+     "_ZNSt7__cxx1119basic_istringstreamIcSt11char_traitsIcESaIcEEC1ERKNS_12basic_stringIcS2_S3_EESt13_Ios_Openmode"},
+    {{Effect::Helper, 0, 392, false, "stream_made"},
+     "_ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEEC1Ev "
+     "_ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEEC1ERKNS_12basic_stringIcS2_S3_EESt13_Ios_Openmode"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "stream"},
+     "_ZNSt7__cxx1119basic_ostringstreamIcSt11char_traitsIcESaIcEED1Ev "
+     "_ZNSt7__cxx1119basic_istringstreamIcSt11char_traitsIcESaIcEED1Ev "
+     "_ZNSt7__cxx1118basic_stringstreamIcSt11char_traitsIcESaIcEED1Ev _ZNSt8ios_baseD2Ev _ZNSt6localeD1Ev "
+     "_ZNSo3putEc _ZNSo5flushEv _ZNSo5writeEPKcl _ZNSolsEi _ZNSolsEs _ZNSo9_M_insertIbEERSoT_ "
+     "_ZNSo9_M_insertIlEERSoT_ _ZNSo9_M_insertImEERSoT_ _ZNSo9_M_insertIxEERSoT_ _ZNSo9_M_insertIyEERSoT_ "
+     "_ZNSo9_M_insertIdEERSoT_ _ZNSo9_M_insertIeEERSoT_ "
+     "_ZSt16__ostream_insertIcSt11char_traitsIcEERSt13basic_ostreamIT_T0_ES6_PKS3_l "
+     "_ZNSt9basic_iosIcSt11char_traitsIcEE5clearESt12_Ios_Iostate _ZNSi3getEv _ZNSi4peekEv _ZNSi6ignoreEv "
+     "_ZSt2wsIcSt11char_traitsIcEERSt13basic_istreamIT_T0_ES6_"},
+    {{Effect::Helper, 1, 4, false, "stream"},
+     "_ZNSirsERi _ZNSi10_M_extractIjEERSiRT_ _ZNSi10_M_extractIfEERSiRT_"},
+    {{Effect::Helper, 1, 8, false, "stream"},
+     "_ZNSi10_M_extractIlEERSiRT_ _ZNSi10_M_extractImEERSiRT_ _ZNSi10_M_extractIxEERSiRT_ "
+     "_ZNSi10_M_extractIyEERSiRT_ _ZNSi10_M_extractIdEERSiRT_"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "stream_to_string"},
+     "_ZSt7getlineIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EES4_ "
+     "_ZStrsIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EE"},
     {{Effect::WritesFixed, 0, 16},
      "gettimeofday _ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm "
      "_ZNKSt8__detail20_Prime_rehash_policy11_M_next_bktEm"},

@@ -12,7 +12,7 @@ enum class Effect {
     Allocates,     // The same, but a rewind may go back to it.
     StandIn,       // `cordon_logged_NAME` is called in its place.
     ReadsInput,    // The same, even in a dormant function, which may be armed by the time the call returns.
-    Helper,        // `cordon_undo_HELPER` is called first, with the same arguments.
+    Helper,        // `cordon_undo_HELPER` is called first, with the same arguments. It may be WritesFixed too.
     WritesFixed,   // It writes `amount` bytes through the argument `pointer`.
     WritesCounted, // It writes as many bytes as the argument `amount` says.
     Copies,        // It copies a string, like `strcpy`.

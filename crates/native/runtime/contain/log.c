@@ -91,6 +91,7 @@ bool cordon_undo_begin(void) {
     undo->strtok_position = NULL;
     undo->latest_origin = 0;
     undo->fresh_block_count = 0;
+    undo->fresh_stream_count = 0;
     memset(undo->origins, 0, sizeof undo->origins);
     cordon_undo_log.cursor = undo->memory;
     cordon_undo_log.end = undo->memory + LOG_BYTES;

@@ -161,7 +161,6 @@ void cordon_undo_separate(char **rest, const char *delimiters) {
     cordon_undo_save(*rest + strcspn(*rest, delimiters), 1);
 }
 
-/* A function that prints is harmless only on the server's own log. */
 void cordon_undo_print(FILE *stream) {
     if (!stream) stream = stdout;
     if ((stream != stdout && stream != stderr) || is_connection(cordon_descriptor(stream->_fileno))) cordon_undo_commit();

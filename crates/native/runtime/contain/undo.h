@@ -8,6 +8,7 @@
 #define CORDON_CONTAIN_UNDO_H
 
 #include <signal.h>
+#include <stdio.h>
 
 #include "cordon_runtime.h"
 #include "cordon_undo.h"
@@ -24,6 +25,7 @@ enum {
     LOCKS_MAX = 16,
     LOOP_FRAMES_MAX = 12,
     FRESH_BLOCKS_MAX = 8,
+    FRESH_STREAMS_MAX = 4,
 };
 
 enum checkpoint_kind {
@@ -118,6 +120,8 @@ struct undo {
     /* The latest blocks to be allocated since the checkpoint. */
     struct extent fresh_blocks[FRESH_BLOCKS_MAX];
     unsigned fresh_block_count;
+    const char *fresh_streams[FRESH_STREAMS_MAX];
+    unsigned fresh_stream_count;
     struct attempt *attempt_at_checkpoint;
     int locks_held_at_checkpoint;
     /* A Bloom filter of the sites that have allocated since the checkpoint. */
@@ -195,6 +199,11 @@ void cordon_undo_waiting(struct frame *frame);
 /* Whether the checkpoint can be rewound to. If so, the thread is now committed to `cordon_rewind`. */
 bool cordon_prepare_rewind(void);
 _Noreturn void cordon_rewind(enum resumption resumption);
+
+/* ---- logged_calls.c */
+
+/* Commits, unless the stream is the server's own log. Null means standard output. */
+void cordon_undo_print(FILE *stream);
 
 /* ---- contain.c */
 

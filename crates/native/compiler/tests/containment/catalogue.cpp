@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <iostream>
 #include <list>
 #include <map>
 #include <mutex>
+#include <sstream>
 #include <string>
 #include <thread>
 #include <unordered_map>
@@ -22,20 +24,24 @@ std::mutex mutex;
 std::map<int, std::string> sorted;
 std::unordered_map<std::string, int> hashed;
 std::list<std::string> recent;
+std::string verb;
 std::vector<char> old(24);
 
 std::string nameOf(int number) { return "a name that is too long to be stored inline " + std::to_string(number); }
 
 std::string answer(const std::string &line) {
   std::lock_guard<std::mutex> guard(mutex);
-  int count = atoi(line.c_str() + line.find(' ') + 1);
+  std::istringstream words(line);
+  int count = 0;
+  words >> verb >> count;
+  std::cerr << verb << ' ' << count << std::endl;
   for (int step = 0; step < count; step++) {
     int number = (step * 7919 + count) % 1009;
-    if (line[0] == 'a' && sorted.emplace(number, nameOf(number)).second) {
+    if (verb == "add" && sorted.emplace(number, nameOf(number)).second) {
       hashed[nameOf(number)] = number;
       recent.push_front(nameOf(number));
       recent.splice(recent.end(), recent, recent.begin());
-    } else if (line[0] == 'r' && sorted.erase(number)) {
+    } else if (verb == "remove" && sorted.erase(number)) {
       hashed.erase(nameOf(number));
       recent.pop_front();
     }
@@ -43,7 +49,9 @@ std::string answer(const std::string &line) {
   std::string all;
   for (auto &[number, name] : sorted) all += std::to_string(hashed.at(name) + number) + ",";
   for (auto &name : recent) all += name.substr(44) + ";";
-  return all + "\n";
+  std::ostringstream text;
+  text << all << sorted.size() << "\n";
+  return text.str();
 }
 
 __attribute__((noinline)) void serve(int client) {
