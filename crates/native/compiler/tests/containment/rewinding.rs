@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
-use crate::rig::{CATALOGUE, How, LEDGER, Server, TLS_LEDGER, UNOPTIMISED_LEDGER};
+use crate::rig::{CATALOGUE, How, LEDGER, SHARED_LEDGER, Server, TLS_LEDGER, UNOPTIMISED_LEDGER};
 
 const ENDED: Option<i32> = Some(86);
 
@@ -17,7 +17,7 @@ fn dropped(how: How) -> (String, How) {
 
 #[test]
 fn a_faulting_request_is_undone_and_other_clients_carry_on() {
-    for program in [&*LEDGER, &*UNOPTIMISED_LEDGER] {
+    for program in [&*LEDGER, &*UNOPTIMISED_LEDGER, &*SHARED_LEDGER] {
         for mode in ["loop", "threads", "streams"] {
             let mut server = Server::start(program, &[mode]);
             let mut bystander = server.connect();

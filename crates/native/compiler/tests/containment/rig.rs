@@ -17,6 +17,12 @@ pub static LEDGER: LazyLock<PathBuf> =
     LazyLock::new(|| build("ledger", Language::C, &["ledger.c", "-O2"]));
 pub static UNOPTIMISED_LEDGER: LazyLock<PathBuf> =
     LazyLock::new(|| build("unoptimised-ledger", Language::C, &["ledger.c", "-O0"]));
+/// The whole server, `main` included, is in a shared library.
+pub static SHARED_LEDGER: LazyLock<PathBuf> = LazyLock::new(|| {
+    let library = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-ledger.so");
+    compile(Language::C, &["ledger.c", "-O2", "-shared", "-fPIC", "-o", library]);
+    build("shared-ledger", Language::C, &[library, "-no-pie", "-Wl,--gc-sections"])
+});
 pub static TLS_LEDGER: LazyLock<PathBuf> =
     LazyLock::new(|| build("tls-ledger", Language::C, &["ledger.c", "-O2", "-DTLS", "-lssl"]));
 pub static CATALOGUE: LazyLock<PathBuf> =
@@ -31,21 +37,18 @@ pub enum How {
     WorkerEnded,
 }
 
-pub fn build(name: &str, language: Language, arguments: &[&str]) -> PathBuf {
-    let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("containment-{name}"));
+fn compile(language: Language, arguments: &[&str]) {
     let folder = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment"));
-    let common = [
-        "rig.c",
-        "-D_GNU_SOURCE=1",
-        "-I../../../runtime/include",
-        "-Wl,--defsym=cordon_judge=rig_judge,--defsym=cordon_live_contained=rig_contained",
-        "-o",
-        program.to_str().unwrap(),
-    ];
-    let command = cordon_compiler::command(language, folder, &[arguments, &common].concat());
-    let status = command.unwrap().status();
+    let arguments = [arguments, &["-D_GNU_SOURCE=1", "-I../../../runtime/include"]].concat();
+    let status = cordon_compiler::command(language, folder, &arguments).unwrap().status();
     assert!(status.unwrap().success());
-    program
+}
+
+pub fn build(name: &str, language: Language, arguments: &[&str]) -> PathBuf {
+    let program = format!("{}/containment-{name}", env!("CARGO_TARGET_TMPDIR"));
+    let rig = "-Wl,--defsym=cordon_judge=rig_judge,--defsym=cordon_live_contained=rig_contained";
+    compile(language, &[arguments, &["rig.c", rig, "-o", &program]].concat());
+    program.into()
 }
 
 pub struct Server {
