@@ -84,8 +84,13 @@ class Link:
                 self.fragments.clear()
                 self.send(udp, message)
                 try:
+                    end = loop.time() + 1
                     while True:
-                        answer = self.open(await asyncio.wait_for(loop.sock_recv(udp, 2048), 1)) or b""
+                        datagram = await asyncio.wait_for(loop.sock_recv(udp, 2048), end - loop.time())
+                        # Other hosts' datagrams, pulses and polls for them never stop, and are no part of an answer.
+                        if not (frame := self.decrypt(datagram)) or frame.startswith((b"\0\0\7", b"\0\0\10")):
+                            continue
+                        answer, end = self.open(datagram) or b"", loop.time() + 1
                         if answer[:1] == b"\x0c":
                             self.send(udp, b"\x0d" + answer[1:])
                         elif answer.startswith(wanted):

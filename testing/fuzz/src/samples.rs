@@ -220,7 +220,21 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
     let (first, blocks) = (Height(1), entries.into_iter().map(block).collect());
     let (digest, signature) = (Digest([2; 32]), candidate(1).signature);
     let certificate = Certificate { confirmation: confirmation(&[1, 2]), quorum: quorum() };
+    let (height, sequence) = (Height(0), Sequence::default());
+    let beat = gossip::Beat { clock: 1000, height, number: 0, seal: Default::default() };
+    let pulse = gossip::Pulse { epoch: Epoch(0), beats: vec![(0, beat), (1, beat)] };
+    let answer = gossip::Answer {
+        nonce: 1,
+        height,
+        sequence,
+        clock: Some(1000),
+        pulse: Some(pulse.clone()),
+    };
     let gossip = [
+        gossip::Message::Beat(Epoch(0), beat),
+        gossip::Message::Pulse(pulse),
+        gossip::Message::WantPulse { nonce: 1, height, sequence, slot: 0 },
+        gossip::Message::Answer(answer),
         Have(Height(9), certificate.sequence()),
         gossip::Message::Certificate(certificate),
         PullCertificate,
@@ -260,8 +274,6 @@ fn looking_ahead(member: HostId) -> Conversation {
     let messages = [
         Message::Gossip(gossip::Message::Certificate(certificate)),
         Message::LaterCommittee(vec![handover], later),
-        Message::Probe { nonce: 1 },
-        Message::Progress { nonce: 1, height: Height(1), sequence: Default::default() },
         Message::WantCommittee(Epoch(0)),
         Message::WantSealedPresence { nonce: 1, padding: [0; 32] },
         Message::FindOriginal(Default::default()),

@@ -19,7 +19,7 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug, say
 from rig.wire import ask_as, bound, identity, secret
 
-RECOVERY_QUERY, PRESENT, WANT_SEALED_PRESENCE = b"\3", b"\4", b"\x19"
+RECOVERY_QUERY, PRESENT, WANT_SEALED_PRESENCE = b"\3", b"\4", b"\x17"
 
 
 def repeat(udp, link, presence, asked):

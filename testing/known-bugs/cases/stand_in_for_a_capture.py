@@ -17,7 +17,7 @@ from rig.services import bug, changed_toy, replay
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound, identity, secret, send_whole
 
-FIND_ORIGINAL, HAS_ORIGINAL, WANT_ORIGINAL, ORIGINAL = (bytes([kind]) for kind in range(26, 30))
+FIND_ORIGINAL, HAS_ORIGINAL, WANT_ORIGINAL, ORIGINAL = (bytes([kind]) for kind in range(24, 28))
 
 
 def offer(stand_in, link, udp, until):

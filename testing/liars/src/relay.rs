@@ -2,7 +2,9 @@
 //! from.
 
 use cordon_control_block::BadRelay;
-use cordon_host::gossip::Message::{Blocks, Certificate, Have, Poll, Pull};
+use cordon_host::gossip::Message::{
+    Answer, Blocks, Certificate, Have, Poll, Pull, Pulse, WantPulse,
+};
 use cordon_host::{Action, Input, Message};
 use cordon_ledger::{Height, Sequence, Time};
 use rand::RngExt;
@@ -74,12 +76,21 @@ impl Behaviour for Relay {
                 message = forge_certificate(cx.host, &mut cx.state.rng);
                 cx.count_lie();
             }
-            Message::Gossip(Blocks { .. } | Certificate(_)) | Message::Module { .. } => {
+            Message::Gossip(Pulse(pulse)) if garbles => {
+                pulse.beats.iter_mut().for_each(|(_, beat)| beat.clock += 1);
+                cx.count_lie();
+            }
+            Message::Gossip(Answer(answer)) => {
+                ((answer.height, answer.sequence), answer.pulse) = (self.claim(cx), None)
+            }
+            Message::Gossip(Blocks { .. } | Certificate(_) | Pulse(_)) | Message::Module { .. } => {
                 return cx.count_lie();
             }
-            Message::Gossip(Have(height, sequence) | Poll(height, sequence)) => {
-                (*height, *sequence) = self.claim(cx)
-            }
+            Message::Gossip(
+                Have(height, sequence)
+                | Poll(height, sequence)
+                | WantPulse { height, sequence, .. },
+            ) => (*height, *sequence) = self.claim(cx),
             Message::Present { presence, .. } | Message::PresentWithUnordered { presence, .. } => {
                 let (height, sequence) = self.claim(cx);
                 (presence.height, presence.certificate) = (height, sequence.number);

@@ -90,6 +90,12 @@ pub(crate) fn message(message: &Message) -> String {
         Message::Gossip(gossip::Message::Blocks { first, blocks, .. }) => {
             format!("Blocks #{first} {}", list(blocks.iter().map(|block| batch(&block.batch))))
         }
+        Message::Gossip(gossip::Message::Pulse(pulse)) => format!("Pulse {}", pulse.clock()),
+        Message::Gossip(gossip::Message::Beat(_, beat)) => format!("Beat {}", beat.clock),
+        Message::Gossip(gossip::Message::Answer(it)) => {
+            let pulse = it.pulse.as_ref().map(gossip::Pulse::clock);
+            format!("Answer #{}, clock {:?}, pulse {pulse:?}", it.height, it.clock)
+        }
         Message::Gossip(other) => format!("{other:?}"),
         Message::Intake(other) => {
             let text = format!("{other:?}");

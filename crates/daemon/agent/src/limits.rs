@@ -26,7 +26,7 @@ pub const NICENESS_PER_URGENCY: i32 = 5;
 /// An engine is starved if a turn ends this long after it was due.
 pub const STARVED_AFTER: Duration = Duration::from_secs(1);
 
-/// It is also taken to be starved if its lease has less than this left. Two rounds of probes have failed by then.
+/// It is also taken to be starved if its lease has less than this left. It has missed four pulses by then.
 pub const STARVED_LEASE_LEFT: Duration = Duration::from_secs(2);
 
 /// A starved engine keeps its priority raised for this long, because it needs a core to raise it again.
@@ -143,7 +143,7 @@ pub const DEFERRED_DATAGRAMS_MAX: usize = 4096;
 pub const DEFERRED_RETRY: Duration = Duration::from_millis(1);
 
 /// An incomplete fragmented message is kept for at least this long, far longer than its shards take
-/// to arrive. The sweep needs no timer, because the gossip poll wakes the engine every second.
+/// to arrive. The sweep needs no timer, because a pulse or a poll wakes the engine every second.
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 // Deriving link keys in advance.

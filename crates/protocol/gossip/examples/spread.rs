@@ -1,7 +1,8 @@
 //! Simulates the delivery of one block to more hosts than we can run, and prints the time it took.
 //!
 //! Every host is the shipping [`Gossip`]. The rest is a model: the lab's ring of datacenters, a core
-//! for each host with the costs below, and links that never queue.
+//! for each host with the costs below, and links that never queue. It has no pulses, so a host that the
+//! flood misses waits for a poll of one random peer a second, which is slower than the product's repair.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -110,7 +111,7 @@ impl World {
                 confirmed: ConfirmedSignatures::NONE,
             };
             let gossip = Gossip::new(cx, StdRng::from_rng(&mut rng), &mut Vec::new());
-            let alarm = gossip.next_tick();
+            let alarm = gossip.next_tick(Time::ZERO);
             events.push(Reverse((alarm, me, Event::Tick)));
             Some(Host { gossip, swallows, installed: false, busy_until: Time::ZERO, alarm })
         };
@@ -129,7 +130,7 @@ impl World {
     fn run(mut self) -> (f64, f64) {
         let healthy = self.hosts.iter().flatten().filter(|host| !host.swallows).count();
         while let Some(Reverse((at, me, event))) = self.events.pop() {
-            // The run continues after the last install, so that the last announcements are counted.
+            // The run continues after the last install, so that the last copies are counted.
             if self.installs.len() == healthy
                 && at > self.installs[healthy - 1] + Time::from_millis(700)
             {
@@ -177,7 +178,7 @@ impl World {
                 Context { now, me, chain: &self.chains[1], confirmed: ConfirmedSignatures::NONE };
             host.gossip.on_installed(cx, from, news, &mut out);
         }
-        let alarm = host.gossip.next_tick().max(now);
+        let alarm = host.gossip.next_tick(now).max(now);
         if std::mem::replace(&mut host.alarm, alarm) != alarm {
             self.events.push(Reverse((alarm, me, Event::Tick)));
         }
@@ -204,7 +205,8 @@ fn datagrams(me: HostId, output: Output) -> impl Iterator<Item = (HostId, Event)
         Output::Send(to, Message::Poll(height, _)) => (to, Event::Poll(me, height)),
         Output::Send(to, Message::Pull { first }) => (to, Event::Pull(me, first)),
         Output::Serve { to, .. } => (vec![to], Event::Block(me)),
-        Output::Send(_, Message::Certificate(_) | Message::PullCertificate)
+        Output::Send(..)
+        | Output::Forged(_)
         | Output::Warm(_)
         | Output::ServeCertificate(_)
         | Output::LookAhead(..)

@@ -137,7 +137,7 @@ impl Certificates {
     }
 
     /// As [`NeighbourProgress::tell`], for the host's newest certificate if it has one.
-    pub fn tell(&mut self, cx: Context, neighbours: &[HostId]) -> Vec<HostId> {
+    fn tell(&mut self, cx: Context, neighbours: &[HostId]) -> Vec<HostId> {
         let mine = cx.sequence();
         if mine.number > 0 { self.progress.tell(neighbours, mine) } else { Vec::new() }
     }

@@ -32,72 +32,68 @@ pub const FAN_OUT: u32 = 16;
 /// datacenter. A root is then still likely to be seeded when a third of the members are faulty.
 pub const SEEDERS: usize = 3;
 
-// Pushes and announcements.
+// Pushes.
 
 /// A host pushes at most this many new blocks at once. More blocks mean that the host is catching
 /// up, so it only tells its peers its height, and they pull what they lack.
 pub const PUSH_BLOCKS_MAX: usize = 4;
 
-/// An announcement waits for a random time in this range. By then the flood is over, and a host
-/// that the flood missed still has more than a second until its deadline.
-pub const ANNOUNCE_DELAY_MS: Range<u64> = 400..600;
+// Pulses. `journal/pulse.md` has their measurements.
 
-/// This many blocks that only change seats may pass without an announcement. Such blocks have no
-/// deadline, so polls are enough for a host that the flood missed. The limit keeps that host's gap
-/// within [`SHORT_GAP_MAX`] when a signature follows.
-pub const UNANNOUNCED_BLOCKS_MAX: usize = 2;
+/// Each member seals one beat in each slot of the fleet's clock.
+pub const SLOT_MS: u64 = 500;
+pub const SLOT: Time = Time::from_millis(SLOT_MS);
 
-// Sweeps.
+/// A host is current for this long after the time of a pulse that it has accepted.
+pub const LEASE: Time = Time::from_secs(5);
 
-/// A member begins to tell its hosts of a certificate after this long. The flood is usually over by then,
-/// so hardly any host pulls the certificate from a member.
-pub const SWEEP_DELAY: Time = Time::from_millis(300);
+/// A pulse is overdue when it is this much later than the fastest so far. With a slot, a poll of f+1
+/// members and a pull, that leaves about a second for the confirmation.
+pub const PULSE_GRACE: Time = Time::from_millis(300);
 
-/// It takes this long over them. With the delay and a pull, that fits in the second which is left after the
-/// slowest confirmation. A member of 40,000 hosts sends at most 28,400 small datagrams a second for this.
-pub const SWEEP_TIME: Time = Time::from_millis(500);
+/// A pulse is flooded to this many of the near neighbours, which are whole rings. With 30% of hosts bad,
+/// the flood then misses one host in 15,000, and that host polls.
+pub const PULSE_NEIGHBOURS: usize = 8;
 
-/// News that comes this soon after other news is kept back no longer than that, which bounds the queue.
-pub const SWEEP_NEWS_MERGED_WITHIN: Time = Time::from_millis(20);
+/// A beat that is this old no longer counts towards a member's clock or its pulses.
+pub const BEATS_KEPT_FOR: Time = Time::from_secs(2);
 
-/// It takes this many positions of the fleet at a time, and tells about a third of them. That delays its
-/// next vote by under a millisecond.
-pub const SWEEP_SLICE_HOSTS: u32 = 192;
+/// Correct members' clocks may differ by this much, since they learn them from each other's datagrams. Every
+/// pulse counts as this much older, and one that is further in the future is not accepted.
+pub const CLOCK_TOLERANCE_MS: i128 = 500;
+
+/// The fleet's clock may gain one part in this many on a host's own, which is 100 ppm.
+pub const CLOCK_DRIFT_ONE_IN: i128 = 10_000;
+
+/// A host asks the members for their clocks when its bounds are further apart than a round trip and a time
+/// in this range. Drift brings that about after two or three hours.
+pub const CLOCK_SLACK_MS: Range<u64> = 500..1000;
 
 // Polls.
 
-/// A host polls this many peers in turn. A small set is reused because each new peer costs a key
+/// A host may send this many polls at once. Half go to members, which is more than f+1 of 31.
+pub const POLL_BURST: u32 = 32;
+
+/// After that it sends one in this time. If the committee of 40,000 hosts falls silent, each member
+/// therefore gets 20,600 polls at first, and then 2,600 a second.
+pub const POLL_COST: Time = Time::from_millis(250);
+
+/// The time between the polls of a burst. The first useful answer ends the burst.
+pub const POLL_SPACING: Time = Time::from_millis(10);
+
+/// The time between polls that are only for the members' clocks, which are in no hurry.
+pub const CLOCK_POLL_SPACING: Time = Time::from_millis(40);
+
+/// A host that has yet to catch up polls one random peer in this time.
+pub const START_POLL_PERIOD: Time = Time::from_secs(1);
+
+/// A host polls this many random peers in turn. A small set is reused because each new peer costs a key
 /// derivation.
 pub const POLL_PEERS: usize = 8;
 
-/// The time between polls is random within this range, so that hosts do not fall into step. One
-/// poll a second lets a reconnected host notice its gap early in its 5 s.
-pub const POLL_PERIOD_MS: Range<u64> = 900..1100;
-
-/// Being woken is most of what a poll costs. A host that another host's poll has woken therefore
-/// sends its own poll at once if that is due this soon. The following poll keeps its time, so the
-/// rate does not rise.
-pub const POLL_EARLY_MAX: Time = Time::from_millis(800);
-
-/// A poll counts as unanswered after the fleet's round trip plus this margin, and the next peer is
-/// then polled.
-pub const POLL_PATIENCE: Time = Time::from_millis(200);
-
-/// One poll in this many goes to a newly chosen peer, which costs both ends a key derivation. The
-/// number is coprime to [`POLL_PEERS`], so every peer is replaced in turn.
+/// One poll of a peer in this many goes to a newly chosen one. The number is coprime to [`POLL_PEERS`], so
+/// every peer is replaced in turn.
 pub const REDRAW_EVERY: usize = 17;
-
-/// After this many unanswered polls in a row, a host assumes that it is cut off. A single miss is
-/// more likely a dead peer.
-pub const MISSES_WHEN_CUT_OFF: u32 = 2;
-
-/// A host whose poll is overdue by more than this was paused, and behaves as if it had been cut
-/// off.
-pub const PAUSE_MIN: Time = Time::from_secs(1);
-
-/// A host that was cut off polls this many more of its peers when the first one answers, in case
-/// that peer is lying or behind.
-pub const POLLED_ON_RETURN: usize = 2;
 
 /// A host that is far behind polls this many near neighbours to find a source nearby. With 30% of
 /// hosts bad, all of them are bad less than once in 1,000 times.

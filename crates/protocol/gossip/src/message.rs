@@ -1,24 +1,54 @@
 //! The messages that hosts exchange in gossip.
 
-use cordon_ledger::{Block, Certificate, Context, Height, Sequence};
+use cordon_ledger::{Block, Certificate, Context, Epoch, Height, Sequence};
 use serde::{Deserialize, Serialize};
+
+use crate::pulse::{Beat, Pulse};
 
 /// A gossip message. The order of the variants is part of the wire format (`docs/protocol.md`).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Consecutive blocks, from the height `first`. `more` is set if the sender's log goes on after
     /// them.
-    Blocks { first: Height, blocks: Vec<Block>, more: bool },
+    Blocks {
+        first: Height,
+        blocks: Vec<Block>,
+        more: bool,
+    },
     /// The height of the sender's log, and the number of its newest certificate of confirmation.
     Have(Height, Sequence),
     /// As `Have`, and asks the receiver to answer with its own `Have`.
     Poll(Height, Sequence),
     /// Asks for a page of blocks, from the height `first`.
-    Pull { first: Height },
+    Pull {
+        first: Height,
+    },
     /// A certificate of confirmation.
     Certificate(Certificate),
     /// Asks for the receiver's newest certificate.
     PullCertificate,
+    /// One member's beat, for the other members of that epoch.
+    Beat(Epoch, Beat),
+    Pulse(Pulse),
+    /// As `Poll`, and asks for a pulse of this slot or a later one.
+    WantPulse {
+        nonce: u64,
+        height: Height,
+        sequence: Sequence,
+        slot: u64,
+    },
+    Answer(Answer),
+}
+
+/// The answer to [`Message::WantPulse`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub nonce: u64,
+    pub height: Height,
+    pub sequence: Sequence,
+    /// The fleet's clock, if the sender is a member.
+    pub clock: Option<u64>,
+    pub pulse: Option<Pulse>,
 }
 
 impl Message {
@@ -30,10 +60,10 @@ impl Message {
         Self::Poll(cx.chain.height(), cx.sequence())
     }
 
-    /// Whether this is a certificate or a single block, of which a host gets copies from many
+    /// Whether this is a certificate, a pulse or a single block, of which a host gets copies from many
     /// peers.
     pub fn is_push(&self) -> bool {
-        matches!(self, Self::Certificate(_)) || self.pushed().is_some()
+        matches!(self, Self::Certificate(_) | Self::Pulse(_)) || self.pushed().is_some()
     }
 
     /// The height of the block, if this message is the push of a single block and not a page of a

@@ -19,6 +19,8 @@ pub enum Output {
     /// This peer's certificate is by a committee that the log will not reach soon. If the host can
     /// check it nevertheless, call [`crate::Gossip::on_later_certificate`] or [`crate::Gossip::on_forged`].
     LookAhead(HostId, Certificate),
+    /// This peer has sent a false pulse. Call [`crate::Gossip::on_forged`].
+    Forged(HostId),
     /// Derive the link keys for these peers now, so that the next push does not wait for that.
     Warm(Vec<HostId>),
 }

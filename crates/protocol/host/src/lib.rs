@@ -23,7 +23,6 @@
 //! | `interface` | Defines what is exchanged with the shell, with peers and with the disk |
 //! | `limits` | Gives every timing and limit, with its reason |
 
-mod contact;
 mod detections;
 mod health;
 mod host;

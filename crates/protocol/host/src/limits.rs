@@ -3,7 +3,7 @@
 //! The timings decide how soon a host makes progress. Within f faults, safety depends on none of
 //! them. A wait that is called a *margin* is added to the fleet's longest round trip.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use cordon_ledger::Time;
 
@@ -22,27 +22,6 @@ pub const BLOCKS_CHECKED_INLINE_MAX: usize = 4;
 /// A restart keeps the write-ahead records of this many heights, which bounds its memory when the
 /// log on the disk has a gap. A member never leaves more heights than this unsynced.
 pub const WAL_HEIGHTS_MAX: usize = 16;
-
-// Contact with the committee.
-
-/// A host relies on an answer for this long after it asked.
-pub const CONTACT_LASTS: Time = Time::from_secs(5);
-/// An answer is renewed when it is this old. Any f members may be on the host's side of a cut, so it needs
-/// f+1 in that time. Each of 31 members then answers 6,000 probes a second from 40,000 hosts, and 8,900 if
-/// f members are down. An answer is one small datagram, with no seal.
-pub const CONTACT_RENEWED_AFTER_MS: Range<u64> = 2200..2500;
-/// If too few answers are younger than this, every peer is probed. Two rounds of probes have failed by then.
-pub const CONTACT_OVERDUE_AFTER: Time = Time::from_secs(3);
-/// The margin before a probe counts as missed. A later answer still counts when it comes.
-pub const PROBE_MARGIN: Time = Time::from_millis(200);
-/// News in an answer is pulled after this long, if the flood has not brought it. The sweep keeps the deadline.
-pub const PULL_AFTER_PROBE: Time = Time::from_millis(200);
-/// A peer that misses this many probes in a row is taken to be dead. One miss may be a lost packet.
-pub const MISSES_MAX: u32 = 2;
-/// One peer that has missed a probe is tried again in this time, so that those who come back share the load.
-pub const RETRY_EVERY: Time = Time::from_secs(3);
-/// A host that lacks answers tries this many dead peers a second, and so soon finds that a cut has healed.
-pub const OVERDUE_RETRIES_PER_SECOND: usize = 3;
 
 // Health.
 
@@ -94,6 +73,8 @@ pub const SURVEY_OF_ALL_FOR: Time = Time::from_secs(3);
 /// A disk is old once its last block is two terms and this much old. The margin covers a wrong clock, and
 /// spares a host that was away only briefly from depending on ordinary hosts.
 pub const DISK_EXPIRES_AFTER: Time = Time::from_secs(24 * 3600);
+/// A request for a freshness certificate is remembered for this long, after which it could give no lease.
+pub const ASKS_KEPT_FOR: Time = Time::from_secs(5);
 /// How long a host that claims a longer log has to deliver it, beyond two round trips.
 pub const CLAIM_GRACE: Time = Time::from_millis(300);
 /// Claims hold up a start for at most this many grace periods in all. Otherwise a stream of liars
@@ -262,7 +243,7 @@ pub const RESERVE_SHARE_BURST: Time = Time::from_millis(60);
 /// requests. A further request is dropped.
 pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
 /// A waiting request is dropped after this long, since its sender has probably been served elsewhere. A host
-/// that is still behind has asked again by then, after its next probe.
+/// that is still behind has asked again by then, after its next poll.
 pub const WAITING_REQUEST_LASTS: Time = Time::from_secs(3);
 /// Requests for pages that come this close together are one window of a catch-up.
 pub const PULLS_TOGETHER_WITHIN: Time = Time::from_millis(100);

@@ -191,9 +191,11 @@ impl Behaviour for Traitor {
             Message::Committee(message) => self.send_to_members(cx, to, message),
             // The traitor starts gossip in no datacenter, and withholds any certificate that it
             // completes.
-            Message::Gossip(gossip::Message::Blocks { .. } | gossip::Message::Certificate(_))
-                if self.traitor_kind != TraitorKind::Slow =>
-            {
+            Message::Gossip(
+                gossip::Message::Blocks { .. }
+                | gossip::Message::Certificate(_)
+                | gossip::Message::Pulse(_),
+            ) if self.traitor_kind != TraitorKind::Slow => {
                 cx.count_lie();
             }
             message => self.pass_on(cx, to, message),

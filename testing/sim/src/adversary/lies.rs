@@ -1,7 +1,7 @@
 //! Messages that are almost right: small changes find more bugs than noise does (ByzzFuzz).
 
 use cordon_host::committee::{self, Ballot, Proof};
-use cordon_host::gossip::Message::{Have, Poll};
+use cordon_host::gossip::Message::{Answer, Beat, Have, Poll, WantPulse};
 use cordon_host::{Message, freshness, gossip, intake};
 use cordon_ledger::{
     Accept, Applicant, Batch, Candidate, Command, Digest, Entry, Height, HostId, Join, Phase,
@@ -26,8 +26,19 @@ impl World {
                 message = self.mutate_ballot(liar, ballot);
             }
             Message::Committee(committee::Message::Heartbeat { height, sequence, .. })
-            | Message::Gossip(Have(height, sequence) | Poll(height, sequence)) => {
-                (*height, sequence.number) = (other_height, other_height.0)
+            | Message::Gossip(
+                Have(height, sequence)
+                | Poll(height, sequence)
+                | WantPulse { height, sequence, .. },
+            ) => (*height, sequence.number) = (other_height, other_height.0),
+            Message::Gossip(Answer(answer)) => {
+                (answer.height, answer.sequence.number) = (other_height, other_height.0);
+                answer.clock = answer.clock.map(|clock| self.other_clock(clock));
+            }
+            Message::Gossip(Beat(epoch, beat)) => {
+                (beat.height, beat.clock) = (other_height, self.other_clock(beat.clock));
+                let key = self.term_key(liar, Height(top).next());
+                beat.seal = key.seal(self.chain().fleet().id(), &beat.statement(*epoch));
             }
             Message::Gossip(gossip::Message::Pull { first: height })
             | Message::Gossip(gossip::Message::Blocks { first: height, .. }) => {
@@ -62,6 +73,11 @@ impl World {
             _ => return self.flip_bits(&message),
         }
         encode(&message)
+    }
+
+    fn other_clock(&mut self, clock: u64) -> u64 {
+        let near = [clock.saturating_sub(3000), clock, clock.saturating_add(400)];
+        *[&near[..], &[0, u64::MAX]].concat().choose(&mut self.rng).expect("five")
     }
 
     /// Adds fakes to an answer to a recovery query, before and after the true signatures. Drops other messages.

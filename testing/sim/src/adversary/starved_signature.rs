@@ -9,13 +9,22 @@ const LIMIT: Time = ms(2000);
 
 /// How long a detection of `bug` takes to reach the log, or [`LIMIT`]. It must be enforced by then.
 pub(super) fn ordered_behind_a_backlog(backlog: usize, bug: u32) -> Result<Time, Broken> {
+    ordered_if_detected_after(ms(1000), backlog, bug)
+}
+
+/// The same, if the bug is detected this long after the backlog began.
+pub(super) fn ordered_if_detected_after(
+    after: Time,
+    backlog: usize,
+    bug: u32,
+) -> Result<Time, Broken> {
     let mut world = World::new(Plan::new(7, 0));
     world.start_all()?;
     world.expect("every host is ready", ms(30_000), |world| world.all_have(Height(0)))?;
     let (members, detector) = (world.members(), *world.ordinary().last().unwrap());
     members[..2].iter().for_each(|&traitor| world.corrupt(traitor));
     world.set_tactics(Tactics { splits_rounds: true, ..Tactics::default() });
-    let began = world.now() + ms(1000);
+    let began = world.now() + after;
     while !world.is_certified(bug) && world.now() < began + LIMIT {
         if world.host(members[2]).unwrap().status().pending < backlog {
             (0..20).for_each(|_| _ = world.release_bug(&members));

@@ -169,11 +169,11 @@ fn enrolment_state(chain: &Chain, join: &Join) -> EnrolmentState {
 /// Whether `message` is an answer by which a host catches up. These are checked against certificates, and
 /// ask for nothing, so they are the only messages accepted from a peer that is not in this host's log.
 pub(crate) fn is_catch_up(message: &Message) -> bool {
-    use gossip::Message::{Blocks, Certificate, Have};
+    use gossip::Message::{Answer, Blocks, Certificate, Have};
     use transfer::Message::{Certificates, Chunk, Handovers, Offer, Pruned};
     matches!(
         message,
-        Message::Gossip(Blocks { .. } | Have(..) | Certificate(_))
+        Message::Gossip(Blocks { .. } | Have(..) | Certificate(_) | Answer(_))
             | Message::Transfer(Pruned | Offer(_) | Handovers(_) | Chunk(..) | Certificates(_))
     )
 }

@@ -53,7 +53,7 @@ impl KeyPrefetch {
     }
 
     /// When the engine should wake to derive more keys. A single turn's worth needs no timer,
-    /// because the gossip poll wakes the engine within a second anyway.
+    /// because a pulse or a poll wakes the engine within a second anyway.
     pub fn next_tick(&self) -> Option<Time> {
         (self.requested.len() > PREFETCH_KEYS_PER_TURN || !self.roster.is_empty())
             .then_some(self.due)

@@ -14,9 +14,6 @@ impl Host {
         match input {
             Input::Tick => {
                 self.gossip.on_tick(cx, &mut out.gossip);
-                while let Some((from, progress)) = self.contact.take_due_claim(cx.now) {
-                    self.gossip.on_heard(cx, from, progress, &mut out.gossip);
-                }
                 self.intake.on_tick(cx, &mut out.intake);
                 let neighbours = &self.gossip.overlay().neighbours;
                 self.storage.on_tick(cx, neighbours, &mut self.rng, &mut out.actions);
@@ -52,6 +49,7 @@ impl Host {
             Input::DiskFailing(failing) => self.health.disk_failing = failing,
             Input::Date(date) => {
                 self.membership.set_date(cx.now, date);
+                self.gossip.set_date(cx.now, date);
                 self.startup.query.old_disk.set_date(date);
             }
             Input::Identity(key) => {
@@ -149,24 +147,6 @@ impl Host {
                 self.on_present(from, nonce, presence, unordered)
             }
             Message::Freshness(message) if !operator => self.on_freshness(from, message),
-            // A host that has not caught up cannot say that another has. Nor can a member that may not attest
-            // its height, because another committee may have confirmed more.
-            Message::Probe { nonce } => {
-                let may_attest = || self.membership.attestation_key(cx).is_some();
-                // It need not have its modules, or hosts that are all slow to compile would be isolated.
-                let has_log =
-                    self.startup.query.has_needed_log() && !self.storage.is_below_anchor(cx.chain);
-                let has_caught_up = has_log || self.startup.is_ready();
-                if has_caught_up && (!cx.chain.committee().has(cx.me) || may_attest()) {
-                    let (height, sequence) = (cx.chain.height(), cx.sequence());
-                    out.send(vec![from], Message::Progress { nonce, height, sequence });
-                }
-            }
-            Message::Progress { nonce, height, sequence } => {
-                if self.contact.on_progress(cx, from, nonce, (height, sequence)) {
-                    self.gossip.on_heard(cx, from, (height, sequence), &mut out.gossip);
-                }
-            }
 
             Message::Transfer(message) => {
                 if let Some(query) = self.storage.on_message(cx, from, message, &mut out.actions) {

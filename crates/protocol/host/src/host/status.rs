@@ -20,7 +20,7 @@ impl Host {
             paused: waiting.is_some(),
             overridden: self.health.overridden,
             fetching: !self.storage.modules.has_all(cx),
-            isolated: self.startup.is_ready() && self.now >= self.contact.current_until(),
+            isolated: self.startup.is_ready() && self.now >= self.gossip.current_until(),
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
             stalled: self.health.is_stalled(self.now),
@@ -87,6 +87,6 @@ impl Host {
         } else {
             None
         };
-        Lease { lack, current_until: self.contact.current_until() }
+        Lease { lack, current_until: self.gossip.current_until() }
     }
 }

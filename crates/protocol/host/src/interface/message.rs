@@ -67,16 +67,6 @@ pub enum Message {
     WantCommittee(Epoch),
     /// The latest committee that the sender knows, after the handovers that lead to it from that epoch.
     LaterCommittee(Vec<Handover>, Arc<Committee>),
-    /// A host that has caught up asks, usually a member, whether it is still current.
-    Probe {
-        nonce: u64,
-    },
-    /// Answers `Probe` with the sender's height and its newest certificate of confirmation.
-    Progress {
-        nonce: u64,
-        height: Height,
-        sequence: Sequence,
-    },
     /// An operator's `RecoveryQuery`, to which a member's answer is sealed. The padding keeps that
     /// answer within what a host sends to an address that has not echoed a challenge.
     WantSealedPresence {
@@ -201,7 +191,7 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // These bytes begin `Intake`, `Evidence`, `Original`, a `Committee` message with a
         // signature's proof, and a `Restoration` message with a `Check`.
-        let carries_input = matches!(bytes, [1 | 7 | 29, ..] | [2, 3, 0, ..] | [33, 2, ..]);
+        let carries_input = matches!(bytes, [1 | 7 | 27, ..] | [2, 3, 0, ..] | [31, 2, ..]);
         let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
         let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
         message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)

@@ -42,7 +42,7 @@ struct Caller {
 /// A waiting caller's place in the queue. The least goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
-    /// A member serves itself first, because it answers no probe until it is ready.
+    /// A member serves itself first, because it seals no beat until it is ready.
     is_other: bool,
     /// Liars that ask without end thus delay nobody.
     served: u32,

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::limits::{
-    CALL_AFTER_HANDOVER, CALL_DOUBLINGS_MAX, CALL_WAIT, CONTACT_LASTS, FRESHNESS_WAIT_MAX,
+    ASKS_KEPT_FOR, CALL_AFTER_HANDOVER, CALL_DOUBLINGS_MAX, CALL_WAIT, FRESHNESS_WAIT_MAX,
     IMMEDIATE_CALLS_MAX, MEMBERS_PER_CALL, ORDINARY_PER_CALL, SURVEY_PER_CALL,
 };
 
@@ -45,7 +45,7 @@ impl QuerySchedule {
     }
 
     pub fn on_ask(&mut self, now: Time, nonce: u64) {
-        self.asks.retain(|&(at, _)| now < at + CONTACT_LASTS);
+        self.asks.retain(|&(at, _)| now < at + ASKS_KEPT_FOR);
         self.asks.push_back((now, nonce));
     }
 

@@ -1,5 +1,6 @@
 //! When a host that has caught up stops calling itself ready.
 
+use cordon_host::gossip::{Answer, Beat, Pulse};
 use cordon_host::{Detection, NotReady, Reply, RequestId};
 
 use super::*;
@@ -26,39 +27,80 @@ fn obey(host: &mut Host, now: Time, command: Command) {
     assert_eq!(host.chain().serial(), 1);
 }
 
-/// Runs for `seconds`, while each probe is answered with the height that `answer` gives, if any.
-/// Returns the hosts that were probed.
-fn probed(
+/// The fleet's clock in these tests is far from any host's own.
+fn fleet_clock(now: Time) -> u64 {
+    now.as_millis() as u64 + 7_000_000
+}
+
+/// A pulse of the members for which `height_of` gives a height, or of the first f+1 of them.
+fn pulse(chain: &Chain, clock: u64, height_of: impl Fn(HostId) -> Option<u64>) -> Pulse {
+    let beat = |(seat, host)| {
+        let (height, seal) = (Height(height_of(host)?), Seal::default());
+        let statement = Beat { clock, height, number: 0, seal }.statement(Epoch(0));
+        let seal = term_key(Epoch(0), host).seal(chain.fleet().id(), &statement);
+        Some((seat, Beat { clock, height, number: 0, seal }))
+    };
+    let beats = (0..).zip(chain.committee().hosts()).filter_map(beat);
+    Pulse { epoch: Epoch(0), beats: beats.take(chain.committee().weak_quorum()).collect() }
+}
+
+fn gossip_from(from: HostId, message: gossip::Message) -> Input {
+    Input::Message { from, message: Message::Gossip(message) }
+}
+
+/// Runs for `seconds`, while each poll gets the answer that `answer` gives for that peer and time, if any.
+/// Returns the hosts that were polled.
+fn polled(
     (host, now): &mut (Host, Time),
     seconds: u64,
-    answer: impl Fn(HostId) -> Option<u64>,
+    answer: impl Fn(HostId, Time) -> Option<(u64, Option<u64>, Pulse)>,
 ) -> Vec<HostId> {
-    let mut probed = Vec::new();
+    let mut polled = Vec::new();
     for _ in 0..100 * seconds {
         *now += Time::from_millis(10);
-        let mut actions = step(host, *now, Input::Tick);
-        while let Some(action) = actions.pop() {
-            let Action::Send { to, message: Message::Probe { nonce } } = action else { continue };
-            probed.push(to[0]);
-            if let Some(height) = answer(to[0]).map(Height) {
-                let message = Message::Progress { nonce, height, sequence: Sequence::default() };
-                actions.extend(step(host, *now, Input::Message { from: to[0], message }));
+        for action in step(host, *now, Input::Tick) {
+            let Action::Send { to, message: Message::Gossip(message) } = action else { continue };
+            let gossip::Message::WantPulse { nonce, sequence, .. } = message else { continue };
+            polled.push(to[0]);
+            if let Some((height, clock, pulse)) = answer(to[0], *now) {
+                let (height, pulse) = (Height(height), Some(pulse));
+                let answer = Answer { nonce, height, sequence, clock, pulse };
+                step(host, *now, gossip_from(to[0], gossip::Message::Answer(answer)));
             }
         }
     }
-    probed
+    polled
+}
+
+/// As [`polled`], while the hosts for which `height_of` gives a height answer with it, and with their own pulse.
+fn answered(
+    running: &mut (Host, Time),
+    seconds: u64,
+    height_of: impl Fn(HostId) -> Option<u64>,
+) -> Vec<HostId> {
+    let chain = running.0.chain().clone();
+    polled(running, seconds, |peer, now| {
+        let clock = fleet_clock(now);
+        Some((height_of(peer)?, Some(clock), pulse(&chain, clock, &height_of)))
+    })
 }
 
 #[test]
-fn packets_that_answer_no_probe_do_not_keep_a_host_ready() {
+fn packets_that_answer_no_poll_do_not_keep_a_host_ready() {
     let (mut host, start) = ready();
     let mut hear = |seconds, from| {
         let (height, sequence) = Default::default();
+        let clock = fleet_clock(start + Time::from_secs(seconds));
+        let pulse = pulse(&genesis_chain(), clock, |_| Some(0));
+        let answer =
+            Answer { nonce: 0, height, sequence, clock: Some(clock), pulse: Some(pulse.clone()) };
+        let gossip = [gossip::Message::Answer(answer), gossip::Message::Pulse(pulse)];
         for message in
-            [Message::RecoveryQuery { nonce: 0 }, Message::Progress { nonce: 0, height, sequence }]
+            gossip.map(Message::Gossip).into_iter().chain([Message::RecoveryQuery { nonce: 0 }])
         {
             step(&mut host, start + Time::from_secs(seconds), Input::Message { from, message });
         }
+        step(&mut host, start + Time::from_secs(seconds), Input::Tick);
         assert!(host.is_ready(), "it goes on giving verdicts");
         (host.not_ready_because(), host.status().presence.isolated)
     };
@@ -71,9 +113,9 @@ fn packets_that_answer_no_probe_do_not_keep_a_host_ready() {
 #[test]
 fn a_host_needs_the_word_of_more_than_f_members() {
     let (mut running, [traitor, correct]) = (ready(), members());
-    probed(&mut running, 8, |host| (host == traitor).then_some(0));
+    answered(&mut running, 8, |host| (host == traitor).then_some(0));
     assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
-    probed(&mut running, 3, |host| (host == traitor || host == correct).then_some(0));
+    answered(&mut running, 3, |host| (host == traitor || host == correct).then_some(0));
     assert_eq!(running.0.not_ready_because(), None);
 }
 
@@ -81,22 +123,92 @@ fn a_host_needs_the_word_of_more_than_f_members() {
 fn liars_cannot_keep_a_host_ready_that_the_correct_members_show_to_be_behind() {
     let (mut running, [traitor]) = (ready(), members());
     let is_correct = |host| host != traitor && members::<4>().contains(&host);
-    probed(&mut running, 10, |host| Some(u64::from(is_correct(host))));
+    answered(&mut running, 10, |host| Some(u64::from(is_correct(host))));
     assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
 }
 
 #[test]
 fn a_traitors_false_height_leaves_a_host_ready_and_costs_the_others_little() {
     let (mut running, [traitor]) = (ready(), members());
-    let probed = probed(&mut running, 60, |host| Some(if host == traitor { u64::MAX } else { 0 }));
+    let correct = |host| (host != traitor).then_some(0);
+    let polled = polled(&mut running, 60, |peer, now| {
+        let (clock, chain) = (fleet_clock(now), genesis_chain());
+        let lie = |host| Some(if host == traitor { u64::MAX } else { 0 });
+        let pulse =
+            if peer == traitor { pulse(&chain, clock, lie) } else { pulse(&chain, clock, correct) };
+        members::<4>().contains(&peer).then(|| (lie(peer).unwrap(), Some(clock), pulse))
+    });
     assert_eq!(running.0.not_ready_because(), None);
-    for member in members::<4>() {
-        assert!(
-            (15..=23).contains(&probed.iter().filter(|&&it| it == member).count()),
-            "{probed:?}"
-        );
+    // No flood reaches this host, so it needs one poll for each of two pulses a second.
+    assert!((110..=130).contains(&polled.len()), "{}", polled.len());
+}
+
+/// The liars answer every poll, with true pulses that they have recorded and held back for 6 s.
+#[test]
+fn old_pulses_keep_no_host_ready_even_if_a_traitor_says_that_they_are_new() {
+    let (mut running, [traitor]) = (ready(), members());
+    answered(&mut running, 3, |_| Some(0));
+    polled(&mut running, 6, |_, _| None);
+    for _ in 0..20 {
+        polled(&mut running, 1, |peer, now| {
+            let old = fleet_clock(now) - 6000;
+            let is_liar = peer == traitor || !members::<4>().contains(&peer);
+            is_liar.then(|| (0, Some(old), pulse(&genesis_chain(), old, |_| Some(0))))
+        });
+        assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
     }
-    assert!(probed.iter().all(|host| members::<4>().contains(host)));
+}
+
+/// Such a host has never seen a newer pulse to compare them with.
+#[test]
+fn old_pulses_keep_no_host_ready_that_has_had_only_such_since_its_start() {
+    let mut running = ready();
+    polled(&mut running, 20, |_, now| {
+        let clock = fleet_clock(now);
+        Some((0, Some(clock), pulse(&genesis_chain(), clock - 6000, |_| Some(0))))
+    });
+    assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
+}
+
+#[test]
+fn a_host_follows_a_fleets_clock_that_has_been_set_forward_or_back() {
+    for jump in [3_600_000, -3_600_000] {
+        let mut running = ready();
+        answered(&mut running, 3, |_| Some(0));
+        for _ in 0..20 {
+            polled(&mut running, 1, |_, now| {
+                let clock = fleet_clock(now).strict_add_signed(jump);
+                Some((0, Some(clock), pulse(&genesis_chain(), clock, |_| Some(0))))
+            });
+            assert_eq!(running.0.not_ready_because(), None, "{jump}");
+        }
+    }
+}
+
+#[test]
+fn a_pulse_with_a_false_seal_or_a_repeated_seat_keeps_no_host_ready() {
+    let spoilers: [fn(&mut Pulse); 3] = [
+        |pulse| pulse.beats[1].1.seal = pulse.beats[0].1.seal,
+        |pulse| pulse.beats[1] = pulse.beats[0],
+        |pulse| pulse.beats[1].0 = 200,
+    ];
+    for spoil in spoilers {
+        let mut running = ready();
+        polled(&mut running, 8, |_, now| {
+            let mut pulse = pulse(&genesis_chain(), fleet_clock(now), |_| Some(0));
+            spoil(&mut pulse);
+            Some((0, Some(fleet_clock(now)), pulse))
+        });
+        assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
+    }
+}
+
+#[test]
+fn a_host_that_hears_nothing_polls_within_its_budget_and_keeps_trying_members_and_peers() {
+    let polled = polled(&mut ready(), 60, |_, _| None);
+    let to_members = polled.iter().filter(|it| members::<4>().contains(it)).count();
+    assert!((240..=32 + 240).contains(&polled.len()), "{}", polled.len());
+    assert!(to_members >= 120 && polled.len() - to_members >= 40, "{to_members}");
 }
 
 #[test]
@@ -141,9 +253,9 @@ fn a_fleets_only_ordinary_host_does_not_vouch_for_itself() {
     let (from, nonce) = let_it_ask(&mut host, &mut now);
     step(&mut host, now, attestation(&chain, from, nonce));
     let mut running = (host, now);
-    probed(&mut running, 8, |_| Some(0));
+    answered(&mut running, 8, |_| Some(0));
     assert_eq!(running.0.not_ready_because(), None);
-    probed(&mut running, 8, |host| (host == me).then_some(0));
+    answered(&mut running, 8, |host| (host == me).then_some(0));
     assert_eq!(running.0.not_ready_because(), Some(NotReady::Isolated));
 }
 
@@ -164,30 +276,25 @@ fn a_freshness_certificate_counts_from_when_it_was_asked_for() {
         step(&mut host, now, attestation(&genesis_chain(), from, nonce));
         assert_eq!(host.lease().current_until.saturating_sub(now), Time::from_secs(left));
         let mut running = (host, now);
-        probed(&mut running, 2, |_| Some(0));
+        answered(&mut running, 2, |_| Some(0));
         assert_eq!(running.0.not_ready_because(), None);
     }
 }
 
-/// The certificate's lease is all but over, and the probes that renew it have only just been sent.
+/// The certificate's lease is all but over, and the host has yet to ask for the members' clocks.
 #[test]
-fn a_host_whose_freshness_certificate_was_slow_is_isolated_only_until_its_probes_are_answered() {
+fn a_host_whose_freshness_certificate_was_slow_is_isolated_only_until_its_polls_are_answered() {
     let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
     let (from, nonce) = let_it_ask(&mut host, &mut now);
     now += Time::from_millis(4990);
-    let actions = step(&mut host, now, attestation(&genesis_chain(), from, nonce));
+    step(&mut host, now, attestation(&genesis_chain(), from, nonce));
     assert_eq!(host.not_ready_because(), None);
     now += Time::from_millis(20);
     step(&mut host, now, Input::Tick);
     assert_eq!(host.not_ready_because(), Some(NotReady::Isolated));
-    for action in actions {
-        if let Action::Send { to, message: Message::Probe { nonce } } = action {
-            let (height, sequence) = Default::default();
-            let message = Message::Progress { nonce, height, sequence };
-            step(&mut host, now, Input::Message { from: to[0], message });
-        }
-    }
-    assert_eq!(host.not_ready_because(), None);
+    let mut running = (host, now);
+    answered(&mut running, 1, |_| Some(0));
+    assert_eq!(running.0.not_ready_because(), None);
 }
 
 #[test]
@@ -199,7 +306,7 @@ fn a_host_that_is_slow_to_load_its_module_is_then_ready_only_if_it_is_still_in_t
         let (from, nonce) = let_it_ask(&mut host, &mut now);
         step(&mut host, now, attestation(&genesis_chain(), from, nonce));
         let mut running = (host, now);
-        probed(&mut running, 20, |_| answer);
+        answered(&mut running, 20, |_| answer);
         let (mut host, now) = running;
         assert_eq!(host.not_ready_because(), Some(NotReady::CatchingUp));
         step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
@@ -207,21 +314,22 @@ fn a_host_that_is_slow_to_load_its_module_is_then_ready_only_if_it_is_still_in_t
     }
 }
 
-/// After a restart of the whole fleet, its peers are as slow, and have only such hosts to ask.
+/// After a restart of the whole fleet, its peers are as slow, and have only such hosts for neighbours.
 #[test]
-fn a_host_answers_probes_once_its_log_is_current_though_it_has_yet_to_load_its_module() {
-    let [me, peer] = ordinary();
-    let (setup, recovery) = (setup(me, Epoch(0)), Recovery::new(genesis_chain()));
+fn a_host_passes_pulses_on_once_its_log_is_current_though_it_has_yet_to_load_its_module() {
+    let (setup, recovery) = (setup(ordinary::<1>()[0], Epoch(0)), Recovery::new(genesis_chain()));
     let (mut host, mut now) = (Host::new(Time::ZERO, setup, recovery).unwrap(), Time::ZERO);
-    let answers = |host: &mut Host, now| {
-        let probe = Input::Message { from: peer, message: Message::Probe { nonce: 1 } };
-        let is_answer =
-            |it: &Action| matches!(it, Action::Send { message: Message::Progress { .. }, .. });
-        step(host, now, probe).iter().any(is_answer)
+    let passes_on = |host: &mut Host, now| {
+        let pulse = pulse(&genesis_chain(), fleet_clock(now), |_| Some(0));
+        step(host, now, gossip_from(members::<1>()[0], gossip::Message::Pulse(pulse)));
+        let is_pulse = |it: &Action| {
+            matches!(it, Action::Send { message: Message::Gossip(gossip::Message::Pulse(_)), .. })
+        };
+        step(host, now, Input::Tick).iter().any(is_pulse)
     };
     let (from, nonce) = let_it_ask(&mut host, &mut now);
-    assert!(!answers(&mut host, now));
+    assert!(!passes_on(&mut host, now));
     step(&mut host, now, attestation(&genesis_chain(), from, nonce));
     assert_eq!(host.not_ready_because(), Some(NotReady::CatchingUp));
-    assert!(answers(&mut host, now));
+    assert!(passes_on(&mut host, now));
 }

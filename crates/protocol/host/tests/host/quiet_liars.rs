@@ -1,10 +1,16 @@
-//! Liars pass nothing on, and answer every poll and probe with "nothing is new".
+//! Liars pass nothing on, and answer every poll with "nothing is new".
 
-use cordon_host::Message::{Gossip, Probe, Progress};
-use cordon_host::gossip::Message::{Have, Poll};
+use cordon_host::Message::Gossip;
+use cordon_host::gossip::Message::{Have, Poll, WantPulse};
+use cordon_host::gossip::{self, Answer};
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
+
+fn answer(nonce: u64, height: Height, clock: Option<u64>) -> cordon_host::Message {
+    let sequence = Sequence::default();
+    Gossip(gossip::Message::Answer(Answer { nonce, height, sequence, clock, pulse: None }))
+}
 
 fn with_liars(percent: u64, traitors: usize) -> World {
     let chain = genesis(4000, HOUR);
@@ -15,7 +21,7 @@ fn with_liars(percent: u64, traitors: usize) -> World {
         let (height, sequence) = (Height(0), Sequence::default());
         let answer = match message {
             Gossip(Poll(..)) => Gossip(Have(height, sequence)),
-            Probe { nonce } => Progress { nonce, height, sequence },
+            Gossip(WantPulse { nonce, .. }) => answer(nonce, height, Some(0)),
             _ => return,
         };
         world.send(liar, from, Time::ZERO, answer);
@@ -86,11 +92,11 @@ fn f_members_that_answer_fitfully_make_no_host_unready_and_keep_none_ready() {
     let traitors = Vec::from_iter(chain.committee().hosts().take(10));
     let mut world = World::start(&chain, |host| !traitors.contains(&host));
     world.liars = Some(Box::new(|world, liar, from, message| {
-        if let Probe { nonce } = message
+        if let Gossip(WantPulse { nonce, .. }) = message
             && nonce % 3 > 0
         {
-            let (height, sequence) = (Height(nonce % 3 - 1), Sequence::default());
-            world.send(liar, from, Time::ZERO, Progress { nonce, height, sequence });
+            let clock = [0, u64::MAX][(nonce >> 8 & 1) as usize];
+            world.send(liar, from, Time::ZERO, answer(nonce, Height(nonce % 3 - 1), Some(clock)));
         }
     }));
     let is_unready = |world: &World, host| world.hosts[host].not_ready_because().is_some();
@@ -103,18 +109,12 @@ fn f_members_that_answer_fitfully_make_no_host_unready_and_keep_none_ready() {
     assert!(ordinary[..20].iter().all(|host| is_unready(&world, host)), "outside-12: it is ready");
 }
 
-/// The test plays every member, as if each had a long queue for its core.
+/// Every member has a long queue for its core.
 #[test]
-fn answers_that_come_after_a_probe_was_repeated_still_keep_a_host_ready() {
-    let chain = genesis(60, HOUR);
-    let mut world = World::start(&chain, |_| true);
-    world.hosts.retain(|&host, _| !chain.committee().has(host));
-    world.liars = Some(Box::new(|world, member, from, message| {
-        if let Probe { nonce } = message {
-            let (height, sequence) = (Height(0), Sequence::default());
-            world.send(member, from, ms(1000 + nonce % 1000), Progress { nonce, height, sequence });
-        }
-    }));
+fn pulses_and_answers_that_are_over_a_second_late_still_keep_a_host_ready() {
+    let mut world = World::switch_on(&genesis(60, HOUR), |_| true);
+    world.wait(ms(60_000), |world| world.hosts.values().all(cordon_host::Host::is_ready));
+    world.member_takes = |serial| ms(1000 + Digest::of("late", &serial).word(0) % 1000);
     let is_unready =
         |world: &World| world.hosts.values().any(|it| it.not_ready_because().is_some());
     assert_eq!(world.wait(ms(30_000), is_unready), ms(30_000));

@@ -58,6 +58,9 @@ pub enum Statement<'a> {
     CumulativePrecommit { epoch: Epoch, height: Height, round: Round, head: Digest },
     /// A member's answer to an operator's recovery query, which shows that it still has its term key.
     Presence { nonce: u64, epoch: Epoch, height: Height, head: Digest },
+    /// A member's statement of its log's height and its newest certificate of confirmation, when the
+    /// fleet's clock showed this many milliseconds.
+    Beat { clock: u64, height: Height, sequence: Sequence },
 }
 
 impl Statement<'_> {

@@ -101,6 +101,10 @@ pub struct World {
     pub loses_ballots: bool,
     /// How many messages of each of intake's kinds correct hosts have sent.
     pub sent: BTreeMap<&'static str, usize>,
+    /// How many messages each host has been sent.
+    pub received: BTreeMap<HostId, usize>,
+    /// How much longer each message from a member to an ordinary host takes, by its serial number.
+    pub member_takes: fn(u64) -> Time,
     /// If there are any, all replays share these cores. Each is busy until the given time.
     pub cores: Vec<Time>,
     logs: BTreeMap<HostId, Vec<Block>>,
@@ -138,6 +142,8 @@ impl World {
             miss_candidates: BTreeSet::new(),
             loses_ballots: false,
             sent: BTreeMap::new(),
+            received: BTreeMap::new(),
+            member_takes: |_| Time::ZERO,
             cores: Vec::new(),
             logs,
             ticks,
@@ -187,7 +193,10 @@ impl World {
         let way = Time::from_micros(250) + ms(40) * u32::from(here.abs_diff(there)) / 11;
         let is_proof = matches!(message, Message::Committee(committee::Message::Proof(..)));
         let queued = self.proof_takes * u32::from(is_proof);
+        let is_outward = is_member(from) && !is_member(to);
+        let queued = queued + (self.member_takes)(self.serial) * u32::from(is_outward);
         self.proofs += usize::from(is_proof);
+        *self.received.entry(to).or_default() += 1;
         self.post(to, after + queued + way, Input::Message { from, message });
     }
 

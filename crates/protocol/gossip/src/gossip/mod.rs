@@ -1,23 +1,26 @@
 //! [`Gossip`], the crate's entry point, which joins the parts together.
 
+mod pulses;
+
 use std::collections::BTreeSet;
 
 use cordon_ledger::{Block, Certificate, Context, Epoch, Height, HostId, Sequence, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use crate::announce::Announcer;
 use crate::certificates::Certificates;
-use crate::config::{FAR_DELAY_MAX, FAR_DELAY_PER_HOST, PAGE_TIME, PUSH_BLOCKS_MAX};
+use crate::config::{
+    FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME, PUSH_BLOCKS_MAX,
+};
 use crate::flood::Flood;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
-use crate::poll::Poller;
 use crate::pull::{HeightClaim, PeerKind, Puller, is_long};
-use crate::sweep::Sweep;
+use crate::pulse::Pulses;
+use crate::repair::Repair;
 
-/// One host's part in gossip. It routes each event to the flood, the announcer, the poller and the
+/// One host's part in gossip. It routes each event to the flood, the pulse, the repair and the
 /// puller.
 pub struct Gossip {
     overlay: Overlay,
@@ -25,9 +28,12 @@ pub struct Gossip {
     derived_at: (Epoch, u64),
     flood: Flood,
     certificates: Certificates,
-    announcer: Announcer,
-    sweep: Sweep,
-    poller: Poller,
+    pulses: Pulses,
+    repair: Repair,
+    /// The polled peers whose answers have brought a pulse, since the host last accepted one.
+    answered: BTreeSet<HostId>,
+    /// When the near neighbours were last polled.
+    polled_near: Option<Time>,
     puller: Puller,
     rng: StdRng,
 }
@@ -36,16 +42,15 @@ impl Gossip {
     pub fn new(cx: Context, mut rng: StdRng, out: &mut Vec<Output>) -> Self {
         let overlay = Overlay::derive(cx.chain, cx.me);
         out.push(Output::Warm(overlay.peers().collect()));
-        let mut sweep = Sweep::default();
-        sweep.follow_committee(cx);
         Self {
             overlay,
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().changes()),
             flood: Flood::default(),
             certificates: Certificates::default(),
-            announcer: Announcer::default(),
-            sweep,
-            poller: Poller::new(cx, &mut rng),
+            pulses: Pulses::default(),
+            repair: Repair::new(cx, &mut rng),
+            answered: BTreeSet::new(),
+            polled_near: None,
             puller: Puller::default(),
             rng,
         }
@@ -72,13 +77,22 @@ impl Gossip {
             Message::Pull { .. } => out.push(Output::Send(vec![from], Message::have(cx))),
             Message::Poll(theirs, sequence) => {
                 out.push(Output::Send(vec![from], Message::have(cx)));
-                self.poller.on_polled(cx, &mut self.rng, out);
                 self.on_heard(cx, from, (theirs, sequence), out);
             }
-            Message::Have(theirs, sequence) => {
-                self.poller.on_answer(cx, from, &self.overlay, out);
-                self.on_heard(cx, from, (theirs, sequence), out);
+            Message::Have(theirs, sequence) => self.on_heard(cx, from, (theirs, sequence), out),
+            Message::Beat(epoch, beat) if epoch == cx.chain.committee().epoch() => {
+                self.pulses.beats.on_beat(cx, from, beat, &mut self.pulses.clock);
+                self.pulses.is_check_due = true;
             }
+            Message::Pulse(pulse) if self.is_source(cx, from) => {
+                self.on_pulse(cx, from, pulse, out)
+            }
+            Message::Beat(..) | Message::Pulse(_) => {}
+            Message::WantPulse { nonce, height, sequence, slot } => {
+                out.push(Output::Send(vec![from], self.answer(cx, nonce, slot)));
+                self.on_heard(cx, from, (height, sequence), out);
+            }
+            Message::Answer(answer) => self.on_poll_answered(cx, from, answer, out),
             Message::PullCertificate => out.push(Output::ServeCertificate(from)),
             Message::Certificate(certificate) if self.will_check(cx, from, &certificate) => {
                 self.certificates.queue_for_check(from, certificate, out)
@@ -181,7 +195,7 @@ impl Gossip {
 
     /// Whether the overlay or this host chose `peer`. Any other peer chose to speak to this host.
     fn is_known(&self, cx: Context, peer: HostId) -> bool {
-        self.is_source(cx, peer) || self.overlay.far().contains(&peer) || self.poller.has(peer)
+        self.is_source(cx, peer) || self.overlay.far().contains(&peer) || self.repair.has(peer)
     }
 
     fn is_near(&self, peer: HostId) -> bool {
@@ -225,11 +239,20 @@ impl Gossip {
         out: &mut Vec<Output>,
     ) {
         if is_long(cx, height) {
-            self.poller.poll_near(cx, &self.overlay, out);
+            self.poll_near(cx, out);
         }
         self.certificates.ask_if_newer(cx, peer, sequence, out);
         self.on_claim(cx, peer, height, true);
         self.puller.pull(cx, out);
+    }
+
+    /// Polls some near neighbours, so that a host that is far behind finds a source nearby.
+    fn poll_near(&mut self, cx: Context, out: &mut Vec<Output>) {
+        if self.polled_near.is_none_or(|at| cx.now > at + NEAR_POLL_INTERVAL) {
+            self.polled_near = Some(cx.now);
+            let some = self.overlay.near().iter().copied().take(NEAR_POLLED).collect();
+            out.push(Output::Send(some, Message::poll(cx)));
+        }
     }
 
     /// Queues a peer's claim to a greater height. `known` is false if the peer is a stranger to
@@ -282,13 +305,7 @@ impl Gossip {
         // A host in the middle of a catch-up is too busy to serve its neighbours, so it delays
         // telling them.
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
-        self.announcer.on_installed(cx.now, &blocks, &mut self.rng);
-        // The retiring members tell of a handover, because a host that lacks it knows no others.
-        let is_handover = cx.chain.committee().epoch() != self.derived_at.0;
-        if is_handover || blocks.iter().any(|block| block.batch.signatures().next().is_some()) {
-            self.sweep.schedule(cx);
-        }
-        self.sweep.follow_committee(cx);
+        self.pulses.is_check_due = true;
         self.flood.on_installed(cx.now + if busy { PAGE_TIME } else { Time::ZERO }, blocks);
         let overlay_inputs = (cx.chain.committee().epoch(), cx.chain.fleet().changes());
         if overlay_inputs != self.derived_at {
@@ -298,10 +315,11 @@ impl Gossip {
             (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), overlay_inputs);
             self.flood.progress.on_overlay(&self.overlay);
             self.certificates.progress.on_overlay(&self.overlay);
+            self.pulses.progress.on_overlay(&self.overlay);
             out.push(Output::Warm(self.overlay.peers().collect()));
         }
         if paging {
-            self.poller.poll_near(cx, &self.overlay, out);
+            self.poll_near(cx, out);
         }
         self.puller.pull(cx, out);
         self.certificates.pull(cx, out);
@@ -319,8 +337,7 @@ impl Gossip {
         to.sort_by_key(|&peer| cx.chain.committee().has(peer));
         out.push(Output::Send(to, Message::Certificate(newest.clone())));
         self.certificates.schedule_flood(cx, &self.overlay);
-        self.announcer.schedule(cx.now, &mut self.rng);
-        self.sweep.schedule(cx);
+        self.pulses.is_check_due = true;
         // A certificate omits the signatures that the log held at its height, so a host with a
         // shorter log must fetch those blocks.
         if let Some(from) = from.filter(|_| newest.confirmation.height > cx.chain.height()) {
@@ -379,25 +396,19 @@ impl Gossip {
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, out);
         }
-        if self.announcer.on_tick(cx.now) {
-            let mut to = BTreeSet::from_iter(self.certificates.tell(cx, self.overlay.far()));
-            to.extend(self.flood.progress.tell(self.overlay.far(), cx.chain.height()));
-            out.push(Output::Send(to.into_iter().collect(), Message::have(cx)));
-        }
-        self.sweep.on_tick(cx, out);
-        self.poller.on_tick(cx, &mut self.rng, out);
+        self.check_pulses(cx, out);
+        self.repair.on_tick(cx, &mut self.pulses, &mut self.rng, out);
         self.puller.pull(cx, out);
     }
 
-    pub fn next_tick(&self) -> Time {
+    pub fn next_tick(&self, now: Time) -> Time {
         let others = [
             self.certificates.next_tick(),
             self.flood.next_tick(),
-            self.announcer.next_tick(),
-            self.sweep.next_tick(),
+            self.pulses.next_tick(now),
             self.puller.next_tick(),
         ];
-        others.into_iter().flatten().fold(self.poller.next_tick(), Time::min)
+        others.into_iter().flatten().fold(self.repair.next_tick(now, &self.pulses), Time::min)
     }
 }
 

@@ -1,0 +1,143 @@
+//! [`Gossip`]'s handling of beats, pulses and the polls for them.
+
+use cordon_ledger::{Context, Height, HostId, SecretKey, Sequence, Time};
+
+use super::Gossip;
+use crate::config::PULSE_NEIGHBOURS;
+use crate::message::{Answer, Message};
+use crate::output::Output;
+use crate::pull::is_long;
+use crate::pulse::Pulse;
+
+impl Gossip {
+    /// Until when the host has recent word from the committee, with nothing in it that the host lacks.
+    pub fn current_until(&self) -> Time {
+        self.pulses.current_until()
+    }
+
+    /// Gives the host's date. It is only a first guess at the fleet's clock, for a member.
+    pub fn set_date(&mut self, now: Time, date: Time) {
+        self.pulses.clock.set_date(now, date);
+    }
+
+    /// Call this after every step, once the log has caught up. `attested_at` is when the host asked for the
+    /// freshness certificate that showed so. `key` gives a member's term key, if it may speak for its committee.
+    pub fn keep_current(
+        &mut self,
+        cx: Context,
+        attested_at: Option<Time>,
+        key: impl FnOnce() -> Option<SecretKey>,
+        out: &mut Vec<Output>,
+    ) {
+        if !self.pulses.has_caught_up() {
+            self.pulses.on_caught_up(cx.now, attested_at);
+            self.repair.on_caught_up(cx.now);
+        }
+        self.pulses.beats.beat(cx, &self.pulses.clock, key, out);
+    }
+
+    /// Answers a poll. Only a member that has caught up tells its clock.
+    pub(super) fn answer(&self, cx: Context, nonce: u64, slot: u64) -> Message {
+        let has_clock = self.pulses.has_caught_up() && cx.chain.committee().has(cx.me);
+        Message::Answer(Answer {
+            nonce,
+            height: cx.chain.height(),
+            sequence: cx.sequence(),
+            clock: has_clock.then(|| self.pulses.clock.read(cx.now)),
+            pulse: self.pulses.newest().filter(|pulse| pulse.slot() >= slot).cloned(),
+        })
+    }
+
+    pub(super) fn on_poll_answered(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        answer: Answer,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(asked) = self.repair.on_answer(from, answer.nonce) else { return };
+        if let Some(clock) = answer.clock.filter(|_| cx.chain.committee().has(from)) {
+            self.pulses.on_clock(cx, from, asked, clock);
+        }
+        if is_long(cx, answer.height) {
+            self.poll_near(cx, out);
+        }
+        self.on_heard(cx, from, (answer.height, answer.sequence), out);
+        if let Some(pulse) = answer.pulse.filter(|pulse| pulse.slot() >= self.pulses.next_slot()) {
+            self.answered.retain(|&peer| self.pulses.has_waiting(peer));
+            self.answered.insert(from);
+            self.on_pulse(cx, from, pulse, out);
+        }
+    }
+
+    /// Takes a pulse from a peer that is expected to push to this host, or that was polled.
+    pub(super) fn on_pulse(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        pulse: Pulse,
+        out: &mut Vec<Output>,
+    ) {
+        if self.puller.shuns(cx, from) {
+            return;
+        }
+        // A correct peer passes on only a pulse that it has reached.
+        let theirs: (Height, Sequence) = pulse.highest();
+        if theirs.0 > cx.chain.height() || theirs.1 > cx.sequence() {
+            self.on_heard(cx, from, theirs, out);
+        }
+        let (after, mine) = (pulse.slot() + 1, self.pulses.next_slot());
+        self.pulses.progress.record(&self.overlay, from, after, mine);
+        if after > mine
+            && self.pulses.has_caught_up()
+            && pulse.epoch == cx.chain.committee().epoch()
+            && pulse.is_well_formed(cx)
+        {
+            self.pulses.keep(cx.now, from, pulse);
+        }
+    }
+
+    /// Accepts the newest pulse that the host can make or has been sent. Each check of seals either
+    /// brings a new pulse, or has its sender shunned.
+    pub(super) fn check_pulses(&mut self, cx: Context, out: &mut Vec<Output>) {
+        if !std::mem::take(&mut self.pulses.is_check_due) || !self.pulses.has_caught_up() {
+            return;
+        }
+        let first = self.pulses.next_slot();
+        if let Some((arrived, pulse)) = self.pulses.beats.gather(cx, first, &self.pulses.clock) {
+            self.accept(cx, None, arrived, pulse, out);
+        }
+        while let Some((from, arrived, pulse)) = self.pulses.best_waiting(cx) {
+            if pulse.verify(cx) {
+                self.accept(cx, Some(from), arrived, pulse, out);
+            } else {
+                self.pulses.forget(from);
+                out.push(Output::Forged(from));
+            }
+        }
+    }
+
+    fn accept(
+        &mut self,
+        cx: Context,
+        from: Option<HostId>,
+        arrived: Time,
+        pulse: Pulse,
+        out: &mut Vec<Output>,
+    ) {
+        self.repair.on_pulse(from.filter(|from| self.answered.contains(from)));
+        self.answered.clear();
+        self.pulses.accept(cx.now, arrived, pulse.clone());
+        let (overlay, after, senders) =
+            (&self.overlay, self.pulses.next_slot(), self.pulses.senders());
+        let near = &overlay.near()[..overlay.near().len().min(PULSE_NEIGHBOURS)];
+        let mut to = Vec::new();
+        let neighbours = self.pulses.progress.tell(near, after);
+        for &peer in overlay.roots.iter().chain(&overlay.children).chain(&neighbours) {
+            if peer != cx.me && !senders.contains(&peer) && !to.contains(&peer) {
+                to.push(peer);
+            }
+        }
+        out.push(Output::Send(to, Message::Pulse(pulse)));
+    }
+}

@@ -1,0 +1,105 @@
+//! This host's knowledge of the fleet's clock, by which pulses are dated.
+//!
+//! A pulse holds no nonce of this host's, so only its clock can show that it is recent. The host's own date
+//! cannot be trusted for that. It keeps two offsets from its monotonic clock instead:
+//!
+//! - The *upper* bound comes from f+1 members' answers to its own nonces, and so from a correct member. It
+//!   makes a pulse look at least as old as it is, however long liars have held that back. The lease uses it.
+//! - The *lower* bound is the best that any pulse has shown. It says when the next pulse is to be expected,
+//!   and a member dates its own beats by it.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{Context, HostId, Time};
+
+use super::format::millis;
+use crate::config::{CLOCK_DRIFT_ONE_IN, CLOCK_TOLERANCE_MS};
+
+#[derive(Default)]
+pub(crate) struct FleetClock {
+    /// The offset of this host's own date, which is all that the members have after a cold start.
+    date: i128,
+    lower: Option<i128>,
+    /// The upper bound as it was at time zero. It rises from there, to allow for drift.
+    upper: Option<i128>,
+    /// The upper bound that each member has given, in the host's current pass over the committee.
+    answers: BTreeMap<HostId, i128>,
+}
+
+impl FleetClock {
+    pub fn set_date(&mut self, now: Time, date: Time) {
+        self.date = millis(date) - millis(now);
+    }
+
+    /// Whether f+1 members have shown this host their clocks, by a pulse or by their beats.
+    pub fn is_set(&self) -> bool {
+        self.lower.is_some()
+    }
+
+    /// What a member tells others. Each new committee would lag the last by the time that a pulse takes,
+    /// so the date may move the reading a little forward. That keeps a fleet with good clocks on the date.
+    pub fn read(&self, now: Time) -> u64 {
+        let is_near = |lower: &i128| (0..CLOCK_TOLERANCE_MS).contains(&(self.date - lower));
+        let offset = self.lower.filter(|lower| !is_near(lower)).unwrap_or(self.date);
+        (millis(now) + offset).clamp(0, u64::MAX.into()) as u64
+    }
+
+    /// Notes that a correct member's clock has shown at least `clock` by now.
+    pub fn has_passed(&mut self, now: Time, clock: u64) {
+        self.lower = self.lower.max(Some(i128::from(clock) - millis(now)));
+    }
+
+    /// When a pulse with this clock would arrive by the fastest way so far.
+    pub fn arrival_of(&self, clock: u64) -> Option<Time> {
+        self.lower.map(|lower| time(i128::from(clock) - lower))
+    }
+
+    /// How long ago, at most, a correct member's clock showed `clock`. It is `None` until f+1 have answered.
+    pub fn age_of(&self, now: Time, clock: u64) -> Option<Time> {
+        let latest = millis(now) + self.upper(now)? + CLOCK_TOLERANCE_MS;
+        Some(time(latest - i128::from(clock)))
+    }
+
+    /// Whether the fleet's clock cannot have come this far, as far as the host knows.
+    pub fn is_in_future(&self, now: Time, clock: u64) -> bool {
+        self.age_of(now, clock).is_some_and(|age| age.is_zero())
+    }
+
+    /// Whether the host has an upper bound that costs its lease no more than `slack`.
+    pub fn is_precise(&self, now: Time, slack: Time) -> bool {
+        let is_near = |upper| self.lower.is_none_or(|lower| upper - lower <= millis(slack));
+        self.upper(now).is_some_and(is_near)
+    }
+
+    fn upper(&self, now: Time) -> Option<i128> {
+        self.upper.map(|upper| upper + drift(now))
+    }
+
+    /// Takes the `clock` that a member read after this host had `asked` it.
+    pub fn on_answer(&mut self, cx: Context, member: HostId, asked: Time, clock: u64) {
+        let committee = cx.chain.committee();
+        self.answers.retain(|&host, _| committee.has(host));
+        self.answers.insert(member, i128::from(clock) - millis(asked) - drift(asked));
+        let mut bounds = Vec::from_iter(self.answers.values().copied());
+        bounds.sort_unstable();
+        // Of f+1 answers one is correct, so traitors can neither lower the bound nor have it raised.
+        let Some(&least) = bounds.get(committee.weak_quorum() - 1) else { return };
+        let greatest = bounds[bounds.len() - committee.weak_quorum()];
+        let holds = |&upper: &i128| upper < least && greatest < upper + CLOCK_TOLERANCE_MS / 2;
+        self.upper = Some(self.upper.filter(holds).unwrap_or(least));
+        self.lower = self.lower.zip(self.upper(cx.now)).map(|(lower, upper)| lower.min(upper));
+    }
+
+    /// Forgets the answers so far, which would be wrong if the fleet's clock has been set since.
+    pub fn begin_pass(&mut self) {
+        self.answers.clear();
+    }
+}
+
+fn drift(now: Time) -> i128 {
+    millis(now) / CLOCK_DRIFT_ONE_IN
+}
+
+fn time(millis: i128) -> Time {
+    Time::from_millis(millis.clamp(0, u64::MAX.into()) as u64)
+}
