@@ -35,3 +35,5 @@ To prefer hosts that have asked less was rejected, since liars who each ask only
 Among 100 liars a member granted 1 of 200 requests for a module, and 2 before the fix. The lines at first [made that much easier](bug-waiting-lines-take-the-reserve.md).
 
 The runs over 200 seeds and most of the mass catch-ups had a first form of that last fix, which also doubled the cost while a line's turn was overdue. The runs of four pages and of modules gave the same results with both.
+
+**Since then,** [the pulse](pulse.md) has replaced the sweep and the probes, and keeps the same tests.
