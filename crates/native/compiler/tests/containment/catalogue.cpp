@@ -34,7 +34,7 @@ std::string answer(const std::string &line) {
   std::istringstream words(line);
   int count = 0;
   words >> verb >> count;
-  std::cerr << verb << ' ' << count << std::endl;
+  std::cerr << verb << ' ' << count << "\n" << std::flush;
   for (int step = 0; step < count; step++) {
     int number = (step * 7919 + count) % 1009;
     if (verb == "add" && sorted.emplace(number, nameOf(number)).second) {
