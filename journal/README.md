@@ -68,6 +68,8 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
+- [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
+- [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
 
 ## Real programs

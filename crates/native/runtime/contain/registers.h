@@ -1,5 +1,4 @@
-/* `setjmp` and `longjmp`, without the C library's checks and the wrappers in checks/. Clang's built-in pair will not
- * do, because it lets the first return reuse stack slots that the second needs. */
+/* `setjmp` and `longjmp`, without the C library's checks and the wrappers in checks/. */
 #ifndef CORDON_REGISTERS_H
 #define CORDON_REGISTERS_H
 
