@@ -21,7 +21,7 @@ The rewinding prototype was also unsafe in four ways.
 
 | It did | Harm | Now |
 |---|---|---|
-| Rewound a second time, across a reply | It undid acknowledged work in 342 of 500 attacks on one bug | A thread has one checkpoint. It crosses a reply only to produce the same reply again |
+| Rewound a second time, across a reply | That can undo acknowledged work. It crossed one in 342 attacks on one bug | A thread has one checkpoint. It crosses a reply only to produce the same reply again |
 | Delayed unlocks, closes and `epoll_ctl` until the commit | Disarming deadlocked memcached, and calls reported a success that they had not had | Only the reuse of freed memory is delayed. Disarming just makes checkpoints useless |
 | Parked a thread that it could not rewind | A bank lost 45 of 16,000 coins | The process ends |
 | Let the log grow to 1 GB | `KEYS *` took Redis from 129 to 618 MB | 16 MB of log, 16 MB of delayed frees and 65,536 actions for each thread |
@@ -59,7 +59,7 @@ The "16 bugs" are the rewinding prototype's: eight in a chat server, four in a t
 | End a handler's claim on its client at any read from another | 64 innocent requests were dropped in the chat server, whose handlers are inlined into its loop | 0 |
 | Enlarge the block, where the prototype failed its allocation | The prototype ended the process on five bugs whose blocks are allocated after a write, a signal to a thread, a close or a timer | All five contained. They pass `malloc`'s result straight to `strcpy`, so failing it cannot work |
 | Fail the latest allocation as the last chance | nginx died 17 times on a pipelined overrun of the stack, and once without pipelining | 0 |
-| Model `getpeername` and `getsockname` | Redis without its hook died 13 times on three bugs, whose sessions often include `CLIENT INFO` | 0 |
+| Model `getpeername` and `getsockname` | Redis without its hook died 13 times on three bugs, some of whose sessions ask for the client's address | 0 |
 | Run the read again on a prefix of its bytes | A server that ignores what `send` returns died whenever a harmless request came first in the same packet | Contained, if the earlier replies are at most 4 KB and come out the same |
 
 That makes 15 of the 16. In the other, one client stores the input and others trip it, so those others are dropped: 5,000 requests of 25,000.
@@ -89,7 +89,7 @@ not included. The resident size grew by 6 MB. We have not measured what the wait
 
 ## Wrong guesses
 
-- We first replaced the failing allocation with the larger block. nginx's overrun of the stack then had no remedy, so both stay.
+- We first failed only the allocation of the overrun block, and then thought that enlarging it made failure needless. Neither helps an overrun of the stack.
 - A repeated run took no new checkpoint, so a block could grow only once. nginx died 13 times on `long-password`.
 - Clang's `__builtin_setjmp` was our first suspect for a crash after rewinds. The cause was the test's own reporting, which closed the log. We kept our own pair anyway.
 - After a rewind we first forgot every stack variable's bounds. A second attack on an older frame would then have gone unchecked.
@@ -101,4 +101,6 @@ not included. The resident size grew by 6 MB. We have not measured what the wait
 - A failed allocation may make the program abort with its own message about memory. That is reported as an ended worker, unless it dies inside a library, as an uncaught `std::bad_alloc` does.
 - A reply that is failed has still reached the offender. A server that acknowledges first and acts afterwards may then not act, on that connection only.
 - A relaxed atomic store, or a store to unlocked shared data, is undone like any other. So is another thread's write to a local variable of a function that has no loop, if that function has run since the checkpoint.
+- After a read from a back end, it is the back end's connection that is dropped.
+- A loop that began while the program was dormant, and touches no memory itself, stays dormant. A checkpoint does not survive a return to it.
 - `std::shared_ptr` in a threaded program, sequentially consistent counters, `fopen` and exceptions close the log.

@@ -12,7 +12,7 @@ It also lost a slow attacker's first bytes under load, and had no opening for a 
 |---|---|---|
 | One ring | Simple | Other traffic pushes out the attacker's earlier input |
 | A buffer for each connection | Nothing is pushed out | Memory grows with clients, and an exploit's closed connections are gone |
-| **A ring, and a second list for what it drops of open connections** | Bounded. Once a busy connection has been forgotten, it costs no second copy | Enough heavier connections are forgotten first, but a lighter crowd can still push one out |
+| **A ring, and a second list for what it drops of open connections** | Bounded. Once a busy connection has been forgotten, it costs no second copy | A crowd of lighter connections that fills the list can still push one out |
 
 When the second list is full, the heaviest connections are forgotten. Each read weighs 4,096 bytes more than its length. By bytes alone, one request of 200 KB would go before fifty
 ordinary clients with 80 KB each. The first event of any kind stands for a connection's opening, so one that is older than the recording has an opening too.

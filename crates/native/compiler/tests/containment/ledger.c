@@ -202,6 +202,7 @@ static int run(struct client *client, char *steps) {
         else if (IS("save")) failed = write(sink, step, 4) < 0;
         else if (IS("log")) (void)fprintf(stderr, "total %ld\n", total);
         else if (IS("fill")) memset(huge, 1, HUGE_BYTES);
+        else if (IS("peer")) getpeername(client->descriptor, &(struct sockaddr){0}, &(socklen_t){sizeof(struct sockaddr)});
         else if (IS("jump")) jump();
         else if (IS("signal")) raise_unseen();
         else if (IS("remember-me")) watched_client = client->descriptor;

@@ -23,7 +23,7 @@ fn a_faulting_request_is_undone_and_other_clients_carry_on() {
             let mut bystander = server.connect();
             bystander.ask("add add ok");
             for fault in ["overrun", "overrun-new", "stale"] {
-                let request = format!("pop add add pop pop log jump add {fault} ok");
+                let request = format!("pop add add pop pop log peer jump add {fault} ok");
                 assert_eq!(server.attack(&request), dropped(How::Rewound), "{mode} {fault}");
                 assert_eq!(bystander.state(), state(2), "{mode} {fault}");
             }
