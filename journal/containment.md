@@ -78,6 +78,8 @@ That makes 15 of the 16. In the other, one client stores the input and others tr
 
 The last column predates the re-run on a prefix. Between 376 and 500 of a bug's attacks were stopped. The trial has no second opinion on whether the rest trip the bug at all.
 
+nginx with TLS and four workers, with everything armed, took 600 attacks in turn, half of them pipelined. No worker died, no descriptor leaked, and 20 other connections got every reply.
+
 With everything armed, Redis passed over 2,700 of its own tests, the slow ones left out. Three failed. One looks for a function's name in a backtrace, which a checked
 copy lacks. Two restore payloads of a later Redis, and we did not run them on a plain build.
 
