@@ -80,8 +80,8 @@ The last column predates the re-run on a prefix. Between 376 and 500 of a bug's 
 
 nginx with TLS and four workers, with everything armed, took 600 attacks in turn, half of them pipelined. No worker died, no descriptor leaked, and 20 other connections got every reply.
 
-With everything armed, Redis passed over 2,700 of its own tests, the slow ones left out. Three failed. One looks for a function's name in a backtrace, which a checked
-copy lacks. Two restore payloads of a later Redis, and we did not run them on a plain build.
+With everything armed, Redis passed 2,826 of its own tests, the slow ones left out, and failed five. One looks for a function's name in a backtrace, which a checked
+copy lacks. The other four seem to be written for a later Redis: two restore its payloads, and two set a value that this one refuses. We did not run them on a plain build.
 
 ## Cost
 
