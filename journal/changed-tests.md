@@ -572,7 +572,7 @@ The mended `joined_is_enrolled` is this reader's own change. Another reader acce
 | 202 became 429 with `kept` in the audit, the rig and `detections.rs` | As strict or stricter: `kept` carries the old promise and the deadlines, and a 202 must now outlive its host |
 | `slow_replays.rs` waits 4 s for the answer, and not 400 ms | It follows the new wait. **No test now bounds how soon an unanswered input is synced.** Accepted, since nothing is promised of it before the answer |
 | `leave_takes_detection.py` and the test of the leave notice were deleted | The notice is gone. `silent_leaver_keeps_detection.py` asks more of a 202 |
-| `reported-before-sync.patch` became `kept-before-sync` and `reported-before-confirmed`. `members-report.patch` was rewritten | The same faults in the new code, and one more. They were read, and `scripts/plant-bugs` was not run |
+| `reported-before-sync.patch` became `kept-before-sync` and `reported-before-confirmed`. `members-report.patch` was rewritten | The same faults in the new code, and one more. Each was planted. The first 150 seeds catch the last two. `kept-before-sync` passes 450 seeds, and a scripted test of the host catches it |
 | Floods no longer wait for each answer (`pile_up`, 128 threads, batches of 60, `background`) | The same inputs, at no lower a rate than before answers were delayed |
 | The simulator and both audits accept reporters from outside the previous committee | They follow the ledger's new rule, which is [wider than it need be](review-of-wrong-answers.md#weaknesses-that-are-left). B3 is also blind if it never saw that committee, as it was for the sitting one |
 | `withheld_polka.rs` became a test that the command can be revived | It follows the decision to call that outcome unknown, which `command_outcome_unknown.py` tests |
@@ -587,4 +587,4 @@ The mended `joined_is_enrolled` is this reader's own change. Another reader acce
 
 Four changes are this reader's own, and nobody else has read them. The simulator excuses a removed host's detections once more before it judges them, because `kept` now comes 4 s late.
 `dashboard.md` waits for the drill before it looks at the page. The audit's `verified` accepts any key that the log has given a reporter, and not only the roster's.
-`session_keeps_retired_build.py` failed its control on 388460d0 too, because the active build's copies in memory count as deleted files. It now allows as many as one build has.
+`session_keeps_retired_build.py` failed its control on 388460d0 too, because the active build's copies in memory count as deleted files. It now allows as many as one build has, and fails if retired sessions are never ended.
