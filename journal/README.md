@@ -67,6 +67,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Upgrades](upgrades.md): each known bug is proved again on a new build before that build is active.
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
+- [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
 - [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
 - [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.

@@ -8,11 +8,16 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
+use cordon_native::{TABLE_FORMAT, TRANSCRIPT_FORMAT};
 use cordon_replay::{BUNDLE_FORMAT, Sandbox};
 
 use crate::program::Program as Twin;
 use crate::server::{Role, Server};
 use crate::{BugId, Error, Fault, Outcome};
+
+/// The first line of each format of the two engines.
+pub const HEADINGS: [&[u8]; 4] =
+    [crate::module::FORMAT, BUNDLE_FORMAT, TRANSCRIPT_FORMAT, TABLE_FORMAT];
 
 /// A loaded build. It uses little memory until its first request, and threads may share it.
 pub struct Program(Engine);

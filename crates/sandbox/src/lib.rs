@@ -43,11 +43,10 @@ mod sites;
 
 pub use bug::{BugId, Fault};
 pub use build::{Built, Config, build, build_with_progress};
-pub use engines::Program;
+pub use engines::{HEADINGS, Program};
 pub use error::Error;
 pub use evidence::{TRIMMED_HEADER_BYTES, trimmed_from, trimmed_header};
 pub use limits::{EVIDENCE_BYTES_MAX, REQUEST_BYTES_MAX};
-pub use module::FORMAT as MODULE_HEADING;
 pub use outcome::Outcome;
 pub use replay::TrustedCopy;
 pub use session::Session;

@@ -14,7 +14,7 @@ fn server() -> (Program, TempDir) {
     fs::write(folder.join("server.c"), include_str!("cases/tiny_server.c")).unwrap();
     let config = "name = 'tiny'\ncommand = ['./server']\nmax_request_bytes = 100\n";
     fs::write(folder.join("service.toml"), config).unwrap();
-    let arguments = ["-O0", "server.c", "-o", "server"];
+    let arguments = ["-O2", "server.c", "-o", "server"];
     let mut compile = cordon_compiler::command(Language::C, &folder, &arguments).unwrap();
     assert!(compile.current_dir(&folder).status().unwrap().success());
     let built = cordon_sandbox::build(&folder).unwrap();

@@ -8,7 +8,8 @@ use crate::fault::Tolerated;
 use crate::name::BugName;
 
 /// The first bytes of a table's file.
-const TABLE_FORMAT: &[u8] = b"cordon table 1\n";
+/// The first bytes of a table.
+pub const TABLE_FORMAT: &[u8] = b"cordon table 1\n";
 
 /// The arming table of one service, as one host sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ mod sites;
 mod transcript;
 mod verdict;
 
-pub use arming::Table;
+pub use arming::{TABLE_FORMAT, Table};
 pub use fault::{FAULT_BYTES, Fault, SHORT_READ_BYTES, Tolerated};
 pub use name::{BugId, BugName, Class, SiteKey};
 pub use sites::{Site, Sites, SitesError};

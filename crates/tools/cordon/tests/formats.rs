@@ -52,7 +52,7 @@ fn the_last_column_has_this_programs_version_and_formats() {
 fn the_minor_version_rises_with_every_step_of_every_format() {
     for pair in table().windows(2) {
         let [(old_version, old), (new_version, new)] = pair else { unreachable!() };
-        let rise = |(name, &number): (_, &u32)| old.get(name).map_or(1, |&was| number - was);
+        let rise = |(name, &number): (_, &u32)| number - old.get(name).unwrap_or(&1);
         let ([major, minor], steps) = (series(old_version), new.iter().map(rise).sum::<u32>());
         assert!(series(new_version) >= [major, minor + steps.max(1)], "{new_version} is too low");
     }

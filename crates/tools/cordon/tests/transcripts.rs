@@ -19,6 +19,20 @@ fn run_isolated(document: &str) {
     run_in(shell, document);
 }
 
+/// Like [`run_isolated`], for a document that leaves it to the reader to have a loopback device.
+fn run_with_loopback(document: &str) {
+    let mut shell = Command::new("unshare");
+    shell.args([
+        "--map-root-user",
+        "--net",
+        "sh",
+        "-c",
+        "ip link set lo up && exec bash \"$@\"",
+        "sh",
+    ]);
+    run_in(shell, document);
+}
+
 fn run_in(mut shell: Command, document: &str) {
     let program = Path::new(env!("CARGO_BIN_EXE_cordon"));
     let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
@@ -64,6 +78,11 @@ fn the_quick_start_works_command_by_command() {
 #[test]
 fn the_operating_guide_works_command_by_command() {
     run("docs/operating.md");
+}
+
+#[test]
+fn the_guide_to_servers_works_command_by_command() {
+    run_with_loopback("docs/servers.md");
 }
 
 #[test]

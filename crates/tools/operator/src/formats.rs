@@ -12,5 +12,5 @@ pub fn list_formats() -> Vec<u8> {
     let own =
         [Moves::FORMAT, TOKEN_FORMAT, PendingCommand::FORMAT, CachedLog::FORMAT, Export::FORMAT];
     let formats = cordon_agent::formats::ALL.into_iter().chain(own);
-    formats.flat_map(|it| it.heading()).chain(cordon_sandbox::MODULE_HEADING.to_vec()).collect()
+    formats.flat_map(|it| it.heading()).chain(cordon_sandbox::HEADINGS.concat()).collect()
 }
