@@ -20,6 +20,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Pending reports](pending-reports.md): a backlog of junk does not slow confirmation, but a flood of new junk does.
 - [A host's own work](own-work.md): no queue limit may drop work that a host has already accepted.
 - [Certificates](certificates.md): 21 Ed25519 seals beat one aggregate BLS seal, because they are faster to check.
+- [Half-aggregation](half-aggregation.md): a certificate of confirmation keeps one scalar for all its seals, so that it fits one datagram.
 - [View changes](view-changes.md): the first rounds of consensus have no leader. *Superseded in part.*
 - [Spacing](spacing.md): gaps between blocks keep a stream of true bugs from overloading the fleet. *Superseded in part.*
 - [Electing leaders at random](leaders.md): a secret election against traitors who lead in a row. *Superseded.*

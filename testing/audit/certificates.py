@@ -2,7 +2,8 @@
 
 from collections import namedtuple
 
-from codec import Invalid, Reader, listed, number, sealed_by
+import aggregates
+from codec import H, Invalid, Reader, listed, number, sealed_by
 
 MESSAGE = b"\0\4"
 Certificate = namedtuple("Certificate", "epoch number height signatures signers seals")
@@ -42,7 +43,14 @@ def verify(c, chain):
         raise Invalid("it names a committee or a height that the log never reached")
     committee, sealed = chain.committees[c.epoch], statement(c)
     keys = [committee[member] for member in signers(c, committee)]
-    if not len(keys) == len(c.seals) == c.signers.bit_count() == 2 * chain.roster.f + 1:
+    f, fleet = chain.roster.f, chain.roster.fleet
+    if not len(keys) == c.signers.bit_count() == 2 * f + 1 or len(c.seals) not in (f + 1, 2 * f + 1):
         raise Invalid("it has not exactly 2f+1 signers")
-    if not all(sealed_by(key, seal, chain.roster.fleet, sealed) for key, seal in zip(keys, c.seals)):
+    if len(c.seals) == len(keys):
+        is_sealed = all(sealed_by(key, seal, fleet, sealed) for key, seal in zip(keys, c.seals))
+    else:
+        *commitments, total = (half for seal in c.seals for half in (seal[:32], seal[32:]))
+        digest = H("cordon statement", fleet, sealed)
+        is_sealed = aggregates.is_valid([(key, digest, r) for key, r in zip(keys, commitments)], total)
+    if not is_sealed:
         raise Invalid("a seal is not its member's")

@@ -44,7 +44,7 @@ class Tap:
     def passes(self, sender, host, datagram):
         rule = self.network.rule.value
         # Each shard of a fragmented certificate is over half the greatest size.
-        too_short_for_a_certificate = len(datagram) < min(64 * (2 * self.plan.f + 1), SHARD_MAX // 2)
+        too_short_for_a_certificate = len(datagram) < min(64 * (self.plan.f + 1), SHARD_MAX // 2)
         if sender in self.plan.liars or not rule and too_short_for_a_certificate:
             return True
         frame = self.link(host, sender).decrypt(datagram)

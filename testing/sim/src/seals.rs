@@ -3,16 +3,28 @@
 use std::cell::RefCell;
 use std::sync::Mutex;
 
-use cordon_ledger::{Digest, Ed25519, Epoch, HostId, SealClaim, SecretKey, Verifier};
+use cordon_ledger::{
+    Aggregate, Digest, Ed25519, Epoch, HostId, PublicKey, SealClaim, SecretKey, Verifier,
+};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
-pub(crate) struct CachingVerifier(Mutex<FxHashMap<SealClaim, bool>>);
+pub(crate) struct CachingVerifier(
+    Mutex<FxHashMap<SealClaim, bool>>,
+    Mutex<FxHashMap<Digest, bool>>,
+);
 
 impl Verifier for CachingVerifier {
     fn verify(&self, claims: &[SealClaim]) -> bool {
         let mut known = self.0.lock().expect("a run has one thread");
         claims.iter().all(|claim| *known.entry(*claim).or_insert_with(|| Ed25519.verify(&[*claim])))
+    }
+
+    fn verify_aggregate(&self, aggregate: &Aggregate, sealed: &[(PublicKey, Digest)]) -> bool {
+        let mut known = self.1.lock().expect("a run has one thread");
+        *known
+            .entry(Digest::of("", &(aggregate, sealed)))
+            .or_insert_with(|| aggregate.is_valid(sealed))
     }
 }
 

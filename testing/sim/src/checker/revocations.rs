@@ -9,7 +9,10 @@ use cordon_ledger::{
 };
 
 use super::{Checker, Promise, Verdict};
-use crate::sandbox;
+use crate::{FakeDisk, sandbox};
+
+/// A detection's encoded record, with the height and the signatures in it.
+type Written = (Vec<u8>, Height, Vec<Signature>);
 
 #[derive(Default)]
 pub(crate) struct Decisions {
@@ -19,6 +22,8 @@ pub(crate) struct Decisions {
     pub ever_revoked: BTreeSet<Signature>,
     /// The detections that await an answer, each with the height of its host's log when it came.
     asked: BTreeMap<RequestId, (Height, Vec<Signature>)>,
+    /// The detections that each host has written since its last sync.
+    pub(super) unsynced: BTreeMap<HostId, Vec<Written>>,
     /// The signatures that these hosts have promised to have ordered above these heights.
     pub promised: BTreeSet<(HostId, Signature, Height)>,
 }
@@ -68,6 +73,20 @@ impl Checker {
     pub fn on_detected(&mut self, host: HostId, request_id: RequestId, detection: &Detection) {
         let asked = (self.height_of(host), detection.signatures().collect());
         self.decisions.asked.insert(request_id, asked);
+    }
+
+    /// A host must get each detection into the log from the moment that it has synced it, answered or not.
+    pub fn on_detections_synced(&mut self, host: HostId, disk: &FakeDisk) {
+        for (record, height, signatures) in
+            self.decisions.unsynced.remove(&host).unwrap_or_default()
+        {
+            if disk.holds(&record) && !self.lies(host) {
+                let is_open =
+                    |&it: &Signature| self.decisions.state_at(it, height) == SignatureState::Open;
+                let open = Vec::from_iter(signatures.into_iter().filter(is_open));
+                self.decisions.promised.extend(open.into_iter().map(|it| (host, it, height)));
+            }
+        }
     }
 
     /// A detector drops its input on any answer but `Busy`, so the answer must be true of the host's log.

@@ -52,6 +52,10 @@ impl Voter {
 
 impl Checker {
     pub fn on_save(&mut self, host: HostId, record: &Record) {
+        if let Record::Detection(height, detection) = record {
+            let written = (encode(record), *height, detection.signatures().collect());
+            self.decisions.unsynced.entry(host).or_default().push(written);
+        }
         if let Some((height, candidate)) = record.candidate()
             && self.is_backed(height, candidate)
         {

@@ -56,6 +56,7 @@ impl World {
         if sync {
             note!(self, "h{host} has synced");
             self.checker.on_synced(host, height, newest);
+            self.checker.on_detections_synced(host, &self.machines[at].disk);
             self.checker.note_held(self.now, height);
         } else {
             self.flush_by(at, self.now + ms(LAZY_WRITE_MS.end));

@@ -19,6 +19,7 @@ fn detect(host: &mut Host, now: &mut Time, bug: u8) -> Vec<Action> {
     );
     *now += Time::from_secs(4);
     actions.extend(step(host, *now, Input::Tick));
+    assert_ne!(reply(&actions), Some(Reply::Kept), "the input is not synced yet");
     for _ in 0..actions.iter().filter(|it| matches!(it, Action::Sync)).count() {
         actions.extend(step(host, *now, Input::Synced));
     }

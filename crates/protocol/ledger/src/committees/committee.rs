@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SEATS_MAX;
-use crate::{Digest, Epoch, HostId, PublicKey, Rejection, Seal, SealClaim, Seat};
+use crate::{Aggregate, Digest, Epoch, HostId, PublicKey, Rejection, Seal, SealClaim, Seat};
 
 /// A member, and the key that it votes with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,12 +85,15 @@ impl Committee {
         2 * (self.size() / 3) + 1
     }
 
+    /// Whether the bitmap `signers` names exactly 2f+1 of the seats.
+    pub fn is_quorum(&self, signers: u128) -> bool {
+        signers >> self.size().min(SEATS_MAX) == 0 && signers.count_ones() as usize == self.quorum()
+    }
+
     /// Checks that `quorum` names exactly 2f+1 members, and returns the seals that the caller must
     /// verify to know that those members sealed `digest`.
     pub fn claims(&self, quorum: &Quorum, digest: Digest) -> Result<Vec<SealClaim>, Rejection> {
-        let signers = quorum.signers.count_ones() as usize;
-        let has_unknown_seat = quorum.signers >> self.size().min(SEATS_MAX) != 0;
-        if has_unknown_seat || signers != self.quorum() || quorum.seals.len() != signers {
+        if !self.is_quorum(quorum.signers) || quorum.seals.len() != self.quorum() {
             return Err(Rejection::NoQuorum);
         }
         let claim = |(seat, seal): (Seat, Seal)| SealClaim {
@@ -122,8 +125,29 @@ pub struct Quorum {
 }
 
 impl Quorum {
+    pub fn seats(&self) -> impl Iterator<Item = Seat> {
+        (0..128).filter(|seat| self.signers >> seat & 1 == 1).map(Seat)
+    }
+
+    /// Each signer with its seal. The quorum must not be aggregated, as only a [`crate::Certificate`]'s may be.
     pub fn iter(&self) -> impl Iterator<Item = (Seat, Seal)> {
-        let seats = (0..128).filter(|seat| self.signers >> seat & 1 == 1).map(Seat);
-        seats.zip(self.seals.iter().copied())
+        self.seats().zip(self.seals.iter().copied())
+    }
+
+    /// Stores the aggregate of 2f+1 seals in the room of f+1, as the signers' Rs followed by the sum. A
+    /// certificate thus has one encoding, whether or not it is aggregated, and old stores need no migration.
+    pub(crate) fn aggregated(signers: u128, Aggregate { mut commitments, sum }: Aggregate) -> Self {
+        commitments.push(sum);
+        Self { signers, seals: commitments.as_chunks().0.iter().copied().map(Seal).collect() }
+    }
+
+    /// Undoes [`Quorum::aggregated`]. It is `None` unless the quorum has that form. A lone seal is never aggregated.
+    pub(crate) fn aggregate(&self) -> Option<Aggregate> {
+        let signers = self.signers.count_ones() as usize;
+        (signers > 1 && 2 * self.seals.len() == signers + 1).then(|| {
+            let mut commitments = Vec::from_iter(self.seals.iter().flat_map(|seal| seal.0));
+            let sum = commitments.pop().expect("there are several");
+            Aggregate { commitments, sum }
+        })
     }
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chain, Committee, Confirmation, Digest, HostId, Quorum, Rejection, Sequence, Statement,
+    Aggregate, Chain, Committee, Confirmation, Digest, HostId, Quorum, Rejection, Sequence,
+    Statement,
 };
 
 /// A certificate of confirmation: the seals of 2f+1 members over one [`Confirmation`]. The
@@ -13,10 +14,21 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
     pub confirmation: Confirmation,
+    /// Members make this aggregated, so that a certificate fits one datagram. Version 0.1.0 stored plain seals.
     pub quorum: Quorum,
 }
 
 impl Certificate {
+    /// Aggregates the sitting committee's seals on `confirmation`, without checking them. It is `None` if
+    /// they are no quorum, or one is malformed.
+    pub fn aggregate(confirmation: Confirmation, plain: Quorum, chain: &Chain) -> Option<Self> {
+        let quorum = match &chain.committee().claims(&plain, confirmation.digest(chain)).ok()?[..] {
+            [_] => plain,
+            claims => Quorum::aggregated(plain.signers, Aggregate::of(claims)?),
+        };
+        Some(Self { confirmation, quorum })
+    }
+
     pub fn sequence(&self) -> Sequence {
         self.confirmation.sequence
     }
@@ -54,10 +66,18 @@ impl Certificate {
         if self.sequence().epoch != committee.epoch() {
             return Err(Rejection::NoQuorum);
         }
-        if !chain.verify(&committee.claims(&self.quorum, self.confirmation.digest(chain))?) {
+        let digest = self.confirmation.digest(chain);
+        let is_sealed = match self.quorum.aggregate() {
+            Some(aggregate) if committee.is_quorum(self.quorum.signers) => {
+                let sealed = self.quorum.seats().map(|seat| (committee.key_of(seat), digest));
+                chain.verify_aggregate(&aggregate, &Vec::from_iter(sealed))
+            }
+            _ => chain.verify(&committee.claims(&self.quorum, digest)?),
+        };
+        if !is_sealed {
             return Err(Rejection::BadSeal);
         }
-        let signers = self.quorum.iter().map(|(seat, _)| committee.host_of(seat)).collect();
+        let signers = self.quorum.seats().map(|seat| committee.host_of(seat)).collect();
         Ok(VerifiedCertificate { certificate: self, signers })
     }
 }

@@ -34,7 +34,7 @@ impl Sequence {
 pub struct Confirmation {
     pub sequence: Sequence,
     pub height: Height,
-    /// The signatures, in ascending order.
+    /// The signatures, in ascending order. Twenty of them fit one datagram together with 21 aggregated seals.
     pub signatures: Arc<[Signature]>,
 }
 

@@ -9,7 +9,7 @@ use std::fmt;
 use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
+use crate::{Aggregate, Digest};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(pub [u8; 32]);
@@ -44,6 +44,11 @@ pub struct SealClaim {
 pub trait Verifier: Send + Sync {
     /// Whether every claim is true.
     fn verify(&self, claims: &[SealClaim]) -> bool;
+
+    /// See [`Aggregate::is_valid`].
+    fn verify_aggregate(&self, aggregate: &Aggregate, sealed: &[(PublicKey, Digest)]) -> bool {
+        aggregate.is_valid(sealed)
+    }
 }
 
 /// A verifier that checks every seal on the calling thread.
