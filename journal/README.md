@@ -21,6 +21,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [A host's own work](own-work.md): no queue limit may drop work that a host has already accepted.
 - [Certificates](certificates.md): 21 Ed25519 seals beat one aggregate BLS seal, because they are faster to check.
 - [Half-aggregation](half-aggregation.md): a certificate of confirmation keeps one scalar for all its seals, so that it fits one datagram.
+- [Abstention](abstention.md): a native signature needs 2f+1 replays before any member commits to it, and the rest vote on that voucher.
 - [View changes](view-changes.md): the first rounds of consensus have no leader. *Superseded in part.*
 - [Spacing](spacing.md): gaps between blocks keep a stream of true bugs from overloading the fleet. *Superseded in part.*
 - [Electing leaders at random](leaders.md): a secret election against traitors who lead in a row. *Superseded.*
@@ -138,6 +139,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
+| committee-25, committee-26 | [A block does not carry its vouchers, and a voucher does not keep its evidence](abstention.md) |
 | committee-70 | [Old evidence passes with members as its reporters](bug-members-back-old-evidence.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |

@@ -18,6 +18,8 @@ ROWS_OF = {
     "committee-11": "D3 D26",
     "committee-14": "D17",
     "committee-22": "B7 B8 D1 D17 D45",
+    "committee-25": "B2",
+    "committee-26": "B3",
     "committee-70": "B3",
     "crowded-1": "B8 B9 D28",
     "ledger-3": "B15 D40",

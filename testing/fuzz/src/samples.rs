@@ -159,6 +159,18 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         says(WantProofs(vec![Entry::Signature(candidate(1).signature)])),
         step(0, phase, Some(2)),
         says(ShowPolka { height, polka }),
+        says(committee::Message::Replayed(vec![(candidate(2).signature, Seal::default())])),
+        says(Prove(
+            other.clone(),
+            Proof::Vouched(
+                cordon_ledger::Voucher {
+                    signature: candidate(2).signature,
+                    epoch: Epoch(0),
+                    quorum: quorum(),
+                },
+                Some(candidate(2)),
+            ),
+        )),
         says(Prove(other, Proof::Candidate(candidate(2)))),
         step(1, Phase::Precommit, None),
         step(3, phase, Some(2)),

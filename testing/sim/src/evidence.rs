@@ -59,7 +59,9 @@ impl World {
         let mut honest = self.hosts();
         honest.retain(|&host| self.is_honest(host));
         let signed = |host: HostId| {
-            block.signers().any(|signer| signer == host) && !self.checker.has_lost_a_disk(host)
+            block.signers().any(|signer| signer == host)
+                && !self.checker.has_lost_a_disk(host)
+                && !self.checker.needed_no_candidate(host, block.height, signature)
         };
         let survives = !self.checker.has_risked_evidence || honest.iter().any(|&host| signed(host));
         let copies = |host| {

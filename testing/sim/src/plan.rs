@@ -26,6 +26,8 @@ pub struct Plan {
     pub retention: Retention,
     /// Whether modules are files that a host can lack, and that take time to load.
     pub has_module_files: bool,
+    /// Whether replays can differ between hosts, so that signatures need vouchers.
+    pub is_native: bool,
 }
 
 impl Plan {
@@ -44,6 +46,7 @@ impl Plan {
             limits: Default::default(),
             retention: Retention::default(),
             has_module_files: false,
+            is_native: false,
         }
     }
 

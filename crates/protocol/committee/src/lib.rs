@@ -25,6 +25,7 @@
 //! | | `pacing` | How soon the next certificate or block may begin |
 //! | | `config` | Every timing and limit, with its reason |
 //! | Confirmation | `confirm`, `lists` | The protocol, and the lists that members have proposed |
+//! | | `vouching` | The wait for 2f+1 replays, before a member commits to a bug that others may not reproduce |
 //! | | `crossing` | How a confirmed signature survives a handover or an activation |
 //! | | `nominee` | The copies of unordered candidates that the next committee keeps |
 //! | Agreement | `agreement` | The agreement on one block, built from the modules below |
@@ -65,6 +66,7 @@ mod pool;
 mod precedence;
 mod reconfiguration_votes;
 mod rules;
+mod vouching;
 mod wal;
 
 pub use config::{Limits, SMALL_INPUT_BYTES_MAX, timeout};
@@ -73,4 +75,5 @@ pub use member::{Member, TermSetup};
 pub use message::{Ballot, Equivocation, Holds, Message, Polka, Proof, Vote};
 pub use nominee::Copies;
 pub use output::Output;
+pub use vouching::Unrepeatable;
 pub use wal::{UnsealedVote, WalRecord};

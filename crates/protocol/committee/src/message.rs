@@ -2,7 +2,7 @@
 
 use cordon_ledger::{
     Batch, Candidate, Confirmation, Context, Digest, Entry, Height, Phase, Quorum, Round, Seal,
-    Seat, Sequence, Signature, Statement,
+    Seat, Sequence, Signature, Statement, Voucher,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,10 +40,12 @@ pub enum Message {
         seal: Seal,
     },
     Holds(Holds),
+    /// The sender's parts of the vouchers for these signatures, whose candidates it has staged.
+    Replayed(Vec<(Signature, Seal)>),
 }
 
-/// Says that the sender, a member or a nominee, has replayed these signatures' candidates and has them
-/// on its disk. It keeps each until a block above `height` has the signature.
+/// Says that the sender, a member or a nominee, has on its disk, for each of these signatures, a candidate
+/// that it has replayed or a voucher. It keeps each until a block above `height` has the signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holds {
     pub height: Height,
@@ -94,6 +96,8 @@ pub enum Proof {
     /// The entry is its own proof. A command, an acceptance or a join carries its seals, and a
     /// checkpoint is compared with the member's own state.
     SelfContained,
+    /// For a signature whose replays are unrepeatable. The candidate is absent if the member has abstained.
+    Vouched(Voucher, Option<Candidate>),
 }
 
 /// Two different votes that one member sealed for the same step.
@@ -129,8 +133,26 @@ impl Holds {
 }
 
 impl Proof {
-    pub(crate) fn candidate(&self) -> Option<&Candidate> {
-        if let Self::Candidate(candidate) = self { Some(candidate) } else { None }
+    pub fn candidate(&self) -> Option<&Candidate> {
+        match self {
+            Self::Candidate(candidate) => Some(candidate),
+            Self::Vouched(_, candidate) => candidate.as_ref(),
+            Self::ReconfigurationVote(_) | Self::SelfContained => None,
+        }
+    }
+
+    pub fn voucher(&self) -> Option<&Voucher> {
+        if let Self::Vouched(voucher, _) = self { Some(voucher) } else { None }
+    }
+
+    /// Whether each part of this proof is about the signature that `entry` holds.
+    pub(crate) fn is_for_signature(&self, entry: &Entry) -> bool {
+        let mut named =
+            [self.candidate().map(|it| it.signature), self.voucher().map(|it| it.signature)]
+                .into_iter()
+                .flatten()
+                .peekable();
+        named.peek().is_some() && named.all(|it| Some(it) == entry.signature())
     }
 }
 

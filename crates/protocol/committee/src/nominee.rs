@@ -2,15 +2,16 @@
 //!
 //! The members wait for these copies before they hand over (see [`crate::crossing`]). A nominee fetches,
 //! checks and replays each candidate as a member would, and says so once the candidate is on its disk.
+//! If the signature has a voucher, that is enough.
 
 use std::collections::BTreeSet;
 
 use cordon_ledger::{
-    Candidate, Context, Entry, HostId, Installed, ReplayedCandidate, Signature, Time,
+    Candidate, Context, HostId, Installed, ReplayedCandidate, Signature, Time, Voucher,
 };
 
 use crate::config::Limits;
-use crate::message::{Holds, Message, Proof};
+use crate::message::{Holds, Message};
 use crate::output::Output;
 use crate::pool::Pool;
 
@@ -41,11 +42,20 @@ impl Copies {
                 self.pool.on_holds(cx, from, &holds);
                 out.extend(holds.answer(cx, from, |signature| self.synced.contains(&signature)));
             }
-            Message::Proof(entry, Proof::Candidate(candidate))
-                if entry == Entry::Signature(candidate.signature)
+            Message::Proof(entry, proof)
+                if proof.is_for_signature(&entry)
                     && self.pool.fetcher.on_proof(cx, &entry, seat) =>
             {
-                out.push(Output::Replay { from, candidate })
+                if let Some(voucher) = proof.voucher() {
+                    let Ok(voucher) = voucher.clone().verify(cx.chain) else {
+                        return self.pool.fetcher.drop_source(&entry, seat);
+                    };
+                    let signature = voucher.signature();
+                    self.unsynced.extend(self.pool.admit_voucher(cx, voucher).then_some(signature));
+                }
+                out.extend(
+                    proof.candidate().cloned().map(|candidate| Output::Replay { from, candidate }),
+                )
             }
             _ => {}
         }
@@ -78,6 +88,14 @@ impl Copies {
         self.pool.on_installed(cx, &installed.block.batch, out);
         self.synced.retain(|&signature| self.pool.has_candidate(signature));
         given_up
+    }
+
+    pub fn has(&self, signature: Signature) -> bool {
+        self.pool.has_candidate(signature)
+    }
+
+    pub fn vouchers(&self) -> impl Iterator<Item = &Voucher> {
+        self.pool.vouchers()
     }
 
     pub fn into_candidates(mut self) -> Vec<Candidate> {

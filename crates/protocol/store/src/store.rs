@@ -89,9 +89,11 @@ impl<D: Disk> Store<D> {
             }
             recovery.add(record)
         })?;
-        for (height, candidate) in copies.candidates().filter_map(Record::candidate) {
-            if store.index.candidates.get(height, candidate.signature).is_none() {
-                recovery.note_lost_candidate(height, candidate);
+        for record in copies.candidates() {
+            if let Some((height, candidate)) = record.candidate()
+                && store.index.candidates.get(height, candidate.signature).is_none()
+            {
+                recovery.note_lost_candidate(record);
             }
         }
         copies.certificate().into_iter().for_each(|it| recovery.note_last_certificate(it));

@@ -15,6 +15,8 @@ impl Checker {
         let (height, saved, open) = (chain.height(), self.saved, self.open_handovers.clone());
         let after = self.log.get(height.0 as usize);
         let last = after.map_or(self.chain.last(), |after| after.installed.previous);
+        // A power cut may have left the bytes of an unsynced detection on the disk, in a record that is torn.
+        self.decisions.unsynced.remove(&host);
         self.host_state(host).must_have = self.saved_certificate;
         self.confirmations.saved.retain(|&signature, &mut listed_at| {
             self.chain.is_open(signature) && self.chain.ordered_in(signature) <= Some(listed_at)
@@ -147,6 +149,7 @@ impl Checker {
         }
         let before = self.chain.fleet().clone();
         self.chain.install(run?.remove(0));
+        self.note_evidence_of(new);
         self.decisions.on_block(new);
         self.membership.on_block(new, self.chain.fleet())?;
         self.check_draws(new, self.chain.draws() - draws)?;

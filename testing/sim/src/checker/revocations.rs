@@ -80,7 +80,7 @@ impl Checker {
         for (record, height, signatures) in
             self.decisions.unsynced.remove(&host).unwrap_or_default()
         {
-            if disk.holds(&record) && !self.lies(host) {
+            if disk.holds(&record) && !self.lies(host) && self.chain.fleet().get(host).is_some() {
                 let is_open =
                     |&it: &Signature| self.decisions.state_at(it, height) == SignatureState::Open;
                 let open = Vec::from_iter(signatures.into_iter().filter(is_open));

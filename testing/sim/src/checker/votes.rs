@@ -3,11 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_host::committee::{self, Ballot, Proof, WalRecord};
+use cordon_host::committee::{self, Ballot, WalRecord};
 use cordon_host::{Message, Record};
 use cordon_ledger::{
-    Batch, Candidate, Committee, Digest, Entry, Height, HostId, Phase, Round, Seal, Signature,
-    Statement, encode,
+    Batch, Candidate, Committee, Digest, Entry, Height, HostId, Installed, Phase, Round, Seal,
+    Signature, Statement, encode,
 };
 
 use super::{Checker, Promise, Verdict};
@@ -66,13 +66,15 @@ impl Checker {
         let step = match wal_record {
             WalRecord::Vote(vote) => (vote.round, vote.phase, vote.batch.clone()),
             WalRecord::Lock(polka) => (polka.round, Phase::Precommit, Some(polka.batch.clone())),
-            WalRecord::Proof(_, Proof::Candidate(candidate))
-                if self.is_backed(*height, candidate) =>
-            {
-                self.host_state(host).voter.backed.insert((*height, candidate.signature));
-                return self.on_save_candidate(host, record);
+            WalRecord::Proof(_, proof) => {
+                proof.voucher().into_iter().for_each(|it| self.on_save_voucher(host, it));
+                if let Some(candidate) = proof.candidate().filter(|it| self.is_backed(*height, it))
+                {
+                    self.host_state(host).voter.backed.insert((*height, candidate.signature));
+                    self.on_save_candidate(host, record);
+                }
+                return;
             }
-            WalRecord::Proof(..) => return,
         };
         self.host_state(host).voter.written.insert((*height, step), encode(record));
     }
@@ -100,6 +102,22 @@ impl Checker {
             || past
                 .rfind(|it| it.epoch().next() == sitting.epoch())
                 .is_some_and(|it| is_backed_outside(it))
+    }
+
+    /// Whether the host had a voucher for the signature, and no candidate for the block at `height`.
+    pub fn needed_no_candidate(&self, host: HostId, height: Height, signature: Signature) -> bool {
+        let host_state = &self.hosts[host.0 as usize];
+        host_state.evidence.has_voucher(signature)
+            && !host_state.voter.backed.contains(&(height, signature))
+    }
+
+    /// A block whose correct signers all relied on vouchers may have no evidence. That is the open bug committee-26.
+    pub(super) fn note_evidence_of(&mut self, block: &Installed) {
+        let is_unproved = |signature| {
+            let mut correct = block.signers().filter(|&it| !self.lies(it));
+            correct.all(|it| self.needed_no_candidate(it, block.height, signature))
+        };
+        self.has_risked_evidence |= block.block.batch.signatures().any(is_unproved);
     }
 
     /// Returns whether the message holds a vote or a confirmation that had not been seen before.
@@ -163,6 +181,10 @@ impl Checker {
         disk: &FakeDisk,
     ) -> Verdict {
         let how = |lack| format!("h{host} sealed a cumulative precommit for #{height} {lack}");
+        for signature in step.2.iter().flat_map(Batch::signatures) {
+            let replayed = self.host_state(host).replayed.contains(&signature);
+            Promise::Verified.holds(replayed, || how("on a voucher alone".into()))?;
+        }
         let is_allowed =
             matches!(&step, (_, Phase::Precommit, Some(it)) if it.has_only_signatures());
         Promise::Consistent.holds(is_allowed, || how("beside another kind of vote".into()))?;
@@ -206,7 +228,7 @@ impl Checker {
         let again = voter.sealed.contains_key(&(height, round, phase));
         Promise::Consistent.holds(!again, || "and also another vote for that step".into())?;
         let Some(batch) = batch else { return Ok(()) };
-        for signature in batch.entries().iter().filter_map(Entry::signature) {
+        for signature in batch.signatures().filter(|&it| !host_state.evidence.has_voucher(it)) {
             let bug = sandbox::number(signature);
             let replayed = host_state.replayed.contains(&signature);
             Promise::Verified.holds(replayed, || format!("without a replay of bug {bug}"))?;

@@ -90,6 +90,10 @@ impl World {
                 if matches!(reply, Reply::Reported | Reply::Kept) {
                     self.checker.on_reported(host, request_id.0 as u32);
                 }
+                // A host that has been removed may never learn of that, and what it keeps goes with it.
+                if reply == Reply::Kept && self.chain().fleet().get(host).is_none() {
+                    self.checker.excuse(host);
+                }
             }
             Action::MakeTermKey(epoch) => soon(self, Task::MakeTermKey(epoch)),
             Action::EraseTermKey(key) => soon(self, Task::EraseTermKey(key)),

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cordon_host::{Input, Job, Message};
-use cordon_ledger::{Digest, HostId, Time};
+use cordon_ledger::{Digest, HostId, Signature, Time};
 use rand::RngExt;
 
 use super::Task;
@@ -38,6 +38,8 @@ pub(crate) struct Programs {
     pub files: BTreeSet<Digest>,
     /// The modules that the running process has loaded.
     pub loaded: BTreeSet<Digest>,
+    /// The bugs that no input trips on this machine, if the plan is native.
+    pub unseen_bugs: BTreeSet<u32>,
 }
 
 impl World {
@@ -57,7 +59,12 @@ impl World {
             note!(self, "h{} cannot replay on build {}", self.machines[at].host, build.0);
             return self.post(at, takes, Input::Replayed { job, bugs: None });
         }
-        let task = Task::Replayed { job, build, bugs: sandbox::replay_on(build, input) };
+        let (bugs, unseen) =
+            (sandbox::replay_on(build, input), &self.machines[at].programs.unseen_bugs);
+        if bugs.iter().any(|&bug| unseen.contains(&sandbox::number(Signature { build, bug }))) {
+            return self.post(at, takes, Input::Replayed { job, bugs: None });
+        }
+        let task = Task::Replayed { job, build, bugs };
         self.task(at, self.now + takes + sandbox::extra_time(build, input), task);
     }
 
@@ -69,11 +76,25 @@ impl World {
         fetched: Option<Bytes>,
     ) -> Option<Input> {
         if !self.plan.has_module_files {
-            return Some(Input::Module { digest, loaded: true });
+            return Some(self.on_loaded(digest, true));
         }
         let takes = up_to(self.machines[at].programs.conditions.load_takes, &mut self.rng);
         self.task(at, self.now + takes, Task::Load { digest, fetched });
         None
+    }
+
+    fn on_loaded(&self, digest: Digest, loaded: bool) -> Input {
+        match loaded && self.plan.is_native {
+            true => Input::UnrepeatableModule(digest),
+            false => Input::Module { digest, loaded },
+        }
+    }
+
+    /// From now on the host abstains on every input for this bug.
+    pub fn hide_bug(&mut self, host: HostId, bug: u32) {
+        note!(self, "h{host} CANNOT REPRODUCE bug {bug}");
+        let home = self.home(host);
+        self.machines[home].programs.unseen_bugs.insert(bug);
     }
 
     pub(super) fn load(&mut self, at: usize, digest: Digest, fetched: Option<Bytes>) -> Verdict {
@@ -89,7 +110,7 @@ impl World {
         let loaded = !fails && programs.files.contains(&digest);
         programs.loaded.extend(loaded.then_some(digest));
         note!(self, "h{host} loads build {build}: {loaded}");
-        self.step(at, Input::Module { digest, loaded })
+        self.step(at, self.on_loaded(digest, loaded))
     }
 
     pub(super) fn module_chunk(&self, at: usize, digest: Digest) -> Option<Message> {

@@ -31,6 +31,8 @@ pub const FIRST_CHECKPOINT_SEED: u64 = 2_000_000_000;
 pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 /// Seeds from here on repeat all those below, with the hardships and the further checks of `hardships.rs`.
 pub const FIRST_HARSH_SEED: u64 = 6_000_000_000;
+/// Seeds from here on repeat all those below, with replays that can differ, so that each signature needs a voucher.
+pub const FIRST_NATIVE_SEED: u64 = 12_000_000_000;
 /// How long the fleet may take to recover. Rounds that have failed for a long time have long timeouts.
 const RECOVERY: Time = Time::from_secs(60);
 
@@ -96,12 +98,13 @@ pub struct RandomRun {
 
 impl RandomRun {
     pub fn new(seats: u8, seed: u64) -> Self {
+        let (is_native, seed) = (seed >= FIRST_NATIVE_SEED, seed % FIRST_NATIVE_SEED);
         let mut hardships = (seed >= FIRST_HARSH_SEED).then(|| Hardships::new(seed));
         let seed = seed % FIRST_HARSH_SEED;
         let upgrades = (seed >= FIRST_UPGRADE_SEED).then(|| SimRng::seed_from_u64(seed));
         let seed = seed % FIRST_UPGRADE_SEED;
         let mut rng = SimRng::seed_from_u64(!seed ^ u64::from(seats) << 56);
-        let mut plan = Plan::new(seats, seed);
+        let mut plan = Plan { is_native, ..Plan::new(seats, seed) };
         plan.datacenters = rng.random_range(1..=4);
         plan.round_trip = ms(*[2, 20, 80].choose(&mut rng).expect("three"));
         if rng.random_ratio(1, 4) {
@@ -154,6 +157,7 @@ impl RandomRun {
             self.world.checker.chain.committee().hosts().collect::<Vec<_>>()
         );
         self.choose_liars();
+        self.split_replays();
         self.world.start_all()?;
         self.world.expect("the first start", RECOVERY, |world| world.all_have(Height(0)))?;
         let most = if self.world.plan.seed >= FIRST_CHECKPOINT_SEED { 10 } else { 5 };
@@ -168,6 +172,7 @@ impl RandomRun {
             self.outbreaks_with_faults()?;
         }
         self.stranded.clear();
+        self.world.machines.iter_mut().for_each(|machine| machine.programs.unseen_bugs.clear());
         self.end_faults()?;
         self.excuse_leavers();
         self.settle()?;
@@ -181,6 +186,17 @@ impl RandomRun {
         self.world.expect_evidence(RECOVERY)?;
         self.fall_quiet()?;
         self.leave_nothing_over()
+    }
+
+    /// Until the faults end, some of a native run's hosts cannot reproduce some of its first bugs.
+    fn split_replays(&mut self) {
+        if self.world.plan.is_native {
+            let share = self.rng.random_range(0.0..0.5);
+            for host in self.world.hosts() {
+                let hidden = Vec::from_iter((1..=8).filter(|_| self.rng.random_bool(share)));
+                hidden.into_iter().for_each(|bug| self.world.hide_bug(host, bug));
+            }
+        }
     }
 
     /// Corrupts up to f eligible hosts, members first, and every host that is not eligible,

@@ -1,5 +1,6 @@
 //! Scripts for the hard cases, and sweeps of random seeds. The checker sees every step of each.
 
+mod abstentions;
 mod anchors;
 mod backlogs;
 mod capture;

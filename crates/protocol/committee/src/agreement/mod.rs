@@ -419,7 +419,10 @@ impl Agreement {
             // This is decided before the sync, so the sync makes every candidate durable that the seal attests to.
             let is_cumulative = self.has_all_evidence
                 && phase == Phase::Precommit
-                && batch.as_ref().is_some_and(Batch::has_only_signatures);
+                && batch.as_ref().is_some_and(|it| {
+                    it.has_only_signatures()
+                        && it.signatures().all(|it| pool.candidate(it).is_some())
+                });
             let unsealed_vote = UnsealedVote { round, phase, batch };
             let wal_record = match (phase, head) {
                 (Phase::Precommit, Some(head)) => WalRecord::Lock(

@@ -12,6 +12,14 @@ impl Agreement {
         self.fetch_for_led_round(cx, pool);
         let deadline = self.pacemaker.proposal_deadline(cx);
         let choice = match self.choose(cx, pool, peers) {
+            Choice::Propose(batch)
+                if !cx.chain.nominees().is_empty() && !self.has_polka(&batch) =>
+            {
+                Choice::Propose(choice::without_early_handover(cx, pool, batch))
+            }
+            choice => choice,
+        };
+        let choice = match choice {
             Choice::Propose(batch) if batch.activation().is_some() && !self.has_polka(&batch) => {
                 choice::without_early_activation(cx, pool, batch)
             }

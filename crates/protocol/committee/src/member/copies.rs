@@ -97,7 +97,8 @@ impl Member {
         let withheld = Vec::from_iter(self.confirmer.withheld().iter().rev().copied());
         for signature in withheld {
             let counterparts = crossing.counterparts.get(&signature).map_or(&[][..], Vec::as_slice);
-            if pool.is_spread(signature)
+            if pool.candidate(signature).is_some()
+                && pool.is_spread(signature)
                 && !crossing.needs_copies(pool, signature)
                 && !crossing.needs_replay(cx, signature)
             {

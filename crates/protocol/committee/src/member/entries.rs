@@ -8,15 +8,22 @@ use super::Member;
 use crate::config::AWAITING_MODULE_MAX;
 use crate::message::Proof;
 use crate::output::Output;
+use crate::wal::WalRecord;
 
 impl Member {
     /// Takes a candidate that this host has just checked and replayed.
     pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
         let signature = replayed.candidate().signature;
-        if !replayed.is_still_backed(cx.chain) || !cx.chain.is_open(signature) {
+        let is_usable = replayed.is_still_backed(cx.chain) && cx.chain.is_open(signature);
+        if self.unrepeatable.has(cx, signature) && !self.pool.has_candidate(signature) {
+            // Without a voucher it is not resubmitted, since the host would then be committed to it.
+            if is_usable {
+                self.stage(cx, replayed, out);
+            }
+        } else if !is_usable {
             out.push(Output::Resubmit(replayed.into_candidate()));
         } else if self.pool.admit(cx, replayed) {
-            self.confirmer.on_replayed(signature);
+            self.confirmer.on_pooled(signature);
             // The candidate has come back with fresh reports, and its signature is already in every list.
             if self.confirmer.durable().contains(&signature) {
                 self.pool.set_spread(signature);
@@ -54,10 +61,17 @@ impl Member {
             return;
         }
         let is_valid = match (&entry, &proof) {
-            (Entry::Signature(signature), Proof::Candidate(candidate))
-                if candidate.signature == *signature =>
-            {
-                return out.push(Output::Replay { from, candidate: candidate.clone() });
+            (_, Proof::Candidate(candidate)) if proof.is_for_signature(&entry) => {
+                if self.vouching.candidate(candidate.signature).is_none() {
+                    out.push(Output::Replay { from, candidate: candidate.clone() });
+                }
+                return;
+            }
+            (_, Proof::Vouched(voucher, candidate)) if proof.is_for_signature(&entry) => {
+                if let Ok(verified) = voucher.clone().verify(cx.chain) {
+                    return self.take_vouched(cx, from, verified, candidate.as_ref(), out);
+                }
+                false
             }
             (_, Proof::ReconfigurationVote(quorum)) => {
                 entry.reconfiguration_vote_epoch().is_some_and(|epoch| {
@@ -100,6 +114,13 @@ impl Member {
         installed: &Installed,
         out: &mut Vec<Output>,
     ) -> Vec<Candidate> {
+        for candidate in self.vouching.on_installed(cx, installed) {
+            let entry = Entry::Signature(candidate.signature);
+            out.push(Output::Save(
+                installed.height,
+                WalRecord::Proof(entry, Proof::Candidate(candidate)),
+            ));
+        }
         self.pool.give_up(cx, installed, out)
     }
 

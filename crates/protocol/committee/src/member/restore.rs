@@ -36,6 +36,10 @@ impl Member {
                 WalRecord::Proof(_, Proof::Candidate(candidate)) => {
                     self.restore_candidate(cx, candidate, out)
                 }
+                WalRecord::Proof(_, Proof::Vouched(voucher, candidate)) => {
+                    self.restore_voucher(cx, voucher, out);
+                    candidate.into_iter().for_each(|it| self.restore_candidate(cx, it, out))
+                }
                 WalRecord::Proof(entry, proof) => {
                     if let Entry::Command(signed) = &entry
                         && let Command::Enrol(module) = &signed.command
@@ -74,7 +78,7 @@ impl Member {
     /// have confirmed its signature, so the candidate is resubmitted if its reports no longer count.
     pub fn restore_candidate(&mut self, cx: Context, candidate: Candidate, out: &mut Vec<Output>) {
         let signature = candidate.signature;
-        if !self.pool.has_candidate(signature) {
+        if self.pool.candidate(signature).is_none() {
             match BackedCandidate::verify(candidate.clone(), cx.chain) {
                 Ok(backed) => self.admit(cx, backed.replayed_before_restart(), out),
                 Err(_) => out.push(Output::Resubmit(candidate)),

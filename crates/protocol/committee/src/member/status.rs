@@ -8,12 +8,13 @@ impl Member {
     /// Whether the pool has room for a candidate with an input of this size. It always has for an
     /// inherited signature, for which a handover may be waiting.
     pub fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool {
-        self.pool.has_room_for_a_candidate(input_bytes) || self.pool.inherited.contains(&signature)
+        (self.pool.has_room_for_a_candidate(input_bytes) && self.vouching.has_room())
+            || self.pool.inherited.contains(&signature)
     }
 
-    /// Whether the pool has a candidate for the signature.
+    /// Whether this member has replayed a candidate for the signature, and has it pooled or staged.
     pub fn has_pooled(&self, signature: Signature) -> bool {
-        self.pool.has_candidate(signature)
+        self.pool.candidate(signature).or(self.vouching.candidate(signature)).is_some()
     }
 
     /// Whether the pool has a candidate for the signature, and that candidate is synced to the disk.

@@ -110,8 +110,8 @@ impl Fetcher {
         }
     }
 
-    /// The pool now has `entry`. Returns whether it was being fetched.
-    pub(super) fn on_checked(&mut self, entry: &Entry) -> bool {
+    /// The member has now checked `entry`. Returns whether it was being fetched.
+    pub fn on_checked(&mut self, entry: &Entry) -> bool {
         let Some(wanted) = self.wanted.remove(entry) else { return false };
         self.wanted_by.entry(wanted.first).and_modify(|count| *count -= 1);
         true

@@ -12,10 +12,12 @@ use std::mem::discriminant;
 
 use cordon_ledger::{
     BATCH_ENTRIES_MAX, Batch, Candidate, Command, Context, Entry, Height, HostId, Installed,
-    ReplayedCandidate, Seat, Signature, Time,
+    ReplayedCandidate, Seat, Signature, Time, VerifiedVoucher, Voucher,
 };
 
-use crate::config::{ACCEPTS_WAIT, JOIN_SHARE, Limits, ORDER_AFTER, SMALL_INPUT_BYTES_MAX};
+use crate::config::{
+    ACCEPTS_WAIT, CANDIDATE_AWAITED_FOR, JOIN_SHARE, Limits, ORDER_AFTER, SMALL_INPUT_BYTES_MAX,
+};
 use crate::message::{Holds, Proof};
 use crate::output::Output;
 use crate::wal::WalRecord;
@@ -32,11 +34,17 @@ struct PoolEntry {
     saved: bool,
     /// Whether the other members can soon have the proof, because it is small or 2f+1 of them hold it.
     is_spread: bool,
+    /// Until when a signature that has only a voucher waits for a candidate, before this member proposes it.
+    awaits_candidate: Option<Time>,
     /// See [`cordon_ledger::Chain::expiry`].
     expires: Option<Time>,
 }
 
 impl PoolEntry {
+    fn may_be_proposed(&self, date: Time) -> bool {
+        self.is_spread && self.awaits_candidate.is_none() && !self.has_expired(date)
+    }
+
     fn has_expired(&self, date: Time) -> bool {
         self.expires.is_some_and(|expires| expires <= date)
     }
@@ -84,6 +92,7 @@ impl Pool {
         self.has(entry) || self.fetcher.wants(entry)
     }
 
+    /// Whether the pool has the signature, with a candidate or on a voucher alone.
     pub fn has_candidate(&self, signature: Signature) -> bool {
         self.has(&Entry::Signature(signature))
     }
@@ -131,7 +140,7 @@ impl Pool {
     /// Whether this member may be the first to put the entry in a batch or a list. It may follow
     /// another member's batch with any entry that it has.
     pub fn may_propose(&self, entry: &Entry) -> bool {
-        !self.has_expired(entry) && self.checked.get(entry).is_some_and(|pooled| pooled.is_spread)
+        self.checked.get(entry).is_some_and(|pooled| pooled.may_be_proposed(self.date))
     }
 
     pub fn set_spread(&mut self, signature: Signature) {
@@ -177,11 +186,42 @@ impl Pool {
         self.checked.keys()
     }
 
-    /// Adds a signature, and returns whether it is new. A signature can enter the pool in no other way.
+    /// Adds a signature, or gives a candidate to one that has only a voucher. Returns whether the candidate is new.
     pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate) -> bool {
         let (candidate, before) = (replayed.into_candidate(), self.checked.len());
-        self.insert(cx, Entry::Signature(candidate.signature), Proof::Candidate(candidate));
+        let entry = Entry::Signature(candidate.signature);
+        if let Some(pooled) = self.checked.get_mut(&entry)
+            && let Proof::Vouched(_, place @ None) = &mut pooled.proof
+        {
+            self.bytes[size_class(candidate.input.len())] += candidate.input.len();
+            (*place, pooled.saved, pooled.awaits_candidate) = (Some(candidate), false, None);
+            return true;
+        }
+        self.insert(cx, entry, Proof::Candidate(candidate));
         self.checked.len() > before
+    }
+
+    /// Adds a signature on a voucher, which is the only other way for one to enter. Returns whether it is new.
+    pub fn admit_voucher(&mut self, cx: Context, voucher: VerifiedVoucher) -> bool {
+        let (entry, before) = (Entry::Signature(voucher.signature()), self.checked.len());
+        self.insert(cx, entry, Proof::Vouched(voucher.into_voucher(), None));
+        self.checked.len() > before
+    }
+
+    /// Holds the signature back for a while, if it has only a voucher. Its candidate is probably being resubmitted.
+    pub fn await_candidate(&mut self, cx: Context, signature: Signature) {
+        let pooled = self.checked.get_mut(&Entry::Signature(signature));
+        if let Some(pooled) = pooled.filter(|it| it.proof.candidate().is_none()) {
+            pooled.awaits_candidate = Some(cx.now + CANDIDATE_AWAITED_FOR);
+        }
+    }
+
+    pub fn stop_awaiting_candidates(&mut self, now: Time) {
+        self.checked.values_mut().for_each(|it| _ = it.awaits_candidate.take_if(|at| *at <= now));
+    }
+
+    pub fn vouchers(&self) -> impl Iterator<Item = &Voucher> {
+        self.checked.values().filter_map(|pooled| pooled.proof.voucher())
     }
 
     /// Adds an entry that is not a signature. The caller has checked its proof.
@@ -213,7 +253,10 @@ impl Pool {
         self.bytes[size_class(size(&proof))] += size(&proof);
         let is_spread = size(&proof) <= SMALL_INPUT_BYTES_MAX;
         let (since, saved) = (cx.chain.height(), false);
-        self.checked.insert(entry, PoolEntry { proof, due, since, saved, is_spread, expires });
+        self.checked.insert(
+            entry,
+            PoolEntry { proof, due, since, saved, is_spread, awaits_candidate: None, expires },
+        );
     }
 
     /// The entries that this member would propose now. Acceptances and joins are left out until one of
@@ -221,10 +264,7 @@ impl Pool {
     pub fn due(&self, cx: Context) -> impl Iterator<Item = &Entry> {
         let all =
             self.checked.iter().any(|(entry, pooled)| can_wait(entry) && pooled.due <= cx.now);
-        let spread = self
-            .checked
-            .iter()
-            .filter(|(_, pooled)| pooled.is_spread && !pooled.has_expired(self.date));
+        let spread = self.checked.iter().filter(|(_, pooled)| pooled.may_be_proposed(self.date));
         spread.map(|(entry, _)| entry).filter(move |entry| all || !can_wait(entry))
     }
 
@@ -321,18 +361,32 @@ impl Pool {
             Some(_) => candidate.check_reporters(cx.chain).is_err(),
             None => false,
         };
-        self.take_candidates(|it| {
+        let taken = self.take_candidates(|it| {
             installed.successor.is_some()
                 || !cx.chain.is_open(it.signature)
                 || has_lost_a_report(it)
-        })
+        });
+        taken.iter().for_each(|it| self.await_candidate(cx, it.signature));
+        taken
     }
 
     /// Removes the candidates that pass `test`. This leaves the pool's totals stale, so call
     /// [`Pool::on_installed`] afterwards if the pool is still to be used.
     pub fn take_candidates(&mut self, test: impl Fn(&Candidate) -> bool) -> Vec<Candidate> {
-        let taken = self.checked.extract_if(.., |_, it| it.proof.candidate().is_some_and(&test));
-        taken.filter_map(|(_, pooled)| pooled.proof.candidate().cloned()).collect()
+        let mut taken = Vec::new();
+        self.checked.retain(|_, pooled| match &mut pooled.proof {
+            Proof::Candidate(candidate) if test(candidate) => {
+                taken.push(candidate.clone());
+                false
+            }
+            // A voucher does not depend on the candidate's reports, and there may never be another.
+            Proof::Vouched(_, candidate) => {
+                taken.extend(candidate.take_if(|it| test(it)));
+                true
+            }
+            _ => true,
+        });
+        taken
     }
 
     pub fn next_tick(&self, now: Time) -> Option<Time> {

@@ -4,6 +4,7 @@ use cordon_intake as intake;
 use cordon_ledger::{Entry, HostId, Signature};
 
 use super::Host;
+use crate::health::is_removed;
 use crate::interface::{Action, Input, Job, Message, Presence, Query, Reply, Stage, freshness};
 use crate::outbox::AfterSync;
 use crate::storage::is_evidence_replica;
@@ -73,6 +74,10 @@ impl Host {
                 self.membership.keys_mut().set_saved(epoch, saved)
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
+            Input::UnrepeatableModule(digest) => {
+                self.membership.on_unrepeatable(digest);
+                self.on_input(Input::Module { digest, loaded: true })
+            }
             Input::Module { digest, loaded } => {
                 self.storage.modules.on_loaded(cx.now, digest, loaded, &mut out.actions);
                 if self.storage.modules.is_vetted(digest)
@@ -98,7 +103,9 @@ impl Host {
                 self.membership.on_copies_synced(cx, synced, &mut out.committee)
             }
             AfterSync::Kept(request_ids) => {
-                out.actions.extend(request_ids.into_iter().map(|it| Action::Reply(it, Reply::Kept)))
+                // No host listens to one that has been removed meanwhile.
+                let reply = if is_removed(cx) { Reply::Busy } else { Reply::Kept };
+                out.actions.extend(request_ids.into_iter().map(|it| Action::Reply(it, reply)))
             }
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
             AfterSync::Recovered => self.startup.on_recovery_synced(),

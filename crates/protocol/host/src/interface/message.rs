@@ -181,8 +181,8 @@ impl Message {
     pub const CAPTURES_MAX: usize = 64;
 
     /// The largest message that a correct host sends, which the link must be able to carry. It has the
-    /// largest input, the f+1 reports of the largest committee at 69 bytes each, and some small fields.
-    pub const BYTES_MAX: usize = INPUT_BYTES_MAX + 69 * (SEATS_MAX / 3 + 1) + 64;
+    /// largest input, the f+1 reports of the largest committee at 69 bytes each, a voucher, and some small fields.
+    pub const BYTES_MAX: usize = INPUT_BYTES_MAX + 69 * (SEATS_MAX / 3 + 1) + 64 * SEATS_MAX + 64;
 
     /// Decodes what a peer sent, and refuses an input that is too large to pass on.
     ///
@@ -199,15 +199,16 @@ impl Message {
 
     /// The captured input that this message carries, if it carries one.
     fn input(&self) -> Option<&Bytes> {
-        use cordon_committee::{Message::Proof, Proof::Candidate};
+        use cordon_committee::Message::Proof;
         use cordon_intake::Message as Intake;
         match self {
             Self::Intake(Intake::Handoff { input, .. } | Intake::Check { input, .. }) => {
                 Some(input)
             }
-            Self::Intake(Intake::Candidate(candidate))
-            | Self::Committee(Proof(_, Candidate(candidate)))
-            | Self::Evidence(candidate) => Some(&candidate.input),
+            Self::Intake(Intake::Candidate(candidate)) | Self::Evidence(candidate) => {
+                Some(&candidate.input)
+            }
+            Self::Committee(Proof(_, proof)) => proof.candidate().map(|it| &it.input),
             Self::Original(input)
             | Self::Restoration(restoration::Message::Check { input, .. }) => Some(input),
             _ => None,

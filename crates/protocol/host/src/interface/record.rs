@@ -1,7 +1,7 @@
 //! The records that a host appends to its disk, and reads back at a start.
 
 use bytes::Bytes;
-use cordon_committee::{Proof, WalRecord};
+use cordon_committee::WalRecord;
 use cordon_ledger::{
     Block, BlockCommittee, BugId, BuildId, Candidate, Certificate, CertificateKind, Chain, Digest,
     Entry, Epoch, Excerpt, Height, HostId, Installed, LogIndex, Signature, SignatureState,
@@ -41,9 +41,9 @@ impl Record {
     /// The candidate in this record, if any, with the height of the block for which it was checked.
     pub fn candidate(&self) -> Option<(Height, &Candidate)> {
         match self {
-            Self::Candidate(height, candidate)
-            | Self::WalRecord(height, WalRecord::Proof(_, Proof::Candidate(candidate))) => {
-                Some((*height, candidate))
+            Self::Candidate(height, candidate) => Some((*height, candidate)),
+            Self::WalRecord(height, WalRecord::Proof(_, proof)) => {
+                Some((*height, proof.candidate()?))
             }
             _ => None,
         }

@@ -31,7 +31,8 @@ impl Membership {
         let saved = self.saved.candidates.iter().filter(move |(saved_for, candidate)| {
             cx.chain.ordered_in(candidate.signature) < Some(*saved_for)
         });
-        let all = saved.map(|(_, it)| it.signature).chain(self.inherited.iter().copied());
+        let others = self.inherited.iter().chain(self.saved.vouchers.keys()).copied();
+        let all = saved.map(|(_, it)| it.signature).chain(others);
         all.filter(move |&it| cx.chain.is_open(it))
     }
 
@@ -67,7 +68,14 @@ impl Membership {
 
     /// Takes a candidate that this host has checked and replayed, but has no member for.
     pub fn admit_copy(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
-        let is_open = cx.chain.is_open(replayed.candidate().signature);
+        let signature = replayed.candidate().signature;
+        let is_open = cx.chain.is_open(signature);
+        // Either path would commit this host to a signature that others may be unable to reproduce.
+        if self.unrepeatable.has(cx, signature)
+            && !self.copies.as_ref().is_some_and(|it| it.has(signature))
+        {
+            return;
+        }
         match &mut self.copies {
             Some(copies) if is_open && replayed.is_still_backed(cx.chain) => {
                 copies.admit(cx, replayed)
@@ -82,8 +90,20 @@ impl Membership {
         }
     }
 
+    /// Gives the new member the vouchers that this host has kept. Without a member they stay, in case this host is
+    /// a nominee. Those that no longer stand are dropped.
+    pub(super) fn restore_vouchers(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.saved.vouchers.retain(|_, voucher| voucher.clone().verify(cx.chain).is_ok());
+        let Some(member) = &mut self.member else { return };
+        for (signature, voucher) in std::mem::take(&mut self.saved.vouchers) {
+            self.inherited.insert(signature);
+            member.restore_voucher(cx, voucher, out);
+        }
+    }
+
     /// Ends the keeping of copies, and returns them for the host to submit.
     pub(super) fn take_copies(&mut self) -> Vec<Candidate> {
+        self.saved.keep_vouchers(self.copies.iter().flat_map(Copies::vouchers));
         self.copies.take().map(Copies::into_candidates).unwrap_or_default()
     }
 }

@@ -12,11 +12,11 @@ mod witness_count;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_committee::{Copies, Limits, Member, Output, TermSetup, WalRecord};
+use cordon_committee::{Copies, Limits, Member, Output, TermSetup, Unrepeatable, WalRecord};
 use cordon_intake::Seated;
 use cordon_ledger::{
-    Candidate, Context, Entry, Epoch, Height, HostId, Installed, RateLimiter, SecretKey, Signature,
-    Time,
+    Candidate, Context, Digest, Entry, Epoch, Height, HostId, Installed, RateLimiter, SecretKey,
+    Signature, Time, Voucher,
 };
 
 use crate::interface::{Action, TermAge};
@@ -35,6 +35,8 @@ pub(crate) struct SavedWork {
     pub candidates: Vec<(Height, Candidate)>,
     /// Those of the candidates that were found only beside the keys.
     pub only_copied: BTreeSet<Signature>,
+    /// The vouchers of open signatures. Those of a member or of copies that have ended are added here.
+    pub vouchers: BTreeMap<Signature, Voucher>,
 }
 
 pub(crate) struct Membership {
@@ -51,6 +53,7 @@ pub(crate) struct Membership {
     witnesses: WitnessCount,
     clock: TermClock,
     limits: Limits,
+    unrepeatable: Unrepeatable,
     saved: SavedWork,
     /// Members that were caught lying in this host's last term, until it begins the next.
     known_traitors: Vec<HostId>,
@@ -77,6 +80,7 @@ impl Membership {
             witnesses: WitnessCount::default(),
             clock: TermClock::new(cx, term_age),
             limits,
+            unrepeatable: Unrepeatable::default(),
             saved,
             known_traitors: Vec::new(),
             date_at_zero: Time::ZERO,
@@ -124,6 +128,12 @@ impl Membership {
         (still_in_office && !self.awaits_confirmation(cx))
             .then(|| self.keys.seat(cx))?
             .map(|(_, key)| key)
+    }
+
+    /// The module with this digest is loaded, and its signatures need vouchers.
+    pub fn on_unrepeatable(&mut self, digest: Digest) {
+        self.unrepeatable.0.insert(digest);
+        self.member.iter_mut().for_each(|member| member.unrepeatable = self.unrepeatable.clone());
     }
 
     pub fn set_date(&mut self, now: Time, date: Time) {
@@ -186,7 +196,8 @@ impl Membership {
         self.member = self.keys.seat(cx).map(|(seat, key)| {
             let may_have_voted_through =
                 if self.keys.is_old(&key) { may_have_voted_through } else { Height(0) };
-            let term = TermSetup { seat, key, may_have_voted_through, limits: self.limits };
+            let (limits, unrepeatable) = (self.limits, self.unrepeatable.clone());
+            let term = TermSetup { seat, key, may_have_voted_through, limits, unrepeatable };
             let mut member = Member::new(cx, term, wal_records, out);
             // Otherwise a traitor would be forgotten whenever another seat changed hands first.
             member.inherit_convicts(cx, known_traitors);
@@ -194,6 +205,7 @@ impl Membership {
             member
         });
         let copies = if self.member.is_some() { self.take_copies() } else { Vec::new() };
+        self.restore_vouchers(cx, out);
         [self.restore_candidates(cx, out), copies].concat()
     }
 
@@ -241,6 +253,7 @@ impl Membership {
         self.clock.follow_log(cx);
         self.saved.wal_records.remove(&installed.height);
         self.inherited.retain(|&signature| cx.chain.is_open(signature));
+        self.saved.vouchers.retain(|&signature, _| cx.chain.is_open(signature));
         let Some(member) = &mut self.member else {
             return match &mut self.copies {
                 Some(copies) if installed.successor.is_none() => {
@@ -252,6 +265,7 @@ impl Membership {
         let candidates = member.give_up_candidates(cx, installed, out);
         if installed.committee.epoch() != cx.chain.committee().epoch() {
             self.known_traitors = member.convicts(&installed.committee);
+            self.saved.keep_vouchers(member.vouchers());
             self.member = None;
         } else {
             let wal_records = self.saved.take_wal_records(installed.height.next());
@@ -267,6 +281,7 @@ impl Membership {
         out.cancel_vote_syncs();
         self.saved.wal_records.retain(|&height, _| height > cx.chain.height());
         self.inherited.retain(|&signature| cx.chain.is_open(signature));
+        self.saved.keep_vouchers(self.member.iter().flat_map(Member::vouchers));
         self.member.take().map_or_else(|| self.take_copies(), Member::into_candidates)
     }
 
@@ -312,6 +327,10 @@ impl Seated for Membership {
 }
 
 impl SavedWork {
+    fn keep_vouchers<'a>(&mut self, vouchers: impl Iterator<Item = &'a Voucher>) {
+        self.vouchers.extend(vouchers.map(|it| (it.signature, it.clone())));
+    }
+
     fn take_wal_records(&mut self, height: Height) -> Vec<WalRecord> {
         self.wal_records.remove(&height).unwrap_or_default()
     }

@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 
 use cordon_committee::{UnsealedVote, WalRecord};
 use cordon_ledger::{
-    Anchor, Candidate, Certificate, CertificateKind, Chain, Entry, Excerpt, Height, LogLoader,
-    Snapshot, Time,
+    Anchor, Certificate, CertificateKind, Chain, Entry, Excerpt, Height, LogLoader, Snapshot, Time,
 };
 
 use super::unordered::Unordered;
@@ -94,12 +93,13 @@ impl Recovery {
         self.last_vote = last_vote;
     }
 
-    /// Takes a candidate that is beside the host's keys and not in its store. It was saved for the block
-    /// at `height`. Call this after the last record has been added.
-    pub fn note_lost_candidate(&mut self, height: Height, candidate: &Candidate) {
+    /// Takes the record of a candidate that is beside the host's keys and not in its store.
+    /// Call this after the last record has been added.
+    pub fn note_lost_candidate(&mut self, record: &Record) {
+        let Some((height, candidate)) = record.candidate() else { return };
         let saved = self.unordered.candidates.get(&candidate.signature);
         if self.chain().ordered_in(candidate.signature).max(saved.map(|it| it.0)) < Some(height) {
-            self.unordered.candidates.insert(candidate.signature, (height, candidate.clone()));
+            self.unordered.add(self.log.unproved(), record);
             self.unordered.only_copied.insert(candidate.signature);
         }
     }

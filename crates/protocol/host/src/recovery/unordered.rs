@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cordon_committee::{Proof, WalRecord};
+use cordon_committee::WalRecord;
 use cordon_ledger::{
-    Candidate, Certificate, Chain, ConfirmedSignatures, Height, Sequence, Signature,
+    Candidate, Certificate, Chain, ConfirmedSignatures, Height, Sequence, Signature, Voucher,
 };
 
 use crate::interface::{Detection, Record};
@@ -19,6 +19,8 @@ pub(crate) struct Unordered {
     pub candidates: BTreeMap<Signature, (Height, Candidate)>,
     /// Those of the candidates that were found only beside the keys.
     pub only_copied: BTreeSet<Signature>,
+    /// The last voucher that was saved for each signature. Their seals are checked when they are used.
+    pub vouchers: BTreeMap<Signature, Voucher>,
     /// For each signature, the newest certificate that names it.
     certificates: BTreeMap<Signature, Arc<Certificate>>,
     newest: Option<Arc<Certificate>>,
@@ -44,10 +46,13 @@ impl Unordered {
                     self.detections.push((*height, detection.clone()));
                 }
             }
-            Record::WalRecord(height, WalRecord::Proof(_, Proof::Candidate(candidate)))
-                if chain.ordered_in(candidate.signature) < Some(*height) =>
+            Record::WalRecord(height, WalRecord::Proof(entry, proof))
+                if let Some(signature) = entry.signature()
+                    && chain.ordered_in(signature) < Some(*height) =>
             {
-                self.candidates.insert(candidate.signature, (*height, candidate.clone()));
+                self.candidates
+                    .extend(proof.candidate().map(|it| (signature, (*height, it.clone()))));
+                self.vouchers.extend(proof.voucher().map(|it| (signature, it.clone())));
             }
             Record::Certificate(certificate) => {
                 let certificate = Arc::new(certificate.clone());
@@ -65,6 +70,8 @@ impl Unordered {
                     if self.candidates.get(&signature).is_some_and(|(at, _)| *at <= logged.height) {
                         self.candidates.remove(&signature);
                     }
+                    self.vouchers
+                        .retain(|it, _| *it != signature || self.candidates.contains_key(it));
                     let confirmed = self.certificates.get(&signature);
                     if confirmed.is_some_and(|it| it.confirmation.height < logged.height) {
                         self.certificates.remove(&signature);

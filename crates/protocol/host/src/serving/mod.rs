@@ -10,9 +10,9 @@
 mod reply_limiter;
 mod waiting_line;
 
-use cordon_committee::{self as committee, Proof};
+use cordon_committee as committee;
 use cordon_gossip as gossip;
-use cordon_ledger::{Block, Context, Handover, HostId, Time};
+use cordon_ledger::{Block, Candidate, Context, Handover, HostId, Time};
 use rand::rngs::StdRng;
 
 use crate::interface::{Action, Message, Query};
@@ -100,8 +100,8 @@ impl Server {
         message: committee::Message,
         out: &mut Outbox,
     ) {
-        let is_large = matches!(&message, committee::Message::Proof(_, Proof::Candidate(candidate))
-            if candidate.input.len() > committee::SMALL_INPUT_BYTES_MAX);
+        let is_large = matches!(&message, committee::Message::Proof(_, proof)
+            if proof.candidate().is_some_and(|it| it.input.len() > committee::SMALL_INPUT_BYTES_MAX));
         let limiter = if is_large { &mut self.limiter } else { &mut self.small_proofs };
         if limiter.allows(cx, to) {
             let message = Message::Committee(message);
@@ -173,13 +173,15 @@ impl Server {
 
 /// About what `message` takes on the wire, if it is of a kind that can be large.
 fn charged_bytes(message: &Message) -> usize {
+    let candidate_bytes = |it: &Candidate| it.input.len() + 68 * it.reports.len();
     match message {
         Message::Gossip(gossip::Message::Blocks { blocks, .. }) => {
             blocks.iter().map(Block::bytes).sum()
         }
-        Message::Evidence(candidate)
-        | Message::Committee(committee::Message::Proof(_, Proof::Candidate(candidate))) => {
-            candidate.input.len() + 68 * candidate.reports.len()
+        Message::Evidence(candidate) => candidate_bytes(candidate),
+        Message::Committee(committee::Message::Proof(_, proof)) => {
+            let seals = proof.voucher().map_or(0, |it| it.quorum.seals.len());
+            proof.candidate().map_or(0, candidate_bytes) + 64 * seals
         }
         Message::Gossip(gossip::Message::Certificate(certificate)) => certificate.bytes(),
         Message::Module { bytes, .. } | Message::Original(bytes) => bytes.len(),

@@ -68,12 +68,12 @@ fn a_copy_beside_the_keys_is_not_replayed_again_after_an_upgrade() {
         let (mut chain, mut disk) = (genesis_chain(), Recovery::new(genesis_chain()));
         let (signature, input) = (signature(1), vec![1].into());
         let candidate = Candidate { signature, input, reports: Vec::new() };
+        let proof = committee::Proof::Candidate(candidate);
+        let saved = committee::WalRecord::Proof(Entry::Signature(signature), proof);
         if is_in_store {
-            let proof = committee::Proof::Candidate(candidate);
-            let saved = committee::WalRecord::Proof(Entry::Signature(signature), proof);
             disk.add(Record::WalRecord(Height(1), saved));
         } else {
-            disk.note_lost_candidate(Height(1), &candidate);
+            disk.note_lost_candidate(&Record::WalRecord(Height(1), saved));
         }
         let (log, mut now) = (upgrade(&mut chain, 1), Time::ZERO);
         let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();

@@ -10,3 +10,4 @@ pub(crate) mod candidate;
 pub(crate) mod certificate;
 pub(crate) mod confirmed;
 pub(crate) mod list;
+pub(crate) mod voucher;

@@ -61,6 +61,8 @@ pub enum Statement<'a> {
     /// A member's statement of its log's height and its newest certificate of confirmation, when the
     /// fleet's clock showed this many milliseconds.
     Beat { clock: u64, height: Height, sequence: Sequence },
+    /// A member's part of a [`crate::Voucher`]: it has checked f+1 reports, and its own replay showed the bug.
+    Replayed { epoch: Epoch, signature: Signature, last_ordered: Option<Height> },
 }
 
 impl Statement<'_> {

@@ -79,6 +79,29 @@ fn old_evidence_is_judged_by_the_seats_and_keys_of_its_day() {
     assert!(!bad.backs_the_log(&chain));
 }
 
+#[test]
+fn a_voucher_needs_a_quorum_for_its_own_signature_and_does_not_outlast_an_entry() {
+    let (mut chain, epoch) = (chain(4, 1, 20, 0), Epoch(0));
+    let seals = quorum(&chain, &Voucher::statement(&chain, epoch, signature(1)));
+    let good = Voucher { signature: signature(1), epoch, quorum: seals.clone() };
+    assert!(good.clone().verify(&chain).is_ok());
+    let few = Quorum { signers: 0b11, seals: seals.seals[..2].to_vec() };
+    for bad in [
+        Voucher { signature: signature(2), ..good.clone() },
+        Voucher { epoch: Epoch(1), ..good.clone() },
+        Voucher { quorum: few, ..good.clone() },
+    ] {
+        assert!(bad.verify(&chain).is_err());
+    }
+    append(&mut chain, &[Entry::Signature(signature(1))]);
+    for next in [Command::Revoke(LogIndex(1)), Command::Allow(LogIndex(1))] {
+        assert!(good.clone().verify(&chain).is_err());
+        let entry = command(&chain, OPERATOR, next);
+        append(&mut chain, &[entry]);
+    }
+    assert_eq!(good.verify(&chain).err(), Some(Rejection::BadSeal));
+}
+
 /// An open bug: see `testing/known-bugs/README.md`.
 mod known_bugs {
     use super::*;
