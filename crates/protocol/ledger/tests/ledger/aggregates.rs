@@ -45,7 +45,8 @@ fn any_change_spoils_an_aggregate() {
     let (sealed, good) = (sealed(&claims()), Aggregate::of(&claims()).unwrap());
     assert!(good.is_valid(&sealed));
     for at in 0..3 {
-        let changes: [fn(&mut Aggregate, &mut Vec<(PublicKey, Digest)>, usize); 7] = [
+        type Change = fn(&mut Aggregate, &mut Vec<(PublicKey, Digest)>, usize);
+        let changes: [Change; 7] = [
             |it, _, at| it.commitments[at][0] ^= 1,
             |it, _, at| it.sum[at] ^= 1,
             |_, sealed, at| sealed[at].1.0[0] ^= 1,
