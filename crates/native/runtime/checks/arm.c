@@ -52,10 +52,11 @@ static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
     }
 }
 
-static void arm_origins(const struct cordon_unit *unit) {
+static void arm_origins(const struct cordon_unit *unit, unsigned mode) {
     for (uint32_t at = 0; at < unit->origin_count; at++) {
         uint32_t origin = unit->first_origin + (at << CORDON_ORIGIN_SHIFT);
         unsigned roles = roles_of(origin_key(origin)) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+        if (mode & HOLDS_EVERYTHING) roles |= *origin_roles(origin) & HELD_FOR_SITE;
         if (roles & ~*origin_roles(origin) & NAMED_FOR_BOUNDS) older_blocks_need_marks = true;
         if (roles != *origin_roles(origin)) *origin_roles(origin) = roles;
     }
@@ -71,7 +72,7 @@ static void arm_globals(const struct cordon_unit *unit, unsigned mode) {
 }
 
 static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
-    arm_origins(unit);
+    arm_origins(unit, mode);
     arm_sites(unit, mode);
     arm_globals(unit, mode);
 }

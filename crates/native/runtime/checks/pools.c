@@ -5,7 +5,7 @@
 #include "checks.h"
 #include "cordon_undo.h"
 
-enum { BUCKET_COUNT = 1 << 20, ALIGNMENT_MAX = 64 };
+enum { BUCKET_COUNT = 1 << 20, ALIGNMENT_MAX = 64, HEADER_BYTES_MAX = 64 };
 
 /* The lists are by the page of the original block, from the highest address down, as a pool mostly counts up. */
 struct stand_in {
@@ -89,8 +89,9 @@ void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
         struct slot parent = slot_at(block);
         enum block_state state = parent.index ? slot_state(parent) : BLOCK_FREE;
         if (state != BLOCK_LIVE && state != BLOCK_MARKED) return block;
-        /* The allocator passed this request on to `malloc`, so the block has its bounds already. */
-        if (slot_origin(parent) == origin && block + bytes > slot_start(parent) + block_bytes(parent) - 16) return block;
+        /* The allocator passed this request on to `malloc`, perhaps rounded up and with a header. The program may
+         * well free such a block by its address, and it has bounds already. */
+        if (slot_origin(parent) == origin && block_bytes(parent) <= 2 * bytes + HEADER_BYTES_MAX) return block;
         if (state == BLOCK_LIVE) set_state(parent, BLOCK_MARKED);
     }
     struct slot record = take_slot(PLAIN_REGIONS + class_for(sizeof(struct stand_in) - 1));

@@ -87,6 +87,7 @@ fn a_signature_covers_its_variants() {
             let fault = program.run(case, Armed::For(signature));
             assert!(fault.is_some_and(|fault| signature.covers(fault.name)), "{case}: {fault:?}");
         }
+        assert_eq!(program.run("survivors", Armed::For(signature)), None);
     }
 }
 

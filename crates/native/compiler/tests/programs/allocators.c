@@ -22,6 +22,8 @@ void *counted_malloc(size_t bytes) {
     return header + 1;
 }
 
+void *rounded_malloc(size_t bytes) { return counted_malloc((bytes + 63) / 64 * 64); }
+
 /* This fills its block in, so it is no wrapper. */
 char *new_greeting(size_t bytes) {
     char *text = checked_malloc(bytes);

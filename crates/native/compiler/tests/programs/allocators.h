@@ -13,6 +13,7 @@ void *pool_alloc(struct pool *pool, size_t bytes);
 void *pool_zeroed(struct pool *pool, size_t bytes);
 void *checked_malloc(size_t bytes);
 void *counted_malloc(size_t bytes);
+void *rounded_malloc(size_t bytes);
 char *new_greeting(size_t bytes);
 
 #endif

@@ -175,6 +175,12 @@ CASE(pool_used_again) {
     free(pool.start);
 }
 
+CASE(listed_allocator_with_a_header) {
+    size_t *header = (size_t *)rounded_malloc(10) - 1;
+    EXPECT(*header == 64);
+    free(header);
+}
+
 CASE(allocator_contract) {
     for (size_t alignment = 16; alignment <= 1 << 22; alignment *= 2) {
         void *aligned = NULL;

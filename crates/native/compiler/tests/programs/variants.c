@@ -58,6 +58,21 @@ CASE(dangling_after_a_flush) { flush_and_use(4000, 20000); }
 CASE(dangling_after_a_flush_of_small_blocks) { flush_and_use(24, 2000000); }
 CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 100); }
 LATE_CASE(dangling_older_block_after_a_flush) { flush_and_use(4000, 20000); }
+/* Long-lived blocks keep their bytes while their neighbours are retired, and when the addresses come round again. */
+CASE(survivors) {
+    enum { KEPT = 2000 };
+    static char *kept[KEPT];
+    char *large = memset(make(3 << 20), 7, 3 << 20);
+    for (long turn = 0; turn < 4200; turn++) free(make(3 << 20));
+    EXPECT(large[0] == 7 && large[(3 << 20) - 1] == 7);
+    for (long turn = 0; turn < KEPT * 100; turn++) {
+        long bytes = 1 + turn * turn % 1500;
+        char *block = memset(make(bytes), (char)(turn / 100), bytes);
+        if (turn % 100) free(block);
+        if (turn % 100 == 0) kept[turn / 100] = block;
+    }
+    for (long at = 0; at < KEPT; at++) EXPECT(peek(kept[at], 0) == (char)at);
+}
 CASE(dangling_into_a_pool) {
     struct pool pool = {malloc(64), 0};
     char *block = pool_alloc(&pool, 8);
