@@ -85,7 +85,7 @@ were the named origin's, since each needs marks.
 - **Moving the cold paths out of line.** LLVM's other two ways to lay out blocks gave 0.72 and 0.72, against 0.72.
 - **Local tuning, in two batches.** The first made one test serve neighbouring fields, kept small variables off the record, and
   dropped atomic instructions in a program with one thread. The second gave each four checks their own mask, and shortened the
-  pools' lists. Each shrank its function in the profile. With 32 signatures, Redis went from 0.73 to 0.75 and nginx from 0.52 to
+  pools' lists. With 32 signatures, Redis went from 0.73 to 0.75 and nginx from 0.52 to
   0.46, while the undo log's tests and the one-way addresses were added. We did not measure each change by itself.
 
 We guessed that the checks themselves would leave nginx at 0.72, and that the rest would be small. The first was right. Not
@@ -96,11 +96,14 @@ tried: a points-to analysis that drops checks which no watched object can reach,
 | Fully armed | Faults |
 |---|---|
 | The prototype's 26 idioms, at `-O0` and `-O2` | 0 |
-| 1,004 csmith programs at `-O0` to `-O3`. Another 146 ran for over a second or crashed when plain | 0, and the same output |
+| 1,004 csmith programs, with the first version of the pass, at `-O0` to `-O3`. Another 146 ran for over a second or crashed when plain | 0, and the same output |
 | 8,000 legitimate inputs to nginx and Redis. The same with five signatures each | 0 |
 | PCRE2's `make check`, built with autoconf and libtool | 0 |
 | Six of GoogleTest's own suites, built with CMake as shared libraries | 0 |
 | Redis's test suite, of which 2,888 tests passed | 1 site, since fixed |
+
+Five of Redis's tests failed. Two fail on a plain build too, and two set an option to a value that this version refuses. The fifth looks
+for a function's name in a backtrace, where an armed server has only an address: checked copies are not exported.
 
 Redis's crash report reads the stack around a variable on purpose, in a function marked `no_sanitize("address")`. Clang drops that
 attribute unless the sanitizer is on, so `cordon cc` defines a macro that turns it into an annotation. The spelling

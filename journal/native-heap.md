@@ -22,6 +22,9 @@ With a million keys, Redis takes 119 MB, against 120 MB with glibc. Idle pages g
 been freed than allocated. The heap and the shadow reserve about 50 TB of addresses, so `ulimit -v` must be unlimited. Pages become writable only
 as they are used, because Redis's crash handler writes to every writable mapping.
 
+A watched block is padded as AddressSanitizer would pad it, with 16 bytes to 2 KB. At first it had 16 bytes and an eighth of its
+size, of which only 16 were marked before it. A bug that was planted blind, 32 bytes before a block of 256, then went undetected.
+
 ## Origins
 
 A return address would name `zmalloc` for the whole of Redis. Instead, a caller puts its call's number in a thread-local word,
@@ -31,7 +34,7 @@ parameters, and that does not fill the block in. One that fills it in, such as `
 ## Flushing the quarantine
 
 A named origin's blocks are handed out in order of address. When all in a chunk of 32 KB have left quarantine, the chunk's memory
-and tags go back to the kernel, and its shadow becomes a view of one shared run of marks. The test frees 80 to 300 MB after the
+and tags go back to the kernel, and its shadow becomes a view of one shared run of marks. The test frees 48 to 600 MB after the
 victim, and still gets the fault, in a process of under 32 MB. With a quarantine alone, it failed.
 
 It is not absolute:

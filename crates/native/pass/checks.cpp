@@ -104,12 +104,14 @@ SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) co
         add(instruction.getOperand(0), sizeOf(instruction.getOperand(1)), Align(1), true);
     } else if (auto *range = dyn_cast<MemIntrinsic>(&instruction); range && isa<ConstantInt>(range->getLength())) {
         uint64_t bytes = cast<ConstantInt>(range->getLength())->getZExtValue();
-        if (auto *copy = dyn_cast<MemTransferInst>(range)) add(copy->getRawSource(), bytes, copy->getSourceAlign(), false);
+        if (auto *copy = dyn_cast<MemTransferInst>(range))
+            add(copy->getRawSource(), bytes, copy->getSourceAlign(), false);
         add(range->getRawDest(), bytes, range->getDestAlign(), true);
     } else if (auto *call = dyn_cast<CallBase>(&instruction)) {
         for (unsigned at = 0; at < call->arg_size(); at++) {
             if (!call->isByValArgument(at)) continue;
-            add(call->getArgOperand(at), function.getDataLayout().getTypeStoreSize(call->getParamByValType(at)), Align(1), false);
+            add(call->getArgOperand(at), function.getDataLayout().getTypeStoreSize(call->getParamByValType(at)),
+                Align(1), false);
         }
     }
     return found;
@@ -132,9 +134,11 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
         for (Instruction &instruction : *block) {
             for (Access &access : accessesOf(instruction)) {
                 APInt offset(64, 0);
-                access.anchor = access.address->stripAndAccumulateConstantOffsets(function.getDataLayout(), offset, true);
+                access.anchor =
+                    access.address->stripAndAccumulateConstantOffsets(function.getDataLayout(), offset, true);
                 access.offset = offset.getSExtValue();
-                if (offset.abs().uge(CORDON_SHARED_OFFSET_MAX) || access.anchor->getType() != access.address->getType()) {
+                if (offset.abs().uge(CORDON_SHARED_OFFSET_MAX) ||
+                    access.anchor->getType() != access.address->getType()) {
                     access.anchor = access.address;
                     access.offset = 0;
                 }
@@ -184,7 +188,8 @@ void Checker::run() {
             checkDivision(*instruction);
         }
     }
-    if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return changesWhatIsValid(*each); })) checkDepth();
+    if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return changesWhatIsValid(*each); }))
+        checkDepth();
 }
 
 Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {
@@ -255,11 +260,14 @@ bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *b
     Value *start = builder.CreateConstGEP1_64(builder.getInt8Ty(), storage, variable->offset);
     Value *size = builder.getInt64(variable->bytes);
     Value *offset = builder.CreatePtrDiff(builder.getInt8Ty(), address, start);
-    Value *outside = builder.CreateOr(builder.CreateICmpUGT(offset, builder.CreateSub(size, bytes)), builder.CreateICmpUGT(bytes, size));
+    Value *outside = builder.CreateOr(builder.CreateICmpUGT(offset, builder.CreateSub(size, bytes)),
+                                      builder.CreateICmpUGT(bytes, size));
     builder.SetInsertPoint(rarely(outside, &access));
     // The variable's own record lets a signature that names only the variable arm the program.
-    Constant *record = unit.addSite(sites.publish(variable->site), 0, CORDON_SITE_STATIC | (variable->escapes ? CORDON_SITE_ESCAPES : 0));
-    runtime.call(builder, "cordon_check_variable", {siteOf(access, 0, flags | CORDON_SITE_STATIC), address, bytes, record, start, size});
+    Constant *record = unit.addSite(sites.publish(variable->site), 0,
+                                    CORDON_SITE_STATIC | (variable->escapes ? CORDON_SITE_ESCAPES : 0));
+    runtime.call(builder, "cordon_check_variable",
+                 {siteOf(access, 0, flags | CORDON_SITE_STATIC), address, bytes, record, start, size});
     return true;
 }
 
@@ -331,7 +339,8 @@ void Checker::checkDepth() {
     Instruction *place = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
     IRBuilder<> builder(place);
     Value *limit = builder.CreateThreadLocalAddress(runtime.threadLocal("cordon_stack_limit", builder.getPtrTy()));
-    Value *isDeep = builder.CreateICmpULT(builder.CreateStackSave(), bookkeeping(builder.CreateLoad(builder.getPtrTy(), limit)));
+    Value *isDeep =
+        builder.CreateICmpULT(builder.CreateStackSave(), bookkeeping(builder.CreateLoad(builder.getPtrTy(), limit)));
     builder.SetInsertPoint(rarely(isDeep, place));
     Constant *site = unit.addSite(sites.publish(Sites::ofFunction(function)), 0, CORDON_SITE_STATIC);
     Value *frame = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});

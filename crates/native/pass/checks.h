@@ -13,7 +13,8 @@ namespace cordon {
 class Checker {
 public:
     Checker(llvm::Function &function, const Variables &frame, const Variables &globals, Sites &sites, Unit &unit)
-        : runtime(*function.getParent()), function(function), frame(frame), globals(globals), sites(sites), unit(unit) {}
+        : runtime(*function.getParent()), function(function), frame(frame), globals(globals), sites(sites), unit(unit) {
+    }
 
     void run();
 

@@ -26,7 +26,8 @@ void numberLabels(Function &function) {
         BasicBlock *nowhere = BasicBlock::Create(function.getContext(), "", &function);
         new UnreachableInst(function.getContext(), nowhere);
         builder.SetInsertPoint(jump);
-        SwitchInst *choice = builder.CreateSwitch(builder.CreatePtrToInt(jump->getAddress(), builder.getInt64Ty()), nowhere);
+        SwitchInst *choice =
+            builder.CreateSwitch(builder.CreatePtrToInt(jump->getAddress(), builder.getInt64Ty()), nowhere);
         for (BasicBlock *label : jump->successors()) {
             ConstantInt *number = numbers.lookup(label);
             if (number && choice->findCaseValue(number) == choice->case_default()) {

@@ -81,14 +81,16 @@ constexpr InputRule InputRules[] = {
     {"__fgets_chk", 0, 2, std::nullopt},
 };
 
-constexpr StringRef OtherInput = "readv recvmsg recvmmsg accept accept4 poll ppoll select pselect epoll_wait epoll_pwait "
-                                 "getline getdelim __getdelim getc fgetc getchar __uflow fscanf scanf SSL_read_ex";
+constexpr StringRef OtherInput =
+    "readv recvmsg recvmmsg accept accept4 poll ppoll select pselect epoll_wait epoll_pwait "
+    "getline getdelim __getdelim getc fgetc getchar __uflow fscanf scanf SSL_read_ex";
 
 bool lists(StringRef list, StringRef name) { return is_contained(split(list, ' '), name); }
 
 // Most fortified functions only add an argument at the end. Those that do more have rules of their own.
 StringRef calleeOf(const CallBase &call) {
-    if (isa<MemIntrinsic>(call)) return isa<MemSetInst>(call) ? "memset" : isa<MemMoveInst>(call) ? "memmove" : "memcpy";
+    if (isa<MemIntrinsic>(call))
+        return isa<MemSetInst>(call) ? "memset" : isa<MemMoveInst>(call) ? "memmove" : "memcpy";
     const Function *callee = call.getCalledFunction();
     if (!callee || !callee->isDeclarationForLinker()) return "";
     StringRef name = callee->getName();
@@ -135,7 +137,8 @@ void apply(const Rule &rule, CallBase &call, Checker &checker) {
         attributes.push_back(call.getAttributes().getParamAttrs(at));
     }
     auto *type = FunctionType::get(builder.getVoidTy(), types, rest.has_value());
-    CallInst *check = builder.CreateCall(checker.runtime.function(("cordon_check_" + rule.check).str(), type), arguments);
+    CallInst *check =
+        builder.CreateCall(checker.runtime.function(("cordon_check_" + rule.check).str(), type), arguments);
     check->setAttributes(AttributeList::get(call.getContext(), {}, {}, attributes));
 }
 
@@ -145,7 +148,8 @@ void apply(const InputRule &rule, CallBase &call, Checker &checker) {
     Value *itemBytes = rule.itemBytes ? argumentOf(call, *rule.itemBytes, false) : builder.getInt64(1);
     if (!buffer || !count || !itemBytes || !call.getType()->isIntOrPtrTy() || call.isMustTailCall()) return;
     Value *base = checker.baseOf(buffer);
-    Value *limit = checker.runtime.call(builder, "cordon_limit_input", {buffer, count, itemBytes}, builder.getInt64Ty());
+    Value *limit =
+        checker.runtime.call(builder, "cordon_limit_input", {buffer, count, itemBytes}, builder.getInt64Ty());
     call.setArgOperand(rule.count, builder.CreateZExtOrTrunc(limit, call.getArgOperand(rule.count)->getType()));
 
     builder.SetInsertPoint(afterCall(call));
@@ -173,13 +177,16 @@ void checkLibraryCall(CallBase &call, Checker &checker) {
 }
 
 bool isChecked(const CallBase &call) {
-    auto applies = [callee = calleeOf(call)](const auto &rule) { return !callee.empty() && lists(rule.callees, callee); };
+    auto applies = [callee = calleeOf(call)](const auto &rule) {
+        return !callee.empty() && lists(rule.callees, callee);
+    };
     return any_of(Rules, applies) || any_of(InputRules, applies);
 }
 
 bool takesInput(const CallBase &call) {
     StringRef callee = calleeOf(call);
-    return lists(OtherInput, callee) || any_of(InputRules, [&](const InputRule &rule) { return lists(rule.callees, callee); });
+    return lists(OtherInput, callee) ||
+           any_of(InputRules, [&](const InputRule &rule) { return lists(rule.callees, callee); });
 }
 
 } // namespace cordon

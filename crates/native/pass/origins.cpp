@@ -30,7 +30,8 @@ void collectSources(Value *value, Values &sources, bool throughCalls) {
         for (User *user : variable->users()) {
             auto *store = dyn_cast<StoreInst>(user);
             auto *call = dyn_cast<CallBase>(user);
-            if (store && store->getPointerOperand() == variable) collectSources(store->getValueOperand(), sources, throughCalls);
+            if (store && store->getPointerOperand() == variable)
+                collectSources(store->getValueOperand(), sources, throughCalls);
             if (call && call->getCalledOperand()->getName() == "posix_memalign") sources.insert(call);
             if (call && throughCalls && isa<IntrinsicInst>(call)) collectSources(call, sources, throughCalls);
         }
@@ -50,10 +51,10 @@ Values sourcesOf(Value *value, bool throughCalls = false) {
 bool isSize(const Value *value) { return value->getType()->isIntegerTy(64) || value->getType()->isIntegerTy(32); }
 
 bool isLibraryAllocator(StringRef name) {
-    static constexpr StringRef Names[] = {"malloc",  "calloc",  "realloc", "reallocarray",   "aligned_alloc", "memalign",
-                                          "valloc",  "pvalloc", "strdup",  "strndup",        "asprintf",      "vasprintf",
-                                          "getline", "getdelim", "wcsdup", "posix_memalign", "realpath",      "__getdelim",
-                                          "__asprintf_chk", "__vasprintf_chk"};
+    static constexpr StringRef Names[] = {
+        "malloc",  "calloc",         "realloc",  "reallocarray", "aligned_alloc",  "memalign",       "valloc",
+        "pvalloc", "strdup",         "strndup",  "asprintf",     "vasprintf",      "getline",        "getdelim",
+        "wcsdup",  "posix_memalign", "realpath", "__getdelim",   "__asprintf_chk", "__vasprintf_chk"};
     return is_contained(Names, name) || name.starts_with("_Znwm") || name.starts_with("_Znam");
 }
 
@@ -62,9 +63,8 @@ bool isSizedByCaller(CallBase &call) {
     bool duplicates = call.getCalledOperand()->getName() == "strdup";
     return any_of(call.args(), [&](Value *argument) {
         if (!isSize(argument) && !duplicates) return false;
-        return any_of(sourcesOf(argument, true), [&](Value *source) {
-            return isa<Argument>(source) && (duplicates || isSize(source));
-        });
+        return any_of(sourcesOf(argument, true),
+                      [&](Value *source) { return isa<Argument>(source) && (duplicates || isSize(source)); });
     });
 }
 
@@ -86,7 +86,8 @@ void keepOnHeap(CallBase &call) {
     if (!call.getType()->isPointerTy() || call.isMustTailCall()) return;
     IRBuilder<> builder(afterCall(call));
     Value *none = ConstantPointerNull::get(builder.getPtrTy());
-    builder.CreateIntrinsic(Intrinsic::var_annotation, {call.getType(), none->getType()}, {&call, none, none, builder.getInt32(0), none});
+    builder.CreateIntrinsic(Intrinsic::var_annotation, {call.getType(), none->getType()},
+                            {&call, none, none, builder.getInt32(0), none});
 }
 
 class Marker {
@@ -133,7 +134,8 @@ private:
         if (call.isInlineAsm() || isa<IntrinsicInst>(call) || call.onlyReadsMemory()) return false;
         Function *callee = call.getCalledFunction();
         if (callee && isLibraryAllocator(callee->getName())) return true;
-        if (callee && !callee->isDeclarationForLinker()) return listed.contains(callee) || !forwardedCalls(*callee).empty();
+        if (callee && !callee->isDeclarationForLinker())
+            return listed.contains(callee) || !forwardedCalls(*callee).empty();
         LibFunc known;
         if (callee && library.getLibFunc(callee->getName(), known)) return false;
         return call.getType()->isPointerTy() && any_of(call.args(), isSize);
@@ -154,7 +156,8 @@ private:
         Values returned;
         for (BasicBlock &block : function) {
             auto *exit = dyn_cast<ReturnInst>(block.getTerminator());
-            if (exit && function.getReturnType()->isPointerTy()) collectSources(exit->getReturnValue(), returned, false);
+            if (exit && function.getReturnType()->isPointerTy())
+                collectSources(exit->getReturnValue(), returned, false);
         }
         SmallVector<CallBase *> calls;
         for (Value *source : returned) {
@@ -177,7 +180,8 @@ private:
         Instruction *first = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
         BasicBlock *entry = first->getParent();
         IRBuilder<> builder(runtime.ifPresent(first));
-        Value *number = bookkeeping(builder.CreateLoad(builder.getInt32Ty(), builder.CreateThreadLocalAddress(origin())));
+        Value *number =
+            bookkeeping(builder.CreateLoad(builder.getInt32Ty(), builder.CreateThreadLocalAddress(origin())));
         if (builder.GetInsertBlock() == entry) return number;
         PHINode *either = PHINode::Create(number->getType(), 2, "", first->getIterator());
         either->addIncoming(number, builder.GetInsertBlock());
@@ -209,7 +213,8 @@ private:
             auto *exit = dyn_cast<ReturnInst>(block.getTerminator());
             if (!exit || block.getTerminatingMustTailCall()) continue;
             IRBuilder<> builder(exit);
-            Value *arguments[] = {exit->getReturnValue(), builder.CreateZExtOrTrunc(bytes, builder.getInt64Ty()), number};
+            Value *arguments[] = {exit->getReturnValue(), builder.CreateZExtOrTrunc(bytes, builder.getInt64Ty()),
+                                  number};
             exit->setOperand(0, runtime.call(builder, PoolHook, arguments, builder.getPtrTy()));
         }
     }

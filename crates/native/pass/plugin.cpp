@@ -112,12 +112,14 @@ private:
         const bool livesLong = waits.livesLong(original);
         Variables ownFrame;
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
-        if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame); resumed.function) {
+        if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame);
+            resumed.function) {
             addChecks(*resumed.function, original, resumed.frame, resumed.start);
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
         if (livesLong) {
-            publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit, /*isChecked=*/false);
+            publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit,
+                         /*isChecked=*/false);
         }
         removePoolHooks(original);
         divertEntry(original, copy);
@@ -146,7 +148,8 @@ struct AfterOptimiser : PassInfoMixin<AfterOptimiser> {
         if (isDone(module)) return PreservedAnalyses::all();
         Instrumenter(module, *names).run();
         // A release build of clang does not verify its code, and would compile a mistake here into a wrong program.
-        if (verifyModule(module, &errs())) report_fatal_error("Cordon's pass made invalid code. Please report this.", false);
+        if (verifyModule(module, &errs()))
+            report_fatal_error("Cordon's pass made invalid code. Please report this.", false);
         return PreservedAnalyses::none();
     }
 

@@ -82,9 +82,13 @@ bool touchesMemory(const Instruction &instruction) {
         return !isa<AllocaInst, GlobalVariable>(address->stripInBoundsConstantOffsets());
     }
     auto *call = dyn_cast<CallBase>(&instruction);
-    if (!call) return instruction.mayWriteToMemory() || (instruction.isIntDivRem() && !isa<Constant>(instruction.getOperand(1)));
+    if (!call)
+        return instruction.mayWriteToMemory() ||
+               (instruction.isIntDivRem() && !isa<Constant>(instruction.getOperand(1)));
     // The callee needs the bounds of any variable that it is given.
-    auto isVariable = [](const Value *value) { return value->getType()->isPointerTy() && isa<AllocaInst>(getUnderlyingObject(value)); };
+    auto isVariable = [](const Value *value) {
+        return value->getType()->isPointerTy() && isa<AllocaInst>(getUnderlyingObject(value));
+    };
     return isa<MemIntrinsic>(call) || isChecked(*call) || any_of(call->args(), isVariable);
 }
 
@@ -136,7 +140,8 @@ private:
         Blocks liveAtStart;
         for (const Use &use : value.uses()) {
             auto *merge = dyn_cast<PHINode>(use.getUser());
-            const BasicBlock *block = merge ? merge->getIncomingBlock(use) : cast<Instruction>(use.getUser())->getParent();
+            const BasicBlock *block =
+                merge ? merge->getIncomingBlock(use) : cast<Instruction>(use.getUser())->getParent();
             if (block != home) liveAtStart.insert(block);
         }
         addPredecessors(liveAtStart, [&](const BasicBlock *block) { return block != home; });
@@ -154,16 +159,22 @@ private:
     }
 
     Value *place(uint64_t offset) {
-        GlobalVariable *buffer = runtime.threadLocal("cordon_resume_values", ArrayType::get(builder.getInt8Ty(), CORDON_RESUME_BYTES));
+        GlobalVariable *buffer =
+            runtime.threadLocal("cordon_resume_values", ArrayType::get(builder.getInt8Ty(), CORDON_RESUME_BYTES));
         return builder.CreateConstGEP1_64(builder.getInt8Ty(), builder.CreateThreadLocalAddress(buffer), offset);
     }
 
-    Value *load(Type *type, uint64_t offset) { return bookkeeping(builder.CreateAlignedLoad(type, place(offset), Align(1))); }
-    void store(Value *value, uint64_t offset) { bookkeeping(builder.CreateAlignedStore(value, place(offset), Align(1))); }
+    Value *load(Type *type, uint64_t offset) {
+        return bookkeeping(builder.CreateAlignedLoad(type, place(offset), Align(1)));
+    }
+    void store(Value *value, uint64_t offset) {
+        bookkeeping(builder.CreateAlignedStore(value, place(offset), Align(1)));
+    }
 
     Function *cloneBody() {
         auto *type = FunctionType::get(original.getReturnType(), {builder.getInt32Ty()}, false);
-        Function *function = Function::Create(type, GlobalValue::ExternalLinkage, original.getName() + ".resumed", original.getParent());
+        Function *function =
+            Function::Create(type, GlobalValue::ExternalLinkage, original.getName() + ".resumed", original.getParent());
         SmallVector<Instruction *> parameters;
         for (Argument &parameter : original.args()) {
             clones[&parameter] = parameters.emplace_back(new FreezeInst(PoisonValue::get(parameter.getType())));
@@ -172,7 +183,8 @@ private:
         CloneFunctionInto(function, &original, clones, CloneFunctionChangeType::LocalChangesOnly, returns);
         for (Instruction *parameter : parameters) parameter->insertBefore(&function->front().front());
         function->setCallingConv(CallingConv::C);
-        function->setAttributes(AttributeList().addFnAttributes(original.getContext(), AttrBuilder(original.getContext(), original.getAttributes().getFnAttrs())));
+        function->setAttributes(AttributeList().addFnAttributes(
+            original.getContext(), AttrBuilder(original.getContext(), original.getAttributes().getFnAttrs())));
         function->removeFnAttr(Attribute::AllocSize);
         return function;
     }
@@ -235,7 +247,8 @@ private:
     void divert(Function &resumed) {
         LLVMContext &context = original.getContext();
         builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
-        if (DISubprogram *scope = original.getSubprogram()) builder.SetCurrentDebugLocation(DILocation::get(context, 0, 0, scope));
+        if (DISubprogram *scope = original.getSubprogram())
+            builder.SetCurrentDebugLocation(DILocation::get(context, 0, 0, scope));
         PHINode *chosen = builder.CreatePHI(builder.getInt32Ty(), points.size());
         for (auto [number, entry] : enumerate(frame)) store(entry.first, number * sizeof(void *));
         Value *result = builder.CreateCall(&resumed, {chosen});
@@ -245,12 +258,14 @@ private:
             Instruction *jump = point.first->getSinglePredecessor()->getTerminator();
             builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
             BasicBlock *leave = builder.GetInsertBlock();
-            for (auto [at, value] : enumerate(point.second)) store(value, bytesFor(ArrayRef(point.second).take_front(at)));
+            for (auto [at, value] : enumerate(point.second))
+                store(value, bytesFor(ArrayRef(point.second).take_front(at)));
             builder.CreateBr(chosen->getParent());
             chosen->addIncoming(builder.getInt32(number), leave);
 
             builder.SetInsertPoint(jump);
-            Value *isArmed = builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), runtime.armed())));
+            Value *isArmed =
+                builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), runtime.armed())));
             builder.CreateCondBr(isArmed, leave, point.first, MDBuilder(context).createUnlikelyBranchWeights());
             jump->eraseFromParent();
         }

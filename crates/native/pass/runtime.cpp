@@ -39,7 +39,8 @@ Instruction *Runtime::ifPresent(Instruction *before) const {
     if (!mayBeAbsent()) return before;
     IRBuilder<> builder(before);
     Value *isPresent = builder.CreateIsNotNull(function("cordon_poll", FunctionType::get(builder.getVoidTy(), false)));
-    return SplitBlockAndInsertIfThen(isPresent, before, false, MDBuilder(module.getContext()).createLikelyBranchWeights());
+    return SplitBlockAndInsertIfThen(isPresent, before, false,
+                                     MDBuilder(module.getContext()).createLikelyBranchWeights());
 }
 
 GlobalVariable *Runtime::armed() const {
@@ -64,7 +65,8 @@ Instruction *afterCall(CallBase &call) {
 }
 
 Instruction *rarely(Value *condition, Instruction *before) {
-    return SplitBlockAndInsertIfThen(condition, before, false, MDBuilder(before->getContext()).createUnlikelyBranchWeights());
+    return SplitBlockAndInsertIfThen(condition, before, false,
+                                     MDBuilder(before->getContext()).createUnlikelyBranchWeights());
 }
 
 static GlobalVariable *placeholder(Module &module, StringRef name) {
@@ -103,7 +105,8 @@ void Unit::addGlobal(Constant *start, uint64_t bytes, uint64_t key) {
 }
 
 Constant *Unit::table(Constant *value, bool isConstant, GlobalVariable *placeholder) {
-    auto *global = new GlobalVariable(module, value->getType(), isConstant, GlobalValue::PrivateLinkage, value, "cordon.list");
+    auto *global =
+        new GlobalVariable(module, value->getType(), isConstant, GlobalValue::PrivateLinkage, value, "cordon.list");
     global->setAlignment(Align(8));
     if (placeholder) {
         global->takeName(placeholder);
@@ -129,7 +132,9 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
         table(ConstantDataArray::get(context, origins), true),
         table(ConstantDataArray::getString(context, siteBytes, false), true, sitesPlaceholder),
         table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), groupCount)), false, masksPlaceholder),
-        globals.empty() ? null : table(ConstantArray::get(ArrayType::get(globals[0]->getType(), globals.size()), globals), true),
+        globals.empty()
+            ? null
+            : table(ConstantArray::get(ArrayType::get(globals[0]->getType(), globals.size()), globals), true),
         runtime.armed(),
     });
     Constant *unit = table(fields, false, firstOrigin(module));

@@ -58,13 +58,15 @@ bool standsForItsCaller(const Function &function) {
 
 // Clang drops `no_sanitize` unless that sanitizer is on, so `cordon cc` has macros turn it into what is kept.
 bool isExempt(const Function &function) {
-    return function.hasFnAttribute(Attribute::DisableSanitizerInstrumentation) || any_of(function.users(), [](const User *user) {
-        auto *annotation = dyn_cast<ConstantStruct>(user);
-        StringRef text;
-        return annotation && annotation->getNumOperands() > 1 && annotation->getOperand(1)->getType()->isPointerTy() &&
-               getConstantStringInfo(annotation->getOperand(1), text) && text.starts_with("cordon.no_sanitize ") &&
-               text.contains("\"address\"");
-    });
+    return function.hasFnAttribute(Attribute::DisableSanitizerInstrumentation) ||
+           any_of(function.users(), [](const User *user) {
+               auto *annotation = dyn_cast<ConstantStruct>(user);
+               StringRef text;
+               return annotation && annotation->getNumOperands() > 1 &&
+                      annotation->getOperand(1)->getType()->isPointerTy() &&
+                      getConstantStringInfo(annotation->getOperand(1), text) &&
+                      text.starts_with("cordon.no_sanitize ") && text.contains("\"address\"");
+           });
 }
 
 std::string baseName(StringRef path) { return sys::path::filename(path).str(); }
@@ -131,7 +133,8 @@ void Sites::name(Function &function) {
 
 void Sites::nameInstruction(Instruction &instruction, Site site) {
     LLVMContext &context = instruction.getContext();
-    if (isa<LoadInst>(instruction)) site.loadBytes = instruction.getDataLayout().getTypeStoreSize(instruction.getType());
+    if (isa<LoadInst>(instruction))
+        site.loadBytes = instruction.getDataLayout().getTypeStoreSize(instruction.getType());
     if (const DILocation *location = instruction.getDebugLoc()) {
         instruction.setDebugLoc(location->cloneWithDiscriminator(all.size() + 1));
     }
@@ -218,13 +221,15 @@ void Sites::emitTable(Module &module) const {
     support::endian::Writer record(recordStream, endianness::little), header(tableStream, endianness::little);
     for (const auto &[key, site] : published) {
         record.write(key);
-        record.write<uint32_t>({offsetOf(site.function, true), offsetOf(site.file, false), offsetOf(site.variable, true), site.line});
+        record.write<uint32_t>(
+            {offsetOf(site.function, true), offsetOf(site.file, false), offsetOf(site.variable, true), site.line});
     }
     for (const std::string &name : allocators) record.write(offsetOf(name, false));
     header.write<uint32_t>({1, uint32_t(published.size()), uint32_t(allocators.size()), uint32_t(texts.size())});
 
     Constant *bytes = ConstantDataArray::getString(module.getContext(), table + records + texts, false);
-    auto *global = new GlobalVariable(module, bytes->getType(), true, GlobalValue::PrivateLinkage, bytes, "cordon.table");
+    auto *global =
+        new GlobalVariable(module, bytes->getType(), true, GlobalValue::PrivateLinkage, bytes, "cordon.table");
     global->setSection("cordon_sites");
     global->setAlignment(Align(1));
     appendToUsed(module, {global});

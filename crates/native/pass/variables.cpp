@@ -21,7 +21,8 @@ Reach reachOf(const Value &address) {
             reach = std::max({reach, reachOf(*step), step->hasAllConstantIndices() ? reach : Reach::AnyOffset});
         } else if (auto *range = dyn_cast<MemIntrinsic>(user)) {
             if (!isa<Constant>(range->getLength())) reach = std::max(reach, Reach::AnyOffset);
-        } else if (auto *instruction = dyn_cast<Instruction>(user); instruction && instruction->isLifetimeStartOrEnd()) {
+        } else if (auto *instruction = dyn_cast<Instruction>(user);
+                   instruction && instruction->isLifetimeStartOrEnd()) {
             continue;
         } else if (!isa<LoadInst>(user) && !(isa<StoreInst>(user) && use.getOperandNo() == 1)) {
             return Reach::Elsewhere;
@@ -40,8 +41,10 @@ bool hasKnownSize(const GlobalVariable &global) {
 GlobalVariable *withPadding(GlobalVariable &global, uint64_t bytes) {
     Module &module = *global.getParent();
     Type *padding = ArrayType::get(Type::getInt8Ty(module.getContext()), cordon_padded_bytes(bytes) - bytes);
-    Constant *value = ConstantStruct::getAnon({global.getInitializer(), Constant::getNullValue(padding)}, /*Packed=*/true);
-    auto *padded = new GlobalVariable(module, value->getType(), global.isConstant(), global.getLinkage(), value, "", &global);
+    Constant *value =
+        ConstantStruct::getAnon({global.getInitializer(), Constant::getNullValue(padding)}, /*Packed=*/true);
+    auto *padded =
+        new GlobalVariable(module, value->getType(), global.isConstant(), global.getLinkage(), value, "", &global);
     padded->copyAttributesFrom(&global);
     padded->copyMetadata(&global, 0);
     padded->takeName(&global);
@@ -62,7 +65,8 @@ Value *pad(AllocaInst &variable, Value *bytes, Instruction *before) {
     variable.replaceAllUsesWith(start);
     cast<Instruction>(start)->setOperand(0, &variable);
     auto *fixed = dyn_cast<ConstantInt>(bytes);
-    variable.setAllocatedType(fixed ? ArrayType::get(builder.getInt8Ty(), fixed->getZExtValue()) : cast<Type>(builder.getInt8Ty()));
+    variable.setAllocatedType(fixed ? ArrayType::get(builder.getInt8Ty(), fixed->getZExtValue())
+                                    : cast<Type>(builder.getInt8Ty()));
     variable.setOperand(0, fixed ? builder.getInt32(1) : bytes);
     variable.setAlignment(std::max(variable.getAlign(), Align(CORDON_GRANULE)));
     return start;
@@ -87,7 +91,8 @@ public:
             }
         };
         addEach(false);
-        if (none_of(variables, [](const auto &entry) { return entry.second.isPublished && entry.second.isSmall; })) return;
+        if (none_of(variables, [](const auto &entry) { return entry.second.isPublished && entry.second.isSmall; }))
+            return;
         Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
         Value *isAsked = builder.CreateIsNotNull(builder.CreateAnd(mask, CORDON_RECORDS_SMALL_VARIABLES));
         Value *earlier = hasAdded;
@@ -99,10 +104,12 @@ public:
     void addSized(AllocaInst &variable) {
         builder.SetInsertPoint(&variable);
         Value *count = builder.CreateZExtOrTrunc(variable.getArraySize(), builder.getInt64Ty());
-        Value *bytes = builder.CreateMul(count, builder.getInt64(variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType())));
+        Value *bytes = builder.CreateMul(
+            count, builder.getInt64(variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType())));
         uint64_t mostPadding = cordon_padded_bytes(1 << 20) - (1 << 20) + CORDON_GRANULE;
         Instruction *next = variable.getNextNode();
-        Value *start = pad(variable, builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);
+        Value *start =
+            pad(variable, builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);
         builder.SetInsertPoint(next);
         add(sites.ofVariable(variable), start, bytes);
     }
@@ -188,7 +195,8 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
     for (Instruction &instruction : function.getEntryBlock()) {
         auto *storage = dyn_cast<AllocaInst>(&instruction);
         if (!storage || !storage->isStaticAlloca()) continue;
-        Variable variable{sites.ofVariable(*storage), storage->getAllocationSize(function.getDataLayout()).value_or(TypeSize::getZero())};
+        Variable variable{sites.ofVariable(*storage),
+                          storage->getAllocationSize(function.getDataLayout()).value_or(TypeSize::getZero())};
         Reach reach = reachOf(*storage);
         variable.escapes = reach == Reach::Elsewhere;
         variable.isPublished = variable.escapes || (isResumable && reach == Reach::AnyOffset);

@@ -218,8 +218,8 @@ static inline const struct cordon_site *named_site(const struct cordon_site *fir
 /* Asks live/ about a fault, and has it contained if it must stop. */
 void cordon_raise(struct cordon_fault fault, bool intact);
 /* Reports `bytes` at `address`, which reach outside the live object `object`. */
-void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address,
-                          size_t bytes, bool write, bool far);
+void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
+                         bool write, bool far);
 
 #pragma GCC visibility pop
 #endif

@@ -31,8 +31,8 @@ static bool contains(const struct object *object, const char *address, size_t by
     return offset <= object->bytes && bytes <= object->bytes - offset;
 }
 
-void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address,
-                          size_t bytes, bool write, bool far) {
+void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
+                         bool write, bool far) {
     uint64_t extent = (uintptr_t)object->start - (uintptr_t)address;
     if (address >= object->start) {
         if (__builtin_add_overflow((uintptr_t)address - (uintptr_t)object->start, bytes, &extent)) extent = UINT64_MAX;
@@ -93,7 +93,8 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     } else if (has_base && meant.state == BLOCK_LIVE) {
         bool certain = !known && in_heap(address);
         if (certain || roles & SITE_OF_BOUNDS) cordon_raise_bounds(site, &meant, address, bytes, write, !certain);
-    } else if (!known && in_heap(address) && cordon_find_block(address + CORDON_PAD_BEFORE, &meant)) {
+    } else if (!known && in_heap(address) && cordon_find_block(address + slot_at(address).region->slot_bytes, &meant)) {
+        /* The address is in a slot that was never used, just before a block. */
         report_misuse(site, &meant, address, bytes, write);
     } else if ((uintptr_t)address < NULL_BYTES || (uintptr_t)address > CORDON_ADDRESS_MASK) {
         cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, false);
@@ -136,7 +137,8 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
     if (!bytes || (site->flags & CORDON_SITE_FIRST_BYTE && contains(&meant, address, 1))) return;
     /* A correct program may add the distance between two variables to one of them, having taken both addresses.
      * Unless everything is watched, the other may not be on record. */
-    bool far = !(cordon_mode & WATCHES_EVERYTHING) && (size_t)(address - start) >= cordon_padded_bytes(variable_bytes) &&
+    bool far = !(cordon_mode & WATCHES_EVERYTHING) &&
+               (size_t)(address - start) >= cordon_padded_bytes(variable_bytes) &&
                (size_t)(start - address) > CORDON_PAD_BEFORE;
     if (cordon_find_object(address, &touched)) {
         far = touched.state == BLOCK_LIVE && contains(&touched, address, 1) && touched.start != start;

@@ -58,7 +58,8 @@ static void build_index(void) {
     }
     sorted_count = 0;
     for (size_t at = 0; sorted && at < unit_count; at++) {
-        for (uint32_t each = 0; each < units[at]->global_count; each++) sorted[sorted_count++] = &units[at]->globals[each];
+        for (uint32_t each = 0; each < units[at]->global_count; each++)
+            sorted[sorted_count++] = &units[at]->globals[each];
     }
     sort_by_address();
     is_current = true;
@@ -72,7 +73,8 @@ bool cordon_find_global(const char *address, struct object *found) {
     bool within = false;
     if (sorted_count && address >= sorted[0]->start) {
         const struct cordon_global **last = sorted;
-        for (size_t left = sorted_count; left > 1; left -= left / 2) last += last[left / 2]->start <= address ? left / 2 : 0;
+        for (size_t left = sorted_count; left > 1; left -= left / 2)
+            last += last[left / 2]->start <= address ? left / 2 : 0;
         *found = (struct object){(*last)->start, (*last)->bytes, (*last)->key, BLOCK_LIVE};
         within = (size_t)(address - found->start) < cordon_padded_bytes(found->bytes);
     }

@@ -45,7 +45,8 @@ static uint64_t class_bytes(unsigned size_class) {
 
 static void lay_out(unsigned number, uintptr_t heap) {
     bool is_one_way = number >= ONE_WAY_REGIONS;
-    uint64_t bytes = is_one_way ? (uint64_t)ONE_WAY_SLOT_MIN << (number - ONE_WAY_REGIONS) : class_bytes(number % CLASS_COUNT);
+    uint64_t bytes =
+        is_one_way ? (uint64_t)ONE_WAY_SLOT_MIN << (number - ONE_WAY_REGIONS) : class_bytes(number % CLASS_COUNT);
     /* The first quarter is for the tags. The stagger keeps the regions' first lines out of each other's cache sets. */
     uintptr_t slots = heap + ((uint64_t)number << REGION_SHIFT) + (1UL << (REGION_SHIFT - 2)) + number % 64 * 64;
     cordon_regions[number] = (struct region){

@@ -27,7 +27,7 @@ enum {
 #define BLOCK_BYTES_MAX ((1UL << 34) - 1)
 
 enum block_state {
-    BLOCK_FREE,   /* The rest of the tag describes the last block. A slot that was never used has a tag of zero. */
+    BLOCK_FREE, /* The rest of the tag describes the last block. A slot that was never used has a tag of zero. */
     BLOCK_LIVE,
     BLOCK_MARKED, /* Live, with marks in the shadow or with pool blocks that its release must deal with. */
     BLOCK_HELD,   /* Freed, and in quarantine with its bytes intact. */

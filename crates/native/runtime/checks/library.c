@@ -80,7 +80,8 @@ void cordon_check_strcasecmp(const struct cordon_site *site, const char *a, cons
     check_comparison(site, a, b, limit, a_base, b_base, true);
 }
 
-void cordon_check_memchr(const struct cordon_site *site, const char *start, size_t byte, size_t limit, const char *base) {
+void cordon_check_memchr(const struct cordon_site *site, const char *start, size_t byte, size_t limit,
+                         const char *base) {
     const char *found = limit && (uintptr_t)start >= NULL_BYTES ? memchr(start, (int)byte, limit) : NULL;
     cordon_check_read(site, start, found ? (size_t)(found - start) + 1 : limit, base);
 }

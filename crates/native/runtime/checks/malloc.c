@@ -107,7 +107,9 @@ void cordon_check_release(const struct cordon_site *site, const char *block) {
     /* An unknown address may have come from an allocator that the program links for itself. */
     if (!cordon_find_object(block, &object)) return;
     bool again = object.state != BLOCK_LIVE && object.start == block;
-    struct cordon_fault fault = {
-        .kind = again ? CORDON_FREED : CORDON_BAD_FREE, .site = named_site(site)->key, .object = object.key, .write = true};
+    struct cordon_fault fault = {.kind = again ? CORDON_FREED : CORDON_BAD_FREE,
+                                 .site = named_site(site)->key,
+                                 .object = object.key,
+                                 .write = true};
     cordon_raise(fault, again && object.state == BLOCK_HELD);
 }

@@ -33,7 +33,9 @@ static void add_roles(uint64_t key, unsigned roles) {
 void cordon_names_replace(const struct cordon_fault *names, size_t count) {
     make_room(0);
     for (const struct cordon_fault *name = names; name < names + count; name++) {
-        unsigned roles = name->kind == CORDON_BOUNDS ? NAMED_FOR_BOUNDS : name->kind == CORDON_FREED ? NAMED_FOR_FREED : 0;
+        unsigned roles = name->kind == CORDON_BOUNDS  ? NAMED_FOR_BOUNDS
+                         : name->kind == CORDON_FREED ? NAMED_FOR_FREED
+                                                      : 0;
         make_room(2);
         add_roles(name->site, NAMED_SITE | roles << SITE_ROLES_SHIFT);
         add_roles(name->object, NAMED_OBJECT | roles);

@@ -32,11 +32,15 @@ static struct cycle {
 static size_t resident_bytes;
 static char *marks;
 
-static struct cycle *cycle_of(const struct region *region) { return &cycles[region - &cordon_regions[ONE_WAY_REGIONS]]; }
+static struct cycle *cycle_of(const struct region *region) {
+    return &cycles[region - &cordon_regions[ONE_WAY_REGIONS]];
+}
 static size_t chunk_bytes(const struct region *region) {
     return region->slot_bytes > CHUNK_BYTES_MIN ? region->slot_bytes : CHUNK_BYTES_MIN;
 }
-static size_t chunk_of(struct slot slot) { return slot.index * slot.region->slot_bytes >> __builtin_ctzl(chunk_bytes(slot.region)); }
+static size_t chunk_of(struct slot slot) {
+    return slot.index * slot.region->slot_bytes >> __builtin_ctzl(chunk_bytes(slot.region));
+}
 static void *tag_page(struct slot slot) { return (void *)round_down((uintptr_t)slot_tag(slot), PAGE_BYTES); }
 
 static bool map_afresh(void *start, size_t bytes, int protection, int flags) {
@@ -100,7 +104,8 @@ static bool open_run(struct region *region, struct cycle *cycle) {
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
     /* A size that is seldom asked for gets only one chunk, as there are many sizes. */
-    while (cycle->next_slot && (first + count) * each % RUN_BYTES && !(cycle->chunks[first + count] & UNFINISHED_MASK) &&
+    while (cycle->next_slot && (first + count) * each % RUN_BYTES &&
+           !(cycle->chunks[first + count] & UNFINISHED_MASK) &&
            resident_bytes + (count + 1) * each <= RESIDENT_BYTES_MAX) {
         count++;
     }

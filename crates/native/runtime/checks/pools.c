@@ -24,7 +24,8 @@ static struct stand_in **bucket_of(uintptr_t page) {
 }
 
 /* Moves the stand-ins that start in `page` and overlap the range to `removed`, and returns where `start` belongs. */
-static struct stand_in **remove_overlaps(uintptr_t page, const char *start, const char *end, struct stand_in **removed) {
+static struct stand_in **remove_overlaps(uintptr_t page, const char *start, const char *end,
+                                         struct stand_in **removed) {
     struct stand_in **link = bucket_of(page);
     while (*link && (*link)->start >= end) link = &(*link)->next;
     while (*link && (*link)->end > start) {

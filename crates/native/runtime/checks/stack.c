@@ -100,7 +100,8 @@ static bool watch_list(struct variables *variables, void *unused) {
     (void)unused;
     struct object variable;
     for (uint32_t at = 0; at < variables->count; at++) {
-        if (read_record(&variables->list[at], &variable) && is_watched(variable.key)) mark(variable.start, variable.bytes);
+        if (read_record(&variables->list[at], &variable) && is_watched(variable.key))
+            mark(variable.start, variable.bytes);
     }
     return false;
 }
@@ -142,14 +143,14 @@ bool cordon_find_in_any_thread(const char *address, struct object *found) {
 }
 
 /* The C library declares these with several types. Each takes at most two arguments, in integer registers. */
-#define LEAVES_FRAMES(name, action)                                                    \
-    REPLACES_LIBC long cordon_##name(void *first, long second) __asm__(#name);         \
-    long cordon_##name(void *first, long second) {                                     \
-        static long (*next)(void *, long);                                             \
-        if (!next) next = (long (*)(void *, long))dlsym(RTLD_NEXT, #name);             \
-        if (!next) cordon_give_up("cordon: no library defines " #name "\n");           \
-        action();                                                                      \
-        __attribute__((musttail)) return next(first, second);                          \
+#define LEAVES_FRAMES(name, action)                                                                                    \
+    REPLACES_LIBC long cordon_##name(void *first, long second) __asm__(#name);                                         \
+    long cordon_##name(void *first, long second) {                                                                     \
+        static long (*next)(void *, long);                                                                             \
+        if (!next) next = (long (*)(void *, long))dlsym(RTLD_NEXT, #name);                                             \
+        if (!next) cordon_give_up("cordon: no library defines " #name "\n");                                           \
+        action();                                                                                                      \
+        __attribute__((musttail)) return next(first, second);                                                          \
     }
 
 LEAVES_FRAMES(longjmp, doubt)

@@ -7,8 +7,6 @@
 #include "cordon_undo.h"
 
 enum {
-    PAD_BYTES_MIN = 16,
-    PAD_BYTES_MAX = 2048,
     /* Only this much of a huge freed block is marked, because the marks take an eighth as much memory. */
     MARKED_BYTES_MAX = 16 << 20,
     /* A block leaves quarantine long after it left the processor's cache, and is then used again at once. */
@@ -22,13 +20,14 @@ struct quarantine {
 };
 
 /* Each has a place for every 32 bytes, and no more, because it goes round all its places. */
-#define QUARANTINE(limit) {.bytes_max = (limit), .blocks = (char *[(limit) / 32]){0}}
+#define QUARANTINE(limit) {.bytes_max = (limit), .blocks = (char * [(limit) / 32]){0}}
 static size_t place(const struct quarantine *quarantine, size_t age) {
     return (quarantine->first + age) & (quarantine->bytes_max / 32 - 1);
 }
 
 /* Named origins have a quarantine of their own, so that other blocks cannot flush it. */
-static struct quarantine for_named = QUARANTINE(4 << 20), for_detectors = QUARANTINE(4 << 20), brief = QUARANTINE(64 << 10);
+static struct quarantine for_named = QUARANTINE(4 << 20), for_detectors = QUARANTINE(4 << 20),
+                         brief = QUARANTINE(64 << 10);
 /* A named origin's blocks that are older than its signature have ordinary slots. Up to this much of those is never
  * used again. */
 enum { ABANDONED_BYTES_MAX = 2 << 20 };
@@ -45,14 +44,22 @@ static bool in_watched_region(struct slot slot) { return slot.region >= &cordon_
 /* AddressSanitizer lets a program use one byte of an empty block, so we must too. */
 static size_t usable_bytes(struct slot slot) { return block_bytes(slot) ?: 1; }
 
+/* This is as much as AddressSanitizer leaves between blocks, so that a detector sees what it would. */
+static size_t padding_for(size_t bytes) {
+    static const size_t limits[] = {48, 96, 448, 3968, 16128, 32256, 64512};
+    size_t step = 0;
+    while (step < sizeof limits / sizeof *limits && bytes > limits[step]) step++;
+    return 16UL << step;
+}
+
 static void mark_surroundings(struct slot slot) {
     const char *start = slot_start(slot), *end = start + usable_bytes(slot);
     /* In a plain region, only the last byte before the block is sure to belong to no other. */
-    cordon_shadow_mark_after(start - (in_watched_region(slot) ? PAD_BYTES_MIN : 1), start);
+    cordon_shadow_mark_after(start - (in_watched_region(slot) ? padding_for(end - start) : 1), start);
     cordon_shadow_mark_after(end, end + smaller(start + slot.region->slot_bytes - end, PAGE_BYTES));
 }
 
-static size_t with_padding(size_t bytes) { return bytes + PAD_BYTES_MIN + smaller(bytes / 8, PAD_BYTES_MAX); }
+static size_t with_padding(size_t bytes) { return bytes + padding_for(bytes); }
 
 static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
     if (watched) bytes = with_padding(bytes) - 1;
@@ -236,7 +243,7 @@ void cordon_watch_older_blocks(void) {
 }
 
 bool cordon_find_block(const char *address, struct object *found) {
-    struct slot slot = slot_at(address);
+    struct slot slot = in_heap(address) ? slot_at(address) : (struct slot){NULL, 0};
     if (!slot.index) return false;
     if (!*slot_tag(slot)) {
         uint32_t origin = is_one_way(slot) ? cordon_one_way_origin(slot) : 0;

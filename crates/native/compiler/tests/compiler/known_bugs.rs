@@ -2,7 +2,9 @@
 
 use std::process::Command;
 
-use crate::rig::{Armed, Program};
+use cordon_native::BugName;
+
+use crate::rig::{Armed, Program, absent_key};
 
 /// Whether `case` is reported. `control` differs from it only in the way that the bug is about.
 fn is_reported(control: &str, case: &str) -> bool {
@@ -46,4 +48,14 @@ fn readv_is_checked() {
         is_reported("overrun_in_read", "overrun_in_readv"),
         "checks-4: some calls of the C library are not checked"
     );
+}
+
+#[test]
+#[should_panic(expected = "checks-5: a named site does not know a small variable's bounds")]
+fn a_named_site_knows_small_variables() {
+    let program = Program::build("-O2 variants.c allocators.c");
+    let by_site = Armed::For(BugName { object: absent_key(), ..program.name_of("small_variable") });
+    assert!(program.run("overrun_of_a_variable", by_site).is_some());
+    let fault = program.run("small_variable", by_site);
+    assert!(fault.is_some(), "checks-5: a named site does not know a small variable's bounds");
 }

@@ -25,6 +25,14 @@ static jmp_buf landing;
 CASE(heap_one_past) { poke(malloc(13), 13); }
 /* Bounds poke . */
 CASE(heap_one_before) { poke(malloc(32), -1); }
+/* Bounds poke . */
+CASE(heap_well_before_the_first) { poke(malloc(256), -64); }
+/* Bounds poke . */
+CASE(heap_well_before_a_neighbour) {
+    char *blocks[2];
+    for (long at = 0; at < number(2); at++) blocks[at] = opaque(malloc(256));
+    poke(blocks[1], -64);
+}
 /* Bounds peek . */
 CASE(heap_read_past) { peek(calloc(4, 4), 16); }
 /* Bounds poke . */

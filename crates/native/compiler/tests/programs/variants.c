@@ -54,9 +54,9 @@ static void flush_and_use(long bytes, long turns) {
     EXPECT(fscanf(fopen("/proc/self/statm", "r"), "%*d %ld", &pages) == 1 && pages * 4096 < 32 << 20);
     poke(block, 0);
 }
-CASE(dangling_after_a_flush) { flush_and_use(4000, 20000); }
+CASE(dangling_after_a_flush) { flush_and_use(4000, 100000); }
 CASE(dangling_after_a_flush_of_small_blocks) { flush_and_use(24, 2000000); }
-CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 100); }
+CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 200); }
 LATE_CASE(dangling_older_block_after_a_flush) { flush_and_use(4000, 20000); }
 /* Long-lived blocks keep their bytes while their neighbours are retired, and when the addresses come round again. */
 CASE(survivors) {
