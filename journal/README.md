@@ -71,6 +71,8 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
 - [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
+- [Arming a running server](arming.md): a sidecar copies the signatures into sealed memory, so the server needs no thread, descriptor or privilege.
+- [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.
 - [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
 - [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
@@ -172,6 +174,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
+| sidecar-1 | [A server whose sidecar is killed gets no more signatures or revocations](bug-killed-sidecar.md) |
 
 ### Fixed
 

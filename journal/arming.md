@@ -68,8 +68,13 @@ We did not measure those two settings apart. A sidecar has 1.4 MB of memory of i
 
 Two of the Redis bugs ended with more than one signature, because their variants misuse blocks from several origins.
 
+A server also ran as `nobody` in mount and process namespaces of its own, with only the socket's folder, read-only. Its agent was killed 30 times at random
+moments, ten of them with its data deleted. None of 1,738 attacks got through, and all 142,483 legitimate requests had the right reply.
+
 ## What is left
 
+- [A killed sidecar is not replaced](bug-killed-sidecar.md).
+- `blocked` counts faults and not requests, so one request can count several times.
 - The agent works out a service's whole table at each change. We have not timed that with thousands of signatures.
 - An attacker who can trip many unconfirmed faults can use up a server's budget for holds. Its next new fault then goes ahead at once, though it is still reported.
 - In a container whose first process is the server, the sidecar becomes the server's child, and ends with it. The last report may then be lost.

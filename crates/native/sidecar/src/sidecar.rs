@@ -138,6 +138,9 @@ impl Shared {
         let met = self.connect().and_then(|stream| {
             stream.set_read_timeout(Some(FIRST_TABLE_TIMEOUT))?;
             self.receive(&stream)?;
+            // The agent's status thus has the server by the time that it listens.
+            let (_, news) = self.news(&mut Told::default(), &mut 0);
+            news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;
             stream.set_read_timeout(None).map(|()| stream)
         });
         let table = self.state().table.clone();

@@ -46,7 +46,7 @@ fn an_attack_on_one_server_is_stopped_in_all_the_others_until_it_is_revoked() {
             }
         }
     }
-    eventually(|| fleet.faults(4, "blocked") == 7);
+    eventually(|| fleet.faults(4, "blocked") >= 7);
     let blocked_in =
         |function| fleet.events(4, "block").iter().any(|it| it["function"] == function);
     eventually(|| blocked_in("greet") && blocked_in("add"));
@@ -55,7 +55,7 @@ fn an_attack_on_one_server_is_stopped_in_all_the_others_until_it_is_revoked() {
     outbreak(&fleet, &mut detector, "stale-watch", 4);
     fleet.wait_until_armed(&others[1], 4);
     others[1].answers(&inputs("attack/stale-watch")[1]);
-    eventually(|| fleet.faults(4, "blocked") > 7);
+    eventually(|| fleet.events(4, "block").iter().any(|it| it["fault"] == "heap-use-after-free"));
     others[1].carries_on();
 
     // The bystander's requests were in the detector's record, and must not have left its host.

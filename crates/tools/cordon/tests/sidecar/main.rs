@@ -228,3 +228,30 @@ fn run_becomes_only_a_program_that_it_can_protect() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(error), "{output:?}");
     }
 }
+
+mod known_bugs {
+    use super::*;
+
+    fn sidecars(host: &Host) -> Vec<String> {
+        let api = format!("\0{}\0", host.api().display());
+        let is_sidecar = |process: &fs::DirEntry| {
+            fs::read_to_string(process.path().join("cmdline")).is_ok_and(|it| it.contains(&api))
+        };
+        let processes = fs::read_dir("/proc").unwrap().flatten().filter(is_sidecar);
+        processes.map(|process| process.file_name().into_string().unwrap()).collect()
+    }
+
+    #[test]
+    #[should_panic(expected = "sidecar-1: nothing links the server to its agent again")]
+    fn a_killed_sidecar_is_replaced() {
+        let host = Host::new();
+        let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
+        let [killed] = &sidecars(&host)[..] else { panic!("a server has one sidecar") };
+        let kill = Command::new("sh").args(["-c", &format!("kill -KILL {killed}")]).status();
+        assert!(kill.unwrap().success());
+        while agent.receive().is_some() {}
+        assert!(server.stops(write(1, 2)), "it keeps the signatures that it had");
+        let is_replaced = sidecars(&host).iter().any(|other| other != killed);
+        assert!(is_replaced, "sidecar-1: nothing links the server to its agent again");
+    }
+}
