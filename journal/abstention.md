@@ -31,6 +31,8 @@ We first planned only that votes on order would accept a certificate of confirma
 The simulator found three mistakes in the first version. Staging had a limit of its own, so members that were full of different candidates never agreed on one. A reporter's new key left a voucher without a candidate, which was
 ordered at once and lost its evidence; such a signature now waits 2 s for fresh reports. A member that fetched such a voucher did not wait either.
 
+A reader found two more. Members forgot a candidate at different times, and so fetched it back from each other for ever. And a seal from a member that was one handover behind looked like a forgery.
+
 WebAssembly builds skip all of this, since their replays are deterministic. The mark `Unrepeatable` goes when they do.
 
 ## What is open

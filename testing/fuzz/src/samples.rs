@@ -159,7 +159,10 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         says(WantProofs(vec![Entry::Signature(candidate(1).signature)])),
         step(0, phase, Some(2)),
         says(ShowPolka { height, polka }),
-        says(committee::Message::Replayed(vec![(candidate(2).signature, Seal::default())])),
+        says(committee::Message::Replayed(
+            Epoch(0),
+            vec![(candidate(2).signature, None, Seal::default())],
+        )),
         says(Prove(
             other.clone(),
             Proof::Vouched(

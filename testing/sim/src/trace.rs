@@ -72,7 +72,7 @@ pub(crate) fn message(message: &Message) -> String {
         Message::Gossip(gossip::Message::Certificate(certificate)) => {
             format!("Certificate {}", confirmation(&certificate.confirmation))
         }
-        Message::Committee(cordon_host::committee::Message::Replayed(seals)) => {
+        Message::Committee(cordon_host::committee::Message::Replayed(_, seals)) => {
             format!("Replayed {}", signatures(&Vec::from_iter(seals.iter().map(|it| it.0))))
         }
         Message::Committee(WantProofs(all)) => {

@@ -1,8 +1,8 @@
 //! The messages between members. The order of variants and fields is the wire format (`docs/protocol.md`).
 
 use cordon_ledger::{
-    Batch, Candidate, Confirmation, Context, Digest, Entry, Height, Phase, Quorum, Round, Seal,
-    Seat, Sequence, Signature, Statement, Voucher,
+    Batch, Candidate, Confirmation, Context, Digest, Entry, Epoch, Height, Phase, Quorum, Round,
+    Seal, Seat, Sequence, Signature, Statement, Voucher,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +40,9 @@ pub enum Message {
         seal: Seal,
     },
     Holds(Holds),
-    /// The sender's parts of the vouchers for these signatures, whose candidates it has staged.
-    Replayed(Vec<(Signature, Seal)>),
+    /// The sender's parts of the vouchers for these signatures, whose candidates it has staged. Each comes with
+    /// the rest of its statement, so that a member whose log is behind or ahead is not taken for a forger.
+    Replayed(Epoch, Vec<(Signature, Option<Height>, Seal)>),
 }
 
 /// Says that the sender, a member or a nominee, has on its disk, for each of these signatures, a candidate
@@ -108,6 +109,13 @@ pub struct Equivocation {
     pub round: Round,
     pub phase: Phase,
     pub votes: [(Option<Digest>, Seal); 2],
+}
+
+impl Message {
+    pub(crate) fn replayed(cx: Context, seals: Vec<(Signature, Seal)>) -> Self {
+        let part = |(signature, seal)| (signature, cx.chain.ordered_in(signature), seal);
+        Self::Replayed(cx.chain.committee().epoch(), seals.into_iter().map(part).collect())
+    }
 }
 
 impl Ballot {

@@ -14,6 +14,7 @@ use cordon_ledger::{
 };
 
 use crate::config::{Limits, REPLAYED_SEALS_MAX, STAGED_FOR};
+use crate::pool::size_class;
 
 /// The loaded modules on which two correct hosts' replays of one input can differ.
 #[derive(Clone, Default)]
@@ -30,8 +31,11 @@ pub(crate) struct Vouching {
     me: Seat,
     limits: Limits,
     staged: BTreeMap<Signature, ReplayedCandidate>,
-    /// The total size of the staged inputs.
-    bytes: usize,
+    /// The total sizes of the staged inputs: the small ones, and then the large ones.
+    bytes: [usize; 2],
+    /// The signatures whose candidates have expired here, each with the time until which it is not fetched again.
+    /// Members expire a candidate at different times, and would otherwise fetch it back from each other for ever.
+    expired: BTreeMap<Signature, Time>,
     /// Each seat's seals, not checked yet, with the time at which each is forgotten. This member's own are
     /// for exactly the staged candidates.
     seals: Vec<BTreeMap<Signature, (Seal, Time)>>,
@@ -43,17 +47,23 @@ pub(crate) struct Vouching {
 
 impl Vouching {
     pub fn new(me: Seat, seats: usize, limits: Limits) -> Self {
-        let (staged, bytes, forgers, last_repeated) = Default::default();
+        let (staged, bytes, expired, forgers, last_repeated) = Default::default();
         let seals = vec![BTreeMap::new(); seats];
-        Self { me, limits, staged, bytes, seals, forgers, last_repeated }
+        Self { me, limits, staged, bytes, expired, seals, forgers, last_repeated }
     }
 
     pub fn candidate(&self, signature: Signature) -> Option<&Candidate> {
         self.staged.get(&signature).map(ReplayedCandidate::candidate)
     }
 
-    pub fn has_room(&self) -> bool {
-        self.staged.len() < self.limits.entries && self.bytes < self.limits.bytes
+    /// Whether another member's seal on `signature` is a reason to fetch its candidate.
+    pub fn lacks(&self, signature: Signature) -> bool {
+        !self.staged.contains_key(&signature) && !self.expired.contains_key(&signature)
+    }
+
+    pub fn has_room(&self, input_bytes: usize) -> bool {
+        self.staged.len() < self.limits.entries
+            && self.bytes[size_class(input_bytes)] < self.limits.bytes
     }
 
     /// Stages a candidate, and returns this member's seal on it. It is `None` if that signature is staged
@@ -71,7 +81,8 @@ impl Vouching {
         }
         let statement = Voucher::statement(cx.chain, cx.chain.committee().epoch(), signature);
         let seal = key.seal(cx.chain.fleet().id(), &statement);
-        self.bytes += replayed.candidate().input.len();
+        let bytes = replayed.candidate().input.len();
+        self.bytes[size_class(bytes)] += bytes;
         self.staged.insert(signature, replayed);
         self.seals[self.me.index()].insert(signature, (seal, cx.now + STAGED_FOR));
         Some(seal)
@@ -79,7 +90,10 @@ impl Vouching {
 
     pub fn take(&mut self, signature: Signature) -> Option<ReplayedCandidate> {
         self.seals[self.me.index()].remove(&signature);
-        self.staged.remove(&signature).inspect(|it| self.bytes -= it.candidate().input.len())
+        let replayed = self.staged.remove(&signature)?;
+        let bytes = replayed.candidate().input.len();
+        self.bytes[size_class(bytes)] -= bytes;
+        Some(replayed)
     }
 
     /// Notes another member's seal, unless it is for nothing staged here and that seat has sent too many.
@@ -121,7 +135,9 @@ impl Vouching {
         let expired = self.seals[self.me.index()].iter().filter(|(_, (_, until))| *until <= now);
         for signature in Vec::from_iter(expired.map(|(&signature, _)| signature)) {
             self.take(signature);
+            self.expired.insert(signature, now + 2 * STAGED_FOR);
         }
+        self.expired.retain(|_, until| now < *until);
         self.seals.iter_mut().for_each(|seals| seals.retain(|_, (_, until)| now < *until));
         let own =
             self.seals[self.me.index()].iter().map(|(&signature, &(seal, _))| (signature, seal));

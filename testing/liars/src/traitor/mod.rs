@@ -126,7 +126,7 @@ impl Traitor {
                 Heartbeat { height, sequence, reconfiguration_votes: Vec::new() }
             }
             // Only a slow traitor sends its seals, and they arrive too late to help.
-            Confirm { .. } | Countersign { .. } | Holds(_) | committee::Message::Replayed(_)
+            Confirm { .. } | Countersign { .. } | Holds(_) | committee::Message::Replayed(..)
                 if self.traitor_kind != TraitorKind::Slow =>
             {
                 return cx.count_lie();

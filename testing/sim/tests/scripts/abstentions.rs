@@ -68,6 +68,26 @@ fn a_bug_that_fewer_than_2f_plus_1_members_reproduce_is_enforced_nowhere() -> Ve
     Ok(())
 }
 
+/// Members stage the candidate at different times, and could keep fetching it back from each other.
+#[test]
+fn a_candidate_that_gets_no_voucher_is_forgotten_once_nobody_submits_it() -> Verdict {
+    let (mut world, _) = split(7, 3, 0)?;
+    world.pause(world.members()[6], ms(1200));
+    world.detect(detector(&world), RACY);
+    world.run_for(ms(2000))?;
+    world.ordinary().into_iter().for_each(|host| world.crash(host));
+    world.run_for(ms(25_000))?;
+    let replays = |world: &World| {
+        Vec::from_iter(
+            world.members().into_iter().map(|it| world.host(it).unwrap().status().counts.replays),
+        )
+    };
+    let before = replays(&world);
+    world.run_for(ms(25_000))?;
+    assert_eq!(replays(&world), before);
+    Ok(())
+}
+
 /// The signature is confirmed with the traitors' help, and cannot be ordered before they fall silent.
 fn confirmed_and_abandoned(seats: u8, seed: u64) -> Result<(World, Vec<HostId>), Broken> {
     let (mut world, abstainers) = split(seats, usize::from(seats / 3), seed)?;

@@ -15,7 +15,9 @@ impl Member {
         self.heartbeat_at = cx.now + HEARTBEAT_EVERY;
         self.pool.stop_awaiting_candidates(cx.now);
         let seals = self.vouching.on_heartbeat(cx.now);
-        out.extend((!seals.is_empty()).then(|| Output::to_others(cx, Message::Replayed(seals))));
+        out.extend(
+            (!seals.is_empty()).then(|| Output::to_others(cx, Message::replayed(cx, seals))),
+        );
         if self.syncs.front().is_some_and(|&(asked, _)| cx.now > asked + DISK_STUCK_AFTER) {
             return;
         }

@@ -8,7 +8,7 @@ impl Member {
     /// Whether the pool has room for a candidate with an input of this size. It always has for an
     /// inherited signature, for which a handover may be waiting.
     pub fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool {
-        (self.pool.has_room_for_a_candidate(input_bytes) && self.vouching.has_room())
+        (self.pool.has_room_for_a_candidate(input_bytes) && self.vouching.has_room(input_bytes))
             || self.pool.inherited.contains(&signature)
     }
 

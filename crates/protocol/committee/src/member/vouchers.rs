@@ -1,8 +1,8 @@
 //! How a member makes, takes and restores vouchers. [`crate::vouching`] says why they are needed.
 
 use cordon_ledger::{
-    Candidate, Context, Entry, HostId, ReplayedCandidate, Seal, Seat, Signature, VerifiedVoucher,
-    Voucher,
+    Candidate, Context, Entry, Height, HostId, ReplayedCandidate, Seal, Seat, Signature,
+    VerifiedVoucher, Voucher,
 };
 
 use super::Member;
@@ -21,7 +21,7 @@ impl Member {
         let signature = replayed.candidate().signature;
         if let Some(seal) = self.vouching.stage(cx, &self.key, replayed) {
             self.pool.fetcher.on_checked(&Entry::Signature(signature));
-            out.push(Output::to_others(cx, Message::Replayed(vec![(signature, seal)])));
+            out.push(Output::to_others(cx, Message::replayed(cx, vec![(signature, seal)])));
             self.count_seals(cx, signature, out);
         }
     }
@@ -30,15 +30,18 @@ impl Member {
         &mut self,
         cx: Context,
         seat: Seat,
-        seals: Vec<(Signature, Seal)>,
+        seals: Vec<(Signature, Option<Height>, Seal)>,
         out: &mut Vec<Output>,
     ) {
-        for (signature, seal) in seals.into_iter().take(REPLAYED_SEALS_MAX) {
-            if cx.chain.is_open(signature) && !self.pool.has_candidate(signature) {
+        for (signature, last_ordered, seal) in seals.into_iter().take(REPLAYED_SEALS_MAX) {
+            if cx.chain.is_open(signature)
+                && cx.chain.ordered_in(signature) == last_ordered
+                && !self.pool.has_candidate(signature)
+            {
                 self.vouching.add_seal(cx, seat, signature, seal);
                 self.count_seals(cx, signature, out);
                 // The proof that comes back has the voucher too, if there is one by then.
-                if self.vouching.candidate(signature).is_none() {
+                if self.vouching.lacks(signature) {
                     self.pool.want_signatures(cx, seat, &[signature]);
                 }
             }

@@ -413,7 +413,7 @@ fn can_wait(entry: &Entry) -> bool {
     matches!(entry, Entry::Accept(_) | Entry::Join(_))
 }
 
-fn size_class(input_bytes: usize) -> usize {
+pub(crate) fn size_class(input_bytes: usize) -> usize {
     usize::from(input_bytes > SMALL_INPUT_BYTES_MAX)
 }
 
