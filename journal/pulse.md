@@ -23,6 +23,9 @@ These are counts and virtual times from `crates/protocol/host/tests/host/pulses.
 The pulse alone made the member's load flat. The repair alone gives the last two rows, since no flood crosses such a fleet.
 **An idle host pays.** It gets about twice the messages, most of them about 800 bytes long, and checks 22 seals a second where it checked none.
 
+With 150 real hosts on eight shared cores, the lab's `relays/mixed`, `partitions`, `fleet-restart` and `cut-off` kept every promise in one run each, and only hosts that were cut off answered `unchecked`.
+`thirty-bugs` still collapsed there. Those cores were far too few, and intake's loops were still in place.
+
 ## Choices
 
 **f+1 seals, not 2f+1.** The probes needed f+1 answers, so the promise is the same, and a committee without a quorum still keeps the fleet ready. Eleven plain seals fit one datagram, so no aggregation is needed.
