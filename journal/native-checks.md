@@ -4,7 +4,7 @@
 shadow, and only the surroundings of watched objects are marked there, so a signature's object is covered at every site.
 That costs more than the prototypes' best build, which covered less, and it misses the targets for 32 signatures.
 
-[The heap](native-heap.md), [the keys](native-keys.md) and [what is still missed](native-checks-gaps.md) have entries of their own.
+[The heap](native-heap.md), [the keys](native-keys.md) and [what is still missed](bug-native-checks-gaps.md) have entries of their own.
 
 ## The problem
 
@@ -96,7 +96,7 @@ tried: a points-to analysis that drops checks which no watched object can reach,
 | Fully armed | Faults |
 |---|---|
 | The prototype's 26 idioms, at `-O0` and `-O2` | 0 |
-| 1,004 csmith programs, with the first version of the pass, at `-O0` to `-O3`. Another 146 ran for over a second or crashed when plain | 0, and the same output |
+| 1,004 csmith programs at `-O0` to `-O3`. Another 146 ran for over a second or crashed when plain | 0, and the same output |
 | 8,000 legitimate inputs to nginx and Redis. The same with five signatures each | 0 |
 | PCRE2's `make check`, built with autoconf and libtool | 0 |
 | Six of GoogleTest's own suites, built with CMake as shared libraries | 0 |

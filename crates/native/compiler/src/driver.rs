@@ -62,6 +62,10 @@ fn links_executable(
     if has("-static") && !has("-shared") && !has("-r") {
         return Err(Error::Static);
     }
+    // Gold does not expand the pattern in `EXPORTS`, so shared libraries would go unchecked.
+    if last.split('"').nth(1).is_some_and(|linker| linker.ends_with("gold")) {
+        return Err(Error::Gold);
+    }
     Ok(has("-dynamic-linker"))
 }
 

@@ -19,6 +19,8 @@ pub enum Error {
     Service { path: PathBuf, reason: String },
     #[error("a protected program must use the shared C library. Leave out -static")]
     Static,
+    #[error("the gold linker cannot link a protected program. Use GNU ld or lld")]
+    Gold,
     #[error("{0} needs the allocator or the addresses that Cordon's checks use. Leave it out")]
     Sanitizer(String),
 }

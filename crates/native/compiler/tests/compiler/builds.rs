@@ -97,6 +97,7 @@ fn the_same_source_gives_the_same_program_in_any_folder() {
 fn what_cannot_work_is_refused() {
     let folder = Folder::new();
     assert!(matches!(folder.compiler("-static probe.c"), Err(Error::Static)));
+    assert!(matches!(folder.compiler("-fuse-ld=gold probe.c"), Err(Error::Gold)));
     assert!(matches!(
         folder.compiler("-c -fsanitize=undefined,address bugs.c"),
         Err(Error::Sanitizer(_))

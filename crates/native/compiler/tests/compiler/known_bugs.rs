@@ -1,4 +1,4 @@
-//! Faults that the checks miss. `journal/native-checks-gaps.md` describes them.
+//! Faults that the checks miss. `journal/bug-native-checks-gaps.md` describes them.
 
 use std::process::Command;
 
