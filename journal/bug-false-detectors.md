@@ -1,6 +1,8 @@
 # Liars who pose as detectors make an outbreak late, if nobody else will witness it
 
-Ids: network-21. Partly fixed.
+Ids: network-21. Fixed.
+
+**Since [Intake without feedback](intake-without-feedback.md).** There are no introductions. A poser's claim is a report that helps, and each member draws its own claimants to ask for an input. That costs a second kind of report, which names no input. Posers in their thousands are network-6. The rest of this entry describes the earlier design.
 
 **How it shows.** In virtual time, the only correct hosts of 6,000 were the members and eleven detectors, whose inputs took 30 ms to replay. With 20 liars who told the members that they had detected the bug too,
 it was confirmed in 640 ms. With 40 it took 1.03 s, and with 100 it took 1.25 s.

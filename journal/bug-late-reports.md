@@ -1,6 +1,8 @@
 # Three late reports put a lone detector's search off past its deadline
 
-Ids: network-30. Partly fixed.
+Ids: network-30. Fixed.
+
+**Since [Intake without feedback](intake-without-feedback.md).** No report moves the time of a claim, so lateness puts nothing off. The cost is that a lone detector whose witnesses are really slow recruits once, with 170 small requests and at most 20 more replays. The rest of this entry describes the earlier design.
 
 **How it showed.** In virtual time, the aggregators and the first 34 witnesses of a bug's only detector were faulty. If all were silent, the bug was confirmed in 331 ms. If three of them reported after 240, 470 and 930 ms, it took 1,581 ms.
 Before the search waited for slow witnesses, both took 136 ms. The delay needs at least 25 of those 34 to be dead or lying, and it did not show with correct aggregators, which take the submission over.

@@ -2,6 +2,8 @@
 
 Ids: network-6. Partly fixed.
 
+**Since [Intake without feedback](intake-without-feedback.md).** While there is junk, each member draws its own order among senders of equal price, and eleven detectors are on time among 1,900 liars. No design can remove the rest: liars' candidates differ from a true one only in their replay, so with k true ones among n, the 21 correct members need about n/(21k) replays each. The rest of this entry describes the earlier design.
+
 **How it shows.** Two harmless candidates of 4 MiB delayed an outbreak of another service by 2 s. In virtual time, one liar with 66 real bugs delayed one to
 1.32 s, and one false candidate from each of 700 liars delayed it to 10.4 s.
 

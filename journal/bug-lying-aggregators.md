@@ -1,6 +1,8 @@
 # Two lying aggregators made an outbreak late if its replay was slow
 
-Ids: network-10. Partly fixed.
+Ids: network-10. Fixed.
+
+**Since [Intake without feedback](intake-without-feedback.md).** An aggregator can now only make a detector wait, for as long as the deadline allows. The detector then claims its bug at the members, and f+1 claims need no witness. That costs 31 datagrams for each detector that has seen no certificate by then. The rest of this entry describes the earlier design.
 
 **How it showed.** In virtual time, two of five aggregators said that they had adopted the bug, and used up the others' answers. The outbreak took 1.095 s,
 against 235 ms if the two were silent.

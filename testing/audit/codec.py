@@ -89,6 +89,11 @@ def report(signature, data):
     return b"\1" + signature + digest(data)
 
 
+def detection(signature):
+    """A report that names no input."""
+    return b"\1" + signature + bytes(32)
+
+
 def sealed_by(key, seal, fleet, statement):
     return verifies(key, seal, H("cordon statement", fleet, statement))
 

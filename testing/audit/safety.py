@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from functools import cache
 from math import inf
 
-from codec import report, sealed_by
+from codec import detection, report, sealed_by
 from faults import LOST_DISKS
 from history import kept_detections
 from inputs import FIXTURES, bugs_in
@@ -36,10 +36,11 @@ def verified(h):
                 yield f"an input behind entry {index} trips no bug that was detected"
             if len(reports) != h.f + 1 or any(a >= b for (a, _), (b, _) in zip(reports, reports[1:])):
                 yield f"a candidate for entry {index} has not exactly f+1 reports, in ascending order"
-            statement = report(entry.raw[1:], data)
+            statements = report(entry.raw[1:], data), detection(entry.raw[1:])
             # Restored evidence may have reporters that joined after the entry.
-            seals, keys = dict(reports), h.chain.registry.keys_held
-            good = {n for n, key in keys if n in seals and sealed_by(key, seals[n], h.roster.fleet, statement)}
+            seals, keys, fleet = dict(reports), h.chain.registry.keys_held, h.roster.fleet
+            sealers = [{n for n, key in keys if n in seals and sealed_by(key, seals[n], fleet, it)} for it in statements]
+            good = max(sealers, key=len)
             epochs = entry.epoch, max(entry.epoch - 1, 0)
             if len(outside := max((good - h.chain.committees[it].keys() for it in epochs), key=len)) <= h.f:
                 yield f"entry {index} has {len(outside)} sound reports from outside its committee, and {len(good)} in all"

@@ -191,7 +191,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
 }
 
 fn reporting() -> Conversation {
-    use intake::Message::{Adopted, Busy, Check, Handoff, Offer, Report, Want};
+    use intake::Message::{Adopted, Busy, Check, Claim, Handoff, Offer, Recruit, Report, Want};
     let Candidate { signature, input, .. } = candidate(3);
     let messages = [
         Offer(signature),
@@ -201,6 +201,8 @@ fn reporting() -> Conversation {
         Report { signature, seal: SEAL },
         Adopted(signature),
         Busy(signature),
+        Claim(intake::Claim { signature, seal: SEAL, input_bytes: 4, has_candidate: false }),
+        Recruit(signature),
     ];
     let from_two =
         |message| [0, 8].map(|host| (HostId(host), Message::Intake(Clone::clone(message))));

@@ -157,7 +157,7 @@ pub const RESTORATION_OFFERS: u8 = 5;
 /// Once a member wants it, the host tries this often to gather reports and to deliver them.
 pub const RESTORATION_ATTEMPTS: u8 = 15;
 pub const RESTORATION_RETRY_AFTER: Time = Time::from_secs(2);
-/// These bound the inputs that a host offers, and separately those that it has yet to witness.
+/// These bound the inputs that a host offers.
 pub const RESTORATION_INPUTS_MAX: usize = 256;
 pub const RESTORATION_BYTES_MAX: usize = 2 * cordon_ledger::INPUT_BYTES_MAX;
 

@@ -10,7 +10,7 @@ use rand::RngExt;
 use crate::intake::Intake;
 use crate::message::Message;
 use crate::output::Output;
-use crate::replays::{Rank, ReplayJob, Task};
+use crate::scheduler::{LaneId, Origin, ReplayJob, Task};
 
 /// What intake needs to know about this host's seat on the committee. On a host that is not acting
 /// as a member, both answers are `false`.
@@ -22,43 +22,15 @@ pub trait Seated {
 }
 
 impl Intake {
-    /// `from` says that it has an input for `signature`, which this member has not admitted.
-    pub(crate) fn note_detector(&mut self, cx: Context, from: HostId, signature: Signature) {
-        let committee = cx.chain.committee();
-        let needed = committee.weak_quorum();
-        if !committee.has(from)
-            && from.as_operator().is_none()
-            && self.detectors.note(cx.now, signature, from)
-            && self.detectors.count(signature, needed + 1) == needed
-        {
-            self.replays.queues.iter_mut().for_each(|queue| queue.corroborate(signature));
-        }
-    }
-
-    /// Whether a candidate of `from` for `signature` is about to be replayed, so that a second is of no use.
-    pub(crate) fn has_candidate_from(&self, from: HostId, signature: Signature) -> bool {
-        self.replays.has_in_hand(from, |task| {
-            matches!(task, Task::Candidate(_) | Task::Backed(_)) && task.signature() == signature
-        })
-    }
-
     /// Whether `from` must wait until the committee has confirmed its earlier candidates. A signature that
     /// f+1 hosts vouch for never waits.
     pub(crate) fn is_held_back(&self, cx: Context, from: HostId, signature: Signature) -> bool {
-        let needed = cx.chain.committee().weak_quorum();
-        self.unconfirmed.holds_back(from) && self.detectors.count(signature, needed) < needed
+        self.unconfirmed.holds_back(from) && !self.claims.vouch_for(cx, signature)
     }
 
     pub(crate) fn forget_confirmed(&mut self, cx: Context) {
         let is_member = cx.chain.committee().has(cx.me);
         self.unconfirmed.retain(|it| is_member && cx.chain.is_open(it) && !cx.is_confirmed(it));
-    }
-
-    pub(crate) fn introduce(&self, seeker: HostId, signature: Signature, out: &mut Vec<Output>) {
-        let hosts = self.detectors.introductions(signature, seeker);
-        if !hosts.is_empty() {
-            out.push(Output::reply(seeker, Message::Detectors { signature, hosts }));
-        }
     }
 
     pub(crate) fn on_candidate(
@@ -97,41 +69,43 @@ impl Intake {
         }
         self.enqueue(
             cx,
-            ReplayJob { from, rank: Rank::PROOF, task: Task::Candidate(candidate) },
+            ReplayJob { from, origin: Origin::Proof, task: Task::Candidate(candidate) },
             out,
         );
     }
 
-    /// Checks the seals of a candidate that has left the queue, and bans the sender of a forgery.
+    /// Checks the seals of a candidate that has left the queue, and charges the sender of a forgery.
     pub(crate) fn check_reports(
         &mut self,
         cx: Context,
-        from: HostId,
-        rank: Rank,
+        (from, origin, lane): (HostId, Origin, LaneId),
         candidate: Candidate,
     ) -> Option<BackedCandidate> {
         // A handover may have seated a reporter while the job waited, which is not the sender's fault.
         candidate.check_reporters(cx.chain).ok()?;
-        // A forger can name the best-ranked reporters. One seal, chosen in private, usually exposes
+        // A forger can name the reporters that the roster assigns to it. One seal, chosen in private, usually exposes
         // the forgery for about a fifth of the cost of checking all the seals.
-        let input_bytes = candidate.input.len();
-        let sample = self.rng.random_range(0..candidate.reports.len());
-        if candidate.are_sealed(cx.chain, &candidate.reports[sample..=sample])
+        let sample = candidate.reports[self.rng.random_range(0..candidate.reports.len())];
+        if (Candidate { reports: vec![sample], ..candidate.clone() }).is_sealed(cx.chain)
             && let Ok(backed) = BackedCandidate::verify(candidate, cx.chain)
         {
             return Some(backed);
         }
         self.counts.reports_rejected += cx.chain.committee().weak_quorum() as u64;
-        self.replays.bans.ban(cx.now, from, rank);
-        self.replays.queue_for(input_bytes).on_forged(cx.now);
+        if origin == Origin::Fetched {
+            // This member checked the reports as they came, so a reporter has changed its key since.
+            self.claims.forget_reports();
+        } else {
+            self.scheduler.on_junk(cx.now, lane, Time::ZERO);
+            self.scheduler.charge_lie(cx.now, from, lane);
+        }
         None
     }
 
     pub(crate) fn on_candidate_replayed(
         &mut self,
         cx: Context,
-        from: HostId,
-        rank: Rank,
+        (from, origin, lane): (HostId, Origin, LaneId),
         backed: BackedCandidate,
         (bugs, took): (&[BugId], Time),
         out: &mut Vec<Output>,
@@ -142,19 +116,22 @@ impl Intake {
                 if !cx.is_confirmed(*signature) {
                     self.unconfirmed.add(*signature, from, input.len(), took);
                 }
-                if rank != Rank::PROOF {
+                if origin != Origin::Proof {
                     out.push(Output::reply(from, Message::Adopted(*signature)));
                 }
                 out.push(Output::Admitted(replayed));
             }
-            // Replay is deterministic, so the sender and every reporter lied. Nothing is held against
+            // The sender lied, and so did every reporter that sealed this very input. Nothing is held against
             // the signature, or liars could keep a real bug out by submitting a harmless input for it.
             Err(backed) => {
-                self.counts.reports_rejected += backed.candidate().reports.len() as u64;
-                for liar in backed.candidate().reporters().chain([from]) {
-                    self.replays.bans.ban(cx.now, liar, rank);
+                let candidate = backed.candidate();
+                self.counts.reports_rejected += candidate.reports.len() as u64;
+                let is_endorsed = candidate.are_sealed(cx.chain, &candidate.reports[..1]);
+                let accomplices = candidate.reporters().filter(|&host| is_endorsed && host != from);
+                for liar in accomplices.chain([from]) {
+                    self.scheduler.charge_lie(cx.now, liar, lane);
                 }
-                out.extend((rank == Rank::PROOF).then_some(Output::FalseProof { from }));
+                out.extend((origin == Origin::Proof).then_some(Output::FalseProof { from }));
             }
         }
     }

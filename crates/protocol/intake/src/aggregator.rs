@@ -1,17 +1,41 @@
 //! The aggregator's role: let the first few submitters of a bug go ahead, and tell the rest to wait.
 //!
-//! An aggregator answers the first offers with `Want`, and those submitters hand it their inputs.
-//! Once it has replayed one, it *adopts* the submission and answers every later offer with `Adopted`.
-//! Because it says `Adopted` only for a bug that it will submit itself, liars who know a signature in
-//! advance cannot make a true detection wait for submitters that do not exist.
+//! An aggregator answers the first offers with `Want`, and those submitters hand it their inputs. It answers
+//! later offers with `Adopted` while it replays one, and for a while after one has tripped the bug. Liars who
+//! know only a signature therefore cannot make its true detectors wait. Liars who have an exploit, or who are
+//! aggregators, can. Those detectors then turn to the members in time for the deadline.
+
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use cordon_ledger::{Context, HostId, Signature, Time};
 
+use crate::config::{PROVEN_KEPT_FOR, PROVEN_MAX};
 use crate::intake::Intake;
 use crate::message::Message;
 use crate::output::Output;
-use crate::submission::Submission;
+
+/// The bugs that a handed-off input has lately tripped here, oldest first, and the same as a set.
+#[derive(Default)]
+pub(crate) struct Proven(VecDeque<(Time, Signature)>, BTreeSet<Signature>);
+
+impl Proven {
+    pub fn has(&mut self, now: Time, signature: Signature) -> bool {
+        while let Some(&(at, oldest)) = self.0.front()
+            && (at + PROVEN_KEPT_FOR <= now || self.0.len() > PROVEN_MAX)
+        {
+            self.0.pop_front();
+            self.1.remove(&oldest);
+        }
+        self.1.contains(&signature)
+    }
+
+    fn add(&mut self, now: Time, signature: Signature) {
+        if self.1.insert(signature) {
+            self.0.push_back((now, signature));
+        }
+    }
+}
 
 impl Intake {
     /// An offer beyond the limit on `Want`s gets no answer, and its submitter will offer again.
@@ -22,7 +46,8 @@ impl Intake {
         signature: Signature,
         out: &mut Vec<Output>,
     ) {
-        if self.submits(signature) {
+        if self.proven.has(cx.now, signature) || self.scheduler.expects_to_prove(cx.now, signature)
+        {
             out.push(Output::reply(from, Message::Adopted(signature)));
         } else if self.want_limiter.allows(cx, from, signature) {
             out.push(Output::reply(from, Message::Want(signature)));
@@ -30,7 +55,7 @@ impl Intake {
     }
 
     /// The input that `from` handed off has tripped its bug, in a replay that `took` this long.
-    pub(crate) fn adopt(
+    pub(crate) fn on_handoff_replayed(
         &mut self,
         cx: Context,
         from: HostId,
@@ -39,16 +64,11 @@ impl Intake {
         took: Time,
         out: &mut Vec<Output>,
     ) {
-        if !cx.chain.is_open(signature) || !self.has_room(1, input.len(), &[]) {
-            return;
+        // An operator does not submit what it hands off, so this host does.
+        if from.as_operator().is_none() {
+            self.proven.add(cx.now, signature);
+        } else if cx.chain.is_open(signature) && self.has_room(1, input.len(), &[]) {
+            self.on_detected(cx, signature, input, took, out);
         }
-        // An operator does not submit what it hands off, so there is no submitter to wait for.
-        if from.as_operator().is_some() {
-            return self.on_detected(cx, signature, input, took, out);
-        }
-        self.submissions.entry(signature).or_insert_with(|| {
-            Submission::new(cx, &self.identity, self.search_secret, signature, input, took)
-                .adopted(took, &mut self.rng)
-        });
     }
 }

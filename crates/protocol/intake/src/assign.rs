@@ -7,14 +7,14 @@ use cordon_ledger::{Chain, Digest, HostId, Shuffle, Signature};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::config::{AGGREGATORS, DIRECT_WAVES, NEAR_WITNESSES, wave_size};
+use crate::config::{AGGREGATORS, NEAR_WITNESSES, wave_size};
 
 /// All hosts but `submitter` and the members, as its list of witnesses. It asks the first of them for
 /// reports, and those are in its own datacenter.
 ///
 /// The order depends on the submitter and not on the bug. A liar could invent a million bugs in search
 /// of a list that starts with its accomplices, but it has only one identity. A draw does not reshuffle
-/// the list either, because every candidate that was then on its way would rank as junk.
+/// the list either, because every candidate that was then on its way would be doubted.
 pub fn witnesses(chain: &Chain, submitter: HostId) -> impl Iterator<Item = HostId> {
     let fleet = chain.fleet();
     let seed = Digest::of("cordon witnesses", &(fleet.id(), submitter));
@@ -27,7 +27,7 @@ pub fn witnesses(chain: &Chain, submitter: HostId) -> impl Iterator<Item = HostI
 }
 
 /// The same hosts, in the order in which `submitter` searches them. The first waves, and the places that count
-/// towards a rank, come first. The order of the rest is its `secret`, so that an attacker cannot
+/// towards trust, come first. The order of the rest is its `secret`, so that an attacker cannot
 /// silence the hosts that come next.
 pub(crate) fn search_order(
     chain: &Chain,
@@ -35,7 +35,7 @@ pub(crate) fn search_order(
     secret: Digest,
 ) -> impl Iterator<Item = HostId> {
     let fleet = chain.fleet();
-    let first_waves = DIRECT_WAVES * wave_size(chain.committee().weak_quorum());
+    let first_waves = 2 * wave_size(chain.committee().weak_quorum());
     let ranked = Vec::from_iter(witnesses(chain, submitter).take(NEAR_WITNESSES.max(first_waves)));
     // Two hosts could work out a `Shuffle` from their places in it, so each is drawn in turn.
     let (mut left, mut rng) =

@@ -8,14 +8,20 @@
 //! ```text
 //! submitter --Offer------> aggregators   Is this datacenter already submitting the bug?
 //!           <-Want, Adopted-             No, or yes.
-//! submitter --Handoff----> aggregators   After `Want`. Each replays the input, and can take over.
+//! submitter --Handoff----> aggregators   After `Want`. Each replays the input, and then says `Adopted` to others.
 //! submitter --Check------> witnesses     Each replays the input and seals a report.
 //!           <-Report------               The submitter's own report is one of the f+1.
-//! submitter --Ask--------> more hosts    If too few report. Each that is `Willing` gets a `Check`.
-//! submitter --Seek-------> members       Likewise. Each of the other `Detectors` gets a `Check`.
 //! submitter --Candidate--> members       Each checks the f+1 reports and replays the input.
 //!           <-Adopted-----
+//!
+//! submitter --Claim------> members       If no certificate has come. It holds the submitter's own report.
+//!           <-Want--------               The member has f+1 such reports, and needs only an input.
+//!           <-Recruit-----               It has fewer, so the submitter may look for witnesses:
+//! submitter --Ask--------> more hosts    Some of those that are `Willing` get a `Check`.
 //! ```
+//!
+//! **Silence never authorises work.** A submitter asks for replays only when peers have told it to. All that a
+//! timeout can send is a small message, from a fixed budget. Slow hosts therefore draw no more replays than fast ones.
 //!
 //! Every host has one [`Intake`], which plays whichever of these four roles a message calls for. It
 //! does no I/O and reads no clock: the host passes it each event, and carries out its [`Output`]s.
@@ -23,9 +29,8 @@
 //!
 //! Two kinds of overload shape the design. In an *alert storm*, thousands of hosts detect the same
 //! bug within a second, so aggregators let a few of them go ahead and tell the rest to wait. In a
-//! flood of junk, liars ask for more replays than a host can run, so requests wait in a bounded
-//! queue that is ranked by something that liars cannot choose. `journal/admission.md` records the
-//! alternatives.
+//! flood of junk, liars ask for more replays than a host can run, so requests wait in a scheduler
+//! that shares the time fairly. `journal/intake-without-feedback.md` records the alternatives.
 //!
 //! | Module | What it holds |
 //! |---|---|
@@ -37,8 +42,8 @@
 //! | `witness` | The witness's role |
 //! | `admission` | The member's role |
 //! | `unconfirmed` | A member's limit on the work that it admits ahead of confirmation |
-//! | `detectors` | A member's memory of who has an input for each signature |
-//! | `replays` | The ranked queue of replays that peers have asked for |
+//! | `claims` | A member's tally of detectors' own reports, and its fetching of an input |
+//! | `scheduler` | The order of the replays that peers have asked for |
 //! | `assign` | Which hosts are a submitter's witnesses and aggregators |
 //! | `message`, `output` | What hosts send to each other, and what intake asks of its host |
 //! | `config` | Every timing and limit, with its reason |
@@ -46,14 +51,14 @@
 mod admission;
 mod aggregator;
 mod assign;
+mod claims;
 mod config;
-mod detectors;
 mod intake;
 mod message;
 mod output;
-mod replays;
 mod retries;
 mod router;
+mod scheduler;
 mod submission;
 mod submitter;
 mod unconfirmed;
@@ -64,5 +69,5 @@ pub use admission::Seated;
 pub use assign::{aggregators, witnesses};
 pub use config::Limits;
 pub use intake::{Counts, Intake};
-pub use message::Message;
+pub use message::{Claim, Message};
 pub use output::{JobId, Output};

@@ -3,19 +3,18 @@
 //! The order of the variants is part of the wire format (`docs/protocol.md`).
 
 use bytes::Bytes;
-use cordon_ledger::{Candidate, HostId, Seal, Signature};
+use cordon_ledger::{Candidate, Seal, Signature};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
-    /// A submitter tells an aggregator or a member that it has an input for this signature.
+    /// A submitter tells an aggregator that it has an input for this signature.
     Offer(Signature),
-    /// Answers an `Offer`: the sender lacks such an input, and asks for it.
+    /// Answers an `Offer` or a `Claim`: the sender lacks such an input, and asks for it.
     Want(Signature),
-    /// Answers an `Offer` or a `Candidate`: the sender has replayed an input for this signature,
-    /// and will itself work to get the signature into the log.
+    /// Answers an `Offer`, a `Claim` or a `Candidate`: the signature is on its way without more from the submitter.
     Adopted(Signature),
-    /// A submitter answers an aggregator's `Want` with the input. Operators submit exploits this way too.
+    /// A submitter that has no candidate answers `Want` with the input. Operators submit exploits this way too.
     Handoff { signature: Signature, input: Bytes },
     /// A submitter asks a witness to replay the input.
     Check { signature: Signature, input: Bytes },
@@ -25,14 +24,23 @@ pub enum Message {
     Candidate(Candidate),
     /// The sender cannot take the request now, and the submitter should try again later.
     Busy(Signature),
-    /// A submitter whose first witnesses are silent asks whether this host would replay an input.
+    /// A submitter that the members have told to `Recruit` asks whether this host would replay an input.
     Ask(Signature),
     /// Answers an `Ask`.
     Willing(Signature),
-    /// A submitter that lacks witnesses asks a member who else has an input for this signature.
-    Seek(Signature),
-    /// Answers a `Seek`.
-    Detectors { signature: Signature, hosts: Vec<HostId> },
+    /// A submitter whose signature is still not in the log turns to a member.
+    Claim(Claim),
+    /// Answers a `Claim`: the member has fewer than f+1 reports, so the submitter may look for witnesses.
+    Recruit(Signature),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub signature: Signature,
+    /// The sender's seal over [`cordon_ledger::Statement::detection`].
+    pub seal: Seal,
+    pub input_bytes: u32,
+    pub has_candidate: bool,
 }
 
 impl Message {
@@ -41,8 +49,8 @@ impl Message {
             Self::Offer(signature) | Self::Want(signature) | Self::Adopted(signature) => signature,
             Self::Handoff { signature, .. } | Self::Check { signature, .. } => signature,
             Self::Report { signature, .. } | Self::Busy(signature) => signature,
-            Self::Ask(signature) | Self::Willing(signature) | Self::Seek(signature) => signature,
-            Self::Detectors { signature, .. } => signature,
+            Self::Ask(signature) | Self::Willing(signature) | Self::Recruit(signature) => signature,
+            Self::Claim(Claim { signature, .. }) => signature,
             Self::Candidate(ref candidate) => candidate.signature,
         }
     }

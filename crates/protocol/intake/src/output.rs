@@ -1,7 +1,7 @@
 //! What intake asks its host to do, and what it tells its host.
 
 use bytes::Bytes;
-use cordon_ledger::{HostId, ReplayedCandidate, Signature};
+use cordon_ledger::{HostId, ReplayedCandidate, Seal, Signature};
 
 use crate::message::Message;
 
@@ -23,9 +23,15 @@ pub enum Output {
     FalseProof {
         from: HostId,
     },
+    /// The host must send this report to the peer that asked for it with [`crate::Intake::on_restoration`].
+    Restored {
+        to: HostId,
+        signature: Signature,
+        seal: Seal,
+    },
     /// This peer is still submitting a signature that the log already has, so its log is behind.
     PeerIsBehind(HostId),
-    /// This host has stopped waiting for its aggregators. It may have the only input for a signature,
+    /// This host has gone ahead, or its aggregators are silent. It may have the only input for a signature,
     /// and should sync that.
     WentAhead,
     /// This host has gathered f+1 reports for the signature.

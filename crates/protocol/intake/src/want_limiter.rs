@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use cordon_ledger::{Context, HostId, Signature, Time};
 
-use crate::config::{DEADLINE, NEWCOMERS_MAX, WANT_WINDOW, WANTS_MAX, WANTS_PER_WINDOW};
+use crate::config::{DEADLINE, NEWCOMERS_MAX, WANT_WINDOW, WANTS_MAX};
 
 struct Want {
     at: Time,
@@ -37,8 +37,8 @@ impl WantLimiter {
             && !self.served.contains(&host)
             && self.served.len() < NEWCOMERS_MAX;
         let counts =
-            |want: &&Want| want.signature == signature && (want.is_to_newcomer || !is_newcomer);
-        let allowed = self.wants.iter().filter(counts).count() < WANTS_PER_WINDOW;
+            |want: &Want| want.signature == signature && (want.is_to_newcomer || !is_newcomer);
+        let allowed = !self.wants.iter().any(counts);
         if allowed {
             self.wants.push_front(Want { at: cx.now, signature, is_to_newcomer: is_newcomer });
             if is_newcomer {

@@ -83,13 +83,15 @@ impl Checker {
     /// handover. A reporter may have changed its key or left since, so any key that it ever had is accepted.
     fn is_backed(&self, height: Height, candidate: &Candidate) -> bool {
         let input = Digest::of_bytes(&candidate.input);
-        let statement = Statement::Report { signature: candidate.signature, input };
+        let signature = candidate.signature;
+        let statements = [Statement::Report { signature, input }, Statement::detection(signature)];
         let fleet = self.chain.fleet();
         let sound = candidate.reports.iter().filter(|report| {
             let current = fleet.get(report.host).map(|record| record.identity());
             let host_state = self.hosts.get(report.host.0 as usize);
             let earlier = host_state.into_iter().flat_map(|it| it.identities.iter().copied());
-            let sealed = |key| self.chain.verify_seal(key, &statement, report.seal);
+            let sealed =
+                |key| statements.iter().any(|it| self.chain.verify_seal(key, it, report.seal));
             current.into_iter().chain(earlier).any(sealed)
         });
         let sound = BTreeSet::from_iter(sound.map(|report| report.host));

@@ -34,7 +34,7 @@ pub(crate) struct Detections {
     /// The open signatures for which the store has an input.
     saved: BTreeSet<Signature>,
     /// The open signatures that this host has accepted, in this run or an earlier one, each with its
-    /// first input. Intake may be submitting a trimmed input, or a peer's, instead.
+    /// first input. Intake may be submitting a trimmed input, or an inherited one, instead.
     accepted: BTreeMap<Signature, Bytes>,
     /// The inputs for those of them whose detections have [`Detection::has_reads`].
     with_reads: BTreeMap<Signature, Bytes>,
@@ -79,6 +79,7 @@ impl Detections {
             || is_removed(cx)
             || self.waiting.len() >= WAITING_DETECTORS_MAX
             || !intake.has_room(new.len(), detection.input.len(), &self.reserved_sizes(cx, intake))
+            || !intake.keeps_up_with(cx, new.len())
         {
             return out.actions.push(Action::Reply(request_id, Reply::Busy));
         }

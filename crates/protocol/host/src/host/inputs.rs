@@ -5,9 +5,11 @@ use cordon_ledger::{Entry, HostId, Signature};
 
 use super::Host;
 use crate::health::is_removed;
-use crate::interface::{Action, Input, Job, Message, Presence, Query, Reply, Stage, freshness};
+use crate::interface::{
+    Action, Input, Job, Message, Presence, Query, Reply, Stage, freshness, restoration,
+};
 use crate::outbox::AfterSync;
-use crate::storage::is_evidence_replica;
+use crate::storage::{is_evidence_replica, may_witness};
 
 impl Host {
     pub(super) fn on_input(&mut self, input: Input) {
@@ -33,10 +35,6 @@ impl Host {
             }
             Input::Replayed { job: Job::Evidence, bugs } => {
                 self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
-            }
-            Input::Replayed { job: Job::Restoration, bugs } => {
-                let (bugs, identity) = (bugs.as_deref(), self.membership.keys().identity());
-                self.storage.restoration.on_replayed(cx, bugs, identity, &mut out.actions)
             }
             Input::Replayed { job: Job::Upgrade(_), bugs } => {
                 let replayed =
@@ -171,6 +169,11 @@ impl Host {
             Message::WantEvidence(signature) => self.serve_evidence(from, signature),
             Message::Evidence(candidate) => {
                 self.storage.evidence.on_evidence(cx, from, candidate, &mut out.actions)
+            }
+            Message::Restoration(restoration::Message::Check { signature, input }) => {
+                if may_witness(cx, cx.me, signature) {
+                    self.intake.on_restoration(cx, from, (signature, input), &mut out.intake)
+                }
             }
             Message::Restoration(message) => {
                 self.storage.on_restoration(cx, from, message, &mut self.rng, &mut out.actions)

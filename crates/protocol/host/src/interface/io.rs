@@ -24,8 +24,6 @@ pub struct RequestId(pub u64);
 pub enum Job {
     Intake(JobId),
     Evidence,
-    /// Another host has asked for a report, to replace evidence that is lost.
-    Restoration,
     /// The input was reported on this build, which an upgrade has overtaken.
     Upgrade(BuildId),
     /// A host never issues this. It is for code that wraps a host.

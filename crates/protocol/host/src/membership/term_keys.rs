@@ -43,10 +43,6 @@ impl TermKeys {
         Self { identity, keys, old, unsaved: Vec::new(), requested: None, accept_at: None }
     }
 
-    pub fn identity(&self) -> &SecretKey {
-        &self.identity
-    }
-
     pub fn set_identity(&mut self, identity: SecretKey) {
         self.identity = identity;
     }

@@ -14,6 +14,8 @@ mod evidence;
 mod modules;
 mod pruning;
 mod restoration;
+
+pub(crate) use restoration::may_witness;
 mod transfer;
 mod unmatched;
 
@@ -227,13 +229,10 @@ impl Storage {
                 out.push(Action::send([from], Wanted(signature)))
             }
             Wanted(signature) => self.restoration.on_wanted(cx, from, signature, rng, out),
-            Check { signature, input } => {
-                self.restoration.on_check(cx, from, (signature, input), out)
-            }
             Report { signature, seal } => {
                 self.restoration.on_report(cx, from, (signature, seal), out)
             }
-            WantMissing { .. } | Missing { .. } | Offer(_) => {}
+            WantMissing { .. } | Missing { .. } | Offer(_) | Check { .. } => {}
         }
     }
 

@@ -2,21 +2,18 @@
 //!
 //! A host that detects a known bug offers its input to a few members in turn. Usually they have the
 //! evidence, and ignore the offer. If f+1 want it, and so a correct one does, the host has witnesses
-//! replay the input, and sends the members the resulting candidate. They check it as they check any
+//! replay the input, under intake's scheduler, and sends the members the resulting candidate. They check it as they check any
 //! copy of evidence ([`super::evidence`]). Nothing here changes the log, or what a guard blocks.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cordon_ledger::{
-    BugId, Candidate, Context, Digest, HostId, Report, Seal, SecretKey, Signature, SignatureState,
-    Statement, Time,
-};
+use cordon_ledger::{Candidate, Context, HostId, Report, Seal, Signature, SignatureState, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
 use crate::interface::restoration::Message;
-use crate::interface::{self, Action, Detection, Job};
+use crate::interface::{self, Action, Detection};
 use crate::limits::{
     RESTORATION_ATTEMPTS, RESTORATION_BYTES_MAX, RESTORATION_INPUTS_MAX, RESTORATION_OFFERS,
     RESTORATION_RETRY_AFTER,
@@ -26,9 +23,6 @@ use crate::limits::{
 pub(crate) struct Restoration {
     /// When this is full, further detections are not offered.
     offers: BTreeMap<Signature, Offer>,
-    /// The inputs that this host has been asked to witness, each with its sender. The first is in the
-    /// sandbox. When this is full, requests are dropped, and their senders ask other witnesses.
-    checks: VecDeque<(HostId, Signature, Bytes)>,
     /// How many offers this host has sent, which says whose turn it is among the members.
     offered: usize,
 }
@@ -43,7 +37,6 @@ struct Offer {
     due: Time,
 }
 
-/// The detecting host's part.
 impl Restoration {
     pub fn on_detected(&mut self, cx: Context, detection: &Detection) {
         for signature in detection.signatures() {
@@ -160,55 +153,8 @@ impl Offer {
     }
 }
 
-/// The witness's part.
-impl Restoration {
-    pub fn on_check(
-        &mut self,
-        cx: Context,
-        from: HostId,
-        (signature, input): (Signature, Bytes),
-        out: &mut Vec<Action>,
-    ) {
-        if may_witness(cx, cx.me, signature)
-            && has_room(self.checks.iter().map(|check| &check.2), &input)
-            && self.checks.iter().all(|check| (check.0, check.1) != (from, signature))
-        {
-            self.checks.push_back((from, signature, input));
-            if self.checks.len() == 1 {
-                self.replay_next(cx, out);
-            }
-        }
-    }
-
-    fn replay_next(&self, cx: Context, out: &mut Vec<Action>) {
-        if let Some((_, signature, input)) = self.checks.front()
-            && let Some(build) = cx.chain.services().build(signature.build)
-        {
-            let (module, claim) = (build.module.digest, Some(signature.bug));
-            out.push(Action::Replay { job: Job::Restoration, module, input: input.clone(), claim });
-        }
-    }
-
-    pub fn on_replayed(
-        &mut self,
-        cx: Context,
-        bugs: Option<&[BugId]>,
-        identity: &SecretKey,
-        out: &mut Vec<Action>,
-    ) {
-        if let Some((from, signature, input)) = self.checks.pop_front()
-            && bugs.is_some_and(|bugs| bugs.contains(&signature.bug))
-        {
-            let report = Statement::Report { signature, input: Digest::of_bytes(&input) };
-            let seal = identity.seal(cx.chain.fleet().id(), &report);
-            out.push(Action::send([from], Message::Report { signature, seal }));
-        }
-        self.replay_next(cx, out);
-    }
-}
-
 /// Whether a report that `host` makes now passes [`Candidate::backs_the_log`].
-fn may_witness(cx: Context, host: HostId, signature: Signature) -> bool {
+pub(crate) fn may_witness(cx: Context, host: HostId, signature: Signature) -> bool {
     let SignatureState::Ordered(index) = cx.chain.signature_state(signature) else { return false };
     let fleet = cx.chain.fleet();
     !cx.chain.certifiers(index).contains(&host)

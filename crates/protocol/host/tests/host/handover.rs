@@ -26,9 +26,22 @@ fn a_report_counts_again_once_its_witness_has_left_its_seat() {
         Time::ZERO,
         Input::Detected { request_id: RequestId(1), detection, trimmed: None, took: Time::ZERO },
     );
-    // Nobody answers, so the submitter asks every ordinary host in turn.
+    // The members let it recruit, and of all the hosts that it asks only one is willing.
     let now = Time::from_millis(200);
-    (1..=200).for_each(|ms| drop(step(&mut host, Time::from_millis(ms), Input::Tick)));
+    for at in (1..=200).map(Time::from_millis) {
+        for action in step(&mut host, at, Input::Tick) {
+            let Action::Send { to, message: Message::Intake(message) } = action else { continue };
+            let (from, answer) = match message {
+                intake::Message::Claim(_) => (to, intake::Message::Recruit(signature(1))),
+                intake::Message::Ask(it) => (vec![witness], intake::Message::Willing(it)),
+                _ => continue,
+            };
+            for from in from {
+                let message = Message::Intake(answer.clone());
+                step(&mut host, at, Input::Message { from, message });
+            }
+        }
+    }
 
     step(&mut host, now, first_blocks(witness, blocks[..2].to_vec()));
     let report = Statement::Report { signature: signature(1), input: Digest::of_bytes(&input) };

@@ -163,7 +163,7 @@ fn one_true_bug_does_not_keep_a_witness_replaying_for_ever() {
 
 #[test]
 fn members_who_always_want_the_input_get_it_at_a_bounded_rate() {
-    use intake::Message::{Candidate, Check, Offer, Report, Want};
+    use intake::Message::{Candidate, Check, Claim, Offer, Report, Want};
     let (chain, input) = (genesis_chain(), bytes::Bytes::from(vec![0; 4 << 20]));
     let (digest, mut host) =
         (Digest::of_bytes(&input), start(genesis_chain(), ordinary::<1>()[0], Epoch(0)));
@@ -190,7 +190,8 @@ fn members_who_always_want_the_input_get_it_at_a_bounded_rate() {
             sent += if matches!(message, Candidate(_)) { to.len() * input.len() } else { 0 };
             for from in to {
                 let answer = match message {
-                    Offer(signature) if chain.committee().has(from) => Want(signature),
+                    Claim(claim) => Want(claim.signature),
+                    Offer(signature) => Want(signature),
                     Check { signature, .. } => {
                         let report = Statement::Report { signature, input: digest };
                         Report { signature, seal: identity(from).seal(chain.fleet().id(), &report) }
@@ -237,4 +238,31 @@ fn a_traitors_ballots_cost_one_head_for_each_new_vote_and_one_more() {
     assert_eq!(cost(8, &[vote]), 0, "the same seal beside other batches");
     assert_eq!(cost(12, &[forged; 4]), 2, "one head, and the false seal");
     assert_eq!(cost(16, &[forged; 4]), 0, "a forger is not heard again");
+}
+
+#[test]
+fn a_blocked_exploit_does_not_keep_a_witness_of_lost_evidence_replaying() {
+    let ([me, liar], mut chain) = (ordinary(), genesis_chain());
+    certify(&mut chain, &[Entry::Signature(signature(1))]);
+    let (mut host, mut now, mut replays) = (start(chain, me, Epoch(0)), Time::ZERO, 0);
+    // Each replay takes 10 ms, and the liar asks again as soon as it can.
+    for _ in 0..500 {
+        let check = cordon_host::restoration::Message::Check {
+            signature: signature(1),
+            input: vec![1].into(),
+        };
+        let actions = step(
+            &mut host,
+            now,
+            Input::Message { from: liar, message: Message::Restoration(check) },
+        );
+        now += Time::from_millis(10);
+        for action in actions {
+            if let Action::Replay { job, .. } = action {
+                replays += 1;
+                step(&mut host, now, Input::Replayed { job, bugs: Some(vec![signature(1).bug]) });
+            }
+        }
+    }
+    assert!((10..=51).contains(&replays), "{replays} replays in 5 s");
 }

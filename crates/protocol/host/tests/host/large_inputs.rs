@@ -28,7 +28,7 @@ fn every_message_refuses_an_input_that_is_too_large_to_report() {
     }
 }
 
-/// A host adopts a peer's input, and then detects the same bug itself. Each input is given as its
+/// A host replays a peer's input as an aggregator, and then detects the same bug itself. Each input is given as its
 /// size and the milliseconds of its replay. Returns the size of the input that witnesses are sent.
 fn submitted_size(adopted: (usize, u64), own: (usize, u64)) -> usize {
     let [me, peer] = ordinary();
@@ -42,7 +42,6 @@ fn submitted_size(adopted: (usize, u64), own: (usize, u64)) -> usize {
             step(&mut host, now, Input::Replayed { job, bugs: Some(bugs.clone()) });
         }
     }
-    assert!(host.is_submitting());
 
     let detection =
         Detection { build: BuildId(0), bugs, input: vec![1; own.0].into(), has_reads: false };
@@ -70,8 +69,8 @@ fn submitted_size(adopted: (usize, u64), own: (usize, u64)) -> usize {
 }
 
 #[test]
-fn a_hosts_own_detection_replaces_an_adopted_input_that_is_larger_or_slower() {
+fn a_host_submits_its_own_input_whatever_a_peer_has_handed_it() {
     assert_eq!(submitted_size((4 << 20, 1), (4, 1)), 4);
     assert_eq!(submitted_size((4, 100), (8, 1)), 8);
-    assert_eq!(submitted_size((4, 1), (4 << 20, 1)), 4);
+    assert_eq!(submitted_size((4, 1), (4 << 20, 1)), 4 << 20);
 }

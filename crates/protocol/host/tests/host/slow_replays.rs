@@ -24,30 +24,35 @@ fn submitter(took: Time) -> (Host, Vec<HostId>, Vec<Action>) {
     (host, aggregators, actions)
 }
 
-/// When a submitter that nobody answers sends its first two waves of requests to witnesses.
-fn waves(took: Time) -> Vec<Time> {
+/// When a submitter that nobody answers sends its first claim, and how many it sends in ten seconds.
+fn claims(took: Time) -> (Time, usize) {
     let (mut host, _, mut actions) = submitter(took);
-    let (mut now, mut waves) = (Time::ZERO, Vec::new());
-    let is_wave = |action: &Action| {
-        matches!(
-            action,
-            Action::Send { message: Message::Intake(intake::Message::Check { .. }), .. }
-        )
-    };
-    while waves.len() < 2 {
-        waves.extend(actions.iter().any(is_wave).then_some(now));
+    let (mut now, mut claims) = (Time::ZERO, Vec::new());
+    while now < Time::from_secs(10) {
+        for action in &actions {
+            match action {
+                Action::Send { message: Message::Intake(intake::Message::Claim(_)), .. } => {
+                    claims.push(now)
+                }
+                Action::Send { message: Message::Intake(message), .. } => {
+                    assert!(matches!(message, intake::Message::Offer(_)), "{message:?}")
+                }
+                _ => {}
+            }
+        }
         now = now.max(host.next_tick());
         actions = step(&mut host, now, Input::Tick);
     }
-    waves
+    (claims[0], claims.len())
 }
 
 #[test]
-fn only_a_slow_replay_makes_a_submitter_wait_and_not_for_long() {
+fn silence_asks_for_no_replay_and_a_slow_replay_never_puts_a_claim_past_the_deadline() {
     let ms = Time::from_millis;
-    assert_eq!(waves(Time::ZERO), [ms(40), ms(55)]);
-    assert_eq!(waves(ms(10)), [ms(100), ms(145)]);
-    assert_eq!(waves(ms(5000)), [ms(540), ms(805)]);
+    for (took, first) in [(0, 170), (10, 200), (100, 420), (5000, 170)] {
+        let (at, count) = claims(ms(took));
+        assert!(at <= ms(first) && at >= ms(170) && count <= 32, "{took} ms: {at:?}, {count}");
+    }
 }
 
 #[test]
@@ -57,8 +62,8 @@ fn a_late_reply_from_the_aggregators_starts_no_fresh_hold() {
         let message = Message::Intake(intake::Message::Adopted(signature(1)));
         step(&mut host, Time::from_millis(450), Input::Message { from, message });
     }
-    let offers = |action: &Action| matches!(action, Action::Send { to, message: Message::Intake(intake::Message::Offer(_)) } if to.len() == 4);
-    assert!(step(&mut host, Time::from_millis(500), Input::Tick).iter().any(offers));
+    let claims = |action: &Action| matches!(action, Action::Send { to, message: Message::Intake(intake::Message::Claim(_)) } if to.len() == 4);
+    assert!(step(&mut host, Time::from_millis(500), Input::Tick).iter().any(claims));
 }
 
 #[test]

@@ -91,14 +91,14 @@ fn a_copy_beside_the_keys_is_not_replayed_again_after_an_upgrade() {
     assert_eq!([true, false].map(is_replayed), [true, false]);
 }
 
-/// A liar can hand a host an exploit that the new build withstands, before the host detects one that it does not.
+/// A host can be handed an exploit that the new build withstands, before it detects one that it does not.
 #[test]
 fn an_upgrade_replays_a_hosts_own_input_though_it_was_submitting_a_peers() {
-    let [me, liar] = ordinary();
+    let ([me], from) = (ordinary(), HostId::of_operator(0));
     let (mut host, now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);
     let (bugs, input) = (vec![signature(1).bug], vec![9].into());
     let message = Message::Intake(intake::Message::Handoff { signature: signature(1), input });
-    for action in step(&mut host, now, Input::Message { from: liar, message }) {
+    for action in step(&mut host, now, Input::Message { from, message }) {
         if let Action::Replay { job, .. } = action {
             step(&mut host, now, Input::Replayed { job, bugs: Some(bugs.clone()) });
         }

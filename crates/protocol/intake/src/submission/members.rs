@@ -1,82 +1,143 @@
-//! A submission's last step: give the candidate to the members, and keep checking that they have it.
+//! A submission's last step: give the candidate to the members, or tell them that it has none.
 //!
-//! Only a fresh candidate is sent to the members unasked. Later attempts send an offer, and the input
+//! Only a fresh candidate is sent to the members unasked. Later attempts send a claim, and the input
 //! follows only for members that want it. However long a partition lasts, each attempt then costs
 //! one small packet for each member.
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{Candidate, Context, HostId};
+use cordon_ledger::{Candidate, Context, HostId, SecretKey, Statement, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::{State, Submission};
-use crate::config::{BACKOFF_MAX, BACKOFF_STEP, BACKOFF_WITHOUT_CANDIDATE_MAX, member_wait};
-use crate::message::Message;
+use super::Submission;
+use crate::config::{BACKOFF_IN_STORM, BACKOFF_MAX, BACKOFF_MIN, member_wait};
+use crate::message::{Claim, Message};
 use crate::output::Output;
 
-impl Submission {
-    pub(super) fn submit_to_members(
-        &mut self,
-        cx: Context,
-        candidate: Candidate,
-        out: &mut Vec<Output>,
-    ) {
-        self.attempts = 0;
-        self.ask_members(cx, Message::Candidate(candidate), out);
+#[derive(Default)]
+pub(super) struct Members {
+    /// When the next claim is due. A submission always has one ahead of it.
+    pub due: Time,
+    /// How often the members have been asked since they were last sent a fresh candidate.
+    attempts: u32,
+    /// Whether the members have dropped the candidate, so that it is due to be sent again.
+    is_dropped: bool,
+    /// Whether the last claim may still bring a leave to recruit.
+    seeks_leave: bool,
+    /// The members that have given each answer to the last attempt.
+    wanting: BTreeSet<HostId>,
+    adopting: BTreeSet<HostId>,
+    lacking: BTreeSet<HostId>,
+}
+
+impl Members {
+    pub fn has_been_asked(&self) -> bool {
+        self.attempts > 0
     }
 
-    pub(super) fn offer_to_members(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.ask_members(cx, Message::Offer(self.signature), out);
-    }
-
-    fn ask_members(&mut self, cx: Context, message: Message, out: &mut Vec<Output>) {
-        self.wanting.clear();
+    pub fn stand_by(&mut self, until: Time) {
+        (self.due, self.seeks_leave, self.is_dropped) = (until, false, false);
         self.adopting.clear();
-        self.attempts += 1;
-        let wait = member_wait(cx.chain.fleet().genesis().round_trip) + self.replay_allowance;
-        self.enter(State::AskingMembers, cx.now + wait);
-        out.push(Output::Send(cx.chain.committee().hosts().collect(), message));
     }
 
-    pub(super) fn on_member_wants(&mut self, cx: Context, from: HostId, out: &mut Vec<Output>) {
-        if !self.wanting.insert(from) {
-            return;
-        }
-        if let Some(candidate) = self.reports.candidate(cx) {
-            out.push(Output::reply(from, Message::Candidate(candidate)));
-        } else if members_among(cx, &self.wanting) == cx.chain.committee().weak_quorum() {
-            // At least one correct member lacks the candidate, so the timeout need not be awaited.
-            self.gather_reports(cx, out);
-        }
+    pub fn start_over(&mut self, now: Time) {
+        *self = Self { due: now, is_dropped: true, ..Self::default() };
+    }
+}
+
+impl Submission {
+    /// The first retry does not back off, so that lost packets do not cost the deadline.
+    pub(super) fn submit(&mut self, cx: Context, candidate: Candidate, out: &mut Vec<Output>) {
+        self.witnesses.stop();
+        self.members.attempts = 0;
+        self.ask_members(cx, Message::Candidate(candidate), Time::ZERO, out);
+    }
+
+    fn ask_members(&mut self, cx: Context, message: Message, pause: Time, out: &mut Vec<Output>) {
+        let wait = member_wait(cx.chain.fleet().genesis().round_trip) + self.replay_allowance;
+        self.members = Members {
+            due: cx.now + wait + pause,
+            attempts: self.members.attempts.saturating_add(1),
+            seeks_leave: matches!(message, Message::Claim(claim) if !claim.has_candidate),
+            ..Members::default()
+        };
+        out.push(Output::Send(cx.chain.committee().hosts().collect(), message));
     }
 
     pub(super) fn on_members_timeout(
         &mut self,
         cx: Context,
+        identity: &SecretKey,
         rng: &mut StdRng,
         out: &mut Vec<Output>,
     ) {
-        let is_wanted = members_among(cx, &self.wanting) > 0;
         // Any f+1 members include a correct one, from which the other members can fetch the candidate.
-        let is_adopted = members_among(cx, &self.adopting) >= cx.chain.committee().weak_quorum();
-        let has_candidate = self.reports.candidate(cx).is_some();
-        if is_adopted && cx.is_confirmed(self.signature) {
-            self.on_confirmed(cx, rng);
-        } else if !is_adopted && !has_candidate && is_wanted {
-            self.gather_reports(cx, out);
-        } else if !is_adopted && has_candidate && self.attempts == 1 {
-            // The first retry does not back off, so that lost packets do not cost the deadline.
-            self.offer_to_members(cx, out);
-        } else {
-            let longest = if has_candidate { BACKOFF_MAX } else { BACKOFF_WITHOUT_CANDIDATE_MAX };
-            let backoff = (BACKOFF_STEP * self.attempts).min(longest);
-            self.enter(State::StandingBy, cx.now + backoff.mul_f32(rng.random_range(0.5..1.0)));
+        let is_adopted = are_enough(cx, &self.members.adopting);
+        let doubled = (BACKOFF_MIN * (1 << self.members.attempts.min(8))).min(BACKOFF_MAX);
+        let longest = if self.is_in_storm { BACKOFF_IN_STORM } else { doubled };
+        let pause = longest.mul_f32(rng.random_range(0.5..1.0));
+        match self.reports.candidate(cx) {
+            _ if is_adopted && cx.is_confirmed(self.signature) => self.on_confirmed(cx, rng),
+            Some(_) if is_adopted => self.members.stand_by(cx.now + pause),
+            Some(candidate) if self.members.is_dropped => self.submit(cx, candidate, out),
+            candidate => {
+                let signature = self.signature;
+                let claim = Claim {
+                    signature,
+                    seal: identity.seal(cx.chain.fleet().id(), &Statement::detection(signature)),
+                    input_bytes: self.input().len().try_into().unwrap_or(u32::MAX),
+                    has_candidate: candidate.is_some(),
+                };
+                if self.members.attempts == 0 && !self.aggregators.is_settled && !self.is_in_storm {
+                    out.push(Output::WentAhead);
+                }
+                self.ask_members(cx, Message::Claim(claim), pause, out);
+            }
+        }
+    }
+
+    /// A member is answered once for each attempt, so a traitor cannot have the input sent at will.
+    pub(super) fn on_member_wants(&mut self, cx: Context, from: HostId, out: &mut Vec<Output>) {
+        if self.members.has_been_asked() && self.members.wanting.insert(from) {
+            let (signature, input) = (self.signature, self.input().clone());
+            let candidate = self.reports.candidate(cx).map(Message::Candidate);
+            out.push(Output::reply(
+                from,
+                candidate.unwrap_or(Message::Handoff { signature, input }),
+            ));
+        }
+    }
+
+    pub(super) fn on_member_adopted(&mut self, cx: Context, from: HostId) {
+        if self.members.adopting.insert(from) && are_enough(cx, &self.members.adopting) {
+            self.witnesses.stop();
+            self.members.seeks_leave = false;
+        }
+    }
+
+    /// A leave needs f+1 members, so that traitors cannot set a storm's detectors to work.
+    pub(super) fn on_member_lacks_reports(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        out: &mut Vec<Output>,
+    ) {
+        self.members.lacking.insert(from);
+        if self.members.seeks_leave && are_enough(cx, &self.members.lacking) {
+            self.members.seeks_leave = false;
+            if self.is_in_storm {
+                // There is no storm after all, so the long pause does not apply.
+                self.members.due =
+                    self.members.due.min(cx.now + BACKOFF_MIN + self.replay_allowance);
+            }
+            self.recruit(cx, out);
         }
     }
 }
 
-/// Counts only the current committee, since a handover may have come after the answers.
-fn members_among(cx: Context, hosts: &BTreeSet<HostId>) -> usize {
-    hosts.iter().filter(|&&host| cx.chain.committee().has(host)).count()
+/// Whether `hosts` include a correct member. A handover may have come after their answers.
+fn are_enough(cx: Context, hosts: &BTreeSet<HostId>) -> bool {
+    let committee = cx.chain.committee();
+    hosts.iter().filter(|&&host| committee.has(host)).count() >= committee.weak_quorum()
 }

@@ -36,8 +36,20 @@ impl Reports {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.seals.len()
+    /// How many more reports a candidate needs. It is never 0, since some may turn out not to count.
+    pub fn missing(&self, cx: Context) -> usize {
+        let committee = cx.chain.committee();
+        let held = self.seals.keys().filter(|&&host| !committee.has(host)).count();
+        committee.weak_quorum().saturating_sub(held).max(1)
+    }
+
+    /// Whether any witness has reported.
+    pub fn has_witnesses(&self) -> bool {
+        self.seals.len() > 1
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        !self.inherited.is_empty()
     }
 
     pub fn has(&self, host: HostId) -> bool {
@@ -50,7 +62,6 @@ impl Reports {
     }
 
     pub fn inherit(&mut self, reports: Vec<Report>) {
-        reports.iter().for_each(|report| self.add(report.host, report.seal));
         self.inherited = reports;
     }
 
@@ -89,6 +100,9 @@ impl Reports {
                 cx.chain.verify(&[SealClaim { key: record.identity(), digest: self.digest, seal }])
             })
         });
-        self.inherited.retain(|report| self.seals.get(&report.host) == Some(&report.seal));
+        let (input, reports) = (self.input.clone(), self.inherited.clone());
+        if !(Candidate { signature: self.signature, input, reports }).is_sealed(cx.chain) {
+            self.inherited.clear();
+        }
     }
 }

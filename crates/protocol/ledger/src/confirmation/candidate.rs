@@ -12,6 +12,14 @@ use crate::{
     Statement,
 };
 
+impl Statement<'_> {
+    /// A host's report that an input of its own trips the signature's bug. It names no input, so a member can
+    /// add up the reports of hosts that caught different variants.
+    pub fn detection(signature: Signature) -> Self {
+        Self::Report { signature, input: Digest::default() }
+    }
+}
+
 /// One host's seal over [`Statement::Report`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -19,7 +27,8 @@ pub struct Report {
     pub seal: Seal,
 }
 
-/// A captured input, with the reports of f+1 hosts that it trips the signature's bug.
+/// A captured input, with the reports of f+1 hosts that it trips the signature's bug. Either all of them
+/// name this input, or each is a [`Statement::detection`].
 ///
 /// The input is never printed, because it is a working exploit and may hold a customer's data.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, derive_more::Debug)]
@@ -62,23 +71,30 @@ impl Candidate {
         self.has_reports(chain)
             && (is_outside(chain.certifiers(index))
                 || chain.outgoing_at(index).is_none_or(is_outside))
-            && self.were_sealed_at(chain, index, &self.reports)
+            && self.was_sealed_at(chain, index)
     }
 
     /// Whether each report was sealed by the enrolled host that it names.
     pub fn is_sealed(&self, chain: &Chain) -> bool {
-        self.are_sealed(chain, &self.reports)
+        self.was_sealed_at(chain, chain.last().0.next())
     }
 
-    /// As [`Candidate::is_sealed`], for some of its reports.
+    /// Whether these reports were sealed by the hosts that they name, and for this very input.
     pub fn are_sealed(&self, chain: &Chain, reports: &[Report]) -> bool {
-        self.were_sealed_at(chain, chain.last().0.next(), reports)
+        let input = Digest::of_bytes(&self.input);
+        let statement = Statement::Report { signature: self.signature, input };
+        Self::seal(chain, chain.last().0.next(), reports, &statement)
     }
 
-    fn were_sealed_at(&self, chain: &Chain, index: LogIndex, reports: &[Report]) -> bool {
-        let input = Digest::of_bytes(&self.input);
-        let digest =
-            Statement::Report { signature: self.signature, input }.digest(chain.fleet().id());
+    fn was_sealed_at(&self, chain: &Chain, index: LogIndex) -> bool {
+        let (signature, input) = (self.signature, Digest::of_bytes(&self.input));
+        let statements = [Statement::Report { signature, input }, Statement::detection(signature)];
+        statements.iter().any(|statement| Self::seal(chain, index, &self.reports, statement))
+    }
+
+    /// Whether all the `reports` seal `statement`, with the keys that their hosts had at `index`.
+    fn seal(chain: &Chain, index: LogIndex, reports: &[Report], statement: &Statement) -> bool {
+        let digest = statement.digest(chain.fleet().id());
         let claim = |report: &Report| {
             let key = chain.fleet().identity_at(report.host, index)?;
             Some(SealClaim { key, digest, seal: report.seal })

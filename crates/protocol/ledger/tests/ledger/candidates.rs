@@ -41,6 +41,21 @@ fn reports_attest_to_one_input_and_one_signature() {
 }
 
 #[test]
+fn reports_that_name_no_input_back_any_input_but_only_their_signature_and_do_not_mix() {
+    let chain = chain(4, 1, 20, 0);
+    let (mut added_up, statement) =
+        (candidate(&chain, &[1, 3]), Statement::detection(signature(1)));
+    for (nth, is_backed) in [false, true].into_iter().enumerate() {
+        let report = &mut added_up.reports[nth];
+        report.seal = key(report.host).seal(chain.fleet().id(), &statement);
+        assert_eq!(added_up.is_sealed(&chain), is_backed);
+    }
+    assert!(!added_up.are_sealed(&chain, &added_up.reports), "they endorse no input");
+    assert!(Candidate { input: "other".into(), ..added_up.clone() }.is_sealed(&chain));
+    assert!(!Candidate { signature: signature(2), ..added_up }.is_sealed(&chain));
+}
+
+#[test]
 fn a_candidate_passes_only_a_replay_that_finds_its_own_bug() {
     let chain = chain(4, 1, 20, 0);
     let backed = || BackedCandidate::verify(candidate(&chain, &[1, 3]), &chain).unwrap();

@@ -73,6 +73,25 @@ fn large_false_candidates_that_take_seconds_to_replay_do_not_delay_a_small_one()
     assert!(took <= ms(200), "{took:?}");
 }
 
+/// Twenty liars keep sending inputs whose replays take 250 ms and give no verdict, with the best of reports.
+#[test]
+fn junk_on_which_members_abstain_is_charged_to_its_senders() {
+    let chain = genesis(600, HOUR);
+    let liars = Vec::from_iter(ordinary(&chain).skip(500).take(20));
+    let mut world = World::start(&chain, |host| !liars.contains(&host));
+    for (nth, &liar) in (0..800).zip(liars.iter().cycle()) {
+        let reporters = witnesses(&chain, liar).take(10).chain([liar]).collect();
+        let message = candidate(&chain, 2 + nth, input(ABSTAINS, 250, 1000), reporters);
+        let at = ms(5) * nth.into();
+        chain.committee().hosts().for_each(|to| world.send(liar, to, at, message.clone()));
+    }
+    world.run(ms(3000));
+    world.detect(world.ordinary()[0], input(1, 1, 1000));
+    let took = world.wait_until_confirmed(1, ms(3000));
+    assert!(took <= ms(400), "{took:?}");
+    assert!(world.hosts.values().all(|host| host.status().counts.bans == 0), "nobody is blamed");
+}
+
 /// The candidates of detectors that had to search for witnesses have the worst rank. A false candidate of
 /// a better rank comes every 100 ms, and after each one a member pauses.
 #[test]

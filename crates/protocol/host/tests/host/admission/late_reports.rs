@@ -36,16 +36,10 @@ fn late_reports_do_not_put_the_search_off_past_the_deadline() {
     assert!(took <= ms(1000), "network-30: three late reports made an outbreak late: {took:?}");
 }
 
-/// An open bug: see `testing/known-bugs/README.md`.
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "network-30: late reports made a costly outbreak late")]
-    fn late_reports_do_not_put_off_the_search_for_a_costly_input() {
-        assert!(with_late_reports(50, &[]) <= ms(1000), "the control, in which all are silent");
-        let took = with_late_reports(50, &[240, 470, 930]);
-        assert!(took <= ms(2000), "the control");
-        assert!(took <= ms(1000), "network-30: late reports made a costly outbreak late: {took:?}");
-    }
+#[test]
+fn late_reports_do_not_put_off_the_search_for_a_costly_input() {
+    assert!(with_late_reports(50, &[]) <= ms(1000), "the control, in which all are silent");
+    let took = with_late_reports(50, &[240, 470, 930]);
+    assert!(took <= ms(2000), "the control");
+    assert!(took <= ms(1000), "network-30: late reports made a costly outbreak late: {took:?}");
 }

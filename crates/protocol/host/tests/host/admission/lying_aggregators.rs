@@ -53,16 +53,10 @@ fn nor_do_they_by_timing_their_offers_and_answers() {
     }
 }
 
-/// An open bug: see `testing/known-bugs/README.md`.
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "network-10: four liars made a costly outbreak late")]
-    fn four_liars_in_its_datacenter_do_not_make_a_costly_outbreak_late() {
-        assert!(with_well_timed_offers(2, Some(Time::ZERO)) <= DEADLINE, "the control");
-        let took = with_well_timed_offers(4, Some(Time::ZERO));
-        assert!(took <= ms(2000), "the control");
-        assert!(took <= DEADLINE, "network-10: four liars made a costly outbreak late: {took:?}");
-    }
+#[test]
+fn four_liars_in_its_datacenter_do_not_make_a_costly_outbreak_late() {
+    assert!(with_well_timed_offers(2, Some(Time::ZERO)) <= DEADLINE, "the control");
+    let took = with_well_timed_offers(4, Some(Time::ZERO));
+    assert!(took <= ms(2000), "the control");
+    assert!(took <= DEADLINE, "network-10: four liars made a costly outbreak late: {took:?}");
 }

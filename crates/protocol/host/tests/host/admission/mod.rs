@@ -1,9 +1,11 @@
 //! Outbreaks are confirmed in time, whatever the hosts outside the committee do.
 
 mod backlogs;
+mod crowds_of_liars;
 mod junk;
 mod late_reports;
 mod lying_aggregators;
+mod overload;
 mod silence;
 mod storms;
 
@@ -14,12 +16,18 @@ use cordon_host::intake::{self, aggregators, witnesses};
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
-pub use silence::among_false_detectors;
 
 pub const DEADLINE: Time = ms(1000);
 
 fn ordinary(chain: &Chain) -> impl Iterator<Item = HostId> {
     chain.fleet().hosts().filter(|&host| !chain.committee().has(host))
+}
+
+/// The valid claim of `host` that it has detected bug 1.
+pub fn claim(chain: &Chain, host: HostId, input_bytes: u32, has_candidate: bool) -> Message {
+    let signature = signature(1);
+    let seal = key("identity", host, 0).seal(chain.fleet().id(), &Statement::detection(signature));
+    Intake(intake::Message::Claim(intake::Claim { signature, seal, input_bytes, has_candidate }))
 }
 
 /// A candidate with the reports of `reporters`.

@@ -132,8 +132,9 @@ pub fn among_false_detectors(posers: usize, spacing: usize) -> Time {
         _ => {}
     }));
     for liar in ordinary(&chain).step_by(spacing).take(posers) {
+        let claim = claim(&chain, liar, 1000, false);
         for to in chain.committee().hosts() {
-            world.send(liar, to, Time::ZERO, Intake(Offer(signature(1))));
+            world.send(liar, to, Time::ZERO, claim.clone());
         }
     }
     for (variant, &host) in detectors.iter().enumerate() {
@@ -148,25 +149,19 @@ fn liars_who_pose_as_detectors_do_not_make_an_outbreak_late() {
     assert!(among_false_detectors(100, 1) <= DEADLINE, "network-21: late among false detectors");
 }
 
-/// A batch of 128 inputs of 4 MiB would keep its sender's network busy for over four seconds.
+/// Sending 128 inputs of 4 MiB at once would keep a host's network busy for over four seconds.
 #[test]
-fn liars_who_pose_as_detectors_draw_a_large_input_only_a_batch_at_a_time() {
+fn liars_who_volunteer_draw_a_large_input_only_a_batch_at_a_time() {
     let chain = genesis(6000, HOUR);
     let correct = Vec::from_iter(ordinary(&chain).skip(200).step_by(540).take(11));
-    let posers = Vec::from_iter(ordinary(&chain).take(120));
     let mut world =
         World::start(&chain, |host| chain.committee().has(host) || correct.contains(&host));
-    for &liar in &posers {
-        for to in chain.committee().hosts() {
-            world.send(liar, to, Time::ZERO, Intake(Offer(signature(1))));
-        }
-    }
     let copies = std::rc::Rc::new(std::cell::Cell::new(0));
     let seen = copies.clone();
-    world.liars = Some(Box::new(move |_, liar, _, message| {
-        if matches!(message, Intake(intake::Message::Check { .. })) && posers.contains(&liar) {
-            seen.set(seen.get() + 1);
-        }
+    world.liars = Some(Box::new(move |world, liar, from, message| match message {
+        Intake(Ask(it)) => world.send(liar, from, Time::ZERO, Intake(Willing(it))),
+        Intake(intake::Message::Check { .. }) => seen.set(seen.get() + 1),
+        _ => {}
     }));
     world.detect(correct[0], input(1, 30, 4 << 20));
     world.wait(ms(10_000), |_| copies.get() >= 20);

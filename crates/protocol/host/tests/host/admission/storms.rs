@@ -51,18 +51,16 @@ fn a_search_hears_hosts_that_answer_slowly() {
     assert!(asks < 5000, "outside-23: a search that had been answered sent {asks} requests");
 }
 
+/// Slow witnesses cannot be told from liars who report late, so the members give leave to recruit.
 #[test]
-fn reports_that_trickle_in_from_one_busy_core_put_the_search_off() {
+fn reports_that_trickle_in_from_one_busy_core_draw_only_a_fixed_number_of_requests() {
     let mut world = World::start(&genesis(600, HOUR), |_| true);
     world.cores = vec![Time::ZERO];
     world.detect(world.ordinary()[0], input(1, 60, 1000));
     world.run(DEADLINE);
     assert!(world.sent["Report"] > 5, "the control");
-    assert_eq!(
-        world.sent.get("Ask"),
-        None,
-        "outside-23: busy witnesses were taken for silent ones"
-    );
+    let (asks, checks) = (world.sent["Ask"], world.sent["Check"]);
+    assert!(asks <= 170 && checks <= 34, "outside-23: {:?}", world.sent);
 }
 
 /// Each host is cut off with a backlog, which uses up its retries, and gets a tick only once in a `period`.

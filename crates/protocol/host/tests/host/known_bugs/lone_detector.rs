@@ -39,7 +39,6 @@ fn with_silent_first_waves(replay_ms: u16) -> Time {
 }
 
 #[test]
-#[should_panic(expected = "network-7: a lone detector of a costly exploit is late")]
 fn silent_first_waves_do_not_make_a_lone_detector_of_a_costly_exploit_late() {
     assert!(with_silent_first_waves(1) <= DEADLINE, "the control");
     let took = with_silent_first_waves(100);

@@ -23,6 +23,9 @@ pub fn signature(bug: u16) -> Signature {
     Signature { build: BuildId(0), bug: u128::from(bug).to_be_bytes() }
 }
 
+/// The replay of an input for this bug gives no verdict.
+pub const ABSTAINS: u16 = u16::MAX;
+
 /// An input that trips `bug`, or nothing if that is 0, in a replay of `replay_ms`.
 pub fn input(bug: u16, replay_ms: u16, bytes: usize) -> Bytes {
     [&bug.to_be_bytes()[..], &replay_ms.to_be_bytes(), &vec![0; bytes]].concat().into()
@@ -105,6 +108,9 @@ pub struct World {
     pub received: BTreeMap<HostId, usize>,
     /// How much longer each message from a member to an ordinary host takes, by its serial number.
     pub member_takes: fn(u64) -> Time,
+    /// How many replays hosts have run for their peers, and how many detections were answered as busy.
+    pub replays: usize,
+    pub busy_replies: usize,
     /// If there are any, all replays share these cores. Each is busy until the given time.
     pub cores: Vec<Time>,
     logs: BTreeMap<HostId, Vec<Block>>,
@@ -144,6 +150,8 @@ impl World {
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
             member_takes: |_| Time::ZERO,
+            replays: 0,
+            busy_replies: 0,
             cores: Vec::new(),
             logs,
             ticks,
@@ -310,8 +318,11 @@ impl World {
                 Action::Replay { job, input, .. } => {
                     let (bugs, takes) = replay(&input);
                     let takes = self.on_a_core(takes);
-                    self.post(me, takes, Input::Replayed { job, bugs: Some(bugs) });
+                    self.replays += 1;
+                    let bugs = (bugs != [signature(ABSTAINS).bug]).then_some(bugs);
+                    self.post(me, takes, Input::Replayed { job, bugs });
                 }
+                Action::Reply(_, Reply::Busy) => self.busy_replies += 1,
                 Action::CheckPage(page) => self.post(me, ms(10), Input::PageChecked(page.check())),
                 Action::Sync => self.post(me, ms(4), Input::Synced),
                 Action::MakeTermKey(epoch) => {
