@@ -63,6 +63,7 @@ The calm path takes five one-way trips to the members' replay, as before: `Offer
 - A second wave of witnesses looked like a harmless fixed budget. On shared cores reports trickle in, and it was most of the growth.
 - A detector synced its input only when it went ahead. One that is cut off now never goes ahead, and lost its input in a power cut. It now syncs at its first claim.
 - Former members sent their inherited candidates whole at a handover, 2.4 GB in all. They now claim, and each member asks one of them at a time.
+- A member believed the size in a claim. Liars could name 4 GB and put the next round off, or name 0 and always be cheapest. A smaller claim now brings the round forward, and one place in four ignores the price.
 
 ## What is left
 

@@ -191,7 +191,9 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
 }
 
 fn reporting() -> Conversation {
-    use intake::Message::{Adopted, Busy, Check, Claim, Handoff, Offer, Recruit, Report, Want};
+    use intake::Message::{
+        Adopted, Ask, Busy, Check, Claim, Handoff, Offer, Recruit, Report, Want, Willing,
+    };
     let Candidate { signature, input, .. } = candidate(3);
     let messages = [
         Offer(signature),
@@ -203,6 +205,8 @@ fn reporting() -> Conversation {
         Busy(signature),
         Claim(intake::Claim { signature, seal: SEAL, input_bytes: 4, has_candidate: false }),
         Recruit(signature),
+        Ask(signature),
+        Willing(signature),
     ];
     let from_two =
         |message| [0, 8].map(|host| (HostId(host), Message::Intake(Clone::clone(message))));

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use cordon_ledger::{Candidate, Context, HostId, Report, Seal, Signature, Statement, Time};
+use cordon_ledger::{
+    Candidate, Context, HostId, INPUT_BYTES_MAX, Report, Seal, Signature, Statement, Time,
+};
 use rand::RngExt;
 
 use crate::admission::Seated;
@@ -31,6 +33,7 @@ struct Claimant {
     awaits_leave: bool,
     /// Whether it has been asked for its input, and has not sent it.
     is_awaited: bool,
+    times_asked: u32,
 }
 
 #[derive(Default)]
@@ -123,7 +126,14 @@ impl Intake {
             return out.push(Output::reply(from, Message::Busy(signature)));
         }
         let is_vouched = self.claims.vouch_for(cx, signature);
-        let has_round = self.claims.due.contains_key(&signature);
+        let round_wait = member_wait(cx.chain.fleet().genesis().round_trip);
+        // A liar's word for the size of its input must not put off the turn of a smaller one.
+        let latest = cx.now + round_wait + transfer_time(input_bytes as usize);
+        let due = self.claims.due.get(&signature).copied();
+        if due.is_some_and(|due| latest < due) {
+            self.claims.plan_round(signature, latest);
+        }
+        let has_round = due.is_some();
         if is_last_report || ((is_vouched || is_inherited) && !has_round) {
             self.fetch(cx, signature, 1, out);
         }
@@ -137,8 +147,7 @@ impl Intake {
             // This may be the start of a storm, whose claims will soon be enough without witnesses.
             self.claims.claimants.entry((signature, from)).and_modify(|it| it.awaits_leave = true);
             if !has_round {
-                let wait = member_wait(cx.chain.fleet().genesis().round_trip);
-                self.claims.plan_round(signature, cx.now + wait);
+                self.claims.plan_round(signature, cx.now + round_wait);
             }
         }
     }
@@ -182,10 +191,16 @@ impl Intake {
                 && (is_vouched || claimant.has_candidate)
             {
                 let price = self.scheduler.price(cx.now, host, expected_cost(bytes as usize));
-                offers.push((price, self.rng.random::<u32>(), host, bytes as usize));
+                let bytes = INPUT_BYTES_MAX.min(bytes as usize);
+                offers.push((price, self.rng.random::<u32>(), claimant.times_asked, host, bytes));
             }
         }
         offers.sort_unstable();
+        // Liars can name any size, so the last place goes to a claimant that has been asked least, at any price.
+        let rest = (count.max(2) - 1)..offers.len();
+        if let Some(least) = rest.clone().min_by_key(|&nth| (offers[nth].2, offers[nth].1)) {
+            offers.swap(rest.start, least);
+        }
         offers.truncate(count);
         let Some(&(.., cheapest, bytes)) = offers.first() else { return };
         if self.scheduler.would_refuse(cx.now, cheapest, Origin::Fetched) {
@@ -193,10 +208,10 @@ impl Intake {
         }
         wait += transfer_time(bytes);
         for (.., host, bytes) in offers {
-            self.claims
-                .claimants
-                .entry((signature, host))
-                .and_modify(|it| (it.untried_bytes, it.is_awaited) = (None, true));
+            self.claims.claimants.entry((signature, host)).and_modify(|it| {
+                (it.untried_bytes, it.is_awaited) = (None, true);
+                it.times_asked = it.times_asked.saturating_add(1)
+            });
             // A claimant that never delivers thus goes behind those that have not been tried.
             self.scheduler.charge(cx.now, host, expected_cost(bytes));
             out.push(Output::reply(host, Message::Want(signature)));

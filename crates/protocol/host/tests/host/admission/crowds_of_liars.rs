@@ -47,6 +47,36 @@ fn hundreds_of_liars_who_pose_as_detectors_do_not_make_an_outbreak_late() {
     assert!(among_false_detectors(400, 14) <= DEADLINE, "network-21: late among false detectors");
 }
 
+/// Only the members and eleven detectors are correct. Every 100 ms, `posers` claim an input of `claimed_bytes`,
+/// which they never send.
+fn among_false_sizes(posers: usize, claimed_bytes: u32, true_bytes: usize) -> Time {
+    let chain = genesis(1200, HOUR);
+    let detectors = Vec::from_iter(ordinary(&chain).skip(200).step_by(90).take(11));
+    let mut world =
+        World::start(&chain, |host| chain.committee().has(host) || detectors.contains(&host));
+    for liar in ordinary(&chain).take(posers) {
+        let claim = claim(&chain, liar, claimed_bytes, false);
+        for (at, to) in (0..30).flat_map(|at| chain.committee().hosts().map(move |to| (at, to))) {
+            world.send(liar, to, ms(100 * at), claim.clone());
+        }
+    }
+    world.run(ms(100));
+    detectors.iter().for_each(|&host| world.detect(host, input(1, 1, true_bytes)));
+    world.wait_until_confirmed(1, ms(3000))
+}
+
+#[test]
+fn liars_who_claim_huge_inputs_do_not_put_off_a_true_one() {
+    let took = among_false_sizes(11, u32::MAX, 1000);
+    assert!(took <= DEADLINE, "{took:?}");
+}
+
+#[test]
+fn liars_who_claim_empty_inputs_do_not_crowd_out_a_large_one() {
+    let took = among_false_sizes(100, 0, 300_000);
+    assert!(took <= DEADLINE, "{took:?}");
+}
+
 /// An open bug: see `testing/known-bugs/README.md`.
 mod known_bugs {
     use super::*;
