@@ -71,7 +71,7 @@ impl Repair {
         self.unanswered.remove(at).map(|poll| poll.sent)
     }
 
-    /// The host has accepted a pulse. `helper` is the peer whose answer brought it, if the flood did not.
+    /// The host has accepted a recent pulse. `helper` is the peer whose answer brought it, if the flood did not.
     pub fn on_pulse(&mut self, helper: Option<HostId>) {
         (self.helper, self.is_members_turn) = (helper, false);
     }

@@ -125,9 +125,12 @@ impl Gossip {
         pulse: Pulse,
         out: &mut Vec<Output>,
     ) {
-        self.repair.on_pulse(from.filter(|from| self.answered.contains(from)));
-        self.answered.clear();
         self.pulses.accept(cx.now, arrived, pulse.clone());
+        // A liar with a store of old pulses could otherwise stay the helper, and get all of this host's polls.
+        if self.pulses.overdue_at().is_some_and(|overdue| cx.now < overdue) {
+            self.repair.on_pulse(from.filter(|from| self.answered.contains(from)));
+        }
+        self.answered.clear();
         let (overlay, after, senders) =
             (&self.overlay, self.pulses.next_slot(), self.pulses.senders());
         let near = &overlay.near()[..overlay.near().len().min(PULSE_NEIGHBOURS)];

@@ -20,6 +20,9 @@ pub(crate) struct FleetClock {
     /// The offset of this host's own date, which is all that the members have after a cold start.
     date: i128,
     lower: Option<i128>,
+    /// Whether the beats of 2f+1 members have set the lower bound. Until then it may come from a recorded pulse,
+    /// or from the traitors' beats, and so be far behind.
+    pub is_settled: bool,
     /// The upper bound as it was at time zero. It rises from there, to allow for drift.
     upper: Option<i128>,
     /// The upper bound that each member has given, in the host's current pass over the committee.
@@ -38,15 +41,24 @@ impl FleetClock {
 
     /// What a member tells others. Each new committee would lag the last by the time that a pulse takes,
     /// so the date may move the reading a little forward. That keeps a fleet with good clocks on the date.
+    /// Hosts take this reading as an upper bound, so it may fall far behind the date only on the word of
+    /// 2f+1 beats, or of f+1 answers to this host's own polls.
     pub fn read(&self, now: Time) -> u64 {
         let is_near = |lower: &i128| (0..CLOCK_TOLERANCE_MS).contains(&(self.date - lower));
-        let offset = self.lower.filter(|lower| !is_near(lower)).unwrap_or(self.date);
+        let offset = match self.lower {
+            Some(lower) if self.is_settled && !is_near(&lower) => lower,
+            lower => {
+                let date = self.upper(now).map_or(self.date, |upper| upper.min(self.date));
+                lower.map_or(date, |lower| lower.max(date))
+            }
+        };
         (millis(now) + offset).clamp(0, u64::MAX.into()) as u64
     }
 
-    /// Notes that a correct member's clock has shown at least `clock` by now.
+    /// Notes that a correct member's clock has shown at least `clock` by now. That time is rounded up, because
+    /// members that are under a millisecond apart would otherwise push each other's clocks forward in every slot.
     pub fn has_passed(&mut self, now: Time, clock: u64) {
-        self.lower = self.lower.max(Some(i128::from(clock) - millis(now)));
+        self.lower = self.lower.max(Some(i128::from(clock) - millis(now) - 1));
     }
 
     /// When a pulse with this clock would arrive by the fastest way so far.
@@ -102,4 +114,22 @@ fn drift(now: Time) -> i128 {
 
 fn time(millis: i128) -> Time {
     Time::from_millis(millis.clamp(0, u64::MAX.into()) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each host's milliseconds begin at other moments, and a datagram within a rack takes a tenth of one.
+    #[test]
+    fn members_do_not_push_each_others_clocks_forward() {
+        let mut clocks = [FleetClock::default(), FleetClock::default()];
+        let local = |member: usize, micros: u64| Time::from_micros(micros + 500 * member as u64);
+        for slot in 0..1000 {
+            let (from, sent) = (slot as usize % 2, 500_000 * slot + 500 * (slot % 2));
+            let clock = clocks[from].read(local(from, sent));
+            clocks[1 - from].has_passed(local(1 - from, sent + 100), clock);
+        }
+        assert_eq!(clocks[0].read(Time::from_secs(500)), 500_000);
+    }
 }

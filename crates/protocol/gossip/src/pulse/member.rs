@@ -71,6 +71,7 @@ impl Beats {
         if let Some(it) = heard.get(committee.weak_quorum() - 1) {
             clock.has_passed(it.at, it.beat.clock);
         }
+        clock.is_settled |= heard.len() >= committee.quorum();
     }
 
     /// Makes a pulse for a slot from `first` on, if there are enough beats. It uses only progress that this

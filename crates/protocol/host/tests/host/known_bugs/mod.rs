@@ -3,4 +3,5 @@
 
 mod kept_term_keys;
 mod lone_detector;
+mod withheld_news;
 pub mod world;
