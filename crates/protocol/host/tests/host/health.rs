@@ -293,7 +293,10 @@ fn a_host_whose_freshness_certificate_was_slow_is_isolated_only_until_its_polls_
     step(&mut host, now, Input::Tick);
     assert_eq!(host.not_ready_because(), Some(NotReady::Isolated));
     let mut running = (host, now);
-    answered(&mut running, 1, |_| Some(0));
+    polled(&mut running, 1, |_, at| {
+        let (clock, is_in_time) = (fleet_clock(at), at <= now + Time::from_millis(200));
+        is_in_time.then(|| (0, Some(clock), pulse(&genesis_chain(), clock, |_| Some(0))))
+    });
     assert_eq!(running.0.not_ready_because(), None);
 }
 

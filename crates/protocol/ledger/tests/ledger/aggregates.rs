@@ -150,3 +150,42 @@ fn a_certificate_of_twenty_signatures_fits_one_datagram() {
     assert!(encode(&plain).len() > 1200);
     assert!(encode(&Certificate::aggregate(confirmation, plain, &chain).unwrap()).len() <= 1164);
 }
+
+/// A traitor knows its own key, and may add a point of small order to that or to its R, or encode either oddly.
+#[test]
+fn the_single_the_batched_and_the_aggregate_check_agree_on_every_odd_seal() {
+    use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT as BASE, EIGHT_TORSION};
+    use sha2::{Digest as _, Sha512};
+    // Each is an encoding with the logarithm of its part in the large subgroup.
+    let mut points = Vec::new();
+    for (log, torsion) in [0u8, 7].into_iter().flat_map(|log| EIGHT_TORSION.map(|it| (log, it))) {
+        points.push(((BASE * Scalar::from(log) + torsion).compress().0, Scalar::from(log)));
+    }
+    // These have y = 1, or y from p - 1 to p + 2, with both signs. Some are not on the curve.
+    for sign in [0, 0x80] {
+        let mut one = [0; 32];
+        (one[0], one[31]) = (1, sign);
+        points.push((one, Scalar::ZERO));
+        for low in 0xec..=0xef {
+            let mut large = [0xff; 32];
+            (large[0], large[31]) = (low, 0x7f | sign);
+            points.push((large, Scalar::ZERO));
+        }
+    }
+    let (mut claims, mut verdicts) = (claims(), [0, 0]);
+    for (&(key, secret), &(r, nonce)) in
+        points.iter().flat_map(|a| [a; 26].into_iter().zip(&points))
+    {
+        let hashed = [r, key, claims[1].digest.0].concat();
+        let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::digest(hashed).into());
+        for error in [Scalar::ZERO, Scalar::ONE] {
+            let seal = Seal([r, (nonce + challenge * secret + error).to_bytes()]);
+            (claims[1].key, claims[1].seal) = (PublicKey(key), seal);
+            let single = Ed25519.verify(&claims[1..2]);
+            assert_eq!([Ed25519.verify(&claims), holds(&claims)], [single; 2], "{:?}", claims[1]);
+            verdicts[usize::from(single)] += 1;
+        }
+    }
+    // Twenty-four of the 26 encodings are of points, and only the seals with no error are valid.
+    assert_eq!(verdicts[1], 24 * 24);
+}
