@@ -29,3 +29,20 @@ machine is restored leaks the key.
 
 The audit has a second implementation on libsodium, which wrote `docs/aggregate-vector.txt` and checks each certificate that it sees on the wire. One author wrote both, and no cryptographer has reviewed the scheme's use here.
 The agent keeps the members' keys decompressed for plain seals, which saved 29% of a check. The aggregate's check does not use those yet.
+
+## A second reading
+
+An engineer who wrote none of it, and who is no cryptographer, compared the code with the published construction, from memory of the paper. No fault was found.
+
+| Question | Finding |
+|---|---|
+| Is it the paper's equation? | Yes. The sum is that of each scalar times its weight, and is checked against the weighted sum of R + hA, where h is Ed25519's own challenge. The weights come from BLAKE3, and the first is not fixed at one |
+| What does a weight bind? | Every key, digest and R, in order and with the lists' lengths, and then its own place. A change to any term draws all the weights again, so a forger cannot solve for one term at a time. Each try succeeds once in about 2^128 |
+| Are the hashes separated? | The seed and the weights each have a label of their own, and the challenge is SHA-512. The digest names the fleet, the kind of statement and the epoch |
+| Does a traitor's choice of key help? | Keys are never added up, so it cannot cancel another's. A key of small order, or a copy of another's key, gives away only the traitor's own seat |
+| Is the bitmap bound? | It picks the keys, and those are hashed. It must name exactly 2f+1 existing seats, and the number of Rs must match. Only a lone seal could be read in both forms, and that is never aggregated |
+| Do the three checks agree? | Yes, on 1,352 seals whose key and R have every part of small order, an encoding that is not canonical, or no point at all. See `the_single_the_batched_and_the_aggregate_check_agree_on_every_odd_seal`. All three refuse a scalar that is not canonical |
+| Is a certificate unique? | No. Anyone who has the seals can make both forms, as with any choice of signers before. Hosts compare only sequences |
+
+Two limits remain. The paper's proof for this variant is not tight, so its level of security rests on the usual assumption that no attack meets the proof's bound.
+The audit's libsodium refuses points of small order that hosts accept, so a traitor's odd seal would raise a false alarm there.

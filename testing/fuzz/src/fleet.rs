@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
 use cordon_agent::setup::{HostPublicKeys, Secret, sign_roster};
-use cordon_ledger::{Chain, Digest, Genesis, Module, Roster, SealClaim, Time, Verifier};
+use cordon_ledger::{
+    Aggregate, Chain, Digest, Genesis, Module, PublicKey, Roster, SealClaim, Time, Verifier,
+};
 
 pub const HOSTS: u8 = 10;
 pub const SEATS: u8 = 4;
@@ -58,6 +60,10 @@ impl Verifier for Credulous {
     fn verify(&self, claims: &[SealClaim]) -> bool {
         // No real seal ends with this byte, so an input can still make a seal fail.
         claims.iter().all(|claim| claim.seal.0[1][31] != 0xff)
+    }
+
+    fn verify_aggregate(&self, aggregate: &Aggregate, _: &[(PublicKey, Digest)]) -> bool {
+        aggregate.sum[31] != 0xff
     }
 }
 
