@@ -1,6 +1,8 @@
 # A server whose sidecar is killed gets no more signatures or revocations
 
-Open (sidecar-1). If someone sends SIGKILL to a server's sidecar, the server keeps the signatures that it has, and hears of no change. It lets a newly
+Ids: sidecar-1. Open.
+
+If someone sends SIGKILL to a server's sidecar, the server keeps the signatures that it has, and hears of no change. It lets a newly
 confirmed exploit through, and goes on blocking a revoked one, until it is restarted.
 
 The sidecar blocks every other signal, and has a session of its own. The agent logs `lost a server's sidecar`, and the server leaves `servers` in the status.
