@@ -22,7 +22,7 @@ We built only the last. The objections to the others are reasoning.
 | The server maps a file that the agent writes. This was the prototype's design, and our first plan | One store arms every server, and there is no further process | A server that starts with no file has nothing to map, and its workers cannot open one later. A new folder orphans the mapping, and nothing tells the server. Only a file's mode protects the table |
 | The same, and the server looks for a new file on each input | Finds a late agent | An idle server stays unknown. The folder must be open to every user, and a changed root still defeats it |
 | A thread in the server holds a socket | Finds a late agent, and works while idle | It does not survive a fork, so a daemon loses it. It loses its privileges with the server, and `closefrom` takes its socket |
-| **A sidecar, and two files in memory** | Meets every case above. The C code only reads and writes memory, and the rest is Rust | One more process for each server, and one more hop. If someone kills it with SIGKILL, the server keeps the signatures that it has, and gets no more |
+| **A sidecar, and two files in memory** | Meets every case above. The C code only reads and writes memory, and the rest is Rust | Two more processes for each server, with its standby, and one more hop |
 
 ## How it works
 
@@ -73,7 +73,7 @@ moments, ten of them with its data deleted. None of 1,738 attacks got through, a
 
 ## What is left
 
-- [A killed sidecar is not replaced](bug-killed-sidecar.md).
+- [A standby replaces a killed sidecar](bug-killed-sidecar.md), unless both are killed at once.
 - `blocked` counts faults and not requests, so one request can count several times.
 - The agent works out a service's whole table at each change. We have not timed that with thousands of signatures.
 - An attacker who can trip many unconfirmed faults can use up a server's budget for holds. Its next new fault then goes ahead at once, though it is still reported.

@@ -1,13 +1,24 @@
-# A server whose sidecar is killed gets no more signatures or revocations
+# A server whose sidecar was killed got no more signatures or revocations
 
-Ids: sidecar-1. Open.
+Ids: sidecar-1. Fixed. Ids: sidecar-2. Open.
 
-If someone sends SIGKILL to a server's sidecar, the server keeps the signatures that it has, and hears of no change. It lets a newly
-confirmed exploit through, and goes on blocking a revoked one, until it is restarted.
+**How it showed.** After SIGKILL to its sidecar, a server kept the signatures that it had. It let a newly confirmed exploit through, and went on blocking a revoked one, until it was restarted.
 
-The sidecar blocks every other signal, and has a session of its own. The agent logs `lost a server's sidecar`, and the server leaves `servers` in the status.
+**Cause.** The sidecar held the only writable mapping of the server's sealed table. Once a file is sealed, such a mapping can only be inherited.
 
-The sidecar holds the only writable mapping of the server's sealed table, so nothing else can take its place. A parent that keeps the mapping and forks a new
-sidecar would survive the death of one process, but not of both. It would also need the last table, which the child now keeps to itself. We have not built that.
+**Fix.** The sidecar forks an idle *standby*, and whichever of the two survives the other forks a new one. They share the last table, which a successor needs if its agent has lost its disk,
+and the counts that the agent has been told. The standby's name has no "cordon" in it, so killing all of Cordon by name spares it.
 
-The test is `known_bugs::a_killed_sidecar_is_replaced` in `crates/tools/cordon/tests/sidecar`. [Arming a running server](arming.md) explains the design.
+We built only that. The objections to the other options are reasoning.
+
+| Option | Against |
+|---|---|
+| A parent that restarts the sidecar | Nothing replaces the parent, so two kills, however far apart, bring the bug back |
+| No seal. The agent keeps the table's descriptor, and starts a new sidecar | That sidecar is in the agent's unit, and dies with it at the next ordinary restart. Any client of the socket could make the agent start processes |
+| The server notices, and starts a new sidecar | A worker that has dropped its privileges or changed its root cannot reach the agent, and seccomp may kill it for trying |
+| The server notices, and exits so that it is restarted | It loses whatever it keeps in memory |
+
+**Still open (sidecar-2).** If both get SIGKILL before either has forked again, nothing can write the table. They have the same command line, so one kill by pattern can do that.
+The agent logs `lost a server's sidecar`, and the server leaves `servers` in the status.
+
+The tests are `a_killed_sidecar_is_replaced_and_so_is_a_killed_standby` and `known_bugs` in `crates/tools/cordon/tests/sidecar`. [Arming a running server](arming.md) explains the design.

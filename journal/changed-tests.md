@@ -588,3 +588,8 @@ The mended `joined_is_enrolled` is this reader's own change. Another reader acce
 Four changes are this reader's own, and nobody else has read them. The simulator excuses a removed host's detections once more before it judges them, because `kept` now comes 4 s late.
 `dashboard.md` waits for the drill before it looks at the page. The audit's `verified` accepts any key that the log has given a reporter, and not only the roster's.
 `session_keeps_retired_build.py` failed its control on 388460d0 too, because the active build's copies in memory count as deleted files. It now allows as many as one build has, and fails if retired sessions are never ended.
+
+## A killed sidecar
+
+Unread. The expected failure `a_killed_sidecar_is_replaced` became a regression test that kills the sidecar six times, and checks a revocation and a new signature after each.
+It waits for the successor, where the old one looked once. The old check remains as an expected failure, for a kill of both the sidecar and its standby.

@@ -109,10 +109,15 @@ pub struct MailboxFile {
     pub transcripts: [SharedBytes<TRANSCRIPT_BYTES_MAX>; REPORTS],
 }
 
-/// Marks the two layouts, which hold nothing but atomic integers.
+/// The counts that the agent has been told already. Only the sidecar and its standby share this.
+#[repr(C)]
+pub struct ToldFile(pub [[AtomicU32; OUTCOMES]; TALLIES]);
+
+/// Marks the layouts, which hold nothing but atomic integers.
 pub trait Layout {}
 impl Layout for TableFile {}
 impl Layout for MailboxFile {}
+impl Layout for ToldFile {}
 
 pub struct Mapped<T>(MmapRaw, PhantomData<T>);
 

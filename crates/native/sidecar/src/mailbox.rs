@@ -14,39 +14,36 @@ use std::time::Duration;
 use bytes::Bytes;
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{Fault, TRANSCRIPT_BYTES_MAX};
-use rustix::fs::{FallocateFlags, SealFlags, fallocate, fcntl_add_seals};
+use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, memfd_create};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::layout::{FREE, MailboxFile, Mapped, OUTCOMES, PIDS, READY, REPORTS, TALLIES};
+use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, TALLIES, ToldFile};
 
 pub struct Mailbox {
     file: File,
     shared: Mapped<MailboxFile>,
-}
-
-/// The counts that the agent has been told already.
-pub struct Told(Vec<[u32; OUTCOMES]>);
-
-impl Default for Told {
-    fn default() -> Self {
-        Self(vec![[0; OUTCOMES]; TALLIES])
-    }
+    told: Mapped<ToldFile>,
 }
 
 impl Mailbox {
     pub fn new(file: File) -> io::Result<Self> {
         let shared = Mapped::new(&file)?;
         fcntl_add_seals(&file, SealFlags::SEAL)?;
-        Ok(Self { file, shared })
+        let told = Mapped::new(&memfd_create("cordon-told", MemfdFlags::ALLOW_SEALING)?.into())?;
+        Ok(Self { file, shared, told })
     }
 
     /// Waits until no process of the server is left. `cordon run` locked the server's own opening
     /// of the file, and the kernel keeps that lock until the last descriptor and mapping are gone.
     pub fn wait_for_server_to_end(&self) {
         while self.file.lock().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
+    }
+
+    pub fn has_server_ended(&self) -> bool {
+        self.file.try_lock().is_ok()
     }
 
     pub fn rings(&self) -> u32 {
@@ -85,15 +82,15 @@ impl Mailbox {
     }
 
     /// What has been counted since the last call. Whatever does not fit a message waits for the next.
-    pub fn new_counts(&self, told: &mut Told) -> Vec<Count> {
+    pub fn new_counts(&self) -> Vec<Count> {
         let mut counts = Vec::new();
-        let tallies = self.shared.tallies.iter().zip(&mut told.0);
+        let tallies = self.shared.tallies.iter().zip(&self.told.0);
         for (tally, told) in tallies.filter(|(tally, _)| tally.has_fault.load(SeqCst) != 0) {
             let Some(fault) = Fault::decode(&tally.fault.get()) else { continue };
             for (outcome, (count, told)) in tally.counts.iter().zip(told).enumerate() {
-                let times = count.load(SeqCst).wrapping_sub(*told);
+                let times = count.load(SeqCst).wrapping_sub(told.load(SeqCst));
                 if times > 0 && counts.len() < COUNTS_MAX {
-                    *told = told.wrapping_add(times);
+                    told.fetch_add(times, SeqCst);
                     let outcome = Outcome::from_repr(outcome).expect("there is a count for each");
                     counts.push(Count {
                         fault,

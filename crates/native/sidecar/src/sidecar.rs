@@ -1,11 +1,11 @@
 //! The sidecar's process. One thread listens to the agent, one tells the agent what the server has
-//! put in its mailbox, and one waits for the server to end.
+//! put in its mailbox, one waits for the server to end, and the first keeps a standby.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Barrier, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,9 +15,11 @@ use cordon_native::link::{self, Armed, Detect, FRAME_BYTES_MAX, Hello, ToAgent, 
 use nix::sys::signal::SigSet;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
+use crate::last_table::LastTable;
 use crate::layout::REPORTS;
-use crate::mailbox::{Mailbox, Told};
+use crate::mailbox::Mailbox;
 use crate::run::{Choice, Link};
+use crate::standby::{self, Predecessor, Role};
 use crate::table::TableWriter;
 
 /// How long a server's start waits for a stuck agent. It then starts with the table on the disk.
@@ -47,7 +49,7 @@ struct Shared {
     arguments: Sidecar,
     mailbox: Mailbox,
     state: Mutex<State>,
-    server_ended: OnceLock<Instant>,
+    last_table: LastTable,
 }
 
 struct State {
@@ -60,6 +62,8 @@ struct State {
 
 struct Connection {
     stream: Arc<UnixStream>,
+    /// The agent counts as linked once it has sent a message.
+    is_linked: bool,
     told: Option<Armed>,
     /// The slot of the report that the agent has yet to answer, and when it was sent.
     reporting: Option<(usize, Instant)>,
@@ -77,27 +81,25 @@ impl Sidecar {
         let table = saved.ok().and_then(|bytes| Table::decode(&bytes)).unwrap_or_default();
         let armed = Armed { pid: std::os::unix::process::parent_id(), ..Armed::default() };
         let state = Mutex::new(State { writer, table, chosen: false, armed, connection: None });
-        let shared = Shared { arguments: self, mailbox, state, server_ended: OnceLock::new() };
+        let shared = Shared { arguments: self, mailbox, state, last_table: LastTable::new()? };
         shared.publish(&mut shared.state());
-        let first = shared.meet_agent();
+        let mut first = shared.meet_agent();
 
         // Signals for the server's group or unit must not end the sidecar before the server.
         SigSet::all().thread_block()?;
-        rustix::thread::set_name(c"cordon-sidecar")?;
         nix::unistd::daemon(false, false)?;
-        thread::scope(|threads| {
-            threads.spawn(|| shared.follow_agent(first));
-            threads.spawn(|| {
-                shared.mailbox.wait_for_server_to_end();
-                shared.server_ended.get_or_init(Instant::now);
-                shared.mailbox.ring();
-                // The main thread may be stuck in a write to the agent.
-                thread::sleep(LINGER);
-                std::process::exit(0)
-            });
-            shared.serve_mailbox();
-            std::process::exit(0)
-        })
+        let shared: &'static Shared = Box::leak(Box::new(shared));
+        // Each later pass is made by a standby, in its own process.
+        loop {
+            shared.serve(&mut first).outlive();
+            if shared.mailbox.has_server_ended() {
+                std::process::exit(0);
+            }
+            shared.mailbox.set_linked(false);
+            if let Some(table) = shared.last_table.get() {
+                shared.state().table = table;
+            }
+        }
     }
 }
 
@@ -111,6 +113,56 @@ fn close_inherited_descriptors() {
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no thread panics")
+    }
+
+    /// Is the sidecar until the server has ended. It returns only in a new standby.
+    fn serve(&'static self, first: &mut Option<Arc<UnixStream>>) -> Predecessor {
+        let mut has_threads = false;
+        loop {
+            let mut state = self.state();
+            match standby::split() {
+                Role::Sidecar(standby) => {
+                    drop(state);
+                    if !std::mem::replace(&mut has_threads, true) {
+                        self.start_threads(first.take());
+                    }
+                    standby.outlive();
+                }
+                Role::Standby(predecessor) => {
+                    // The stream's other owners may be threads that this process lacks.
+                    if let Some(Connection { stream, .. }) = state.connection.take() {
+                        nix::unistd::close(stream.as_raw_fd()).ok();
+                        std::mem::forget(stream);
+                    }
+                    *first = None;
+                    return predecessor;
+                }
+            }
+        }
+    }
+
+    /// A thread takes locks as it starts, which a fork must not copy. So this waits until all have started.
+    fn start_threads(&'static self, first: Option<Arc<UnixStream>>) {
+        let jobs: [Box<dyn FnOnce() + Send>; 3] = [
+            Box::new(|| self.follow_agent(first)),
+            Box::new(|| self.serve_mailbox()),
+            Box::new(|| {
+                self.mailbox.wait_for_server_to_end();
+                self.mailbox.ring();
+                // The mailbox's thread may be stuck in a write to the agent.
+                thread::sleep(LINGER);
+            }),
+        ];
+        let started = Arc::new(Barrier::new(jobs.len() + 1));
+        for job in jobs {
+            let started = started.clone();
+            thread::spawn(move || {
+                started.wait();
+                job();
+                std::process::exit(0)
+            });
+        }
+        started.wait();
     }
 
     fn detect(&self) -> Detect {
@@ -127,6 +179,7 @@ impl Shared {
             choice => choice == Detect::Always,
         };
         state.armed.detector = is_wanted && state.table.tolerated.is_some();
+        self.last_table.set(&state.table).ok();
         state.armed.signatures = state.writer.publish(&state.table, state.armed.detector);
         self.mailbox.wake_held();
         self.mailbox.ring();
@@ -139,7 +192,7 @@ impl Shared {
             stream.set_read_timeout(Some(FIRST_TABLE_TIMEOUT))?;
             self.receive(&stream)?;
             // The agent's status thus has the server by the time that it listens.
-            let (_, news) = self.news(&mut Told::default(), &mut 0);
+            let (_, news) = self.news(&mut 0);
             news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;
             stream.set_read_timeout(None).map(|()| stream)
         });
@@ -160,6 +213,8 @@ impl Shared {
     }
 
     fn connect(&self) -> io::Result<Arc<UnixStream>> {
+        // The lock keeps a standby from being forked with a socket that it does not know to close.
+        let mut state = self.state();
         // A blocking socket would wait for ever if a stuck agent's backlog were full.
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let socket =
@@ -170,7 +225,14 @@ impl Shared {
         stream.set_nonblocking(false)?;
         let (service, program, detect) = (name.clone(), *program.as_bytes(), self.detect());
         stream.write_all(&link::frame(&Hello::V1 { service, program, detect }))?;
-        Ok(Arc::new(stream))
+        let connection = Connection {
+            stream: Arc::new(stream),
+            is_linked: false,
+            told: None,
+            reporting: None,
+            wants_transcript: false,
+        };
+        Ok(state.connection.insert(connection).stream.clone())
     }
 
     fn disconnect(&self) {
@@ -180,36 +242,30 @@ impl Shared {
         self.mailbox.set_linked(false);
     }
 
-    fn follow_agent(&self, mut stream: Option<Arc<UnixStream>>) {
+    fn follow_agent(&self, mut first: Option<Arc<UnixStream>>) {
         crate::wake_promptly();
         loop {
-            if let Some(stream) = stream {
+            if let Some(stream) = first.take().or_else(|| self.connect().ok()) {
                 while self.receive(&stream).is_ok() {}
                 self.disconnect();
             }
             thread::sleep(RECONNECT_EVERY);
-            stream = self.connect().ok();
         }
     }
 
-    /// Obeys one message. The agent counts as linked once it has sent one.
-    fn receive(&self, stream: &Arc<UnixStream>) -> io::Result<()> {
+    /// Obeys one message.
+    fn receive(&self, mut stream: &UnixStream) -> io::Result<()> {
         let mut length = [0; 4];
-        stream.as_ref().read_exact(&mut length)?;
+        stream.read_exact(&mut length)?;
         let mut body = vec![0; (u32::from_le_bytes(length) as usize).min(FRAME_BYTES_MAX)];
-        stream.as_ref().read_exact(&mut body)?;
+        stream.read_exact(&mut body)?;
         let message = link::parse(&body)?;
 
         let state = &mut *self.state();
-        let connection = state.connection.get_or_insert_with(|| {
+        let connection = state.connection.as_mut().expect("only this thread disconnects");
+        if !std::mem::replace(&mut connection.is_linked, true) {
             self.mailbox.set_linked(true);
-            Connection {
-                stream: stream.clone(),
-                told: None,
-                reporting: None,
-                wants_transcript: false,
-            }
-        });
+        }
         match message {
             ToSidecar::Table { table, chosen } => {
                 (state.table, state.chosen) = (table.after(&state.table), chosen);
@@ -235,12 +291,12 @@ impl Shared {
     ///
     /// A report keeps its slot until it is answered, so an agent that restarts is sent it again.
     fn serve_mailbox(&self) {
-        let (mut told, mut last_slot) = (Told::default(), 0);
+        let mut last_slot = 0;
         let mut unfinished_since = [None; REPORTS];
         loop {
-            let (rings, has_ended) = (self.mailbox.rings(), self.server_ended.get().is_some());
+            let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
             self.free_abandoned_slots(&mut unfinished_since);
-            let (stream, mut messages) = self.news(&mut told, &mut last_slot);
+            let (stream, mut messages) = self.news(&mut last_slot);
             let is_done = has_ended && !self.mailbox.has_report();
             messages.extend(is_done.then_some(ToAgent::Ended));
             if let Some(stream) = stream {
@@ -267,15 +323,12 @@ impl Shared {
     }
 
     /// What the agent has not been told. The mailbox is read without the lock, which arming needs.
-    fn news(
-        &self,
-        told: &mut Told,
-        last_slot: &mut usize,
-    ) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
+    fn news(&self, last_slot: &mut usize) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
         let mut messages = Vec::new();
         let mut state = self.state();
         state.armed.pid = self.mailbox.main_process(state.armed.pid);
-        let State { armed, connection: Some(connection), .. } = &mut *state else {
+        let State { armed, connection, .. } = &mut *state;
+        let Some(connection) = connection.as_mut().filter(|it| it.is_linked) else {
             return (None, messages);
         };
         if connection.told.replace(*armed) != Some(*armed) {
@@ -293,7 +346,7 @@ impl Shared {
         drop(state);
 
         messages.extend(wanted.map(|(slot, _)| ToAgent::Transcript(self.mailbox.transcript(slot))));
-        let counts = self.mailbox.new_counts(told);
+        let counts = self.mailbox.new_counts();
         messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
         (Some(stream), messages)
     }

@@ -109,7 +109,7 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: Uni
         && group.may_log()
     {
         let (service, pid) = (&group.service, armed.pid);
-        tracing::warn!(service, pid, %error, "lost a server's sidecar; if the server still runs, restart it");
+        tracing::warn!(service, pid, %error, "lost a server's sidecar; restart the server unless it is back in the status");
     }
 }
 

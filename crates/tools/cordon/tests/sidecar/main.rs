@@ -212,8 +212,7 @@ fn a_server_that_is_taken_over_cannot_change_its_table_or_send_more_than_the_lim
     let (_, transcript) = agent.report();
     assert_eq!(transcript.len(), TRANSCRIPT_BYTES_MAX);
     agent.send(&ToSidecar::Answer { submitted: false });
-    let counts = agent.wait_for(|it| if let ToAgent::Counts(it) = it { Some(it) } else { None });
-    assert_eq!(counts.len(), COUNTS_MAX);
+    assert_eq!(agent.counts().len(), COUNTS_MAX);
     agent.publish(&certified([name(1, 2), name(3, 4)]), false);
     assert_eq!(agent.armed().signatures, 2);
 }
@@ -229,29 +228,58 @@ fn run_becomes_only_a_program_that_it_can_protect() {
     }
 }
 
+#[test]
+fn a_killed_sidecar_is_replaced_and_so_is_a_killed_standby() {
+    let (host, mut table) = (Host::new(), certified([name(1, 2)]));
+    let (mut server, mut agent) = host.linked("", &table);
+    server.ask("worker");
+    let listener = host.listen();
+    for site in 2..8 {
+        let (old, new) = (write(site - 1, 2 * site - 2), write(site, 2 * site));
+        assert!(server.stops(old));
+        let counts = agent.counts();
+        assert_eq!((counts.len(), counts[0].fault), (1, old), "no fault is counted twice");
+        if site % 2 == 0 {
+            host.kill("table-standby");
+        }
+        host.kill("cordon-sidecar");
+        while agent.receive().is_some() {}
+
+        // The successor knows the last table, which an agent that has lost its disk does not.
+        agent = Agent::accept(&listener);
+        agent.publish(&Table { provisional: true, ..Table::default() }, false);
+        let armed = agent.armed();
+        assert_eq!((armed.pid, armed.signatures), (server.child.id(), 1));
+
+        table.revoked.append(&mut table.certified);
+        agent.publish(&table, false);
+        assert_eq!(agent.armed().signatures, 0);
+        assert!(!server.stops(old));
+        table.certified.insert(new.name);
+        agent.publish(&table, false);
+        assert_eq!(agent.armed().signatures, 1);
+    }
+    drop(server);
+    assert_eq!(std::iter::from_fn(|| agent.receive()).last(), Some(ToAgent::Ended));
+    host.wait_for_processes(BTreeMap::is_empty);
+}
+
 mod known_bugs {
     use super::*;
 
-    fn sidecars(host: &Host) -> Vec<String> {
-        let api = format!("\0{}\0", host.api().display());
-        let is_sidecar = |process: &fs::DirEntry| {
-            fs::read_to_string(process.path().join("cmdline")).is_ok_and(|it| it.contains(&api))
-        };
-        let processes = fs::read_dir("/proc").unwrap().flatten().filter(is_sidecar);
-        processes.map(|process| process.file_name().into_string().unwrap()).collect()
-    }
-
     #[test]
-    #[should_panic(expected = "sidecar-1: nothing links the server to its agent again")]
-    fn a_killed_sidecar_is_replaced() {
+    #[should_panic(expected = "sidecar-2: nothing links the server to its agent again")]
+    fn a_sidecar_that_is_killed_together_with_its_standby_is_replaced() {
         let host = Host::new();
         let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
-        let [killed] = &sidecars(&host)[..] else { panic!("a server has one sidecar") };
-        let kill = Command::new("sh").args(["-c", &format!("kill -KILL {killed}")]).status();
-        assert!(kill.unwrap().success());
+        let killed = host.pair();
+        for name in ["STOP", "KILL"] {
+            killed.keys().for_each(|id| rig::signal(name, id));
+        }
         while agent.receive().is_some() {}
         assert!(server.stops(write(1, 2)), "it keeps the signatures that it had");
-        let is_replaced = sidecars(&host).iter().any(|other| other != killed);
-        assert!(is_replaced, "sidecar-1: nothing links the server to its agent again");
+        let is_replaced =
+            host.wait_for_processes(|_| true).keys().any(|id| !killed.contains_key(id));
+        assert!(is_replaced, "sidecar-2: nothing links the server to its agent again");
     }
 }

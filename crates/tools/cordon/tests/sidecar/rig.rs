@@ -1,14 +1,15 @@
 //! A puppet under `cordon run`, and the agent's end of its sidecar's socket.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cordon_native::link::{self, Armed, Hello, ToAgent, ToSidecar};
+use cordon_native::link::{self, Armed, Count, Hello, ToAgent, ToSidecar};
 use cordon_native::{Fault, Table};
 use tempfile::TempDir;
 
@@ -32,6 +33,8 @@ fn puppet() -> &'static Path {
         program
     })
 }
+
+pub type Processes = BTreeMap<String, String>;
 
 pub struct Host(pub TempDir);
 
@@ -73,6 +76,36 @@ impl Host {
         agent.armed();
         (server, agent)
     }
+
+    /// Returns the ids and names of this host's sidecars and standbys, once they are as wanted.
+    pub fn wait_for_processes(&self, is_wanted: impl Fn(&Processes) -> bool) -> Processes {
+        let (api, since) = (format!("\0{}\0", self.api().display()), Instant::now());
+        let describe = |process: fs::DirEntry| {
+            let read = |file| fs::read_to_string(process.path().join(file)).ok();
+            read("cmdline").filter(|it| it.contains(&api))?;
+            Some((process.file_name().into_string().ok()?, read("comm")?.trim().to_owned()))
+        };
+        let list = || fs::read_dir("/proc").unwrap().flatten().filter_map(describe).collect();
+        let mut lists = std::iter::repeat_with(list).take_while(|_| since.elapsed() < PATIENCE);
+        lists.find(is_wanted).expect("the processes never were as wanted")
+    }
+
+    pub fn pair(&self) -> Processes {
+        let names = ["cordon-sidecar", "table-standby"];
+        self.wait_for_processes(|all| names.iter().all(|name| all.values().any(|it| it == name)))
+    }
+
+    /// Kills the sidecar or the standby, once there is one of each.
+    pub fn kill(&self, name: &str) {
+        let (id, _) = self.pair().into_iter().find(|(_, it)| it == name).unwrap();
+        signal("KILL", &id);
+        self.wait_for_processes(|all| !all.contains_key(&id));
+    }
+}
+
+pub fn signal(name: &str, id: &str) {
+    let kill = Command::new("sh").args(["-c", &format!("kill -{name} {id}")]).status();
+    assert!(kill.unwrap().success());
 }
 
 pub struct Server {
@@ -154,6 +187,10 @@ impl Agent {
 
     pub fn armed(&mut self) -> Armed {
         self.wait_for(|it| if let ToAgent::Armed(armed) = it { Some(armed) } else { None })
+    }
+
+    pub fn counts(&mut self) -> Vec<Count> {
+        self.wait_for(|it| if let ToAgent::Counts(counts) = it { Some(counts) } else { None })
     }
 
     pub fn report(&mut self) -> (Fault, Vec<u8>) {
