@@ -166,7 +166,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
-| replay-1 | [A raw request that faults only after a long wait replays as clean](bug-long-wait.md) |
+| replay-2 | [A raw request that faults only after many silent waits replays as clean](bug-silent-waits.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
@@ -342,6 +342,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-1 | [A struct that ended in bit-fields got a false signature](bug-bit-field-false-fault.md) |
 | sandbox-2 | [The C library gave other answers than glibc, and correct programs then faulted](bug-library-unlike-glibc.md) |
 | sandbox-3 | [A read that began just before its object could be of any length](bug-read-on-both-sides.md) |
+| replay-1 | [A raw request that faulted only after a long wait replayed as clean](bug-long-wait.md) |
 | sandbox-5, servers-3 | [Recursion that fits a native stack got a false signature](bug-legal-recursion.md) |
 | sandbox-6 | [Pointers and arguments that work on x86-64 Linux got false signatures](bug-native-pointers.md) |
 | sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](bug-endless-recursion-missed.md) |

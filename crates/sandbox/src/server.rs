@@ -95,7 +95,10 @@ impl Server {
 
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
         fits(request.len(), REQUEST_BYTES_MAX)?;
-        self.detect(&self.bundle().transcript_of(Bytes::copy_from_slice(request)))
+        let budget = self.budget(request.len(), Role::Witness);
+        let (transcript, verdict) =
+            self.sandbox.replay_raw(&Bytes::copy_from_slice(request), budget);
+        Ok(Outcome { transcript: Some(transcript.encode()), ..outcome(&available(verdict)?) })
     }
 
     fn detect(&self, transcript: &Transcript) -> Result<Outcome, Error> {
@@ -146,15 +149,15 @@ impl Server {
     }
 
     fn replay(&self, transcript: &Transcript, bytes: usize, role: Role) -> Result<Verdict, Error> {
+        available(self.sandbox.replay(transcript, self.budget(bytes, role)))
+    }
+
+    fn budget(&self, bytes: usize, role: Role) -> Duration {
         let bytes = bytes.min(self.max_request_bytes()) as u32;
         let budget = WITNESS_BUDGET + WITNESS_BUDGET_PER_BYTE * bytes;
-        let budget = match role {
+        match role {
             Role::Witness => budget,
             Role::Member => budget.mul_f64(MEMBER_BUDGET_FACTOR),
-        };
-        match self.sandbox.replay(transcript, budget) {
-            Verdict::Abstained(why @ Abstention::Unavailable) => Err(Error::engine(describe(why))),
-            verdict => Ok(verdict),
         }
     }
 
@@ -186,6 +189,13 @@ impl Server {
             object: variable.map(ToString::to_string).or_else(block),
             tolerated: false,
         }
+    }
+}
+
+fn available(verdict: Verdict) -> Result<Verdict, Error> {
+    match verdict {
+        Verdict::Abstained(why @ Abstention::Unavailable) => Err(Error::engine(describe(why))),
+        verdict => Ok(verdict),
     }
 }
 

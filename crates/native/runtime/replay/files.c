@@ -148,7 +148,9 @@ static long answer_statfs(const struct call *call) {
 
 static long answer_ioctl(const struct call *call) {
     const long result = pass_on(call);
-    return result == -ENOSYS ? ((unsigned)call->args[1] == FIOASYNC ? 0 : -ENOTTY) : result;
+    const unsigned request = call->args[1];
+    if (result != -ENOSYS) return result;
+    return request == FIOASYNC ? 0 : describe_interface(request, (struct ifreq *)call->args[2]);
 }
 
 const struct diversion file_calls[] = {

@@ -133,6 +133,7 @@ struct virtual_socket {
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
     bool datagrams, plaintext, handshaken;
+    bool wants_destinations; /* Whether each datagram comes with the address that it was sent to. */
     bool mapped; /* Whether its peer has an IPv4 address, which an IPv6 socket must show as such. */
 };
 
@@ -143,6 +144,15 @@ long open_socket(struct virtual_socket *socket, int flags);
 void announce_listeners(void);
 /* Tells the supervisor, if `descriptor` takes clients and start-up is about to wait for it. */
 void note_wait_for(long descriptor);
+
+/* ---- interfaces.c */
+
+struct ifreq;
+struct msghdr;
+/* Answers an `ioctl` that the kernel is not allowed to. */
+long describe_interface(unsigned request, struct ifreq *about);
+/* Says that a datagram came to the loopback address, if its control data has room for that. */
+void write_destination(int family, struct msghdr *message, size_t room);
 
 /* ---- overlay.c: the bundle's files, under what this process has written. */
 

@@ -2,6 +2,7 @@
  * supervisor holds. A listener receives its connections as descriptors. */
 #include "replay.h"
 
+#include <linux/netlink.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -40,7 +41,7 @@ long open_socket(struct virtual_socket *socket, int flags) {
     const long result = RAW(socketpair, AF_UNIX, (socket->datagrams ? SOCK_SEQPACKET : SOCK_STREAM) | flags, 0, ends);
     if (result < 0) return result;
     socket->inode = inode_of(ends[0]);
-    tell(MESSAGE_SOCKET, 0, socket->inode, ends[1]);
+    tell(MESSAGE_SOCKET, socket->family, socket->inode, ends[1]);
     RAW(close, ends[1]);
     return ends[0];
 }
@@ -70,11 +71,13 @@ static long write_address(const struct virtual_socket *socket, uint16_t port, lo
     const struct sockaddr_in four = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {0}};
     struct sockaddr_in6 six = {AF_INET6, htons(port), 0, IN6ADDR_LOOPBACK_INIT, 0};
     if (socket->mapped) six.sin6_addr.s6_addr32[2] = htonl(0xffff), six.sin6_addr.s6_addr32[3] = four.sin_addr.s_addr;
+    const struct sockaddr_nl routing = {.nl_family = AF_NETLINK};
     const sa_family_t local = AF_UNIX;
     const void *address = &local;
     socklen_t whole = sizeof local;
     if (socket->family == AF_INET) address = &four, whole = sizeof four;
     if (socket->family == AF_INET6) address = &six, whole = sizeof six;
+    if (socket->family == AF_NETLINK) address = &routing, whole = sizeof routing;
     if (!out || !size) return 0;
     memcpy((void *)out, address, *size < whole ? *size : whole);
     *size = whole;
@@ -89,6 +92,8 @@ static long answer_socket(const struct call *call) {
     const int family = (int)call->args[0];
     const int flags = (int)call->args[1] & (SOCK_NONBLOCK | SOCK_CLOEXEC);
     const int type = (int)call->args[1] & ~flags;
+    if (family == AF_NETLINK && (int)call->args[2] == NETLINK_ROUTE)
+        return open_socket(remember((struct virtual_socket){.family = family, .datagrams = true}), flags);
     if (family != AF_INET && family != AF_INET6 && family != AF_UNIX) return -EAFNOSUPPORT;
     if (type != SOCK_STREAM && type != SOCK_DGRAM) return -EPROTONOSUPPORT;
     return open_socket(remember((struct virtual_socket){.family = family, .datagrams = type == SOCK_DGRAM}), flags);
@@ -119,6 +124,7 @@ static long answer_listen(const struct call *call) {
 static long answer_bind(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return -ENOTSOCK;
+    if (socket->family == AF_NETLINK) return 0;
     socket->port = port_of(socket, call->args[1]);
     /* The supervisor treats listeners that share an address, as with SO_REUSEPORT, as one. */
     for (socklen_t at = 0; socket->port && at < (socklen_t)call->args[2]; at++)
@@ -186,6 +192,14 @@ static long answer_getsockopt(const struct call *call) {
     return 0;
 }
 
+static long answer_setsockopt(const struct call *call) {
+    const int level = (int)call->args[1], option = (int)call->args[2];
+    const bool is_wish = (level == IPPROTO_IP && option == IP_PKTINFO) || (level == IPPROTO_IPV6 && option == IPV6_RECVPKTINFO);
+    struct virtual_socket *socket = is_wish ? socket_of(call->args[0]) : NULL;
+    if (socket && call->args[4]) socket->wants_destinations = *(const char *)call->args[3];
+    return 0;
+}
+
 static void write_sender(const struct virtual_socket *socket, long address, long size) {
     if (socket->datagrams) write_address(socket, FIRST_CLIENT_PORT + world->peer % CLIENT_PORTS, address, size);
 }
@@ -207,9 +221,11 @@ static long answer_recvfrom(const struct call *call) {
 static long receive_message(long descriptor, struct msghdr *message, long flags) {
     note_wait_for(descriptor);
     const socklen_t room = message->msg_namelen;
+    const size_t control_room = message->msg_controllen;
     const long result = RAW(recvmsg, descriptor, message, flags);
-    const struct virtual_socket *socket = message->msg_name ? socket_of(descriptor) : NULL;
+    const struct virtual_socket *socket = message->msg_name || control_room ? socket_of(descriptor) : NULL;
     if (result < 0 || !socket || !socket->datagrams) return result;
+    if (socket->wants_destinations) write_destination(socket->family, message, control_room);
     message->msg_namelen = room;
     write_sender(socket, (long)message->msg_name, (long)&message->msg_namelen);
     return result;
@@ -238,7 +254,7 @@ const struct diversion socket_calls[] = {
     {.number = SYS_getsockname, answer_name},
     {.number = SYS_getpeername, answer_name},
     {.number = SYS_getsockopt, answer_getsockopt},
-    {.number = SYS_setsockopt, succeed},
+    {.number = SYS_setsockopt, answer_setsockopt},
     {.number = SYS_recvfrom, answer_recvfrom},
     {.number = SYS_recvmsg, answer_recvmsg},
     {.number = SYS_recvmmsg, answer_recvmmsg},

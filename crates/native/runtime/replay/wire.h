@@ -15,7 +15,7 @@ enum { WAKE_SIGNAL = 64 };
 enum message_kind {
     /* From the library. */
     MESSAGE_FAULT = 1,
-    MESSAGE_SOCKET = 2,    /* Carries the far end of the new socket `id`. */
+    MESSAGE_SOCKET = 2,    /* Carries the far end of the new socket `id`. `number` is its family. */
     MESSAGE_LISTENER = 3,  /* The socket `id` is the next listener. `number` stands for its address. */
     MESSAGE_DATAGRAMS = 4, /* The same, for a bound datagram socket. */
     MESSAGE_DIALLED = 5,   /* The socket `id` took one of `world.dials`. */

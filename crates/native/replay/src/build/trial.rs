@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use cordon_native::{BugName, Class, Event, Fault, SiteKey, Tolerated, Transcript};
 
 use crate::bundle::Transport;
-use crate::sandbox::{Outcome, Snapshot, Stop, TOLERATED_MAX, is_known};
+use crate::sandbox::{Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading, is_known};
 use crate::{Bundle, Error};
 
 /// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
@@ -76,13 +77,33 @@ impl Lessons {
         let benign = folder.join("benign");
         let paths = files_in(&benign).map_err(Error::file(&benign))?;
         for path in &paths {
-            let outcome = snapshot.replay(&read_benign(path, bundle)?, BENIGN_PROCESSOR)?;
-            lessons.learn_from_benign(bundle, path, outcome)?;
+            lessons.replay_benign(bundle, snapshot, path)?;
         }
         let none = "benign/ has no requests, so a harmless fault in legitimate traffic could \
                     become a signature. Add some";
         lessons.warnings.extend(paths.is_empty().then(|| none.into()));
         Ok(lessons)
+    }
+
+    fn replay_benign(
+        &mut self,
+        bundle: &Bundle,
+        snapshot: &Snapshot,
+        path: &Path,
+    ) -> Result<(), Error> {
+        let mut replay = |transcript: &Transcript| {
+            let outcome = snapshot.replay(transcript, BENIGN_PROCESSOR)?;
+            let outlook = outcome.outlook;
+            self.learn_from_benign(bundle, path, outcome).map(|()| outlook)
+        };
+        if path.extension().is_some_and(|ending| ending == "transcript") {
+            let transcript = Transcript::decode(read_sample(path, usize::MAX)?)
+                .map_err(|problem| Error::service(path, problem.to_string()))?;
+            return replay(&transcript).map(drop);
+        }
+        let request = read_sample(path, bundle.max_request_bytes())?;
+        let end = each_reading(bundle, &request, |it| replay(it).map_or_else(Break, Continue));
+        end.break_value().map_or(Ok(()), Err)
     }
 
     fn learn(&mut self, teacher: &str, faults: &[Fault]) {
@@ -135,22 +156,14 @@ fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-fn read_benign(path: &Path, bundle: &Bundle) -> Result<Transcript, Error> {
-    let is_transcript = path.extension().is_some_and(|ending| ending == "transcript");
-    let size = fs::metadata(path).map_err(Error::file(path))?.len();
-    if !is_transcript && size > bundle.max_request_bytes() as u64 {
+fn read_sample(path: &Path, bytes_max: usize) -> Result<Bytes, Error> {
+    if fs::metadata(path).map_err(Error::file(path))?.len() > bytes_max as u64 {
         return Err(Error::service(
             path,
             "it is larger than max_request_bytes. Raise that, or remove it",
         ));
     }
-    let bytes = Bytes::from(fs::read(path).map_err(Error::file(path))?);
-    match is_transcript {
-        true => {
-            Transcript::decode(bytes).map_err(|problem| Error::service(path, problem.to_string()))
-        }
-        false => Ok(bundle.transcript_of(bytes)),
-    }
+    Ok(fs::read(path).map_err(Error::file(path))?.into())
 }
 
 fn describe(bundle: &Bundle, fault: &Fault) -> String {

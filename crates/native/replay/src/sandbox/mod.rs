@@ -10,6 +10,8 @@ mod consent;
 mod filters;
 mod peers;
 mod player;
+mod readings;
+mod routing;
 mod snapshot;
 mod start_up;
 mod tasks;
@@ -23,6 +25,7 @@ use std::time::{Duration, Instant};
 use cordon_native::{Abstention, BugName, Fault, SiteKey, Transcript, Verdict};
 
 use crate::{Bundle, Error};
+pub(crate) use readings::each_reading;
 pub(crate) use snapshot::{Outcome, Snapshot};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
@@ -108,19 +111,21 @@ impl Sandbox {
         transcript: &Transcript,
         cpu: Duration,
     ) -> (Verdict, Option<usize>) {
-        // The snapshot may have been killed since its last use, so a failure earns one fresh start.
-        match self.0.run(transcript, cpu).or_else(|error| match error {
-            Error::Sandbox(_) => self.0.run(transcript, cpu),
-            error => Err(error),
-        }) {
-            Ok(outcome) => {
+        match self.outcome(transcript, cpu) {
+            Some(outcome) => {
                 (verdict(&self.0.bundle, &outcome), outcome.stop.map(|_| outcome.played))
             }
-            Err(error) => {
-                self.0.complain(&error);
-                (Verdict::Abstained(Abstention::Unavailable), None)
-            }
+            None => (Verdict::Abstained(Abstention::Unavailable), None),
         }
+    }
+
+    fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
+        // The snapshot may have been killed since its last use, so a failure earns one fresh start.
+        let outcome = self.0.run(transcript, cpu).or_else(|error| match error {
+            Error::Sandbox(_) => self.0.run(transcript, cpu),
+            error => Err(error),
+        });
+        outcome.inspect_err(|error| self.0.complain(error)).ok()
     }
 }
 

@@ -12,6 +12,7 @@ use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, Shutdown, SocketType, recv, send, shutdown};
 
+use super::routing;
 use super::wire::{pair, send_with};
 
 /// The most connections that are open at once. Beyond it, the one that has been quiet longest is closed.
@@ -37,6 +38,8 @@ struct Peer {
     closed: bool,
     /// Whether the server has finished sending.
     drained: bool,
+    /// Whether the server takes it for a netlink socket.
+    is_routing: bool,
     last_used: u64,
 }
 
@@ -50,13 +53,17 @@ pub struct Peers {
     pub datagram_sockets: Vec<Listener>,
     /// The numbers that the server's next outgoing connections get.
     pub dials: VecDeque<u32>,
+    /// Whether the server has sent anything since this was last cleared.
+    pub has_answered: bool,
     uses: u64,
 }
 
 impl Peers {
-    pub fn add_socket(&mut self, inode: u64, socket: OwnedFd) {
+    pub fn add_socket(&mut self, inode: u64, family: u32, socket: OwnedFd) {
         if self.peers.range(..Key::Connection(0)).count() < SOCKETS_MAX {
             self.insert(Key::Socket(inode), socket);
+            let peer = self.peers.entry(Key::Socket(inode));
+            peer.and_modify(|peer| peer.is_routing = family == libc::AF_NETLINK as u32);
         }
     }
 
@@ -64,8 +71,15 @@ impl Peers {
         _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES);
         self.uses += 1;
         let (unsent, last_used) = (VecDeque::new(), self.uses);
-        let peer =
-            Peer { socket, unsent, closing: false, closed: false, drained: false, last_used };
+        let peer = Peer {
+            socket,
+            unsent,
+            closing: false,
+            closed: false,
+            drained: false,
+            is_routing: false,
+            last_used,
+        };
         self.peers.insert(key, peer);
         let connections = self.peers.range(Key::Connection(0)..);
         if connections.clone().count() > CONNECTIONS_MAX {
@@ -96,6 +110,10 @@ impl Peers {
 
     pub fn has_listener(&self) -> bool {
         self.listener(&self.listeners, 0).is_some()
+    }
+
+    pub fn takes_datagrams(&self) -> bool {
+        self.listener(&self.datagram_sockets, 0).is_some()
     }
 
     pub fn open(&mut self, number: u32, position: u16, tls: bool) -> io::Result<()> {
@@ -180,11 +198,19 @@ impl Peers {
 
     /// Throws away what the server has sent, so that it never waits for a slow client.
     pub fn drain(&mut self, key: Key, events: PollFlags, buffer: &mut [u8]) {
+        let is_client = match key {
+            Key::Socket(inode) => self.datagram_sockets.iter().any(|it| it.0 == inode),
+            Key::Connection(_) => true,
+        };
         let Some(peer) = self.peers.get_mut(&key) else { return };
-        match recv(&peer.socket, buffer, RecvFlags::DONTWAIT) {
+        match recv(&peer.socket, &mut *buffer, RecvFlags::DONTWAIT) {
             _ if events.intersects(PollFlags::HUP | PollFlags::ERR) => _ = self.peers.remove(&key),
             Ok((0, _)) => peer.drained = true,
-            Ok(_) | Err(Errno::AGAIN) => {}
+            Ok((size, _)) if peer.is_routing => {
+                _ = send_with(peer.socket.as_fd(), &routing::answer(&buffer[..size]), &[]);
+            }
+            Ok(_) => self.has_answered |= is_client,
+            Err(Errno::AGAIN) => {}
             Err(_) => _ = self.peers.remove(&key),
         }
     }

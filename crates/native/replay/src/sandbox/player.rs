@@ -14,12 +14,28 @@ const AFTER_CLOSING_MS: [u64; 2] = [128, 1024];
 /// The most outgoing connections that may be promised and not yet made.
 const DIALS_MAX: usize = 256;
 
+/// What a replay shows of how else its input could have ended.
+#[derive(Clone, Copy, Default)]
+pub struct Outlook {
+    pub takes_datagrams: bool,
+    /// Whether the server was waiting for a later time when the clients closed, or at the end.
+    pub has_timer: bool,
+    /// How many of the last events drew no reply.
+    pub silent_events: usize,
+}
+
 /// `played` counts the events that the server was given, so it tells which one stopped it.
 ///
 /// The end of a transcript means that the clients have no more to say. A server may act on a request
 /// only after a short wait, or only at the end of the stream, and any client can bring about both. So
 /// some time passes, every client closes, and some more time passes.
-pub fn play(watch: &mut Watch, transcript: &Transcript, played: &mut usize) -> Result<(), Stop> {
+pub fn play(
+    watch: &mut Watch,
+    transcript: &Transcript,
+    played: &mut usize,
+    outlook: &mut Outlook,
+) -> Result<(), Stop> {
+    outlook.takes_datagrams = watch.peers.takes_datagrams();
     set_clock(watch, transcript.clock)?;
     // A recorder sees a dial, or a request for random bytes, after the event that caused it. The server
     // must find them ready when it handles that event.
@@ -28,15 +44,23 @@ pub fn play(watch: &mut Watch, transcript: &Transcript, played: &mut usize) -> R
         *played += events.len();
         prepare_answers(watch, events)?;
         deliver(watch, &events[0])?;
+        let is_silent = !std::mem::take(&mut watch.peers.has_answered);
+        outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
         watch.check_budget_if_due()?;
     }
     if watch.peers.has_open_connection() {
         linger(watch, &LINGER_MS)?;
+        outlook.has_timer = has_timer(watch)?;
         watch.peers.close(None);
         flush(watch)?;
     }
     linger(watch, &AFTER_CLOSING_MS)?;
+    outlook.has_timer |= has_timer(watch)?;
     watch.check_budget()
+}
+
+fn has_timer(watch: &Watch) -> Result<bool, Stop> {
+    Ok(watch.world.get(Word::EarliestNs)? < TIME_MAX_NS)
 }
 
 fn set_clock(watch: &mut Watch, clock: Clock) -> Result<(), Stop> {

@@ -37,6 +37,7 @@ pub struct Outcome {
     /// How many events the server was given.
     pub played: usize,
     pub has_listener: bool,
+    pub outlook: player::Outlook,
     /// Whether the server wrote to a process that replays lack, which might have found a fault.
     pub called_for_help: bool,
 }
@@ -179,8 +180,8 @@ fn run(watch: &mut Watch, listening_ns: u64, transcript: &Transcript) -> io::Res
     watch.budget.baseline_bytes = watch.tasks.resident_bytes_over(0) / processes;
     watch.trusted = false;
     let has_listener = watch.peers.has_listener();
-    let mut played = 0;
-    let stop = player::play(watch, transcript, &mut played).err();
+    let (mut played, mut outlook) = Default::default();
+    let stop = player::play(watch, transcript, &mut played, &mut outlook).err();
     let (called_for_help, heard) = (watch.has_called_for_help(), std::mem::take(&mut watch.heard));
-    Ok(Outcome { stop, heard, played, has_listener, called_for_help })
+    Ok(Outcome { stop, heard, played, has_listener, outlook, called_for_help })
 }

@@ -253,7 +253,7 @@ impl Watch {
         };
         match (kind, descriptor) {
             (Kind::Fault, _) => return self.hear_fault(Fault::decode(&fault), number != 0),
-            (Kind::Socket, Some(socket)) => self.peers.add_socket(id, socket),
+            (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
             (Kind::Exec, _) => self.heard.tried_exec |= !trusted,
             (Kind::Plaintext, _) => self.heard.plaintext = true,

@@ -79,7 +79,7 @@ impl Running {
     }
 
     pub fn request(&self, text: &str) -> Verdict {
-        self.sandbox.replay(&self.sandbox.bundle().transcript_of(bytes(text)), CPU)
+        self.sandbox.replay_raw(&bytes(text), CPU).1
     }
 
     /// Returns whether the request trips the server's overflow. The only other verdict allowed is clean.

@@ -5,4 +5,5 @@ mod common;
 mod confinement;
 mod known_bugs;
 mod minimising;
+mod readings;
 mod servers;

@@ -179,6 +179,7 @@ void run_command(char *line) {
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "leave")) leave_traces();
     if (!strcmp(line, "wait")) wait_ms(number);
+    if (!strcmp(line, "sleep")) sleep(number);
     if (!strcmp(line, "forge")) forge(number, 1);
     if (!strcmp(line, "fingerprint")) forge(number, fingerprint());
     if (!strcmp(line, "run") && system(argument) == 0) abort();

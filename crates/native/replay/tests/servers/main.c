@@ -1,6 +1,8 @@
 /* One server in each of the usual shapes. Its argument names the shape. */
 #include "server.h"
 
+#include <ifaddrs.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -160,6 +162,47 @@ static void with_datagrams(void) {
     }
 }
 
+/* It acts at the end of the stream, and drops a client that takes more than ten seconds to get there. */
+static void with_time_out(void) {
+    for (long client; (client = accept_client()) >= 0; close((int)client))
+        if (poll(&(struct pollfd){(int)client, POLLRDHUP, 0}, 1, 10000) > 0) serve_once(dup((int)client));
+}
+
+/* It answers each line before it runs the next. */
+static void line_by_line(void) {
+    for (long client; (client = accept_client()) >= 0;) {
+        char line[256];
+        FILE *input = fdopen((int)client, "r");
+        while (input && fgets(line, sizeof line, input)) run_lines(line, (long)strlen(line)), send((int)client, "\n", 1, 0);
+        if (input) (void)fclose(input);
+    }
+}
+
+static unsigned loopback_index(void) {
+    struct ifaddrs *all = NULL;
+    unsigned index = 0;
+    if (getifaddrs(&all)) return 0;
+    for (const struct ifaddrs *it = all; it; it = it->ifa_next)
+        if (it->ifa_flags & IFF_LOOPBACK && it->ifa_addr->sa_family == AF_INET) index = if_nametoindex(it->ifa_name);
+    return freeifaddrs(all), index;
+}
+
+/* Like a name server, it has a listener too, and looks at the interface that each datagram came to. */
+static void with_interfaces(const struct sockaddr_in *address) {
+    const int datagrams = socket(AF_INET, SOCK_DGRAM, 0);
+    if (datagrams < 0 || !loopback_index() || bind(datagrams, (const void *)address, sizeof *address)) return;
+    setsockopt(datagrams, IPPROTO_IP, IP_PKTINFO, &(int){1}, sizeof(int));
+    for (;;) {
+        char text[256];
+        _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof(struct in_pktinfo))];
+        struct msghdr message = {NULL, 0, &(struct iovec){text, sizeof text - 1}, 1, control, sizeof control, 0};
+        const long got = recvmsg(datagrams, &message, 0);
+        const struct cmsghdr *header = CMSG_FIRSTHDR(&message);
+        if (got < 0 || !header) return;
+        if (((struct in_pktinfo *)CMSG_DATA(header))->ipi_ifindex == (int)loopback_index()) run_lines(text, got);
+    }
+}
+
 int main(int count, char **words) {
     const char *shape = words[1];
     if (!strcmp(shape, "probe")) return count_escapes(words[count - 1]);
@@ -187,5 +230,8 @@ int main(int count, char **words) {
     if (!strcmp(shape, "forks")) with_forks();
     if (!strcmp(shape, "end-of-file")) to_end_of_file();
     if (!strcmp(shape, "tls")) with_tls();
+    if (!strcmp(shape, "time-out")) with_time_out();
+    if (!strcmp(shape, "lines")) line_by_line();
+    if (!strcmp(shape, "interfaces")) with_interfaces(&address);
     return 2;
 }

@@ -1,0 +1,42 @@
+//! A raw request is clean only if it is so however it arrives, and however long its client waits.
+
+use cordon_native::{Abstention, Verdict};
+
+use crate::common::*;
+
+#[test]
+fn a_raw_request_that_faults_after_a_long_wait_is_not_clean() {
+    let server = Running::shaped("epoll");
+    for wait in ["wait 300\n", "wait 30000\n", "wait 90000000\n", &"wait 30000\n".repeat(5)] {
+        let (evidence, verdict) = server.sandbox.replay_raw(&bytes(&format!("{wait}boom")), CPU);
+        assert!(server.is_overflow(verdict), "{wait}");
+        assert!(server.plays(&evidence.events), "a witness needs only the evidence");
+        assert!(!server.trips(&format!("{wait}hello")));
+    }
+}
+
+#[test]
+fn the_wait_does_not_let_an_idle_time_out_hide_a_fault() {
+    let server = Running::shaped("time-out");
+    assert!(server.trips("boom") && !server.trips("hello"));
+}
+
+#[test]
+fn a_chain_of_waits_is_followed_while_the_server_answers_or_else_is_unchecked() {
+    let server = Running::shaped("lines");
+    let chain = |waits, last| "sleep 30\n".repeat(waits) + last;
+    assert!(server.trips(&chain(100, "boom\n")) && !server.trips(&chain(100, "hello\n")));
+    assert_eq!(server.request(&chain(1100, "boom\n")), Verdict::Abstained(Abstention::OverBudget));
+}
+
+#[test]
+fn a_benign_fault_behind_a_long_wait_is_tolerated() {
+    let server = Service::new("epoll", "").with("benign/a", "wait 30000\npeek 2").run();
+    assert!(!server.trips("peek 2"));
+}
+
+#[test]
+fn a_server_with_both_kinds_of_socket_gets_a_datagram_too_and_sees_its_interface() {
+    let server = Service::new("interfaces", "").with("benign/a", "peek 2").run();
+    assert!(server.trips("boom") && !server.trips("peek 2"));
+}
