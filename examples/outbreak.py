@@ -1,28 +1,23 @@
 """Attacks a running detector with each bug, and then sends unseen variants to the fleet's other servers."""
-import contextlib
-import json
-import random
-import shutil
-import socket
-import subprocess
+import asyncio
+import itertools
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
 
-import containment
+import clients
 import hosts
-import native
-from protected import Generator, Protected
+from protected import Protected
+from servers import Guarded, Sanitized, outcomes
 
-# How many variants of each bug every other server gets.
-ROUNDS = 3
 CONFIRMED_WITHIN_S = 15
 # A sidecar sends its server's counts once a second.
 COUNTED_WITHIN_S = 1.5
-LEGITIMATE_INPUTS = 200
-DRAWN_AT_ONCE = 100
+BYSTANDERS_GAP_S = 0.01
 
 
 def within(seconds: float, is_done: Callable[[], object]) -> bool:
@@ -34,122 +29,84 @@ def within(seconds: float, is_done: Callable[[], object]) -> bool:
     return True
 
 
-class Server:
-    """One server under `cordon run`, and a client that keeps asking it for something harmless."""
+def stand_by(server: Guarded, over: threading.Event) -> Counter[str]:
+    def times() -> Iterator[float]:
+        while not over.is_set():
+            yield time.monotonic() + BYSTANDERS_GAP_S
 
-    def __init__(self, example: Protected, number: int, api: str) -> None:
-        self.example, self.api, self.port = example, api, native.free_port()
-        self.root = example.work / "running" / f"outbreak-{number}"
-        self.detect = "never" if number else "always"
-        self.counts: Counter[str] = Counter()
-        self.is_running = True
-        shutil.rmtree(self.root, ignore_errors=True)
-        self.root.mkdir(parents=True)
-        example.recipe.configure(example, self.root, self.port)
-        if example.name == "nginx":
-            # Under root, these workers run as nobody.
-            config = self.root / "nginx.conf"
-            config.write_text(config.read_text().replace("master_process off;", "worker_processes 2;"))
-        self.start()
-        self.bystander = threading.Thread(target=self.stand_by)
-        self.bystander.start()
-
-    def start(self) -> None:
-        example = self.example
-        cordon = Path(shutil.which(example.options.cordon) or example.options.cordon).resolve()
-        command = [str(cordon), "run", example.name, "--api", self.api, "--detect", self.detect, "--"]
-        self.process = subprocess.Popen([*command, example.program, *example.recipe.ARGUMENTS], cwd=self.root)
-        native.wait_for(self.port, self.process)
-
-    def stop(self) -> None:
-        self.is_running = False
-        self.bystander.join()
-        self.process.terminate()
-        self.process.wait()
-
-    def stand_by(self) -> None:
-        request = b"PING\r\n" if self.example.name == "redis" else b"HEAD / HTTP/1.1\r\nHost: site0.example\r\n\r\n"
-        while self.is_running:
-            try:
-                with socket.create_connection(("127.0.0.1", self.port), native.TIMEOUT_S) as client:
-                    # nginx closes a connection after a thousand requests.
-                    for _ in range(500):
-                        client.sendall(request)
-                        if not client.recv(4096):
-                            raise ConnectionResetError
-                        self.counts["bystanders' requests"] += 1
-                        if not self.is_running:
-                            return
-                        time.sleep(0.01)
-            except OSError:
-                self.counts["bystanders' requests lost"] += 1
-                time.sleep(0.1)
-
-    def send(self, messages: list[bytes]) -> None:
-        """Sends one input, and starts the server again if that ended it."""
-        native.talk(self.port, messages)
-        with contextlib.suppress(ConnectionError):
-            if native.talk(self.port, [self.example.recipe.PROBE]):
-                return
-        self.process.wait(native.TIMEOUT_S)
-        self.start()
-
-    def signatures(self) -> int:
-        return min((int(it["signatures"]) for it in hosts.Host(self.api).call("status")["servers"]), default=0)
-
-    def faults(self, outcome: str) -> int:
-        return containment.outcomes(self.api)[outcome]
+    script = partial(getattr(server.recipe, "stateless_bystander", server.recipe.bystander), server.example)
+    return asyncio.run(clients.bystand(server.bystanders_endpoint, script, times()))
 
 
-def draw(example: Protected, generator: Generator, seed: str, verdict: str) -> Iterator[list[bytes]]:
-    """Yields the generator's inputs on which a replay gives this verdict."""
-    rng, folder = random.Random(f"{example.options.seed} {seed}"), example.work / "drawn"
-    folder.mkdir(exist_ok=True)
-    while True:
-        batch = {str(folder / str(index)): example.generate(generator, rng) for index in range(DRAWN_AT_ONCE)}
-        for file, messages in batch.items():
-            Path(file).write_bytes(b"".join(messages))
-        replay = [example.options.cordon, "service", "replay", example.service, *batch]
-        results = map(json.loads, subprocess.run(replay, check=True, stdout=subprocess.PIPE).stdout.splitlines())
-        yield from (batch[result["file"]] for result in results if result["verdict"] == verdict)
+def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[bytes]]) -> float | None:
+    """Returns the seconds from an attack until every other server has a new signature.
+
+    A read of a few bytes outside is only logged, so an attack that does no more is followed by another.
+    """
+    before = others[0].signatures()
+    for attack in attacks:
+        counted, began = outcomes(detector.api), time.monotonic()
+        with ThreadPoolExecutor() as pool:
+            sending = pool.submit(detector.send, attack)
+            is_armed = within(CONFIRMED_WITHIN_S, lambda: all(server.signatures() > before for server in others))
+            took = time.monotonic() - began
+            sending.result()
+        if is_armed:
+            return took
+        if set(outcomes(detector.api) - counted) != {"short_read"}:
+            break
+    return None
 
 
-def outbreak(example: Protected, detector: Server, others: list[Server], bug: str) -> bool:
+def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: str) -> bool:
     """Returns whether one attack on the detector led to every variant being stopped."""
-    variants, before = draw(example, example.bugs[bug], bug, "fault"), others[0].signatures()
-    attack, began = next(variants), time.monotonic()
-    detector.send(attack)
-    if not within(CONFIRMED_WITHIN_S, lambda: all(server.signatures() > before for server in others)):
-        print(f"{bug}: no signature")
+    example, before = truth.example, others[0].signatures()
+    variants = truth.draw(example.bugs[bug], bug, faulting=True)
+    if (took := immunise(detector, others, variants)) is None:
+        print(f"{bug}: no signature", flush=True)
         return False
-    took_ms, missed = 1000 * (time.monotonic() - began), 0
-    for _ in range(ROUNDS):
-        blocked = {server: server.faults("blocked") for server in others}
-        for server in others:
-            server.send(next(variants))
+    rounds, missed = -(-example.options.variants // (len(example.bugs) * len(others))), 0
+    for _ in range(rounds):
+        sent = [(server, next(variants), outcomes(server.api)["blocked"]) for server in others]
+        for server, variant, _ in sent:
+            server.send(variant)
         time.sleep(COUNTED_WITHIN_S)
-        missed += sum(server.faults("blocked") == count for server, count in blocked.items())
-    print(f"{bug}: armed everywhere in {took_ms:.0f} ms, with {others[0].signatures() - before} signatures;",
-          f"{missed} of {ROUNDS * len(others)} variants got through")
+        for server, variant, blocked in sent:
+            if outcomes(server.api)["blocked"] == blocked:
+                missed += 1
+                (example.work / f"missed-{bug}-{missed}").write_bytes(b"".join(variant))
+    print(f"{bug}: armed everywhere in {1000 * took:.0f} ms, with {others[0].signatures() - before} signatures;",
+          f"{missed} of {rounds * len(others)} variants got through", flush=True)
     return missed == 0
+
+
+def count_false_blocks(truth: Sanitized, targets: list[Guarded]) -> int:
+    def stopped() -> int:
+        return sum(outcomes(server.api)[how] for server in targets for how in ("blocked", "stopped_by_detector"))
+
+    example, before = truth.example, stopped()
+    legitimate = truth.draw(example.inputs.legitimate, "legit", faulting=False)
+    for messages in itertools.islice(legitimate, example.options.legitimate):
+        for server in targets:
+            server.send(messages)
+    time.sleep(COUNTED_WITHIN_S)
+    return stopped() - before
 
 
 def run(example: Protected) -> bool:
     """Returns whether every variant was stopped, and no other request was blocked or lost."""
-    with hosts.fleet(example.options.cordon, example.work / "fleet", example.service) as apis:
-        with contextlib.ExitStack() as running:
-            servers = []
-            for number, api in enumerate(apis):
-                servers.append(Server(example, number, api))
-                running.callback(servers[-1].stop)
-            stopped = [outbreak(example, servers[0], servers[1:], bug) for bug in example.bugs]
-            before = servers[1].faults("blocked")
-            legitimate = draw(example, example.inputs.legitimate, "legit", "clean")
-            for _ in range(LEGITIMATE_INPUTS):
-                servers[1].send(next(legitimate))
-            time.sleep(COUNTED_WITHIN_S)
-            blocked = servers[1].faults("blocked") - before
-            ended = sum(server.faults("worker_ended") for server in servers)
-    counts = sum((server.counts for server in servers), Counter[str]())
-    print(f"{blocked} of {LEGITIMATE_INPUTS} legitimate inputs were blocked, and {ended} workers ended;", dict(counts))
-    return all(stopped) and not blocked and not counts["bystanders' requests lost"]
+    with ExitStack() as stack:
+        apis = stack.enter_context(hosts.fleet(example.cordon, example.work / "fleet", example.service))
+        truth = stack.enter_context(Sanitized(example))
+        servers = [stack.enter_context(Guarded(example, f"outbreak-{number}", api, "never" if number else "always"))
+                   for number, api in enumerate(apis)]
+        pool, over = stack.enter_context(ThreadPoolExecutor(len(servers))), threading.Event()
+        stack.callback(over.set)
+        bystanders = [pool.submit(stand_by, server, over) for server in servers]
+        stopped = [outbreak(truth, servers[0], servers[1:], bug) for bug in example.bugs]
+        blocked = count_false_blocks(truth, servers[:2])
+        ended = sum(outcomes(api)["worker_ended"] for api in apis)
+    tally = sum((bystander.result() for bystander in bystanders), Counter[str]())
+    print(f"{blocked} of {example.options.legitimate} legitimate inputs were blocked, and {ended} workers ended;",
+          f"{tally.total() - tally['right']} of {tally.total()} other requests were lost or wrong")
+    return all(stopped) and not blocked and tally["right"] == tally.total()

@@ -1,41 +1,60 @@
 """Builds a server with `cordon cc`, and makes a service's folder of it."""
 import argparse
+import hashlib
 import json
 import random
 import shlex
 import shutil
 import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import identity
 import prepare
 
 Generator = Callable[[random.Random, int], bytes | list[bytes]]
 
 
 class Protected(prepare.Example):
-    """One server with the bugs of both its authors, unless the options name another.
+    """One server with the bugs of all its authors, unless the options name another.
 
-    `service` holds only what is enrolled. The sources are compiled beside it, in `tree`.
+    `service` holds only what is enrolled, and `sanitized` the same program with AddressSanitizer.
     """
 
     def __init__(self, options: argparse.Namespace) -> None:
         super().__init__(options)
-        self.authors = [self.author] if options.author else [self.folder, self.folder / "independent"]
-        self.service, self.tree = self.work / "protected", self.work / "protected-sources"
+        authors = [self.folder / author for author in getattr(self.recipe, "AUTHORS", [".", "independent"])]
+        self.authors = [self.author] if options.author else list(filter(Path.exists, authors))
+        self.cordon = Path(shutil.which(options.cordon) or options.cordon).resolve()
+        self.package = self.recipe.PACKAGES[0]
+        self.service, self.sanitized = self.work / "protected", self.work / "protected-sanitized"
         self.program = self.service / Path(self.recipe.PROGRAM).name
         inputs = [prepare.load(author / "inputs.py") for author in self.authors]
         self.bugs: dict[str, Generator] = {name: bug for one in inputs for name, bug in one.BUGS.items()}
+        if unknown := set(options.bug) - set(self.bugs):
+            sys.exit(f"{self.name} has no bug named {min(unknown)}. It has {', '.join(self.bugs)}")
+        self.bugs = {name: self.bugs[name] for name in options.bug or self.bugs}
+
+    def arguments(self, port: int) -> list[str]:
+        return [argument.replace("PORT", str(port)) for argument in self.recipe.ARGUMENTS]
 
     def prepare(self) -> None:
-        tools = ["build-essential", "clang-19", *self.recipe.PROTECTED_TOOLS]
+        tools = ["build-essential", "clang-19", "libclang-rt-19-dev", "llvm-19-dev", *self.recipe.PROTECTED_TOOLS]
         subprocess.run([prepare.SCRIPTS / "need", *tools], check=True)
-        self.fetch([self.name])
-        for folder in self.service, self.tree:
-            shutil.rmtree(folder, ignore_errors=True)
+        self.fetch([self.package])
+        shutil.rmtree(self.service, ignore_errors=True)
         self.service.mkdir()
         self.write_service()
-        self.build()
+        bugs = [author / "bugs.patch" for author in self.authors]
+        hook = [] if self.options.no_hook else list(self.folder.glob("hook.patch"))
+        variables = {"CC": f"{self.cordon} cc", "CXX": f"{self.cordon} c++",
+                     "CORDON_SERVICE": str(self.service / "service.toml")}
+        self.build(self.service, variables, bugs + hook, [self.cordon])
+        if self.options.action == "trial":
+            flags = f"-fsanitize=address {getattr(self.recipe, 'SANITIZER_FLAGS', '')}"
+            variables = {"CC": f"clang-19 {flags}", "CXX": f"clang++-19 {flags}", "ASAN_OPTIONS": "detect_leaks=0"}
+            self.build(self.sanitized, variables, bugs, [])
         self.write_benign()
 
     def write_service(self) -> None:
@@ -43,25 +62,28 @@ class Protected(prepare.Example):
         files = sorted(str(path.relative_to(self.service)) for path in self.service.rglob("*") if path.is_file())
         settings = {
             "name": self.name,
-            "command": [f"./{self.program.name}", *self.recipe.ARGUMENTS],
+            "command": [f"./{self.program.name}", *self.arguments(self.recipe.PORT)],
             **{key: value for key, value in self.recipe.SETTINGS.items() if key in ("max_request_bytes", "allocators")},
+            "throwaway_keys": [file for file in files if file == identity.FILE],
             "files": {file: file for file in files},
         }
         lines = (f"{key} = {prepare.toml(value)}\n" for key, value in settings.items())
         (self.service / "service.toml").write_text("".join(lines))
 
-    def build(self) -> None:
-        shutil.copytree(self.sources / self.name, self.tree, symlinks=True)
-        patches = [author / "bugs.patch" for author in self.authors]
-        if not self.options.no_hook:
-            patches += self.folder.glob("hook.patch")
-        cordon = Path(shutil.which(self.options.cordon) or self.options.cordon).resolve()
-        variables = {"CC": f"{cordon} cc", "CORDON_SERVICE": self.service / "service.toml", "JOBS": self.options.jobs}
-        script = [f"export {name}={shlex.quote(str(value))}" for name, value in variables.items()]
-        script += [f"patch -p1 < {shlex.quote(str(patch))}" for patch in patches]
-        script.append(self.recipe.PROTECTED_BUILD)
-        self.shell(f"compiling {self.name} with cordon cc", "\n".join(script), self.tree)
-        shutil.copy(self.tree / self.recipe.PROGRAM, self.program)
+    def build(self, into: Path, variables: dict[str, str], patches: list[Path], tools: list[Path]) -> None:
+        """Compiles beside `into`, unless nothing has changed, and copies the program and its libraries there."""
+        lines = [f"export {name}={shlex.quote(value)}" for name, value in variables.items()]
+        lines += [f"patch -p1 < {shlex.quote(str(patch))}" for patch in patches]
+        script, tree = "\n".join([*lines, self.recipe.PROTECTED_BUILD]), into.with_name(f"{into.name}-sources")
+        digest = hashlib.sha256(b"".join([script.encode(), *map(Path.read_bytes, patches + tools)])).hexdigest()
+        if not (stamp := tree / f"compiled-{digest}").exists():
+            shutil.rmtree(tree, ignore_errors=True)
+            shutil.copytree(self.sources / self.package, tree, symlinks=True)
+            self.shell(f"compiling {self.name} with {variables['CC']}", f"JOBS={self.options.jobs}\n{script}", tree)
+            stamp.touch()
+        into.mkdir(exist_ok=True)
+        for product in self.recipe.PROGRAM, *getattr(self.recipe, "LIBRARIES", []):
+            shutil.copy(tree / product, into)
 
     def write_benign(self) -> None:
         """One author's legitimate input may trip the other's bug, which must not become a tolerated fault."""
@@ -70,8 +92,8 @@ class Protected(prepare.Example):
         folder.mkdir()
         for index in range(prepare.BENIGN_REQUESTS):
             (folder / f"{index:03}").write_bytes(b"".join(self.generate(self.inputs.legitimate, rng)))
-        subprocess.run([self.options.cordon, "service", "build", self.service], check=True, stdout=subprocess.DEVNULL)
-        replay = [self.options.cordon, "service", "replay", self.service, *sorted(folder.iterdir())]
+        subprocess.run([self.cordon, "service", "build", self.service], check=True, stdout=subprocess.DEVNULL)
+        replay: list[str | Path] = [self.cordon, "service", "replay", self.service, *sorted(folder.iterdir())]
         for line in subprocess.run(replay, check=True, stdout=subprocess.PIPE).stdout.splitlines():
             if (result := json.loads(line))["verdict"] != "clean":
                 Path(result["file"]).unlink()

@@ -1,7 +1,9 @@
 """nginx with its usual HTTP modules and PCRE2, as a shared host runs it."""
 import itertools
 import re
+from pathlib import Path
 
+FOLDER = Path(__file__).parent
 PACKAGES = ["nginx", "pcre2"]
 BUILD = """
 ./configure --with-cc-opt="$FLAGS -Wno-error" --with-ld-opt="$FLAGS" --with-pcre=../pcre2 --without-http_gzip_module
@@ -44,9 +46,9 @@ def configure(example, root, port):
         (root / "html" / name).parent.mkdir(parents=True, exist_ok=True)
         (root / "html" / name).write_bytes(content)
     (root / "passwords").write_text("admin:{PLAIN}example\n")
-    site = (example.folder / "site.conf").read_text().replace("PORT", str(port))
+    site = (FOLDER / "site.conf").read_text().replace("PORT", str(port))
     (root / "sites.conf").write_text("".join(site.replace("NUMBER", str(n)) for n in range(example.options.sites)))
-    for folder, name in [(example.folder, "nginx.conf"), (example.sources / "nginx/conf", "mime.types"),
+    for folder, name in [(FOLDER, "nginx.conf"), (example.sources / "nginx/conf", "mime.types"),
                          (example.sources / "nginx/conf", "fastcgi_params")]:
         (root / name).write_bytes((folder / name).read_bytes())
 

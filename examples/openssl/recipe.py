@@ -1,5 +1,5 @@
 """The server's side of OpenSSL 3's handshake, in portable C, with `openssl s_server` as the native server."""
-import subprocess
+import identity
 
 PACKAGES = ["openssl"]
 BUILD = """
@@ -29,13 +29,7 @@ def is_needed(source):
 
 
 def configure(example, root, port):
-    """Makes the server's key. Every host receives the service's files, so a real key must never be used here."""
-    identity = example.work / "identity.pem"
-    if not identity.exists():
-        subprocess.run([example.service / "openssl/apps/openssl", "req", "-config", "/dev/null", "-x509", "-nodes",
-                        "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-subj", "/CN=site.example",
-                        "-keyout", identity, "-out", identity], check=True, capture_output=True)
-    (root / "identity.pem").write_bytes(identity.read_bytes())
+    identity.write(example.work, root)
 
 
 def command(tree, root, port):
@@ -50,3 +44,25 @@ def summary(reply):
         types.append(reply[at])
         at += 5 + int.from_bytes(reply[at + 3:at + 5])
     return types
+
+
+# The build with `cordon cc`, as it is usually made: with assembly, and with libssl and libcrypto shared. See protected.py.
+PROTECTED_TOOLS = []
+PROTECTED_BUILD = """
+./Configure linux-x86_64 no-tests --openssldir=/nonexistent -O2 '-Wl,-rpath,\\$$ORIGIN'
+case $CC in *-fsanitize=*) sed -i 's/-Wl,-z,defs//' Makefile ;; esac
+make -j$JOBS build_generated
+make -j$JOBS apps/openssl
+"""
+PROGRAM = "apps/openssl"
+LIBRARIES = ["libssl.so.3", "libcrypto.so.3"]
+ARGUMENTS = ["s_server", "-www", "-quiet", "-no_dhe", "-accept", "127.0.0.1:PORT", "-cert", identity.FILE,
+             "-alpn", "h2,http/1.1"]
+EVASIONS = []
+# The server takes one client at a time, and each request needs a handshake.
+BYSTANDERS_TRANSPORT = "tls"
+REQUESTS_A_SECOND = 100
+
+
+def bystander(example, name):
+    yield b"GET / HTTP/1.0\r\n\r\n", b"</HTML>", rb"HTTP/1.0 200 ok\r\n.*New, TLSv1.3.*"

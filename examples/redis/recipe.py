@@ -72,3 +72,8 @@ def bystander(example, name):
         yield f"INCR count:{name}\r\n".encode(), b"\r\n", b":%d\r\n" % count
         yield f"SET value:{name} {count:-<{count % 90 + 9}}.\r\n".encode(), b"\r\n", rb"\+OK\r\n"
         yield f"GET value:{name}\r\n".encode(), b".\r\n", rb"\$%d\r\n%d-+\.\r\n" % (count % 90 + 10, count)
+
+
+def stateless_bystander(example, name):
+    """For a server that PROBE keeps emptying."""
+    return itertools.repeat((b"PING\r\n", b"\r\n", rb"\+PONG\r\n"))

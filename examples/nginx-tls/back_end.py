@@ -1,0 +1,23 @@
+"""The sites' back end. It redirects /api/login to its query, and answers any other request with the target."""
+import asyncio
+import re
+import sys
+from contextlib import closing, suppress
+
+
+async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with closing(writer), suppress(OSError, EOFError):
+        head = await reader.readuntil(b"\r\n\r\n")
+        length = re.search(rb"\r\nContent-Length: (\d+)", head)
+        await reader.readexactly(int(length[1]) if length else 0)
+        target = head.split()[1]
+        path, _, query = target.partition(b"?")
+        status = b"302 Found\r\nLocation: /" + query if path == b"/api/login" else b"200 OK"
+        writer.write(b"HTTP/1.0 %s\r\nContent-Length: %d\r\n\r\n%s" % (status, len(target), target))
+
+
+async def serve(port: int) -> None:
+    await (await asyncio.start_server(answer, "127.0.0.2", port)).serve_forever()
+
+
+asyncio.run(serve(int(sys.argv[1])))

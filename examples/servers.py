@@ -1,0 +1,154 @@
+"""Runs an example's server: under `cordon run`, or built with AddressSanitizer as the ground truth."""
+import asyncio
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+import clients
+import hosts
+import native
+from protected import Generator, Protected
+
+# A client of `send` keeps its side open until the server has been quiet for this long.
+LINGER_S = 0.03
+# A generator may be wrong about what AddressSanitizer reports, but not this many times in a row.
+MISSES_MAX = 200
+
+
+class Server:
+    """A server in a folder of its own, with its back end if the recipe has one."""
+
+    def __init__(self, example: Protected, label: str, command: list[str | Path]) -> None:
+        self.example, self.recipe, self.starts = example, example.recipe, 0
+        self.port, self.root = native.free_port(), example.work / "running" / label
+        self.command = [*command, *example.arguments(self.port)]
+        self.environment = dict(os.environ)
+        transport = getattr(self.recipe, "TRANSPORT", "tcp")
+        self.endpoint = clients.Endpoint(transport, self.port)
+        self.bystanders_endpoint = clients.Endpoint(getattr(self.recipe, "BYSTANDERS_TRANSPORT", transport), self.port)
+
+    def __enter__(self) -> Self:
+        shutil.rmtree(self.root, ignore_errors=True)
+        self.root.mkdir(parents=True)
+        self.recipe.configure(self.example, self.root, self.port)
+        has_back_end = hasattr(self.recipe, "BACK_END")
+        self.back_end = self.spawn([*self.recipe.BACK_END, str(self.port)]) if has_back_end else None
+        self.start()
+        try:
+            native.wait_for(self.port, self.process)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in filter(None, [self.process, self.back_end]):
+            end(process)
+
+    def spawn(self, command: list[str | Path]) -> subprocess.Popen[bytes]:
+        with open(self.root / "output", "a") as output:
+            return subprocess.Popen(command, cwd=self.root, env=self.environment, stdin=subprocess.DEVNULL,
+                                    stdout=output, stderr=output, process_group=0)
+
+    def start(self) -> None:
+        self.starts += 1
+        self.process = self.spawn(self.command)
+
+    def restart(self) -> None:
+        end(self.process)
+        # Workers may hold the port for a moment after their master has gone.
+        while not is_free(self.port):
+            time.sleep(0.001)
+        self.start()
+
+    def revive(self) -> None:
+        if self.process.poll() is not None:
+            self.restart()
+
+    def send(self, messages: list[bytes]) -> None:
+        """Sends one input, and returns once the server answers again. It is restarted if the input ended it."""
+        asyncio.run(clients.converse(self.endpoint, messages, LINGER_S))
+        deadline = time.monotonic() + native.TIMEOUT_S
+        while not asyncio.run(clients.is_answered(self.endpoint, self.recipe.PROBE, 1)):
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"the server in {self.root} no longer answers")
+            self.revive()
+            time.sleep(0.005)
+
+
+class Sanitized(Server):
+    """The build with AddressSanitizer, which says what trips a bug and what is legitimate."""
+
+    def __init__(self, example: Protected) -> None:
+        super().__init__(example, "sanitized", [example.sanitized / example.program.name])
+        self.environment["ASAN_OPTIONS"] = f"{native.SANITIZER_OPTIONS}:log_path={self.root}/reports/report"
+
+    def start(self) -> None:
+        shutil.rmtree(self.root / "reports", ignore_errors=True)
+        (self.root / "reports").mkdir()
+        # A worker may run as another user.
+        (self.root / "reports").chmod(0o777)
+        super().start()
+
+    def reports(self, messages: list[bytes]) -> bool:
+        starts = self.starts
+        self.send(messages)
+        if any((self.root / "reports").iterdir()):
+            self.restart()
+            native.wait_for(self.port, self.process)
+        return self.starts > starts
+
+    def draw(self, generator: Generator, seed: str, *, faulting: bool) -> Iterator[list[bytes]]:
+        """Yields those of the generator's inputs that AddressSanitizer reports, or those that it passes."""
+        rng, misses = random.Random(f"{self.example.options.seed} {seed}"), 0
+        while misses < MISSES_MAX:
+            messages = self.example.generate(generator, rng)
+            misses += 1
+            if self.reports(messages) == faulting:
+                misses = 0
+                yield messages
+        raise RuntimeError(f"AddressSanitizer disagrees with the generator for {seed}")
+
+
+class Guarded(Server):
+    """The build with `cordon cc`, on the host whose API is at `api`."""
+
+    def __init__(self, example: Protected, label: str, api: str, detect: str) -> None:
+        run: list[str | Path] = [example.cordon, "run", example.name, "--api", api, "--detect", detect, "--"]
+        super().__init__(example, label, [*run, example.program])
+        self.api = api
+
+    def signatures(self) -> int:
+        return min((int(it["signatures"]) for it in hosts.Host(self.api).call("status")["servers"]), default=0)
+
+
+def outcomes(api: str) -> Counter[str]:
+    """What the host's servers have done about faults so far."""
+    with socket.socket(socket.AF_UNIX) as agent:
+        agent.connect(api)
+        agent.sendall(b"GET /metrics HTTP/1.1\r\nHost: cordon\r\nConnection: close\r\n\r\n")
+        metrics = agent.makefile().read()
+    found = re.findall(r'^cordon_server_faults\S*outcome="(\w+)"\S* (\d+)', metrics, re.M)
+    return Counter({outcome: int(count) for outcome, count in found})
+
+
+def end(process: subprocess.Popen[bytes]) -> None:
+    """Ends a process that leads its own group, and its workers."""
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    process.wait()
+
+
+def is_free(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) != 0
