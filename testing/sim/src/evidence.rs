@@ -56,6 +56,9 @@ impl World {
 
     fn is_kept(&self, block: &Installed, signature: Signature) -> Verdict {
         let (chain, bug) = (self.chain(), sandbox::number(signature));
+        let mut committees = self.log().iter().map(|logged| &logged.installed.committee);
+        let outgoing = committees.rfind(|it| it.epoch().next() == block.committee.epoch());
+        let outgoing = outgoing.map(|it| Vec::from_iter(it.hosts()));
         let mut honest = self.hosts();
         honest.retain(|&host| self.is_honest(host));
         let signed = |host: HostId| {
@@ -70,7 +73,7 @@ impl World {
         };
         honest.into_iter().try_for_each(|host| match self.evidence_for(host, signature) {
             Some(candidate) => Promise::Evidence.holds(
-                candidate.backs_the_log(chain)
+                candidate.backs_the_log_after(chain, outgoing.as_deref())
                     && sandbox::replay(&candidate.input).contains(&signature.bug),
                 || format!("h{host} offers a stale candidate for bug {bug}"),
             ),

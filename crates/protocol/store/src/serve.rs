@@ -1,8 +1,10 @@
 //! Answers peers' queries for blocks, evidence and checkpoints.
 
 use cordon_host::transfer::{self, PER_ANSWER_MAX};
-use cordon_host::{Message, Query, Record, gossip};
-use cordon_ledger::{Block, CertificateKind, Epoch, Excerpt, Handover, Height, fill_page};
+use cordon_host::{Input, Message, Query, Record, gossip};
+use cordon_ledger::{
+    Block, CertificateKind, Epoch, Excerpt, Handover, Height, Signature, fill_page,
+};
 
 use crate::disk::Disk;
 use crate::limits::ANSWER_BYTES;
@@ -122,16 +124,27 @@ impl<D: Disk> Store<D> {
         Some(Excerpt { height, previous: first.previous, covered, ..last })
     }
 
+    /// The answer to [`cordon_host::Action::FindSigners`].
+    pub fn find_signers(&self, signature: Signature, height: Height) -> Input {
+        let block = self.block(height);
+        let handover = |epoch: Epoch| self.handover(Epoch(epoch.0.checked_sub(1)?));
+        let handover = block.as_ref().and_then(|block| handover(block.epoch));
+        Input::Signers {
+            signature,
+            signers: block.map(|block| block.signers).unwrap_or_default(),
+            outgoing: handover.map(|it| it.seats.committee.hosts().collect()),
+        }
+    }
+
+    fn handover(&self, epoch: Epoch) -> Option<Handover> {
+        let height = self.index.last_where(|slot| slot.epoch <= epoch)?;
+        self.block(height).filter(|logged| logged.epoch == epoch)?.into_excerpt()?.into_handover()
+    }
+
     /// The consecutive handovers from the epoch `first` that fit one answer. A handover is the last
     /// block of its epoch.
     fn handovers(&self, first: Epoch) -> Vec<Handover> {
-        let handover = |epoch: Epoch| {
-            let height = self.index.last_where(|slot| slot.epoch <= epoch)?;
-            self.block(height)
-                .filter(|logged| logged.epoch == epoch)?
-                .into_excerpt()?
-                .into_handover()
-        };
+        let handover = |epoch| self.handover(epoch);
         let mut bytes = 0;
         let fits = |handover: &Handover| {
             bytes += cordon_ledger::encode(handover).len();

@@ -75,9 +75,7 @@ impl World {
                 return Ok(Some(Input::Served { to, message, took: Time::ZERO }));
             }
             Action::FindSigners { signature, height } => {
-                let block = self.machines[at].process().store.block(height);
-                let signers = block.map(|block| block.signers).unwrap_or_default();
-                return Ok(Some(Input::Signers { signature, signers }));
+                return Ok(Some(self.machines[at].process().store.find_signers(signature, height)));
             }
             Action::Replay { job, module, input, .. } => self.start_replay(at, job, module, &input),
             Action::LoadModule { module, fetched, .. } => {

@@ -64,9 +64,15 @@ impl Host {
             Input::Served { to, message, took } => {
                 self.server.on_served(cx, to, message, took, out)
             }
-            Input::Signers { signature, signers } => {
+            Input::Signers { signature, signers, outgoing } => {
                 let evidence = &mut self.storage.evidence;
-                evidence.on_signers(cx, signature, &signers, &mut self.rng, &mut out.actions);
+                evidence.on_signers(
+                    cx,
+                    signature,
+                    (&signers, outgoing),
+                    &mut self.rng,
+                    &mut out.actions,
+                );
             }
             Input::TermKeySaved { epoch, saved } => {
                 self.membership.keys_mut().set_saved(epoch, saved)

@@ -68,6 +68,8 @@ pub enum Input {
     Signers {
         signature: Signature,
         signers: Vec<HostId>,
+        /// The members that handed over to the signers' committee, if the store has that handover.
+        outgoing: Option<Vec<HostId>>,
     },
     /// Whether a key that the host had at its start is safe from a power cut. It is taken to be unless
     /// the shell says otherwise, which it must do before the host is ready.
@@ -142,7 +144,7 @@ pub enum Action {
         to: HostId,
         query: Query,
     },
-    /// Read who sealed the block at `height`, which ordered `signature`.
+    /// Read who sealed the block at `height`, which ordered `signature`, and who handed over to them.
     FindSigners {
         signature: Signature,
         height: Height,

@@ -34,9 +34,9 @@ pub(crate) struct EvidenceCopier {
     missing: BTreeMap<Signature, u8>,
     /// How far the current pass through `missing` has come.
     last_asked: Option<Signature>,
-    /// The latest requests, newest first, each with the hosts that have yet to answer it. Any other
-    /// candidate is accepted only if its evidence seems to be lost.
-    asked: VecDeque<(Signature, Vec<HostId>)>,
+    /// The latest requests, newest first. Any other candidate is accepted only if its evidence seems to
+    /// be lost.
+    asked: VecDeque<Request>,
     /// The hosts whose candidates tripped no bug in this term, newest first. They are not asked again.
     liars: VecDeque<HostId>,
     /// Candidates whose reports are valid, each with its sender and the height for which it was
@@ -50,6 +50,16 @@ pub(crate) struct EvidenceCopier {
     gives_way_until: Time,
     /// Copying does not give way to another catch-up before this time.
     gives_way_from: Time,
+}
+
+struct Request {
+    signature: Signature,
+    /// The block that had last ordered the signature when the request was sent.
+    height: Option<Height>,
+    /// The hosts that have yet to answer.
+    awaited: Vec<HostId>,
+    /// The members that handed over to that block's committee, if this host's store has the handover.
+    outgoing: Option<Vec<HostId>>,
 }
 
 impl EvidenceCopier {
@@ -182,7 +192,7 @@ impl EvidenceCopier {
         &mut self,
         cx: Context,
         signature: Signature,
-        signers: &[HostId],
+        (signers, outgoing): (&[HostId], Option<Vec<HostId>>),
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
@@ -197,14 +207,31 @@ impl EvidenceCopier {
             to.extend(pick(&mut cx.chain.evidence_replicas(signature).into_iter()));
         }
         self.asked.truncate(EVIDENCE_ASKED_MAX - 1);
-        self.asked.push_front((signature, to.clone()));
+        let height = cx.chain.ordered_in(signature);
+        self.asked.push_front(Request { signature, height, awaited: to.clone(), outgoing });
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
     }
 
     /// Notes that `from` has answered a request for `signature`, and returns whether one was open.
     fn take_request(&mut self, from: HostId, signature: Signature) -> bool {
-        let mut requests = self.asked.iter_mut().filter(|request| request.0 == signature);
-        requests.any(|(_, hosts)| hosts.extract_if(.., |host| *host == from).count() > 0)
+        let mut requests = self.asked.iter_mut().filter(|request| request.signature == signature);
+        requests.any(|request| request.awaited.extract_if(.., |host| *host == from).count() > 0)
+    }
+
+    /// Whether the candidate's reports were valid when its signature was ordered.
+    ///
+    /// A host that lacks the handover before that block waits until it has fetched it. If the log has been
+    /// pruned, it may never have it. It then takes any f+1 reporters, since it would otherwise drop evidence
+    /// that was rightly inherited. Operators' tools have the whole log, and check the reporters exactly.
+    fn is_backed(&self, cx: Context, candidate: &Candidate) -> bool {
+        let key = (candidate.signature, cx.chain.ordered_in(candidate.signature));
+        let Some(request) = self.asked.iter().find(|it| (it.signature, it.height) == key) else {
+            return candidate.backs_the_log(cx.chain);
+        };
+        let may_be_pruned =
+            cx.chain.anchor().pruned_through > Height(0) && !cx.chain.keeps_whole_log(cx.me);
+        let nobody = may_be_pruned.then_some(&[][..]);
+        candidate.backs_the_log_after(cx.chain, request.outgoing.as_deref().or(nobody))
     }
 
     /// Whether this host is a member, and has asked for the evidence in vain.
@@ -247,7 +274,7 @@ impl EvidenceCopier {
             && self.missing.contains_key(&candidate.signature)
             && self.replaying.len() < 2 * EVIDENCE_WINDOW
             && !self.replaying.iter().any(is_repeat)
-            && candidate.backs_the_log(cx.chain)
+            && self.is_backed(cx, &candidate)
             && let Some(height) = cx.chain.ordered_in(candidate.signature)
         {
             // The pause is bounded from the time of the request, or liars could put the next one

@@ -64,13 +64,22 @@ impl Candidate {
     }
 
     /// Whether the reports were valid when the signature was last ordered, judged by the
-    /// committees and the keys of that time, as far as the state remembers those committees.
+    /// committees and the keys of that time.
+    ///
+    /// The state may have forgotten the outgoing committee of that time, and then this refuses a candidate
+    /// that was inherited from it. A caller that has the blocks uses [`Candidate::backs_the_log_after`].
     pub fn backs_the_log(&self, chain: &Chain) -> bool {
+        self.backs_the_log_after(chain, None)
+    }
+
+    /// As [`Candidate::backs_the_log`]. `outgoing` are the hosts that handed over to the committee that last
+    /// ordered the signature, and count only if the state has forgotten them.
+    pub fn backs_the_log_after(&self, chain: &Chain, outgoing: Option<&[HostId]>) -> bool {
         let Some(index) = chain.services().ordered_at(self.signature) else { return false };
         let is_outside = |hosts: &[HostId]| !self.reporters().any(|host| hosts.contains(&host));
         self.has_reports(chain)
             && (is_outside(chain.certifiers(index))
-                || chain.outgoing_at(index).is_none_or(is_outside))
+                || chain.outgoing_at(index).or(outgoing).is_some_and(is_outside))
             && self.was_sealed_at(chain, index)
     }
 

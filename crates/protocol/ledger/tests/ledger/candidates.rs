@@ -117,31 +117,35 @@ fn a_voucher_needs_a_quorum_for_its_own_signature_and_does_not_outlast_an_entry(
     assert_eq!(good.verify(&chain).err(), Some(Rejection::BadSeal));
 }
 
-/// An open bug: see `testing/known-bugs/README.md`.
-mod known_bugs {
-    use super::*;
-
-    /// Whether reports from members of both committees back a signature that the second has ordered.
-    fn members_back_it(ordered_by_first: &[Entry]) -> bool {
-        let mut chain = chain(4, 1, 20, 0);
-        if !ordered_by_first.is_empty() {
-            append(&mut chain, ordered_by_first);
-        }
-        let outgoing = chain.committee().hosts().next().unwrap();
-        draw(&mut chain);
-        let accepted = acceptances(&chain);
-        append(&mut chain, &accepted);
-        let sitting = chain.committee().hosts().find(|&host| host != outgoing).unwrap();
-        let bad = candidate(&chain, &[outgoing.min(sitting).0, outgoing.max(sitting).0]);
-        assert!(chain.committee().epoch() == Epoch(1) && bad.check_reporters(&chain).is_err());
-        append(&mut chain, &[Entry::Signature(signature(1))]);
-        bad.backs_the_log(&chain)
+/// The first committee orders `ordered_by_first`, and the second orders a signature. Returns the state, and
+/// both committees' hosts.
+fn after_a_handover(ordered_by_first: &[Entry]) -> (Chain, [Vec<HostId>; 2]) {
+    let mut chain = chain(4, 1, 20, 0);
+    if !ordered_by_first.is_empty() {
+        append(&mut chain, ordered_by_first);
     }
+    draw(&mut chain);
+    let accepted = acceptances(&chain);
+    append(&mut chain, &accepted);
+    append(&mut chain, &[Entry::Signature(signature(1))]);
+    assert_eq!(chain.committee().epoch(), Epoch(1));
+    let hosts = [chain.outgoing().hosts().collect(), chain.committee().hosts().collect()];
+    (chain, hosts)
+}
 
-    #[test]
-    #[should_panic(expected = "committee-70: members' reports pass as evidence")]
-    fn old_evidence_needs_ordinary_reporters_even_after_a_term_with_no_signature() {
-        assert!(!members_back_it(&[Entry::Signature(signature(2))]), "the control");
-        assert!(!members_back_it(&[]), "committee-70: members' reports pass as evidence");
+#[test]
+fn old_evidence_needs_ordinary_reporters_even_after_a_term_with_no_signature() {
+    for ordered_by_first in [&[Entry::Signature(signature(2))][..], &[]] {
+        let (chain, [outgoing, sitting]) = after_a_handover(ordered_by_first);
+        let seated = *sitting.iter().find(|host| !outgoing.contains(host)).unwrap();
+        let ordinary =
+            (1..).map(HostId).find(|it| ![&outgoing, &sitting].iter().any(|c| c.contains(it)));
+        let reported_with =
+            |other: HostId| candidate(&chain, &[seated.min(other).0, seated.max(other).0]);
+        let (bad, inherited) = (reported_with(outgoing[0]), reported_with(ordinary.unwrap()));
+        assert!(bad.check_reporters(&chain).is_err() && inherited.check_reporters(&chain).is_ok());
+        assert!(!bad.backs_the_log(&chain) && !bad.backs_the_log_after(&chain, Some(&outgoing)));
+        assert!(inherited.backs_the_log_after(&chain, Some(&outgoing)));
+        assert_eq!(inherited.backs_the_log(&chain), !ordered_by_first.is_empty());
     }
 }

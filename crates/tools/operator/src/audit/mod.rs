@@ -96,7 +96,7 @@ impl Auditor {
         let proves = || {
             let mut entries = self.unproved.get(&candidate.signature)?.iter();
             // Evidence that a later detection has restored may have reporters that joined since.
-            let is_backed = candidate.backs_the_log(&self.history.chain)
+            let is_backed = self.history.is_backed_by(candidate)
                 || entries
                     .any(|(_, then)| BackedCandidate::verify(candidate.clone(), then).is_ok());
             let Signature { build, bug } = candidate.signature;

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Result, bail};
 use cordon_agent::ParallelVerifier;
 use cordon_ledger::{
-    Block, BuildId, Chain, Command, Digest, Entry, Height, HostId, Installed, LogIndex, Rejection,
-    Roster, SealClaim, UnknownFormat, Verifier,
+    Block, BuildId, Candidate, Chain, Command, Digest, Entry, Height, HostId, Installed, LogIndex,
+    Rejection, Roster, SealClaim, Signature, UnknownFormat, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -155,6 +155,19 @@ impl History {
     /// The name of the service that a build belongs to.
     pub fn service_name(&self, build: BuildId) -> Option<&str> {
         Some(&self.chain.services().build(build)?.module.name)
+    }
+
+    /// Whether the candidate's reports were valid when its signature was last ordered.
+    pub fn is_backed_by(&self, candidate: &Candidate) -> bool {
+        candidate
+            .backs_the_log_after(&self.chain, self.outgoing_for(candidate.signature).as_deref())
+    }
+
+    /// The members that handed over to the committee that last ordered `signature`.
+    pub fn outgoing_for(&self, signature: Signature) -> Option<Vec<HostId>> {
+        let epoch = self.entry(self.chain.services().ordered_at(signature)?)?.0.committee.epoch();
+        let earlier = self.blocks.partition_point(|block| block.committee.epoch() < epoch);
+        Some(self.blocks[..earlier].last()?.committee.hosts().collect())
     }
 
     pub fn entry(&self, index: LogIndex) -> Option<(&Installed, &Entry)> {

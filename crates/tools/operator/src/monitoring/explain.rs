@@ -129,8 +129,9 @@ fn explained_entry(session: &mut Session, index: LogIndex) -> Result<Explained<E
         let (program, chain) = (load_program(session, signature.build)?, session.chain().clone());
         // If the signature was revoked and confirmed again, hosts have only the later candidate.
         let latest = chain.services().ordered_at(signature).unwrap_or(index);
+        let outgoing = session.history().outgoing_for(signature);
         fetch_candidates(session, [(signature, latest)], |candidate| {
-            if !candidate.backs_the_log(&chain) {
+            if !candidate.backs_the_log_after(&chain, outgoing.as_deref()) {
                 return false;
             }
             faults = program.explain(&candidate.input).unwrap_or_default();

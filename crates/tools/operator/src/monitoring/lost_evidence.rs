@@ -34,7 +34,11 @@ pub(crate) fn find_lost_evidence(
     counts.retain(|_, count| *count >= needed);
     // A new committee lacks evidence too, until it has copied it. So this looks for it everywhere.
     let entry = |it| chain.services().ordered_at(it);
+    let outgoing = counts.keys().filter_map(|&it| Some((it, session.history().outgoing_for(it)?)));
+    let outgoing = BTreeMap::from_iter(outgoing);
     let wanted = counts.into_keys().filter_map(|it| Some((it, entry(it)?)));
-    let lost = sweep_for_candidates(session, wanted, |it| it.backs_the_log(&chain));
+    let lost = sweep_for_candidates(session, wanted, |it| {
+        it.backs_the_log_after(&chain, outgoing.get(&it.signature).map(Vec::as_slice))
+    });
     Vec::from_iter(BTreeSet::from_iter(lost.into_iter().filter_map(|it| entry(it.0))))
 }

@@ -32,7 +32,7 @@ fn time_to_copy(liars: bool) -> Option<Time> {
         for action in inputs.into_iter().flat_map(|it| step(&mut host, Time::from_micros(us), it)) {
             let (after, input) = match action {
                 Action::FindSigners { signature, .. } => {
-                    (500, Input::Signers { signature, signers: vec![signer] })
+                    (500, Input::Signers { signature, signers: vec![signer], outgoing: None })
                 }
                 Action::Send { to, message: Message::WantEvidence(_) } if to.contains(&signer) => {
                     (1000, Input::Message { from: signer, message: genuine.clone() })
