@@ -147,7 +147,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | committee-25, committee-26 | [A block does not carry its vouchers, and a voucher does not keep its evidence](abstention.md) |
-| committee-70 | [Old evidence passes with members as its reporters](bug-members-back-old-evidence.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
@@ -219,6 +218,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
+| committee-70 | [Old evidence passes with members as its reporters](bug-members-back-old-evidence.md) |
 | committee-6 | [One traitor made a member hold hundreds of megabytes](bug-fat-proofs.md) |
 | committee-7, outside-3, agent-12 | [An upgrade lifted a confirmed signature for a moment](bug-signature-lifted-by-upgrade.md) |
 | committee-9 | [During a handover, a ballot with no seal cost a member 70 ms or more](bug-costly-ballot.md) |

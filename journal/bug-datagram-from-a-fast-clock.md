@@ -24,6 +24,10 @@ Only a peer that is further ahead than has been noted waits, for one write. With
 **What no design without a round trip can fix.** If the receiver's own clock is set back across a restart, by more than it was down, it has the disk and the clock that it had before it accepted a datagram. So it accepts that datagram again, once.
 Only a write before every first contact would differ. The protocol already bears repeated and late messages, and no wrong answer is known to follow.
 
+A durable high-water mark of the host's own clock was considered too, and not built. A mark that trails the clock leaves open the datagrams since its last write, which are the ones that a quick restart replays.
+A mark that runs ahead of the clock, as a lease, closes that. But every host must then sync a file once in each lease for ever, and hold its messages while that write fails.
+After each restart it also refuses every peer's first datagram for up to a lease. And one run with a clock that is far ahead would leave a mark that no correct peer passes without a notice.
+
 **Cost.** One new file, of about 35 bytes for each peer that is ahead, with one write at a time. For up to the lead's length after a restart, such a peer loses its first datagram, as one whose clock is behind does.
 A host whose own clock was behind takes all its peers to have been ahead. Once that clock is set, each of them can lose a datagram for up to twice that long after the next start.
 

@@ -593,3 +593,17 @@ Four changes are this reader's own, and nobody else has read them. The simulator
 
 Unread. The expected failure `a_killed_sidecar_is_replaced` became a regression test that kills the sidecar six times, and checks a revocation and a new signature after each.
 It waits for the successor, where the old one looked once. The old check remains as an expected failure, for a kill of both the sidecar and its standby.
+
+### A second reading of those four
+
+Someone else compared each with what it replaced, by reading.
+
+| Change | Verdict |
+|---|---|
+| The simulator's second excuse for a removed host | **Looser than it had to be, and mended.** It also excused a 202. Now nothing excuses a 202, not even a lost disk, which is stricter than 388460d0. It stays for `kept`: the simulator has never run the operator's tool, and 388460d0 excused leavers for that reason too. That tool [waits for kept detections again](bug-leave-takes-detection.md), and `leave_takes_detection.py` is back, with `kept` in place of 202 |
+| `dashboard.md` waits for the drill | As strict. It adds a wait that can fail, and no expected line changed |
+| The audit's `verified` takes any key that the log gave a reporter | **Looser, and accepted.** The old check could not judge a host that had joined or had new keys. Neither version asks whether the key was the one in force at the entry, which only `cordon audit` checks. Reporters are still counted by host, so two keys of one host count once |
+| `session_keeps_retired_build.py` allows one build's files | **Looser, and accepted.** Zero was wrong, since it failed its own control. The allowance is measured on a host with no session before any upgrade, so a retired build that stays open still exceeds it |
+
+Three changes are this reader's own, and nobody else has read them. They are the first row's two, and the simulator's check of kept evidence, which now gives `backs_the_log_after` the outgoing committee from the true log.
+That refuses members' reports where it accepted any.

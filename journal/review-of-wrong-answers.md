@@ -32,10 +32,10 @@ A detector now gives way as a held check does: while the API is full it is answe
 ## Weaknesses that are left
 
 - **Reports stand across a handover for every candidate, and not only for inherited ones.** After a fresh draw, the sitting members are all outside the outgoing committee, so their reports count for the whole term.
-  That gives liars nothing, since any number of ordinary hosts may lie anyway. But [old evidence cannot always be checked by that rule](bug-members-back-old-evidence.md).
+  That gives liars nothing, since any number of ordinary hosts may lie anyway. Old evidence could not always be checked by that rule, which [has been fixed since](bug-members-back-old-evidence.md).
 - **Any host can ask any other to witness an input for a known bug.** The queue holds one request for each sender and signature, and runs one replay at a time, but has no rate limit. One liar that sent 200 small datagrams a second used 2.7 s of a member's processor time in 5 s. No deadline was measured under that load.
 - **`cordon host leave` no longer waits for what a host has kept.** A detector sends its input again, but nobody repeats what the guard reported by itself.
-  A host that is removed during the 4 s wait still says `kept`. That failed 9 of the simulator's 1,200 seeds from 7000000000, whose checker had excused leavers before that answer came. In the three that were traced, the removal was commanded within 15 ms of the detection.
+  A host that is removed during the 4 s wait still says `kept`. That failed 9 of the simulator's 1,200 seeds from 7000000000, whose checker had excused leavers before that answer came. In the three that were traced, the removal was commanded within 15 ms of the detection. [The wait has been put back since](bug-leave-takes-detection.md).
 - **`cordon allow` cannot follow a revoked entry through an upgrade that 0.1.0 made**, since that logged no link. It refuses, and the later entry's number works.
 
 ## What held

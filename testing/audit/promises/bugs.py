@@ -25,7 +25,6 @@ ROWS_OF = {
     "committee-22": "B7 B8 D1 D17 D45",
     "committee-25": "B2",
     "committee-26": "B3",
-    "committee-70": "B3",
     "crowded-1": "B8 B9 D28",
     "ledger-3": "B15 D40",
     "ledger-4": "B9",

@@ -26,6 +26,8 @@ pub(crate) struct Decisions {
     pub(super) unsynced: BTreeMap<HostId, Vec<Written>>,
     /// The signatures that these hosts have promised to have ordered above these heights.
     pub promised: BTreeSet<(HostId, Signature, Height)>,
+    /// Those that a detector was told were confirmed. They outlive their hosts, so nothing excuses them.
+    reported: BTreeSet<(HostId, Signature, Height)>,
 }
 
 impl Decisions {
@@ -105,7 +107,11 @@ impl Checker {
                         || self.decisions.orderings(it).any(|at| at > height)
                 };
                 let is_true = reply == Reply::Kept || open.iter().all(is_safe);
-                self.decisions.promised.extend(open.into_iter().map(|&it| (host, it, height)));
+                let promises = open.into_iter().map(|&it| (host, it, height));
+                match reply {
+                    Reply::Kept => self.decisions.promised.extend(promises),
+                    _ => self.decisions.reported.extend(promises),
+                }
                 is_true
             }
             Reply::Covered(None) => are_confirmed && !open.is_empty(),
@@ -129,7 +135,7 @@ impl Checker {
 
     /// The first signature that a detector was promised, and that the log has not ordered since.
     pub fn broken_promise(&self) -> Option<(HostId, Signature, Height)> {
-        let mut promised = self.decisions.promised.iter().copied();
+        let mut promised = self.decisions.promised.union(&self.decisions.reported).copied();
         promised
             .find(|&(_, signature, height)| !self.decisions.is_kept(&self.chain, signature, height))
     }

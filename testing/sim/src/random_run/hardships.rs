@@ -226,7 +226,7 @@ impl RandomRun {
             && (0..world.homes.len() as u32).map(HostId).filter(counts).count() <= world.plan.f()
     }
 
-    /// A detection that is only kept is lost if its host is removed before the bug is confirmed.
+    /// It is the operator's tool that waits for a leaver's kept detections, and that is not simulated.
     pub(super) fn excuse_leavers(&mut self) {
         let leavers = self.hardships.iter().flat_map(|it| &it.leavers);
         leavers.for_each(|&host| self.world.checker.excuse(host));

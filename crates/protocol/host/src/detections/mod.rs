@@ -114,6 +114,11 @@ impl Detections {
         }
     }
 
+    pub fn has_unconfirmed(&self, cx: Context) -> bool {
+        let unsubmitted = self.unsubmitted.iter().flat_map(Detection::signatures);
+        self.accepted.keys().copied().chain(unsubmitted).any(|it| is_needed(cx, it))
+    }
+
     /// The size of each input that is held back, or that is kept beside another for the same signature.
     fn reserved_sizes(&self, cx: Context, intake: &Intake) -> Vec<usize> {
         let is_spare = |&(&signature, own): &(&Signature, &Bytes)| {

@@ -32,6 +32,7 @@ impl Host {
             head: self.chain.last().1,
             date_seconds: self.membership.date(cx.now).as_secs(),
             in_office: member.is_some_and(|member| !member.may_have_handed_over(cx)),
+            keeps_detection: self.detections.has_unconfirmed(cx),
             seal: None,
         };
         Status {

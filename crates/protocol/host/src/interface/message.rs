@@ -254,6 +254,8 @@ pub struct Presence {
     pub date_seconds: u64,
     /// The host is a member, and knows that it has precommitted no handover as the next block.
     pub in_office: bool,
+    /// The host has accepted a detection that is not confirmed yet, and may have its only copy.
+    pub keeps_detection: bool,
     /// Only in a member's answer to `WantSealedPresence`: its term key's seal over [`Presence::statement`].
     /// Correct members erase those keys, so a retired committee cannot vouch for an old log.
     pub seal: Option<Seal>,

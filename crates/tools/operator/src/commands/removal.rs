@@ -54,6 +54,9 @@ fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<
     if !force && (command.leaver().is_some() || silenced.is_some()) {
         await_whole_members(session, silenced, "the command was not given")?;
     }
+    if let (&Command::Leave(host), false) = (command, force) {
+        await_detections(session, host)?;
+    }
     Ok(())
 }
 
@@ -124,6 +127,36 @@ fn is_whole(chain: &Chain, answer: &Presence) -> bool {
     let is_current = answer.epoch == chain.committee().epoch() && answer.height >= chain.height();
     let lacks = answer.lost || answer.copying || answer.fetching;
     is_current && answer.ready && !answer.paused && !lacks
+}
+
+/// Waits until the detections that `host` keeps are confirmed, because nobody repeats one that its guard or a
+/// server reported. A host that never answers is taken to be gone.
+fn await_detections(session: &mut Session, host: HostId) -> Result<()> {
+    let (began, name) = (Instant::now(), session.history().name(host));
+    let (mut keeps, mut has_said) = (None, false);
+    let lack = format!("{name} says that it has a detection that is not confirmed");
+    while session.chain().fleet().get(host).is_some() {
+        let answers = session.query_presence(&[host], limits::THOROUGH_PASSES);
+        keeps = answers.get(&host).map(|it| it.keeps_detection).or(keeps);
+        if keeps.is_none() {
+            eprintln!(
+                "warning: {name} does not answer; keep its disk if it may have detections that are not confirmed"
+            );
+        }
+        if keeps != Some(true) {
+            break;
+        }
+        ensure!(
+            began.elapsed() < limits::REMOVAL_TIMEOUT,
+            "the command was not given: {lack}; see `cordon status`. --force or --now skips this \
+             check, at the risk of losing it"
+        );
+        if began.elapsed() > limits::EXPLAIN_WAIT_AFTER && !std::mem::replace(&mut has_said, true) {
+            eprintln!("waiting: {lack}. After a break-in, use --now");
+        }
+        session.poll_log();
+    }
+    Ok(())
 }
 
 /// Waits until `host` has left. A member stays until its seat is filled, so that removing hosts never
