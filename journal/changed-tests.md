@@ -607,3 +607,9 @@ Someone else compared each with what it replaced, by reading.
 
 Three changes are this reader's own, and nobody else has read them. They are the first row's two, and the simulator's check of kept evidence, which now gives `backs_the_log_after` the outgoing committee from the true log.
 That refuses members' reports where it accepted any.
+
+## Unread
+
+| Change | Why |
+|---|---|
+| The simulator holds a member that has been told to leave to its answer, and not to its sync | In seed 8000000009 such a member detected a bug, was removed 0.26 s later, and rightly answered `Busy` without `kept`. 388460d0 held every host only to its answer |

@@ -78,11 +78,14 @@ impl Checker {
     }
 
     /// A host must get each detection into the log from the moment that it has synced it, answered or not.
+    /// One that has been told to leave is held only to its answer.
     pub fn on_detections_synced(&mut self, host: HostId, disk: &FakeDisk) {
         for (record, height, signatures) in
             self.decisions.unsynced.remove(&host).unwrap_or_default()
         {
-            if disk.holds(&record) && !self.lies(host) && self.chain.fleet().get(host).is_some() {
+            let is_staying =
+                self.chain.fleet().get(host).is_some() && !self.chain.fleet().is_leaving(host);
+            if disk.holds(&record) && !self.lies(host) && is_staying {
                 let is_open =
                     |&it: &Signature| self.decisions.state_at(it, height) == SignatureState::Open;
                 let open = Vec::from_iter(signatures.into_iter().filter(is_open));
