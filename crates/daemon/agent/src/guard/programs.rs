@@ -62,7 +62,8 @@ impl Programs {
         Some(read_lock(&self.loaded).get(&digest)?.0.clone())
     }
 
-    /// A member replays every exploit, so it keeps its sandboxes warm. Other hosts start theirs on demand.
+    /// A member replays every exploit, and a detector's host replays it first, so they keep their sandboxes
+    /// warm. Other hosts start theirs on demand.
     pub fn keep_warm(&self, is_warm: bool) {
         if self.is_warm.swap(is_warm, SeqCst) != is_warm {
             self.apply_warmth();

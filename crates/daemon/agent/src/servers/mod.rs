@@ -110,6 +110,10 @@ impl Servers {
         self.changed.send_if_modified(|standing| std::mem::replace(standing, new) != new);
     }
 
+    pub fn has_detector(&self) -> bool {
+        lock_mutex(&self.linked).values().any(|server| server.armed.is_some_and(|it| it.detector))
+    }
+
     fn standing(&self) -> Standing {
         *self.changed.borrow()
     }
