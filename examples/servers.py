@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -92,29 +92,40 @@ class Sanitized(Server):
     def __init__(self, example: Protected) -> None:
         super().__init__(example, "sanitized", [example.sanitized / example.program.name])
         self.environment["ASAN_OPTIONS"] = f"{native.SANITIZER_OPTIONS}:log_path={self.root}/reports/report"
+        self.places: defaultdict[str, Counter[str | None]] = defaultdict(Counter)
 
     def start(self) -> None:
-        shutil.rmtree(self.root / "reports", ignore_errors=True)
-        (self.root / "reports").mkdir()
+        (self.root / "reports").mkdir(exist_ok=True)
         # A worker may run as another user.
         (self.root / "reports").chmod(0o777)
         super().start()
 
-    def reports(self, messages: list[bytes]) -> bool:
+    def report(self, messages: list[bytes]) -> str | None:
+        """Returns the place at which AddressSanitizer stops this input, if it does."""
         starts = self.starts
         self.send(messages)
-        if any((self.root / "reports").iterdir()):
+        text = ""
+        for file in (self.root / "reports").iterdir():
+            text += file.read_text()
+            file.unlink()
+        if text and self.starts == starts:
             self.restart()
             native.wait_for(self.port, self.process)
-        return self.starts > starts
+        return " ".join(re.findall(r"\+(0x\w+)\)", text)[:2]) if "ERROR: AddressSanitizer" in text else None
 
     def draw(self, generator: Generator, seed: str, *, faulting: bool) -> Iterator[list[bytes]]:
-        """Yields those of the generator's inputs that AddressSanitizer reports, or those that it passes."""
+        """Yields those of the generator's inputs that AddressSanitizer reports, or those that it passes.
+
+        One author's variant may trip another's bug first, so the usual place of each earlier bug does not count.
+        """
+        taken = {places.most_common()[0][0] for places in self.places.values()} | {None}
         rng, misses = random.Random(f"{self.example.options.seed} {seed}"), 0
         while misses < MISSES_MAX:
             messages = self.example.generate(generator, rng)
             misses += 1
-            if self.reports(messages) == faulting:
+            place = self.report(messages)
+            if place not in taken if faulting else place is None:
+                self.places[seed][place] += 1
                 misses = 0
                 yield messages
         raise RuntimeError(f"AddressSanitizer disagrees with the generator for {seed}")
