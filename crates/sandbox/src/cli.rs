@@ -1,5 +1,6 @@
-//! The `cordon service` subcommands: `new`, `build` and `replay`.
+//! The `cordon service` subcommands: `new`, `build`, `replay` and `record`.
 
+use std::ffi::OsString;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -20,6 +21,16 @@ pub enum CliCommand {
         dir: PathBuf,
         #[arg(required = true)]
         files: Vec<PathBuf>,
+    },
+    /// Run a server's tests, and save a sample in DIR/benign/ for each fault that they trip
+    Record {
+        dir: PathBuf,
+        /// The socket that the tests give to `cordon run`. No agent may be using it
+        #[arg(long, value_name = "SOCKET")]
+        api: PathBuf,
+        /// The command that runs the tests, and its arguments
+        #[arg(last = true, required = true)]
+        tests: Vec<OsString>,
     },
 }
 
@@ -42,6 +53,7 @@ pub fn run(command: CliCommand) -> anyhow::Result<()> {
             Ok(writeln!(std::io::stdout(), "built {}: {}", built.name, built.path.display())?)
         }
         CliCommand::Replay { dir, files } => replay(&dir, &files),
+        CliCommand::Record { dir, api, tests } => record(&dir, &api, &tests),
     }
 }
 
@@ -83,6 +95,34 @@ fn judge(
     } else {
         Ok(("clean", program.explain(evidence)?, None))
     }
+}
+
+fn record(dir: &Path, api: &Path, tests: &[OsString]) -> anyhow::Result<()> {
+    let (program, arguments) = tests.split_first().expect("the command is required");
+    let run = || std::process::Command::new(program).args(arguments).status();
+    let recorded = cordon_replay::record(dir, api, run)?;
+    let status = recorded.result.with_context(|| format!("cannot run {}", program.display()))?;
+    for (fault, sample) in &recorded.faults {
+        match sample {
+            Some(path) => writeln!(std::io::stdout(), "{}: {fault}", path.display())?,
+            None => {
+                eprintln!("warning: a fresh copy does not trip this, so it has no sample: {fault}")
+            }
+        }
+    }
+    ensure!(
+        status.success(),
+        "the tests failed ({status}), so check any sample before you keep it"
+    );
+    ensure!(
+        recorded.servers > 0,
+        "the tests started no server of this service; start it with `cordon run NAME --api {} -- PROGRAM`",
+        api.display()
+    );
+    if recorded.faults.is_empty() {
+        writeln!(std::io::stdout(), "the tests tripped no new fault")?;
+    }
+    Ok(())
 }
 
 fn new(dir: &Path) -> anyhow::Result<()> {

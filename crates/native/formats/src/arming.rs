@@ -29,6 +29,8 @@ pub struct Table {
     pub switched_off: bool,
     /// The host has not caught up, so its log may be old or empty. See [`Table::after`].
     pub provisional: bool,
+    /// A test run is being recorded, so every fault is reported, and waits until it is tolerated.
+    pub recorded: bool,
 }
 
 impl Table {

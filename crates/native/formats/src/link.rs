@@ -127,6 +127,15 @@ pub fn frame(message: &impl Serialize) -> Vec<u8> {
     frame
 }
 
+/// Waits for one message.
+pub fn read<T: DeserializeOwned>(mut stream: impl std::io::Read) -> std::io::Result<T> {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length)?;
+    let mut body = vec![0; (u32::from_le_bytes(length) as usize).min(FRAME_BYTES_MAX)];
+    stream.read_exact(&mut body)?;
+    parse(&body)
+}
+
 /// Decodes a frame without its length.
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> std::io::Result<T> {
     postcard::from_bytes(body).map_err(std::io::Error::other)

@@ -11,10 +11,12 @@ mod build;
 mod bundle;
 mod error;
 mod minimise;
+mod record;
 mod sandbox;
 
 pub use build::{Built, build};
 pub use bundle::{BUNDLE_BYTES_MAX, BUNDLE_FORMAT, Bundle};
 pub use error::Error;
 pub use minimise::minimise;
+pub use record::{Recorded, record};
 pub use sandbox::Sandbox;

@@ -6,15 +6,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use cordon_native::{Abstention, BugName, Clock, Event, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Clock, Event, Fault, Transcript, Verdict};
 
 use crate::Sandbox;
+use crate::sandbox::is_answer;
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
 /// The most replays that are spent on the faulting connection's own events. An attacker who sends one
 /// byte at a time must not be able to delay the report.
 const OWN_REPLAYS_MAX: usize = 24;
+
+/// A client with more events than this is replayed only if the fault does not come without it.
+const QUIET_EVENTS_MAX: usize = 32;
+/// How many events before a dial may be the request that caused it. Other threads' can come between.
+const CALLERS_MAX: usize = 8;
 
 /// Whose an event is. Time belongs to nobody.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +49,7 @@ struct Search<'a> {
     events: &'a [Event],
     owners: Vec<Owner>,
     clock: Clock,
-    name: BugName,
+    is_wanted: &'a dyn Fn(&Fault) -> bool,
     deadline: Instant,
 }
 
@@ -55,10 +61,32 @@ pub fn minimise(
     name: BugName,
     deadline: Instant,
 ) -> Option<Transcript> {
-    let (events, owners) = (&recording.events[..], owners(&recording.events));
-    let mut search = Search { sandbox, events, owners, clock: Clock::default(), name, deadline };
+    minimise_for(sandbox, recording, &|fault| fault.name == name && !fault.far, deadline)
+}
+
+pub(crate) fn minimise_for(
+    sandbox: &Sandbox,
+    recording: &Transcript,
+    is_wanted: &dyn Fn(&Fault) -> bool,
+    deadline: Instant,
+) -> Option<Transcript> {
+    let events = &with_prompt_answers(&recording.events);
+    let owners = owners(events);
+    let mut search =
+        Search { sandbox, events, owners, clock: Clock::default(), is_wanted, deadline };
     let kept = search.run(recording.clock).ok()??;
     Some(search.transcript(&kept).0)
+}
+
+/// A live server takes time to get from a request to its dial, and a replay takes none. So dials and
+/// random bytes move ahead of the pauses before them.
+fn with_prompt_answers(events: &[Event]) -> Vec<Event> {
+    let is_pause = |event: &Event| matches!(event, Event::Pause { .. });
+    let mut events = events.to_vec();
+    for run in events.chunk_by_mut(|_, next| is_pause(next) || is_answer(next)) {
+        run.sort_by_key(is_pause);
+    }
+    events
 }
 
 /// Random bytes belong to the client whose event made the server ask for them.
@@ -91,7 +119,7 @@ impl Search<'_> {
         let mut kept: Kept = self.events_of(&[last]).filter(is_plain).collect();
         if !self.reproduces(&kept)? {
             self.clock = clock;
-            let Some(found) = self.widen(&recent)? else { return Ok(None) };
+            let Some(found) = self.find_company(&recent)? else { return Ok(None) };
             kept = found;
             self.drop_others(&mut kept)?;
         }
@@ -103,6 +131,23 @@ impl Search<'_> {
     fn events_of(&self, owners: &[Owner]) -> impl Iterator<Item = usize> {
         let owners: BTreeSet<_> = owners.iter().copied().collect();
         (0..self.events.len()).filter(move |at| owners.contains(&self.owners[*at]))
+    }
+
+    /// Tries the likeliest and cheapest sets of clients first.
+    fn find_company(&self, recent: &[Owner]) -> Result<Option<Kept>, GaveUp> {
+        let last = recent[0];
+        let is_dial = |at: &usize| matches!(self.events[*at], Event::Dial { .. });
+        let before_dial = &self.owners[..self.events_of(&[last]).find(is_dial).unwrap_or(0)];
+        let callers = before_dial.iter().rev().filter(|owner| **owner != Owner::Nobody);
+        let mut sets: Vec<_> =
+            callers.take(CALLERS_MAX).map(|caller| vec![last, *caller]).collect();
+
+        let mut counts = BTreeMap::<_, usize>::new();
+        self.owners.iter().for_each(|owner| *counts.entry(*owner).or_default() += 1);
+        let is_quiet = |owner: &Owner| *owner == last || counts[owner] <= QUIET_EVENTS_MAX;
+        sets.extend([recent.iter().copied().filter(is_quiet).collect(), recent.to_vec()]);
+        sets.dedup();
+        sets.iter().find_map(|set| self.widen(set).transpose()).transpose()
     }
 
     /// Adds clients, the most recent first, until the fault comes. The recording may hold earlier attacks,
@@ -224,7 +269,7 @@ impl Search<'_> {
         let (verdict, played) = self.sandbox.replay_and_count(&transcript, cpu);
         let last = played.and_then(|played| positions.get(played.checked_sub(1)?)).copied();
         Ok(match verdict {
-            Verdict::Faulted(faults) if faults.iter().any(|it| it.name == self.name && !it.far) => {
+            Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
                 Trial::Reproduced(last.unwrap_or(usize::MAX))
             }
             Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),

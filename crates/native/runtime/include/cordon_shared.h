@@ -22,7 +22,7 @@ enum {
     CORDON_REPORTS = 4,
 };
 
-enum cordon_flag { CORDON_DETECTOR = 1, CORDON_OBSERVE = 2 };
+enum cordon_flag { CORDON_DETECTOR = 1, CORDON_OBSERVE = 2, CORDON_RECORDED = 4 };
 
 /* `entries` holds the tolerated faults, then the lifted names, and then the enforced names. */
 struct cordon_rules {

@@ -57,11 +57,13 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
         uint64_t generation = cordon_table->generation;
         const struct cordon_rules *rules = &cordon_table->halves[generation % 2];
         bool observes = rules->flags & CORDON_OBSERVE, detector = rules->flags & CORDON_DETECTOR;
+        bool recorded = rules->flags & CORDON_RECORDED;
         enum finding finding = look_up(rules, fault);
         atomic_thread_fence(memory_order_acquire);
         if (cordon_table->generation != generation) continue;
 
         if (finding == EXCUSED) break;
+        if (recorded && cordon_await_recorder(fault)) continue;
         if (finding == CERTIFIED) return conclude(fault, observes ? CORDON_OBSERVED : CORDON_BLOCKED);
         if (finding == SHORT_READ) return conclude(fault, CORDON_SHORT_READ);
         /* A report makes other hosts block, so a server that only observes leaves it to the detectors. */

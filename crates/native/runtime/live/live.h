@@ -19,6 +19,8 @@ void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome)
 void cordon_report(const struct cordon_fault *fault);
 /* Waits until the table is past `generation`. Returns false if the fault's one hold is over. */
 bool cordon_hold(const struct cordon_fault *fault, uint64_t generation);
+/* Reports a fault of a recorded test run, and waits a moment. Returns false if the recorder has gone. */
+bool cordon_await_recorder(const struct cordon_fault *fault);
 /* Tells the sidecar that this process belongs to the server. */
 void cordon_announce_process(void);
 

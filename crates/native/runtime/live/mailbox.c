@@ -91,6 +91,17 @@ void cordon_report(const struct cordon_fault *fault) {
     tally->report_after_ns = 0;
 }
 
+bool cordon_await_recorder(const struct cordon_fault *fault) {
+    static const struct timespec moment = {.tv_nsec = SECOND_NS / 1000};
+    struct cordon_tally *tally = tally_of(fault);
+    if (!tally || !cordon_mailbox->linked) return false;
+    /* The same name may reach farther than it did a moment ago, and then needs a sample of its own. */
+    tally->report_after_ns = 0;
+    cordon_report(fault);
+    kernel(SYS_nanosleep, (long)&moment, 0, 0, 0);
+    return true;
+}
+
 /* Sets the name's deadline, unless another thread has just done so. */
 static void begin_hold(struct cordon_tally *tally, uint64_t now) {
     uint64_t never_held = 0, paid_at = cordon_mailbox->holds_paid_at_ns;

@@ -28,6 +28,7 @@ pub const OUTCOMES: usize = 9;
 
 pub const DETECTOR: u32 = 1;
 pub const OBSERVE: u32 = 2;
+pub const RECORDED: u32 = 4;
 
 pub const FREE: u32 = 0;
 pub const READY: u32 = 2;
@@ -167,6 +168,7 @@ mod tests {
             ("CORDON_TABLE_DESCRIPTOR", TABLE_DESCRIPTOR as usize),
             ("CORDON_DETECTOR", DETECTOR as usize),
             ("CORDON_OBSERVE", OBSERVE as usize),
+            ("CORDON_RECORDED", RECORDED as usize),
             ("CORDON_FREE", FREE as usize),
             ("CORDON_READY", READY as usize),
             ("CORDON_BLOCKED", Outcome::Blocked as usize),

@@ -2,7 +2,7 @@
 //! put in its mailbox, one waits for the server to end, and the first keeps a standby.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Barrier, Mutex, MutexGuard};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cordon_native::Table;
-use cordon_native::link::{self, Armed, Detect, FRAME_BYTES_MAX, Hello, ToAgent, ToSidecar};
+use cordon_native::link::{self, Armed, Detect, Hello, ToAgent, ToSidecar};
 use nix::sys::signal::SigSet;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
@@ -254,12 +254,8 @@ impl Shared {
     }
 
     /// Obeys one message.
-    fn receive(&self, mut stream: &UnixStream) -> io::Result<()> {
-        let mut length = [0; 4];
-        stream.read_exact(&mut length)?;
-        let mut body = vec![0; (u32::from_le_bytes(length) as usize).min(FRAME_BYTES_MAX)];
-        stream.read_exact(&mut body)?;
-        let message = link::parse(&body)?;
+    fn receive(&self, stream: &UnixStream) -> io::Result<()> {
+        let message = link::read(stream)?;
 
         let state = &mut *self.state();
         let connection = state.connection.as_mut().expect("only this thread disconnects");

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use cordon_native::{Fault, Table};
 use rustix::fs::{SealFlags, fcntl_add_seals};
 
-use crate::layout::{DETECTOR, FORMAT, Mapped, OBSERVE, TableFile};
+use crate::layout::{DETECTOR, FORMAT, Mapped, OBSERVE, RECORDED, TableFile};
 
 pub struct TableWriter(Mapped<TableFile>);
 
@@ -29,7 +29,9 @@ impl TableWriter {
         let rules = &self.0.halves[(next % 2) as usize];
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let observes = table.observed || table.switched_off;
-        rules.flags.store(flag(detector, DETECTOR) | flag(observes, OBSERVE), SeqCst);
+        let flags =
+            flag(detector, DETECTOR) | flag(observes, OBSERVE) | flag(table.recorded, RECORDED);
+        rules.flags.store(flags, SeqCst);
 
         let of_name = |name| Fault { name, write: false, extent: 0, far: false };
         let lists: [&mut dyn Iterator<Item = Fault>; 3] = [

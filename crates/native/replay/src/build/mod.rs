@@ -12,6 +12,7 @@ use std::path::Path;
 use crate::Error;
 use crate::bundle::BUNDLE_BYTES_MAX;
 use config::Config;
+pub(crate) use trial::describe;
 
 #[derive(Clone, Debug)]
 pub struct Built {

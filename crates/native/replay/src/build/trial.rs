@@ -166,7 +166,7 @@ fn read_sample(path: &Path, bytes_max: usize) -> Result<Bytes, Error> {
     Ok(fs::read(path).map_err(Error::file(path))?.into())
 }
 
-fn describe(bundle: &Bundle, fault: &Fault) -> String {
+pub(crate) fn describe(bundle: &Bundle, fault: &Fault) -> String {
     let access = if fault.write { "write" } else { "read" };
     let what = match fault.name.class {
         Class::Bounds if fault.far => format!("a {access} that lands in another object"),

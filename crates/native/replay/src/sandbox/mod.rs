@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 use cordon_native::{Abstention, BugName, Fault, SiteKey, Transcript, Verdict};
 
 use crate::{Bundle, Error};
+pub(crate) use player::is_answer;
 pub(crate) use readings::each_reading;
 pub(crate) use snapshot::{Outcome, Snapshot};
 pub(crate) use watch::Stop;
@@ -40,6 +41,7 @@ pub struct Sandbox(Arc<Shared>);
 struct Shared {
     bundle: Arc<Bundle>,
     cache: PathBuf,
+    learning: bool,
     state: Mutex<State>,
     changed: Condvar,
     /// Held while a snapshot starts, so that `state` is never held for long.
@@ -57,6 +59,15 @@ struct State {
 impl Sandbox {
     /// Starts nothing yet. Agents that run as the same user may share `cache`.
     pub fn new(bundle: Arc<Bundle>, cache: impl Into<PathBuf>) -> Self {
+        Self::with(bundle, cache.into(), false)
+    }
+
+    /// Its replays go on after every fault that the server can survive, as those of a build do.
+    pub(crate) fn learning(bundle: Arc<Bundle>, cache: impl Into<PathBuf>) -> Self {
+        Self::with(bundle, cache.into(), true)
+    }
+
+    fn with(bundle: Arc<Bundle>, cache: PathBuf, learning: bool) -> Self {
         let state = State {
             snapshot: None,
             names: Vec::new(),
@@ -65,7 +76,7 @@ impl Sandbox {
             last_used: Instant::now(),
         };
         let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
-        Self(Arc::new(Shared { bundle, cache: cache.into(), state, changed, starting }))
+        Self(Arc::new(Shared { bundle, cache, learning, state, changed, starting }))
     }
 
     pub fn bundle(&self) -> &Arc<Bundle> {
@@ -119,6 +130,11 @@ impl Sandbox {
         }
     }
 
+    /// Every fault that the transcript trips, however its replay ends.
+    pub(crate) fn faults_of(&self, transcript: &Transcript, cpu: Duration) -> Vec<Fault> {
+        self.outcome(transcript, cpu).map(|outcome| outcome.heard.faults).unwrap_or_default()
+    }
+
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
         // The snapshot may have been killed since its last use, so a failure earns one fresh start.
         let outcome = self.0.run(transcript, cpu).or_else(|error| match error {
@@ -158,7 +174,7 @@ impl Shared {
         }
         drop(state);
         // Names would slow start-up, whose faults are all tolerated.
-        let snapshot = Arc::new(Snapshot::start(&self.bundle, &self.cache, &[], false)?);
+        let snapshot = Arc::new(Snapshot::start(&self.bundle, &self.cache, &[], self.learning)?);
         let mut state = self.state();
         snapshot.arm(&state.names)?;
         if !state.dropped {

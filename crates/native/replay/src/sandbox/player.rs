@@ -37,9 +37,6 @@ pub fn play(
 ) -> Result<(), Stop> {
     outlook.takes_datagrams = watch.peers.takes_datagrams();
     set_clock(watch, transcript.clock)?;
-    // A recorder sees a dial, or a request for random bytes, after the event that caused it. The server
-    // must find them ready when it handles that event.
-    let is_answer = |event: &Event| matches!(event, Event::Dial { .. } | Event::Random { .. });
     for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
         *played += events.len();
         prepare_answers(watch, events)?;
@@ -57,6 +54,12 @@ pub fn play(
     linger(watch, &AFTER_CLOSING_MS)?;
     outlook.has_timer |= has_timer(watch)?;
     watch.check_budget()
+}
+
+/// A recorder sees a dial, or a request for random bytes, after the event that caused it. The server
+/// must find them ready when it handles that event.
+pub fn is_answer(event: &Event) -> bool {
+    matches!(event, Event::Dial { .. } | Event::Random { .. })
 }
 
 fn has_timer(watch: &Watch) -> Result<bool, Stop> {
@@ -78,12 +81,13 @@ fn set_clock(watch: &mut Watch, clock: Clock) -> Result<(), Stop> {
 }
 
 fn prepare_answers(watch: &mut Watch, events: &[Event]) -> Result<(), Stop> {
-    let mut random = Vec::new();
+    let (mut random, earlier) = (Vec::new(), watch.peers.dials.len());
     for event in events {
         match event {
             Event::Random { bytes } => random.extend_from_slice(bytes),
             Event::Dial { connection, .. } if watch.peers.dials.len() < DIALS_MAX => {
-                watch.peers.dials.push_back(*connection);
+                // An earlier promise may never be taken up, if its request is not in the transcript.
+                watch.peers.dials.insert(watch.peers.dials.len() - earlier, *connection);
                 watch.world.set(Word::Dials, watch.peers.dials.len() as u64)?;
             }
             _ => {}

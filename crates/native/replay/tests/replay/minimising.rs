@@ -80,3 +80,28 @@ fn nothing_is_returned_for_another_fault_or_after_the_deadline() {
     let (recording, name) = (among_others(&[&[open(1), data(1, "boom")]]), server.name_of("boom"));
     assert_eq!(minimise(&server.sandbox, &recording, name, Instant::now()), None);
 }
+
+#[test]
+fn a_back_end_finds_its_client_across_a_pause_and_other_threads_input() {
+    let server = Running::shaped("threads");
+    let dial = |connection| Event::Dial { connection, tls: false };
+    let (request, reply) = ([open(1), data(1, "dial")], [dial(2), data(2, "boom")]);
+    let expected = Some(transcript(&[request.clone(), reply.clone()].concat()));
+    // The recorder has forgotten the request that called the first back end.
+    let orphan = [dial(9), data(9, "secret")];
+    for between in [&[][..], &[pause_seconds(1)], &[open(3), data(3, "secret")]] {
+        let attack = [&request, between, &reply].concat();
+        assert_eq!(minimised(&server, &[&orphan, &attack]), expected, "{between:?}");
+    }
+}
+
+#[test]
+fn a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones() {
+    // Each of these would use up a replay's whole budget, and together they would outlast the deadline.
+    let busy = [vec![open(5)], vec![data(5, "spin"); 4000]].concat();
+    let attack = [open(1), data(1, "arm"), open(2), data(2, "fire")];
+    let events = [&attack[..2], &busy, &attack[2..]].concat();
+    let (server, deadline) = (Running::shaped("epoll"), Instant::now() + Duration::from_secs(60));
+    let found = minimise(&server.sandbox, &transcript(&events), server.name_of("boom"), deadline);
+    assert_eq!(found, Some(transcript(&attack)));
+}

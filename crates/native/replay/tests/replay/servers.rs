@@ -137,6 +137,8 @@ fn random_bytes_and_back_ends_answer_the_event_before_them() {
     assert!(!server.plays(&[open(0), data(0, "dial"), data(1, "boom")]));
     let dial = Event::Dial { connection: 1, tls: false };
     assert!(server.plays(&[open(0), data(0, "dial"), dial.clone(), data(1, "boom")]));
+    let unused = Event::Dial { connection: 2, tls: false };
+    assert!(server.plays(&[open(0), unused, data(0, "dial"), dial.clone(), data(1, "boom")]));
     assert!(!server.plays(&[open(0), data(0, "dial"), dial, data(1, "fine")]));
 }
 

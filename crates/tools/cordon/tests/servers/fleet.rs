@@ -40,6 +40,15 @@ fn succeeds(command: &mut Command) {
     assert!(output.status.success(), "{output:?}");
 }
 
+/// A folder with a compiled copy of the service in it.
+pub fn compile_depot() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    succeeds(Command::new("cp").arg("-r").arg(depot_folder()).arg(dir.path()));
+    let compiler = format!("CC={} cc", env!("CARGO_BIN_EXE_cordon"));
+    succeeds(Command::new("make").args(["-BC", "depot", &compiler]).current_dir(&dir));
+    dir
+}
+
 pub struct Fleet {
     pub lab: LabFleet,
     /// The hosts that have no seat.
@@ -49,10 +58,7 @@ pub struct Fleet {
 impl Fleet {
     /// Builds and enrols the server as its owner would.
     pub fn up() -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        succeeds(Command::new("cp").arg("-r").arg(depot_folder()).arg(dir.path()));
-        let compiler = format!("CC={} cc", env!("CARGO_BIN_EXE_cordon"));
-        succeeds(Command::new("make").args(["-BC", "depot", &compiler]).current_dir(&dir));
+        let dir = compile_depot();
         succeeds(&mut cordon(dir.path(), "service build depot"));
         let lab = LabFleet::up(dir, "--hosts 8 --service depot");
         let mut fleet = Self { lab, ordinary: Vec::new() };

@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod fleet;
+mod recording;
 
 use std::fs;
 use std::io::{Read, Write};
