@@ -1,7 +1,8 @@
 //! A loaded build of a service, whichever engine replays it.
 //!
 //! A service with `sources` is replayed in its WebAssembly twin (`program.rs`), and one with a `command`
-//! in the real program (`server.rs`). The twin's methods document what each call means.
+//! in the real program (`server.rs`). `harness.rs` replays a native build of `sources`.
+//! The twin's methods document what each call means.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use cordon_native::{TABLE_FORMAT, TRANSCRIPT_FORMAT};
 use cordon_replay::{BUNDLE_FORMAT, Sandbox};
 
+use crate::harness::Harness;
 use crate::program::Program as Twin;
 use crate::server::{Role, Server};
 use crate::{BugId, Error, Fault, Outcome};
@@ -25,6 +27,7 @@ pub struct Program(Engine);
 enum Engine {
     Twin(Box<Twin>),
     Server(Box<Server>),
+    Harness(Box<Harness>),
 }
 
 /// Defines methods that both engines have.
@@ -35,9 +38,21 @@ macro_rules! in_either_engine {
             match &self.0 {
                 Engine::Twin(twin) => twin.$name($($argument),*),
                 Engine::Server(server) => server.$name($($argument),*),
+                Engine::Harness(harness) => harness.$name($($argument),*),
             }
         }
     )*};
+}
+
+/// Calls a method that a harness has in either engine. A real server gives `$otherwise`.
+macro_rules! with_harness {
+    ($program:ident.$name:ident($($argument:ident),*), $otherwise:expr) => {
+        match &$program.0 {
+            Engine::Twin(twin) => twin.$name($($argument),*),
+            Engine::Harness(harness) => harness.$name($($argument),*),
+            Engine::Server(_) => $otherwise,
+        }
+    };
 }
 
 impl Program {
@@ -47,32 +62,46 @@ impl Program {
         File::open(module)
             .and_then(|file| file.take(BUNDLE_FORMAT.len() as u64).read_to_end(&mut format))
             .map_err(Error::file(module))?;
-        Ok(Program(match format == BUNDLE_FORMAT {
-            true => Engine::Server(Server::load(module, code_cache)?.into()),
-            false => Engine::Twin(Twin::load(module, code_cache)?.into()),
+        if format != BUNDLE_FORMAT {
+            return Ok(Program(Engine::Twin(Twin::load(module, code_cache)?.into())));
+        }
+        let server = Server::load(module, code_cache)?;
+        Ok(Program(match server.sandbox().bundle().harness().cloned() {
+            Some(settings) => Engine::Harness(Harness { server, settings }.into()),
+            None => Engine::Server(server.into()),
         }))
     }
 
     /// Names a running server's fault by this build's table of sites. Only a real server has one.
     pub fn describe(&self, fault: &cordon_native::Fault) -> Option<Fault> {
         match &self.0 {
-            Engine::Twin(_) => None,
+            Engine::Twin(_) | Engine::Harness(_) => None,
             Engine::Server(server) => Some(server.for_people(fault)),
         }
     }
 
-    /// The sandbox of a real server. Its evidence is a transcript, and its bugs are `BugName`s.
+    /// The sandbox of a native build, whose bugs are `BugName`s.
     pub fn native(&self) -> Option<&Sandbox> {
         match &self.0 {
             Engine::Twin(_) => None,
             Engine::Server(server) => Some(server.sandbox()),
+            Engine::Harness(harness) => Some(harness.sandbox()),
         }
+    }
+
+    /// Whether its evidence is a transcript, and not a request.
+    pub fn takes_transcripts(&self) -> bool {
+        matches!(self.0, Engine::Server(_))
+    }
+
+    pub(crate) fn harness(&self) -> Option<&Harness> {
+        if let Engine::Harness(harness) = &self.0 { Some(harness) } else { None }
     }
 
     pub(crate) fn twin(&self) -> Option<&Twin> {
         match &self.0 {
             Engine::Twin(twin) => Some(twin),
-            Engine::Server(_) => None,
+            Engine::Server(_) | Engine::Harness(_) => None,
         }
     }
 
@@ -105,6 +134,7 @@ impl Program {
         match &self.0 {
             Engine::Twin(twin) => twin.proves(evidence, bug),
             Engine::Server(server) => server.finds(evidence, bug, Role::Member),
+            Engine::Harness(harness) => harness.finds(evidence, bug, Role::Member),
         }
     }
 
@@ -113,6 +143,7 @@ impl Program {
         match &self.0 {
             Engine::Twin(twin) => twin.detect(contents),
             Engine::Server(server) => server.detect_file(path, contents),
+            Engine::Harness(harness) => harness.detect(contents),
         }
     }
 
@@ -123,32 +154,37 @@ impl Program {
 
     /// Like [`Program::run`], but the request may be over `max_request_bytes`.
     pub fn run_any_size(&self, evidence: &[u8]) -> Result<Outcome, Error> {
-        self.twin().map_or_else(|| self.run(evidence), |twin| twin.run_any_size(evidence))
+        with_harness!(self.run_any_size(evidence), self.run(evidence))
     }
 
     /// Fails if the request in some evidence is over `max_request_bytes`. A transcript has no such limit.
     pub fn check_size(&self, evidence: &[u8]) -> Result<(), Error> {
-        self.twin().map_or(Ok(()), |twin| twin.check_size(evidence))
+        with_harness!(self.check_size(evidence), Ok(()))
     }
 
     /// Whether the owner wants the requests that the guard cannot vouch for to be blocked.
     pub fn blocks_unchecked(&self) -> bool {
         self.twin().is_some_and(Twin::blocks_unchecked)
+            || self.harness().is_some_and(|it| it.settings.block_unchecked)
     }
 
     /// Whether an input is all that a client has sent so far: see [`Program::session`].
     pub fn has_sessions(&self) -> bool {
         self.twin().is_some_and(Twin::has_sessions)
+            || self.harness().is_some_and(|it| it.settings.session)
     }
 
-    /// Whether the program takes what a proxy with this `--request` sends.
+    /// Whether the program takes what a proxy with this `--request` sends. A harness for sessions needs all
+    /// that a client has sent, whatever its service says.
     pub fn takes(&self, kind: &str) -> bool {
-        self.twin().is_none_or(|twin| twin.takes(kind))
+        let native = || self.harness()?.settings.request.as_deref();
+        self.twin().and_then(Twin::request).or_else(native).is_none_or(|request| request == kind)
+            && (matches!(kind, "session" | "connection") || !self.has_sessions())
     }
 
-    /// Returns one of the twin's benign requests that trips a tolerated fault, with that fault's bug.
+    /// Returns one of a harness's benign requests that trips a tolerated fault, with that fault's bug.
     pub fn tolerated_request(&self) -> Result<Option<(BugId, &[u8])>, Error> {
-        self.twin().map_or(Ok(None), Twin::tolerated_request)
+        with_harness!(self.tolerated_request(), Ok(None))
     }
 
     /// Whether some evidence has a date that this program cannot replay it at.
@@ -156,8 +192,8 @@ impl Program {
         self.twin().map_or(Ok(false), |twin| twin.ignores_date(evidence))
     }
 
-    /// The bugs that a request may trip in the twin, if its faulting reads return other bytes.
+    /// The bugs that a request to a harness may go on to trip, if its faults go ahead.
     pub fn suspects(&self, request: &[u8]) -> Result<BTreeSet<BugId>, Error> {
-        self.twin().map_or(Ok(BTreeSet::new()), |twin| twin.suspects(request))
+        with_harness!(self.suspects(request), Ok(BTreeSet::new()))
     }
 }

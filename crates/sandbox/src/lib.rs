@@ -30,6 +30,7 @@ mod engines;
 mod error;
 mod evidence;
 mod guesses;
+mod harness;
 mod instrument;
 mod layout;
 mod limits;

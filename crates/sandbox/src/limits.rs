@@ -10,8 +10,8 @@
 /// one of this size.
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
 
-/// The most evidence that hosts pass on for one bug, headers included.
-pub const EVIDENCE_BYTES_MAX: usize = 4 << 20;
+pub use cordon_replay::evidence::{EVIDENCE_BYTES_MAX, EVIDENCE_DATES};
+
 /// The total size of a service's `files`. Every host fetches the module, which holds each file
 /// twice.
 pub const FILES_BYTES_MAX: usize = 16 << 20;
@@ -68,10 +68,7 @@ pub const INLINED_FRAME_BYTES_MAX: u64 = 64;
 // ---- Time ----
 
 /// The calendar time of start-up, and of evidence that is not dated: 14 November 2023.
-pub const FIXED_TIME_SECONDS: u64 = 1_700_000_000;
-/// The times that evidence can carry (see `evidence.rs`). They end in January 2038, so that a liar cannot
-/// fill the log with the faults of programs that keep a time in 32 bits.
-pub const EVIDENCE_DATES: std::ops::Range<u64> = FIXED_TIME_SECONDS..1 << 31;
+pub const FIXED_TIME_SECONDS: u64 = cordon_replay::FIXED_DATE;
 
 // ---- The heap ----
 

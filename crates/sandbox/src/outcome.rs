@@ -39,6 +39,8 @@ pub struct Outcome {
     pub date: Option<u64>,
     /// The request's evidence, if it was replayed in a real server.
     pub transcript: Option<Vec<u8>>,
+    /// Whether there are faults, and their ids are those of [`BugName`]s, which can cover each other.
+    pub has_bug_names: bool,
     /// A real server's accesses that landed in another object. Each is a fault only if a signature names
     /// its site.
     pub far: Vec<BugName>,
@@ -85,7 +87,7 @@ impl Outcome {
     /// A fault's own name decides first, so that revoking it always lifts the block. Next comes a
     /// signature that covers the fault and blocks, and then one that covers it and has been lifted.
     pub fn match_signatures(&mut self, known: impl FnOnce() -> Vec<(BugId, bool)>) {
-        if self.transcript.is_none() || (self.aliases.is_empty() && self.far.is_empty()) {
+        if !self.has_bug_names {
             return;
         }
         let named = |(id, blocks)| Some((BugName::from_id(id)?, id, blocks));
@@ -104,10 +106,26 @@ impl Outcome {
         }
     }
 
+    /// Adds to `suspects` the signatures among `known` that cover one of them.
+    pub fn match_suspects(
+        &self,
+        suspects: &mut BTreeSet<BugId>,
+        known: impl FnOnce() -> Vec<(BugId, bool)>,
+    ) {
+        if self.has_bug_names {
+            let known: BTreeSet<_> = known().into_iter().map(|(id, _)| id).collect();
+            let undecided: Vec<_> =
+                suspects.difference(&known).filter_map(|id| BugName::from_id(*id)).collect();
+            let covers_one = |name: BugName| undecided.iter().any(|fault| name.covers(*fault));
+            suspects
+                .extend(known.iter().filter(|id| BugName::from_id(**id).is_some_and(covers_one)));
+        }
+    }
+
     /// Returns the bugs that [`Outcome::match_signatures`] left to a signature with another name, each
     /// with that signature.
     pub fn covered(&self) -> impl Iterator<Item = (BugId, BugId)> {
-        let aliases = self.aliases.iter().filter(|_| self.transcript.is_some());
+        let aliases = self.aliases.iter().filter(|_| self.has_bug_names);
         aliases.map(|names| (names[0], names[1])).filter(|(bug, signature)| bug != signature)
     }
 

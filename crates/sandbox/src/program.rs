@@ -82,12 +82,8 @@ impl Program {
         self.manifest.session
     }
 
-    /// Whether the harness takes what a proxy with this `--request` sends. A harness for sessions
-    /// needs all that a client has sent, whatever its service says.
-    pub fn takes(&self, kind: &str) -> bool {
-        let is_whole_connection = matches!(kind, "session" | "connection");
-        self.manifest.request.as_ref().is_none_or(|request| request == kind)
-            && (is_whole_connection || !self.manifest.session)
+    pub fn request(&self) -> Option<&str> {
+        self.manifest.request.as_deref()
     }
 
     /// Replays the benign requests, and confirms that exactly their faults are tolerated.

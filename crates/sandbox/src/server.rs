@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Class, SiteKey, Transcript, Verdict};
 use cordon_replay::{Bundle, Sandbox};
 
 use crate::limits::REQUEST_BYTES_MAX;
@@ -27,6 +27,15 @@ const MEMBER_BUDGET_FACTOR: f64 = 2.5;
 pub(crate) enum Role {
     Witness,
     Member,
+}
+
+impl Role {
+    pub fn budget(self, of_witness: Duration) -> Duration {
+        match self {
+            Role::Witness => of_witness,
+            Role::Member => of_witness.min(Duration::from_secs(3600)).mul_f64(MEMBER_BUDGET_FACTOR),
+        }
+    }
 }
 
 pub(crate) struct Server {
@@ -76,7 +85,7 @@ impl Server {
     }
 
     pub fn run(&self, evidence: &[u8]) -> Result<Outcome, Error> {
-        Ok(outcome(&self.replay_evidence(evidence, Role::Member)?))
+        Ok(outcome(&self.replay_evidence(evidence, Role::Member)?, None))
     }
 
     pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
@@ -98,13 +107,13 @@ impl Server {
         let budget = self.budget(request.len(), Role::Witness);
         let (transcript, verdict) =
             self.sandbox.replay_raw(&Bytes::copy_from_slice(request), budget);
-        Ok(Outcome { transcript: Some(transcript.encode()), ..outcome(&available(verdict)?) })
+        Ok(Outcome { transcript: Some(transcript.encode()), ..outcome(&available(verdict)?, None) })
     }
 
     fn detect(&self, transcript: &Transcript) -> Result<Outcome, Error> {
         let evidence = transcript.encode();
         let verdict = self.replay(transcript, evidence.len(), Role::Witness)?;
-        Ok(Outcome { transcript: Some(evidence), ..outcome(&verdict) })
+        Ok(Outcome { transcript: Some(evidence), ..outcome(&verdict, None) })
     }
 
     pub fn proves(&self, evidence: &[u8], bug: BugId) -> Result<bool, Error> {
@@ -116,7 +125,7 @@ impl Server {
     pub fn finds(&self, evidence: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
         match self.replay_evidence(evidence, role)? {
             Verdict::Abstained(why) => Err(Error::Abstained(describe(why))),
-            verdict => Ok(outcome(&verdict).bugs.contains(&bug)),
+            verdict => Ok(outcome(&verdict, None).bugs.contains(&bug)),
         }
     }
 
@@ -154,16 +163,13 @@ impl Server {
 
     fn budget(&self, bytes: usize, role: Role) -> Duration {
         let bytes = bytes.min(self.max_request_bytes()) as u32;
-        let budget = WITNESS_BUDGET + WITNESS_BUDGET_PER_BYTE * bytes;
-        match role {
-            Role::Witness => budget,
-            Role::Member => budget.mul_f64(MEMBER_BUDGET_FACTOR),
-        }
+        role.budget(WITNESS_BUDGET + WITNESS_BUDGET_PER_BYTE * bytes)
     }
 
     pub fn for_people(&self, fault: &cordon_native::Fault) -> Fault {
         let (name, sites) = (fault.name, self.bundle().sites());
         let (site, object) = (sites.get(name.site), sites.get(name.object));
+        let (site, object) = (site.as_ref(), object.as_ref());
         let variable = object.filter(|object| object.variable.is_some());
         let kind = match (name.class, variable) {
             (Class::Bounds, Some(it)) if it.function.is_empty() => "global-buffer-overflow",
@@ -178,6 +184,9 @@ impl Server {
             (Class::StackOverflow, _) => "stack-overflow",
         };
         let block = || object.map(|origin| format!("a block from {origin}"));
+        // A harness's request is the only object that the table lacks.
+        let request = || (name.object != SiteKey::NONE).then(|| "the request".into());
+        let block = || block().or_else(|| self.bundle().harness().and_then(|_| request()));
         Fault {
             bug: name.id(),
             kind,
@@ -200,7 +209,10 @@ fn available(verdict: Verdict) -> Result<Verdict, Error> {
 }
 
 /// Returns the accesses that landed in another object if `far` is set, and otherwise the other faults.
-fn faults(verdict: &Verdict, far: bool) -> impl Iterator<Item = &cordon_native::Fault> + Clone {
+pub(crate) fn faults(
+    verdict: &Verdict,
+    far: bool,
+) -> impl Iterator<Item = &cordon_native::Fault> + Clone {
     let faults = match verdict {
         Verdict::Faulted(faults) => &faults[..],
         Verdict::Clean | Verdict::Abstained(_) => &[],
@@ -208,22 +220,28 @@ fn faults(verdict: &Verdict, far: bool) -> impl Iterator<Item = &cordon_native::
     faults.iter().filter(move |fault| fault.far == far)
 }
 
-fn outcome(verdict: &Verdict) -> Outcome {
+/// A faulting read is reportable only if `short_read_bytes` is set, and it is not within that of its object.
+pub(crate) fn outcome(verdict: &Verdict, short_read_bytes: Option<u64>) -> Outcome {
     let is_read = |fault: &cordon_native::Fault| {
         !fault.write && matches!(fault.name.class, Class::Bounds | Class::Freed | Class::Stale)
     };
+    let is_reportable = |fault: &&cordon_native::Fault| {
+        let is_long = |max| fault.name.class != Class::Bounds || fault.extent > max;
+        !is_read(fault) || short_read_bytes.is_some_and(is_long)
+    };
     let (far, faults) = (faults(verdict, true), faults(verdict, false));
     Outcome {
+        has_bug_names: matches!(verdict, Verdict::Faulted(_)),
         far: far.map(|fault| fault.name).collect(),
         bugs: distinct(faults.clone().map(|fault| fault.name.id())),
         aliases: distinct(faults.clone().map(|fault| [fault.name.id(); 4])),
-        reportable: faults.filter(|fault| !is_read(fault)).map(|fault| fault.name.id()).collect(),
+        reportable: faults.filter(is_reportable).map(|fault| fault.name.id()).collect(),
         over_budget: matches!(verdict, Verdict::Abstained(_)),
         ..Outcome::default()
     }
 }
 
-fn describe(why: Abstention) -> &'static str {
+pub(crate) fn describe(why: Abstention) -> &'static str {
     match why {
         Abstention::OverBudget => "the server used up the replay's processor time or memory",
         Abstention::Inconclusive => "the server ended or hung without a fault",

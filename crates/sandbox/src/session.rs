@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::limits::SHORT_SESSION_STEPS;
-use crate::program::present;
+use crate::limits::{REQUEST_BYTES_MAX, SHORT_SESSION_STEPS};
+use crate::program::{fits, present};
 use crate::replay::IncrementalRun;
 use crate::{Error, Outcome, Program};
 
@@ -40,6 +40,12 @@ impl Session {
     /// Adds the client's next bytes, and returns what [`Program::screen`] would for the whole input.
     /// After [`Error::TooLarge`], the bytes have not been added.
     pub fn feed(&mut self, bytes: &[u8]) -> Result<Outcome, Error> {
+        if let Some(harness) = self.program.harness() {
+            fits(self.input.len() + bytes.len(), REQUEST_BYTES_MAX)?;
+            self.input.extend_from_slice(bytes);
+            self.whole_replays += 1;
+            return harness.screen_at(&self.input, self.time);
+        }
         let twin = self.program.twin().ok_or(Error::Abstained("a real server has no sessions"))?;
         let conditions = twin.conditions(self.input.len() + bytes.len(), self.time)?;
         self.input.extend_from_slice(bytes);

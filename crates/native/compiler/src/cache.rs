@@ -3,8 +3,11 @@
 use std::env;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use crate::Error;
+
+const UNUSED_MAX: Duration = Duration::from_secs(24 * 3600);
 
 fn folder() -> Result<PathBuf, Error> {
     let set = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
@@ -36,5 +39,25 @@ pub(crate) fn get_or_build(
         File::open(&built).and_then(|file| file.sync_all()).map_err(Error::file(&built))?;
         fs::rename(&built, &path).map_err(Error::file(&path))?;
     }
+    Ok(path)
+}
+
+/// Like [`get_or_build`], for a file that comes of a user's sources. There is no end to those, so building
+/// one deletes the others of its name that have not been used for a day.
+pub(crate) fn get_or_build_briefly(
+    name: &str,
+    digest: blake3::Hash,
+    build: impl FnOnce(&Path) -> Result<(), Error>,
+) -> Result<PathBuf, Error> {
+    let path = get_or_build(name, digest, |scratch| {
+        for entry in fs::read_dir(folder()?).into_iter().flatten().flatten() {
+            let used = fs::metadata(entry.path().join(name)).and_then(|it| it.modified());
+            if used.is_ok_and(|used| used.elapsed().is_ok_and(|age| age > UNUSED_MAX)) {
+                _ = fs::remove_dir_all(entry.path());
+            }
+        }
+        build(scratch)
+    })?;
+    _ = File::open(&path).and_then(|file| file.set_modified(SystemTime::now()));
     Ok(path)
 }

@@ -17,6 +17,14 @@ pub enum Error {
     Build { part: String, messages: String },
     #[error("{}: {reason}", path.display())]
     Service { path: PathBuf, reason: String },
+    #[error(
+        "{file} does not compile. Fix it, or `include` and `defines` in service.toml:\n{messages}"
+    )]
+    Source { file: String, messages: String },
+    #[error(
+        "the service does not link. Fix `sources` in service.toml, or write a stub in the harness:\n{0}"
+    )]
+    Link(String),
     #[error("a protected program must use the shared C library. Leave out -static")]
     Static,
     #[error("the gold linker cannot link a protected program. Use GNU ld or lld")]

@@ -7,9 +7,11 @@ mod allocators;
 mod cache;
 mod driver;
 mod error;
+mod harness;
 mod parts;
 
 pub use allocators::Allocator;
 pub use driver::{Language, command, exec};
 pub use error::Error;
-pub use parts::replay_library;
+pub use harness::{Unit, link_harness};
+pub use parts::{replay_library, sources_digest};

@@ -147,11 +147,25 @@ pub(crate) fn runtime() -> Result<PathBuf, Error> {
 
 /// The headers that come ahead of the system's.
 pub(crate) fn headers() -> Result<PathBuf, Error> {
-    let sources: Vec<_> = sources_in(&["runtime/headers/"]).collect();
+    runtime_folder("headers")
+}
+
+/// The folder with the source that makes a program of a harness.
+pub(crate) fn harness() -> Result<PathBuf, Error> {
+    runtime_folder("harness")
+}
+
+/// This changes whenever the pass, the runtime or the sandbox's library does.
+pub fn sources_digest() -> [u8; 32] {
+    digest(&[], SOURCES).into()
+}
+
+fn runtime_folder(name: &str) -> Result<PathBuf, Error> {
+    let sources: Vec<_> = sources_in(&[&format!("runtime/{name}/")]).collect();
     let folder = cache::get_or_build("runtime", digest(&[], &sources), |scratch| {
         write_out(&sources, scratch)
     })?;
-    Ok(folder.join("headers"))
+    Ok(folder.join(name))
 }
 
 /// The shared library that the sandbox loads into a program to replay it.

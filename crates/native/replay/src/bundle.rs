@@ -1,17 +1,18 @@
 //! A server with all that it needs to run, as one file.
 //!
-//! The file is [`BUNDLE_FORMAT`], the length of a manifest, that manifest, and then the contents of the
-//! files that it lists, end to end. The manifest and the contents are compressed separately, so that a
-//! host which only enforces signatures never unpacks the program.
+//! The file is [`BUNDLE_FORMAT`], three parts that each follow their length, and then the contents of the
+//! packed files, end to end. The parts are a manifest, the table of sites, and a harness's benign requests.
+//! The manifest and the contents are compressed separately, so that a host which only enforces signatures
+//! never unpacks the program.
 
 use std::io::{self, Read};
 use std::path::{Component, Path};
 
 use bytes::{Buf, Bytes};
-use cordon_native::{Event, Sites, Tolerated, Transcript};
+use cordon_native::{Event, Fault, Tolerated, Transcript};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, Harness, SiteTable};
 
 /// The first bytes of a bundle.
 pub const BUNDLE_FORMAT: &[u8] = b"cordon build 1\n";
@@ -75,11 +76,14 @@ pub(crate) struct Manifest {
     pub early_snapshot: Option<EarlySnapshot>,
     pub launch: Launch,
     pub tolerated: Vec<Tolerated>,
-    pub sites: Sites,
+    pub harness: Option<Harness>,
 }
 
 pub struct Bundle {
     pub(crate) manifest: Manifest,
+    pub(crate) sites: SiteTable,
+    /// An encoded list of byte strings. A server has none, since its samples may be recordings of real clients.
+    pub(crate) benign: Bytes,
     pub(crate) contents: Bytes,
 }
 
@@ -91,10 +95,13 @@ impl Bundle {
             return Err(damaged("it does not begin with `cordon build 1`"));
         }
         bytes.advance(BUNDLE_FORMAT.len());
-        let length = bytes.try_get_u32_le().map_or(usize::MAX, |length| length as usize);
-        let packed = bytes.get(..length).ok_or_else(|| damaged("it is cut short"))?;
+        let mut part = || match bytes.try_get_u32_le() {
+            Ok(length) if length as usize <= bytes.len() => Ok(bytes.split_to(length as usize)),
+            _ => Err(damaged("it is cut short")),
+        };
+        let (packed, sites, benign) = (part()?, SiteTable(part()?), part()?);
         let mut encoded = Vec::new();
-        zstd::Decoder::with_buffer(packed)
+        zstd::Decoder::with_buffer(&packed[..])
             .and_then(|it| it.take(MANIFEST_BYTES_MAX).read_to_end(&mut encoded))
             .map_err(|_| damaged("its manifest is damaged"))?;
         let manifest: Manifest =
@@ -102,14 +109,19 @@ impl Bundle {
         if !manifest.launch.is_sound() {
             return Err(damaged("its list of files is too large, or names a path outside it"));
         }
-        Ok(Self { manifest, contents: bytes.split_off(length) })
+        Ok(Self { manifest, sites, benign, contents: bytes })
     }
 
     pub(crate) fn encode(&self) -> io::Result<Vec<u8>> {
         let manifest =
             compress(&postcard::to_stdvec(&self.manifest).map_err(io::Error::other)?[..])?;
-        let length = (manifest.len() as u32).to_le_bytes();
-        Ok([BUNDLE_FORMAT, &length, &manifest, &self.contents].concat())
+        let mut encoded = BUNDLE_FORMAT.to_vec();
+        for part in [&manifest[..], &self.sites.0, &self.benign] {
+            encoded.extend((part.len() as u32).to_le_bytes());
+            encoded.extend(part);
+        }
+        encoded.extend(&self.contents[..]);
+        Ok(encoded)
     }
 
     pub fn name(&self) -> &str {
@@ -124,9 +136,22 @@ impl Bundle {
         &self.manifest.tolerated
     }
 
+    pub(crate) fn tolerates(&self, fault: &Fault) -> bool {
+        self.tolerated().iter().any(|tolerated| tolerated.excuses(fault))
+    }
+
+    pub fn harness(&self) -> Option<&Harness> {
+        self.manifest.harness.as_ref()
+    }
+
+    /// The requests from which a harness's tolerated faults were learnt.
+    pub fn benign(&self) -> Vec<&[u8]> {
+        postcard::from_bytes(&self.benign).unwrap_or_default()
+    }
+
     /// The sites of the program and of its libraries.
-    pub fn sites(&self) -> &Sites {
-        &self.manifest.sites
+    pub fn sites(&self) -> &SiteTable {
+        &self.sites
     }
 
     /// The BLAKE3 hash of the executable.

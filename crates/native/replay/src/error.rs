@@ -12,6 +12,10 @@ pub enum Error {
     Service { path: PathBuf, problem: String },
     #[error("cannot build the replay library: {0}")]
     Library(String),
+    #[error(transparent)]
+    Compile(cordon_compiler::Error),
+    #[error("start-up (the constructors and LLVMFuzzerInitialize) did not finish: {0}")]
+    StartUp(String),
     #[error("this is not a usable bundle: {0}")]
     Bundle(String),
     #[error("this machine cannot confine a replay, so it will run none: {0}")]

@@ -2,7 +2,8 @@
 //!
 //! [`build()`] packs a server that was compiled with `cordon cc` into a [`Bundle`]. A [`Sandbox`] starts the
 //! bundle, keeps a snapshot of it as it waits for its first client, and forks that for each replay.
-//! [`minimise()`] cuts a detector's recording down to what its fault needs.
+//! [`minimise()`] cuts a detector's recording down to what its fault needs. A libFuzzer [`Harness`] is compiled
+//! and packed in the same way, and is called with each request.
 //!
 //! The other half of the sandbox is the library in `runtime/replay`, which runs inside the server.
 //! `journal/native-replay.md` gives the reasons for the design.
@@ -10,13 +11,19 @@
 mod build;
 mod bundle;
 mod error;
+pub mod evidence;
+mod harness;
 mod minimise;
 mod record;
 mod sandbox;
+mod site_table;
 
-pub use build::{Built, build};
+pub use build::{Built, build, flags, name_of};
 pub use bundle::{BUNDLE_BYTES_MAX, BUNDLE_FORMAT, Bundle};
+pub use cordon_compiler::sources_digest;
 pub use error::Error;
+pub use harness::{FIXED_DATE, Harness};
 pub use minimise::minimise;
 pub use record::{Recorded, record};
-pub use sandbox::Sandbox;
+pub use sandbox::{Called, Request, Sandbox};
+pub use site_table::SiteTable;

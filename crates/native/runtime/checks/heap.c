@@ -9,6 +9,7 @@
 
 enum {
     GROWTH_BYTES = 256 << 10,
+    AHEAD_BYTES = 1 << 20,
     BIN_BYTES = 64 << 10,
     /* Pages are given back each time that this much more has been freed than allocated. */
     IDLE_BYTES_MAX = 8 << 20,
@@ -191,4 +192,21 @@ void cordon_heap_lock_all(void) {
 
 void cordon_heap_unlock_all(void) {
     for (unsigned number = 0; number < REGION_COUNT; number++) unlock(&supplies[number].lock);
+}
+
+bool cordon_is_mapped_ahead;
+
+void cordon_map_ahead(void) {
+    cordon_is_mapped_ahead = true;
+    cordon_find_global(NULL, &(struct object){0});
+    cordon_thread_attach();
+    for (unsigned number = 0; number <= WATCHED_REGIONS + class_for(GROWTH_BYTES); number++) {
+        /* Of the plain regions, only that of the records in pools.c is used. */
+        if (number < WATCHED_REGIONS && number != PLAIN_REGIONS + class_for(4 * sizeof(void *) - 1)) continue;
+        struct region *region = &cordon_regions[number];
+        struct supply *supply = &supplies[number];
+        while ((supply->usable - region->used) * region->slot_bytes < AHEAD_BYTES && grow(region, supply)) {}
+        cordon_shadow_map(region->slots - PAGE_BYTES, PAGE_BYTES + supply->usable * region->slot_bytes);
+    }
+    cordon_shadow_map((char *)__builtin_frame_address(0) - AHEAD_BYTES, AHEAD_BYTES);
 }

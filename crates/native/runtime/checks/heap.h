@@ -56,6 +56,7 @@ struct slot {
 
 extern struct region cordon_regions[REGION_COUNT];
 extern uintptr_t cordon_heap_start, cordon_heap_bytes;
+extern bool cordon_is_mapped_ahead;
 extern __thread struct bin *cordon_bins;
 
 /* Returns a slot of `region`, or 0 if there is no memory. */

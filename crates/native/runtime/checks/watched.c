@@ -2,6 +2,7 @@
  * surroundings are marked in the shadow, and once freed it waits in quarantine, marked all over. */
 #include <errno.h>
 #include <string.h>
+#include <unistd.h>
 
 #include "checks.h"
 #include "cordon_undo.h"
@@ -78,7 +79,7 @@ static void take_back(void *block) { cordon_release(slot_at(block)); }
 static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, bool watched) {
     struct slot slot = {NULL, 0};
     if (bytes > BLOCK_BYTES_MAX) return slot;
-    if (watched && *origin_roles(origin) & NAMED_FOR_FREED) {
+    if (watched && *origin_roles(origin) & NAMED_FOR_FREED && !cordon_is_mapped_ahead) {
         lock(&cordon_quarantine_lock);
         slot = cordon_one_way_take(with_padding(bytes) > alignment ? with_padding(bytes) : alignment);
         unlock(&cordon_quarantine_lock);
@@ -153,6 +154,8 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
 
 /* A watched region's free slots stay marked, since each allocation there sets its own marks. */
 static void reuse(struct slot slot) {
+    /* Such a process has no one-way slots, so from here on it could miss a use after free. */
+    if (UNLIKELY(cordon_is_mapped_ahead)) syscall(SYS_exit_group, 0);
     if (is_one_way(slot)) {
         cordon_one_way_finish(slot);
         return;

@@ -37,6 +37,10 @@ void cordon_stack_forget(void);
 /* Drops only the records of variables that lie below `stack_pointer`. */
 void cordon_stack_restore(const char *stack_pointer);
 
+/* Maps what a small request is likely to need, so that it makes no system call. No other thread may be running.
+ * The process then ends if a freed block has to leave quarantine. */
+void cordon_map_ahead(void);
+
 /* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
 extern __thread uint32_t cordon_origin;
 

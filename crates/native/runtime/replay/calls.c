@@ -7,7 +7,6 @@
 enum { CALL_NUMBERS = 512, INSTRUCTIONS_MAX = 512 };
 
 /* The filter lets through whatever is called from the one `syscall` instruction here. */
-extern const char after_raw_call[] __attribute__((visibility("hidden")));
 __asm__(".text\n"
         ".globl raw_call, after_raw_call\n"
         ".hidden raw_call, after_raw_call\n"
@@ -50,10 +49,6 @@ static void on_diverted_call(int signal, siginfo_t *info, void *context) {
     registers[REG_RAX] = answers[number](&call);
 }
 
-#define LOAD(offset) (struct sock_filter) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset)
-#define JUMP(test, value, yes, no) (struct sock_filter) BPF_JUMP(BPF_JMP | (test) | BPF_K, value, yes, no)
-#define RETURN(action) (struct sock_filter) BPF_STMT(BPF_RET | BPF_K, action)
-
 /* Appends the test for one call, which jumps to `caller_test` if the call is to be diverted. */
 static size_t add_test(struct sock_filter *filter, size_t at, const struct diversion *diversion,
                        size_t caller_test) {
@@ -68,7 +63,7 @@ static size_t add_test(struct sock_filter *filter, size_t at, const struct diver
 }
 
 void divert_calls(void) {
-    const struct diversion *const lists[] = {file_calls,   identity_calls, process_calls,
+    const struct diversion *const lists[] = {file_calls,   identity_calls, process_calls, request_calls,
                                              socket_calls, timer_calls,    wait_calls};
     const size_t caller_test = INSTRUCTIONS_MAX - 6;
     struct sock_filter filter[INSTRUCTIONS_MAX];

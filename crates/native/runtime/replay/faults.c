@@ -36,12 +36,15 @@ static bool is_news(const struct cordon_fault *fault) {
 
 EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     start();
-    if (replaying && is_tolerated(fault)) return;
+    const bool tolerated = replaying && is_tolerated(fault);
+    /* The owner of a harness is shown its tolerated faults too. */
+    if (tolerated && (is_undoable() || !serves_requests)) return;
+    if (is_undoable()) abandon_request();
     const bool possible = fault->kind == CORDON_BOUNDS || fault->kind == CORDON_FREED ||
                           fault->kind == CORDON_STALE || fault->kind == CORDON_OVERLAP;
     /* A harmless read or a far access may come before the real bug, and must not hide it. */
     const bool harmless = fault->far || (!fault->write && fault->kind != CORDON_OVERLAP);
-    const bool goes_ahead = possible && (harmless || settings.learning || !replaying);
+    const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->past_writes || !replaying);
     if (goes_ahead && !is_news(fault)) return;
     const struct message message = {.kind = MESSAGE_FAULT, .number = !goes_ahead, .fault = *fault};
     send_with(channel, &message, sizeof message, -1);

@@ -12,6 +12,8 @@ static long first_path(const struct call *call, bool newer, char path[PATH_BYTES
     return resolve(newer ? call->args[0] : AT_FDCWD, (const char *)call->args[newer], path);
 }
 
+static long look_up(const char *path, struct stat *status) { return note_if_missing(path, stat_path(path, status)); }
+
 static bool ends_in_slash(long path) {
     const char *slash = strrchr((const char *)path, '/');
     return slash && !slash[1];
@@ -23,7 +25,7 @@ static long answer_open(const struct call *call) {
     const long resolved = first_path(call, call->number == SYS_openat, path, &rest);
     if (resolved < 0) return resolved;
     const int flags = call->number == SYS_creat ? O_CREAT | O_WRONLY | O_TRUNC : (int)rest[0];
-    return open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0));
+    return note_if_missing(path, open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0)));
 }
 
 static long answer_stat(const struct call *call) {
@@ -35,7 +37,7 @@ static long answer_stat(const struct call *call) {
         rest += newer;
         result = RAW(fstat, call->args[0], rest[0]);
     } else {
-        result = first_path(call, newer, path, &rest) ?: stat_path(path, (struct stat *)rest[0]);
+        result = first_path(call, newer, path, &rest) ?: look_up(path, (struct stat *)rest[0]);
         if (result == 0 && ends_in_slash(rest[-1]) && !S_ISDIR(((struct stat *)rest[0])->st_mode)) return -ENOTDIR;
     }
     if (result < 0) return result;
@@ -55,7 +57,7 @@ static long answer_access(const struct call *call) {
     const long *rest;
     struct stat status;
     const bool newer = call->number == SYS_faccessat || call->number == SYS_faccessat2;
-    return first_path(call, newer, path, &rest) ?: stat_path(path, &status);
+    return first_path(call, newer, path, &rest) ?: look_up(path, &status);
 }
 
 static long copy_out(const char *text, size_t length, long out, size_t room) {
@@ -67,7 +69,7 @@ static long answer_readlink(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
     struct stat status;
-    const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: stat_path(path, &status);
+    const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: look_up(path, &status);
     if (found < 0 || strcmp(path, "/proc/self/exe") != 0) return found ?: -EINVAL;
     return copy_out(settings.program, strlen(settings.program), rest[0], rest[1]);
 }

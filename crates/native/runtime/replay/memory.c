@@ -6,7 +6,7 @@
 
 #include <sys/mman.h>
 
-enum { REGIONS_MAX = 256, PAGE_BYTES = 4096 };
+enum { REGIONS_MAX = 256 };
 
 static struct region {
     char *start;

@@ -14,9 +14,10 @@ char *numbered(char path[64], const char *prefix, long number) {
     return path;
 }
 
-const char *read_text(const char *path) {
+const char *read_text(const char *path) { return read_opened(RAW(openat, AT_FDCWD, path, O_RDONLY)); }
+
+const char *read_opened(long file) {
     static char text[TEXT_BYTES];
-    const long file = RAW(openat, AT_FDCWD, path, O_RDONLY);
     long size = 0;
     long got;
     while ((got = RAW(read, file, text + size, sizeof text - 1 - size)) > 0) size += got;

@@ -6,6 +6,19 @@
 
 void set_signal_mask(uint64_t mask) { RAW(rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask); }
 
+struct kernel_action {
+    uint64_t handler, flags, restorer, mask;
+};
+
+void set_handler(int signal, void *handler) {
+    /* This borrows the C library's routine for returning from a handler. */
+    struct kernel_action action = {0};
+    RAW(rt_sigaction, SIGSYS, NULL, &action, sizeof action.mask);
+    action.handler = (uint64_t)handler;
+    action.flags |= SA_ONSTACK;
+    must(RAW(rt_sigaction, signal, &action, NULL, sizeof action.mask), "handle a signal");
+}
+
 static long answer_execve(const struct call *call) {
     (void)call;
     tell(MESSAGE_EXEC, 0, 0, -1);
@@ -58,7 +71,7 @@ static long answer_kill(const struct call *call) {
 }
 
 static long answer_sigaction(const struct call *call) {
-    struct { uint64_t handler, flags, restorer, mask; } action = {0};
+    struct kernel_action action = {0};
     const int signal = (int)call->args[0];
     if (signal == SIGSYS || signal == WAKE_SIGNAL) {
         if (call->args[2]) memcpy((void *)call->args[2], &action, sizeof action);

@@ -30,6 +30,8 @@
 #define THREAD_LOCAL __thread __attribute__((tls_model("initial-exec")))
 #define COUNT(array) (sizeof(array) / sizeof *(array))
 
+enum { PAGE_BYTES = 4096 };
+
 #pragma GCC visibility push(hidden)
 
 /* ---- calls.c: diverts system calls to this library. */
@@ -39,6 +41,13 @@ long raw_call(long number, long a, long b, long c, long d, long e, long f);
 #define RAW_(name, a, b, c, d, e, f, ...) \
     raw_call(SYS_##name, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
 #define RAW(...) RAW_(__VA_ARGS__, 0, 0, 0, 0, 0, 0, 0)
+
+/* The address by which a filter knows such a call. */
+extern const char after_raw_call[];
+
+#define LOAD(offset) (struct sock_filter) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset)
+#define JUMP(test, value, yes, no) (struct sock_filter) BPF_JUMP(BPF_JMP | (test) | BPF_K, value, yes, no)
+#define RETURN(action) (struct sock_filter) BPF_STMT(BPF_RET | BPF_K, action)
 
 struct call {
     long number;
@@ -55,7 +64,7 @@ struct diversion {
 };
 
 /* Each list ends with an entry that has no answer. */
-extern const struct diversion file_calls[], identity_calls[], process_calls[], socket_calls[],
+extern const struct diversion file_calls[], identity_calls[], process_calls[], request_calls[], socket_calls[],
     timer_calls[], wait_calls[];
 
 void divert_calls(void);
@@ -100,6 +109,8 @@ void start(void);
 char *numbered(char path[64], const char *prefix, long number);
 /* Reads a whole file into a buffer that the next call reuses. */
 const char *read_text(const char *path);
+/* The same for an open file, which it closes. */
+const char *read_opened(long file);
 /* Finds `label` in `*text`, moves past the number that follows it, and returns whether it could. */
 bool next_field(const char **text, const char *label, int base, uint64_t *value);
 /* Lists the entries of a folder whose names are numbers, and returns how many there are. */
@@ -204,6 +215,7 @@ void freeze_other_threads(void);
 /* Stops this thread for good, and returns whenever a replay revives it. */
 void freeze_this_thread(void);
 void revive_threads(void);
+bool has_other_threads(void);
 /* Maps the id that a thread had in start-up, which the C library remembers, to its id now. */
 long current_thread_id(long thread);
 
@@ -212,6 +224,22 @@ long current_thread_id(long thread);
 void prepare_snapshot(int landlock_rules);
 /* Whether this process has told the supervisor that it waits for a client. */
 extern bool waiting_for_client;
+
+/* ---- requests.c and undoing.c: a harness, which is called with each request. */
+
+extern bool serves_requests;
+/* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
+long note_if_missing(const char *path, long result);
+/* This process's `/proc/self/maps`, if it was forked to run many requests. Otherwise it is negative. */
+extern int own_maps;
+
+/* Remembers the present state of memory. The caller must itself call the next two. */
+void prepare_undoing(void);
+/* Returns false if `work` was abandoned. */
+bool run_undoably(void (*work)(void));
+void undo_request(void);
+bool is_undoable(void);
+_Noreturn void abandon_request(void);
 
 /* ---- identity.c */
 
@@ -225,6 +253,8 @@ extern int virtual_process;
 #define RESERVED_SIGNALS (SIGNAL_BIT(SIGSYS) | SIGNAL_BIT(WAKE_SIGNAL))
 
 void set_signal_mask(uint64_t mask);
+/* Handles any signal, even a reserved one, on the alternate stack. */
+void set_handler(int signal, void *handler);
 
 #pragma GCC visibility pop
 

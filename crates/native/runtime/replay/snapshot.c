@@ -48,8 +48,9 @@ static bool fork_replay(uint64_t id) {
     return false;
 }
 
-static void become_replay(int own_channel, int own_world) {
+static void become_replay(int own_channel, int own_world, bool reusable) {
     replaying = true;
+    if (reusable && has_other_threads()) RAW(exit_group, 0);
     must(RAW(setpgid, 0, 0), "start a process group");
     must(RAW(prctl, PR_SET_PDEATHSIG, SIGKILL), "follow the snapshot");
     must(RAW(prctl, PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
@@ -59,8 +60,11 @@ static void become_replay(int own_channel, int own_world) {
     enter_world(own_world);
     renew_descriptors();
     announce_listeners();
+    if (reusable) own_maps = must(hide(RAW(openat, AT_FDCWD, "/proc/self/maps", O_RDONLY)), "read its mappings");
     must(RAW(landlock_restrict_self, rules, 0), "apply Landlock");
     RAW(close, rules);
+    /* Such a replay applies a far stricter filter, and then says that it is ready. */
+    if (reusable) return;
     revive_threads();
     const struct sock_fprog filter = {settings.filter_length, settings.filter};
     const int flags =
@@ -92,7 +96,7 @@ static void become_snapshot(void) {
             cordon_replay_arm();
         } else if (fork_replay(request.id)) {
             RAW(rt_sigaction, SIGCHLD, server_action, NULL, sizeof(uint64_t));
-            become_replay(received[0], received[1]);
+            become_replay(received[0], received[1], request.kind == MESSAGE_FORK_REUSABLE);
             return;
         }
         RAW(close, received[0]);

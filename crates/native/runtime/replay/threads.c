@@ -74,6 +74,8 @@ void revive_threads(void) {
     }
 }
 
+bool has_other_threads(void) { return thread_count > 1; }
+
 long current_thread_id(long thread) {
     for (unsigned at = 0; at < thread_count; at++)
         if (threads[at].id_in_start_up == thread) return threads[at].id;

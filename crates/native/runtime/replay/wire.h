@@ -32,7 +32,15 @@ enum message_kind {
     MESSAGE_FORK = 15,  /* Carries a new replay's channel and world. `id` names the replay. */
     MESSAGE_END = 16,   /* The replay `id` is over. */
     MESSAGE_ARM = 17,   /* Carries a world with the names that later replays are to arm. */
+    /* For a harness. The supervisor sends the first two. */
+    MESSAGE_FORK_REUSABLE = 18, /* Like MESSAGE_FORK, for a replay that undoes each request and takes another. */
+    MESSAGE_REQUEST = 19,       /* `world.request` has a request of `id` bytes. */
+    MESSAGE_ANSWER = 20,        /* `number` is a `request_end`, and `id` is whether the request read the clock. */
+    MESSAGE_MISSING = 21,       /* The program found nothing at the path that follows the message. */
 };
+
+/* A reusable replay abandons a request at its first fault that is not tolerated. */
+enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_ABANDONED };
 
 struct message {
     uint32_t kind;
@@ -69,8 +77,12 @@ struct world {
     uint64_t random_length;
     uint64_t random_taken;
     uint64_t name_count;
+    uint64_t past_writes; /* Whether every fault of this replay that can go ahead does. */
     uint8_t random[RANDOM_MAX];
-    struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
+    union {
+        struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
+        uint8_t request[NAMES_MAX * sizeof(struct cordon_fault)];
+    };
 };
 
 #endif

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use cordon_replay::flags;
 use serde::Deserialize;
 
 use crate::Error;
@@ -62,6 +63,16 @@ impl Config {
         match config.sources.iter().find(|it| CPP_ENDINGS.iter().any(|end| it.ends_with(end))) {
             Some(source) => Err(Error::Cpp(source.clone())),
             None => Ok(config),
+        }
+    }
+
+    /// Returns the compiler's flags for each of `sources`.
+    pub(crate) fn flags(&self, service: &Path) -> Result<Vec<Vec<String>>, Error> {
+        let Config { sources, include, defines, compile_commands: database, .. } = self;
+        let flags = flags::for_sources(service, sources, database.as_deref(), include, defines)?;
+        match sources.iter().zip(&flags).find(|(_, flags)| flags.is_cpp) {
+            Some((source, _)) => Err(Error::Cpp(source.clone())),
+            None => Ok(flags.into_iter().map(|flags| flags.words).collect()),
         }
     }
 

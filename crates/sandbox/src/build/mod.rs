@@ -4,7 +4,6 @@
 mod config;
 mod files;
 mod finish;
-mod flags;
 mod frames;
 mod progress;
 mod toolchain;
@@ -52,6 +51,12 @@ struct Stamp {
     warnings: Vec<String>,
 }
 
+impl Stamp {
+    fn save(&self, service_dir: &Path) -> Result<(), Error> {
+        replace(&service_dir.join(STAMP), &serde_json::to_vec_pretty(self).map_err(Error::engine)?)
+    }
+}
+
 struct Benign {
     path: PathBuf,
     bytes: Vec<u8>,
@@ -68,13 +73,16 @@ pub fn build_with_progress(service_dir: &Path, progress: Progress) -> Result<Bui
     if Config::is_of_server(service_dir) {
         return pack_server(service_dir, progress);
     }
+    if builds_harnesses_natively() && service_dir.join("service.toml").is_file() {
+        return pack_harness(service_dir, progress);
+    }
     let config = Config::read(service_dir)?;
-    let benign = read_benign(service_dir, &config)?;
-    if let Some(built) = up_to_date(service_dir, &config, &benign) {
+    let benign = read_benign(service_dir, config.max_request_bytes)?;
+    if let Some(built) = up_to_date(service_dir, &config.name, &benign) {
         return Ok(built);
     }
     let (folder, _lock) = lock_build_folder(service_dir)?;
-    if let Some(built) = up_to_date(service_dir, &config, &benign) {
+    if let Some(built) = up_to_date(service_dir, &config.name, &benign) {
         return Ok(built);
     }
 
@@ -98,8 +106,37 @@ pub fn build_with_progress(service_dir: &Path, progress: Progress) -> Result<Bui
 
     let (digest, path) = save_module(&folder, &module)?;
     let stamp = Stamp { inputs, fingerprint, module: digest.to_string(), warnings };
-    replace(&service_dir.join(STAMP), &serde_json::to_vec_pretty(&stamp).map_err(Error::engine)?)?;
+    stamp.save(service_dir)?;
     Ok(Built { name: config.name, digest: digest.into(), path, warnings: stamp.warnings })
+}
+
+/// The temporary switch `CORDON_NATIVE_HARNESS=1`, which builds a service with `sources` for the native engine.
+///
+/// It gains the real C library, C++, and names that outlive a build, and lets the twin be deleted. It is off
+/// because a fleet's signatures from the twin cannot be migrated yet. Turn it on for good once they can, and
+/// the gate in `journal/native-harnesses.md` passes.
+fn builds_harnesses_natively() -> bool {
+    std::env::var_os("CORDON_NATIVE_HARNESS").is_some_and(|value| value == "1")
+}
+
+fn pack_harness(service_dir: &Path, progress: Progress) -> Result<Built, Error> {
+    let (name, benign) =
+        (cordon_replay::name_of(service_dir)?, read_benign(service_dir, usize::MAX)?);
+    if let Some(built) = up_to_date(service_dir, &name, &benign) {
+        return Ok(built);
+    }
+    let (folder, _lock) = lock_build_folder(service_dir)?;
+    if let Some(built) = up_to_date(service_dir, &name, &benign) {
+        return Ok(built);
+    }
+    progress("compiling the harness, and replaying its benign requests");
+    let cordon_replay::Built { name, bundle, warnings, inputs } =
+        cordon_replay::build(service_dir)?;
+    let fingerprint = fingerprint(service_dir, &inputs, &benign)?;
+    let (digest, path) = save_module(&folder, &bundle)?;
+    let stamp = Stamp { inputs, fingerprint, module: digest.to_string(), warnings };
+    stamp.save(service_dir)?;
+    Ok(Built { name, digest: digest.into(), path, warnings: stamp.warnings })
 }
 
 /// Packs a real server, which its owner has already compiled.
@@ -278,14 +315,14 @@ fn warnings(classifier: &Classifier, benign: &[Benign], runs: &[Run]) -> Vec<Str
         .collect()
 }
 
-fn up_to_date(service: &Path, config: &Config, benign: &[Benign]) -> Option<Built> {
+fn up_to_date(service: &Path, name: &str, benign: &[Benign]) -> Option<Built> {
     let stamp: Stamp = serde_json::from_slice(&fs::read(service.join(STAMP)).ok()?).ok()?;
     let digest = blake3::Hash::from_hex(&stamp.module).ok()?;
     let path = service.join(format!("build/{digest}.module"));
     let current = fingerprint(service, &stamp.inputs, benign).ok()? == stamp.fingerprint
         && blake3::hash(&fs::read(&path).ok()?) == digest;
     current.then(|| Built {
-        name: config.name.clone(),
+        name: name.into(),
         digest: digest.into(),
         path,
         warnings: stamp.warnings,
@@ -296,6 +333,9 @@ fn fingerprint(service: &Path, inputs: &[PathBuf], benign: &[Benign]) -> Result<
     let mut hasher = blake3::Hasher::new();
     let mut add = |bytes: &[u8]| _ = hasher.update(blake3::hash(bytes).as_bytes());
     add(FORMAT);
+    if builds_harnesses_natively() {
+        add(&cordon_replay::sources_digest());
+    }
     toolchain::RUNTIME.iter().for_each(|(_, text)| add(text.as_bytes()));
     benign.iter().for_each(|request| add(&request.bytes));
     for input in inputs.iter().map(|input| service.join(input)) {
@@ -304,11 +344,11 @@ fn fingerprint(service: &Path, inputs: &[PathBuf], benign: &[Benign]) -> Result<
     Ok(hasher.finalize().to_string())
 }
 
-fn read_benign(service: &Path, config: &Config) -> Result<Vec<Benign>, Error> {
+fn read_benign(service: &Path, bytes_max: usize) -> Result<Vec<Benign>, Error> {
     let folder = service.join("benign");
     let paths = if folder.exists() { files_in(&folder)? } else { Vec::new() };
     let read = paths.into_iter().map(|path| match fs::read(&path).map_err(Error::file(&path))? {
-        bytes if bytes.len() <= config.max_request_bytes => Ok(Benign { path, bytes }),
+        bytes if bytes.len() <= bytes_max => Ok(Benign { path, bytes }),
         _ => Err(Error::Benign {
             path,
             problem: "is larger than max_request_bytes. Raise that, or remove it".into(),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use super::progress::{Progress, in_parallel};
-use super::{Config, flags, frames};
+use super::{Config, frames};
 use crate::Error;
 use crate::instrument::{Instrumented, NativeCalls, Origin, Unit};
 use crate::layout::{self, DATA_START, MEMORY_BYTES, STACK_TOP};
@@ -98,7 +98,7 @@ impl<'a> Toolchain<'a> {
         let ours = ours.chain([LISTED_FILES]);
         let origin = |name| if name == "runtime.c" { Origin::Runtime } else { Origin::Library };
         let ours = ours.map(|name| (name, origin(name), layout::defines()));
-        let theirs = config.sources.iter().zip(flags::for_sources(service, config)?);
+        let theirs = config.sources.iter().zip(config.flags(service)?);
         let theirs = theirs.map(|(name, flags)| (name.as_str(), Origin::Service, flags));
         let jobs: Vec<_> = ours.chain(theirs).enumerate().collect();
         let compiled = in_parallel(self.progress, "compiling", &jobs, |(index, job)| {
@@ -152,8 +152,7 @@ impl<'a> Toolchain<'a> {
         units: &[Unit],
         chosen: &[usize],
     ) -> Result<(NativeCalls, Vec<String>), Error> {
-        let flags: HashMap<_, _> =
-            config.sources.iter().zip(flags::for_sources(service, config)?).collect();
+        let flags: HashMap<_, _> = config.sources.iter().zip(config.flags(service)?).collect();
         let measured = in_parallel(self.progress, "measuring stack frames", chosen, |&unit| {
             let (file, mut clang) = (&units[unit].file, Command::new(CLANG));
             clang.current_dir(service).args(&flags[file]).args(frames::FLAGS.split_whitespace());

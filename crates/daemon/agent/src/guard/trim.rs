@@ -21,7 +21,7 @@ const KEPT_BYTES: usize = TRIMMED_BYTES - TRIMMED_HEADER_BYTES;
 /// `None` if the input is small already, or no cut was found in time.
 pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)> {
     // A transcript cannot be cut at arbitrary bytes. `cordon_replay::minimise` shortens those.
-    if input.len() <= TRIMMED_BYTES || program.native().is_some() {
+    if input.len() <= TRIMMED_BYTES || program.takes_transcripts() {
         return None;
     }
     let (whole, header) = (faults(program, input)?, trimmed_header(input));

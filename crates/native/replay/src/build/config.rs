@@ -1,4 +1,4 @@
-//! Reads and validates the `service.toml` of a server.
+//! Reads and validates the `service.toml` of a server, which has a `command`, or of a harness, which has `sources`.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -10,12 +10,16 @@ use crate::Error;
 
 const REQUEST_BYTES_DEFAULT: u32 = 1 << 20;
 const REQUEST_BYTES_MAX: u32 = 16 << 20;
+const SERVER_KEYS: [&str; 6] =
+    ["name", "command", "throwaway_keys", "files", "allocators", "max_request_bytes"];
+const REQUEST_KINDS: [&str; 5] = ["http", "http-body", "line", "connection", "session"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub name: String,
     /// The program and its arguments. It starts in the service's folder.
+    #[serde(default)]
     pub command: Vec<String>,
     /// Files with private keys that are not secret.
     #[serde(default)]
@@ -27,6 +31,33 @@ pub struct Config {
     pub allocators: Vec<Allocator>,
     #[serde(default = "default_request_bytes")]
     pub max_request_bytes: u32,
+
+    /// This key and those after it are only for a harness. [`crate::Harness`] describes some.
+    #[serde(default)]
+    pub sources: Vec<String>,
+    #[serde(default)]
+    pub include: Vec<String>,
+    #[serde(default)]
+    pub defines: Vec<String>,
+    /// A compilation database, which gives each source further flags.
+    pub compile_commands: Option<String>,
+    /// Paths that the program may look for, although `files` lacks them.
+    pub unlisted: Option<Vec<String>>,
+    #[serde(default)]
+    pub session: bool,
+    pub request: Option<String>,
+    #[serde(default)]
+    pub block_unchecked: bool,
+    pub short_read_bytes: Option<u64>,
+    /// A budget to use instead of the one that is derived from the benign requests.
+    pub budget: Option<Budget>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Budget {
+    pub steps: u64,
+    pub steps_per_byte: u64,
 }
 
 fn default_request_bytes() -> u32 {
@@ -37,10 +68,16 @@ impl Config {
     pub fn read(path: &Path) -> Result<Self, Error> {
         let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
         let config = toml::from_str(&text).map_err(|error| error.to_string());
-        config.and_then(Self::checked).map_err(|problem| Error::service(path, problem))
+        let (keys, folder) = (text.parse().unwrap_or_default(), path.parent().unwrap_or(path));
+        let config = config.and_then(|config| Self::checked(config, &keys, folder));
+        config.map_err(|problem| Error::service(path, problem))
     }
 
-    fn checked(self) -> Result<Self, String> {
+    pub fn is_harness(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
+    fn checked(self, keys: &toml::Table, folder: &Path) -> Result<Self, String> {
         let name = &self.name;
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
         if !plain || !(1..=64).contains(&name.len()) || name.starts_with('.') {
@@ -51,7 +88,26 @@ impl Config {
         if !(1..=REQUEST_BYTES_MAX).contains(&self.max_request_bytes) {
             return Err(format!("max_request_bytes must be from 1 to {REQUEST_BYTES_MAX}"));
         }
-        if self.command.is_empty() || self.command.iter().any(|word| word.contains('\0')) {
+        let stray = keys.keys().find(|key| !SERVER_KEYS.contains(&key.as_str()));
+        if let Some(key) = stray.filter(|_| keys.contains_key("command")) {
+            return Err(format!("unknown field `{key}` for a service with a `command`"));
+        }
+        if self.request.as_deref().is_some_and(|kind| !REQUEST_KINDS.contains(&kind)) {
+            return Err(format!("`request` must be one of {}", REQUEST_KINDS.join(", ")));
+        }
+        if let Some(source) = self.sources.iter().find(|source| !folder.join(source).is_file()) {
+            return Err(format!("`sources` names {source}, which is not a file"));
+        }
+        if let Some(source) =
+            self.files.values().find(|it| self.is_harness() && folder.join(it).is_dir())
+        {
+            return Err(format!(
+                "`files` names the folder {source}. A harness must list each file"
+            ));
+        }
+        if (self.command.is_empty() && !self.is_harness())
+            || self.command.iter().any(|word| word.contains('\0'))
+        {
             return Err("`command` must list the program and its arguments".into());
         }
         match self.allocators.iter().find(|allocator| allocator.size == 0) {

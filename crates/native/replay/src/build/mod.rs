@@ -1,13 +1,15 @@
-//! Builds a server's folder into a bundle.
+//! Builds a service's folder into a bundle.
 
 mod config;
 mod elf;
+pub mod flags;
+mod harness;
 mod keys;
 mod pack;
 mod tree;
 mod trial;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::Error;
 use crate::bundle::BUNDLE_BYTES_MAX;
@@ -19,18 +21,28 @@ pub struct Built {
     pub name: String,
     pub bundle: Vec<u8>,
     pub warnings: Vec<String>,
+    /// For a harness, the files that it was built from, apart from `benign/` and those that are installed.
+    pub inputs: Vec<PathBuf>,
 }
 
-/// Builds the service in `dir`, whose `service.toml` has a `command`. It writes nothing there, and the
+/// Checks the `service.toml` in `dir`, and returns its name.
+pub fn name_of(dir: &Path) -> Result<String, Error> {
+    Ok(Config::read(&dir.join("service.toml"))?.name)
+}
+
+/// Builds the service in `dir`. It writes nothing there, and the
 /// same inputs give the same bytes.
 pub fn build(dir: &Path) -> Result<Built, Error> {
     let config = Config::read(&dir.join("service.toml"))?;
     let folder = dir.canonicalize().map_err(Error::file(dir))?;
-    let mut bundle = pack::pack(&folder, &config)?;
-    let warnings = trial::run(&mut bundle, &folder)?;
+    let (mut bundle, inputs) = match config.is_harness() {
+        true => pack::pack_harness(&folder, &config)?,
+        false => (pack::pack_server(&folder, &config)?, Vec::new()),
+    };
+    let warnings = trial::run(&mut bundle, &folder, &config)?;
     let bundle = bundle.encode()?;
     if bundle.len() > BUNDLE_BYTES_MAX {
         return Err(Error::service(dir, "its bundle would be over 64 MB"));
     }
-    Ok(Built { name: config.name, bundle, warnings })
+    Ok(Built { name: config.name, bundle, warnings, inputs })
 }

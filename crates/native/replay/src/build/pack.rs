@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 use cordon_native::{Sites, SitesError};
 
 use super::config::Config;
-use super::elf;
 use super::tree::{Packed, Tree, absolute, is_same_file};
-use crate::Error;
+use super::{elf, harness};
 use crate::bundle::{
     BUNDLE_BYTES_MAX, Bundle, Entry, LIBRARIES, LOADER, Launch, Manifest, REPLAY_LIBRARY,
     Transport, compress,
 };
+use crate::{Error, SiteTable};
 
 /// What servers expect of any machine. `files` can replace each. The replay library needs the first folder.
 const SYSTEM_FOLDERS: [&str; 7] =
@@ -28,16 +28,40 @@ const SYSTEM_FILES: [(&str, &str); 3] = [
 ];
 /// The C library loads this by itself when a thread exits or is cancelled.
 const UNWINDER: &str = "libgcc_s.so.1";
+const HARNESS: &str = "/.cordon/harness";
+
+pub fn pack_server(folder: &Path, config: &Config) -> Result<Bundle, Error> {
+    pack(Tree::gather(folder, config)?, folder, config, find_program(folder, &config.command[0])?)
+}
+
+/// Also returns the files that the bundle was made from.
+pub fn pack_harness(folder: &Path, config: &Config) -> Result<(Bundle, Vec<PathBuf>), Error> {
+    let (tree, scratch) = (Tree::gather(folder, config)?, tempfile::tempdir()?);
+    let program = scratch.path().join("harness");
+    let mut inputs = harness::compile(folder, config, &program)?;
+    inputs.extend(config.files.values().chain(&config.compile_commands).map(PathBuf::from));
+    inputs.insert("service.toml".into());
+    let mut bundle = pack(tree, folder, config, (HARNESS.into(), program))?;
+    bundle.manifest.launch.command = vec![config.name.clone()];
+    bundle.manifest.harness = Some(harness::settings(config)?);
+    Ok((bundle, Vec::from_iter(inputs)))
+}
 
 /// The bundle tolerates nothing yet, and takes its server's first listener to be a plain stream.
-pub fn pack(folder: &Path, config: &Config) -> Result<Bundle, Error> {
-    let mut tree = Tree::gather(folder, config)?;
-    let (path, source) = find_program(folder, &config.command[0])?;
+fn pack(
+    mut tree: Tree,
+    folder: &Path,
+    config: &Config,
+    (path, source): (PathBuf, PathBuf),
+) -> Result<Bundle, Error> {
     let program = tree.read(&source)?;
     let (loader, mut sites) = inspect(&source, &program)?;
     let digest = blake3::hash(&program).into();
     tree.add(&path, Packed { source: source.clone(), bytes: Some(program) })?;
-    tree.refuse_secret_keys(config)?;
+    // A harness has only the files that its owner has listed, one by one, for every host to read.
+    if !config.is_harness() {
+        tree.refuse_secret_keys(config)?;
+    }
     let place = tree.place(config);
     add_libraries(&mut tree, folder, &loader, &source)?;
     for (library, bytes) in tree.files().filter(|(_, bytes)| elf::is_library(bytes)) {
@@ -69,9 +93,14 @@ pub fn pack(folder: &Path, config: &Config) -> Result<Bundle, Error> {
         early_snapshot: None,
         launch,
         tolerated: Vec::new(),
-        sites,
+        harness: None,
     };
-    Ok(Bundle { manifest, contents: contents.into() })
+    Ok(Bundle {
+        manifest,
+        sites: SiteTable::new(&sites),
+        benign: Default::default(),
+        contents: contents.into(),
+    })
 }
 
 /// Returns the program's path as the server sees it, and its real path. A bare name is looked for in the

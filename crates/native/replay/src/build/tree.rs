@@ -1,7 +1,8 @@
 //! Chooses the files that go into a bundle, and the paths at which the server sees them.
 //!
 //! A server's folder is packed whole, because a page or a script that start-up never opens can still
-//! decide what a request does. Only what a build leaves behind, and what is hidden, stays out.
+//! decide what a request does. Only what a build leaves behind, and what is hidden, stays out. A harness
+//! gets only its `files`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -42,9 +43,13 @@ pub struct Tree<'a> {
 impl<'a> Tree<'a> {
     pub fn gather(folder: &'a Path, config: &Config) -> Result<Self, Error> {
         let mut tree = Self { folder, entries: BTreeMap::new(), bytes: 0 };
-        tree.add_folder(Path::new(""), folder, false, 0)?;
+        if !config.is_harness() {
+            tree.add_folder(Path::new(""), folder, false, 0)?;
+        }
         // An argument such as `app.conf` or `--config=../app.conf` names a file that the server needs.
-        for word in config.command[1..].iter().map(|word| word.rsplit('=').next().unwrap_or(word)) {
+        for word in
+            config.command.iter().skip(1).map(|word| word.rsplit('=').next().unwrap_or(word))
+        {
             let is_system =
                 ["/dev", "/proc", "/sys"].iter().any(|it| Path::new(word).starts_with(it));
             if !is_system && folder.join(word).is_file() {
@@ -174,6 +179,9 @@ impl<'a> Tree<'a> {
     /// Returns where the server sees its folder. Keeping the real place out of the bundle makes two
     /// builds in different places equal, but a configuration with absolute paths needs it.
     pub fn place(&self, config: &Config) -> PathBuf {
+        if config.is_harness() {
+            return "/".into();
+        }
         let real = self.folder.as_os_str().as_encoded_bytes();
         let words = config.command.iter().map(String::as_bytes);
         let mut texts = words.chain(self.files().map(|(_, bytes)| bytes));

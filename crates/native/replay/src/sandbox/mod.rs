@@ -5,12 +5,14 @@
 //! do is to give a false verdict on its own transcript.
 
 mod cache;
+mod calls;
 mod confine;
 mod consent;
 mod filters;
 mod peers;
 mod player;
 mod readings;
+mod requests;
 mod routing;
 mod snapshot;
 mod start_up;
@@ -22,17 +24,21 @@ use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use cordon_native::{Abstention, BugName, Fault, SiteKey, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Fault, SiteKey, Tolerated, Transcript, Verdict};
 
 use crate::{Bundle, Error};
+pub use calls::Called;
 pub(crate) use player::is_answer;
 pub(crate) use readings::each_reading;
+pub use requests::Request;
 pub(crate) use snapshot::{Outcome, Snapshot};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
 
 /// A sandbox that is not kept warm stops after this long without a replay.
 const IDLE_MAX: Duration = Duration::from_secs(10);
+/// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
+pub(crate) const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
 
 /// Replays transcripts against one bundle. Any number of threads may use it at once, and each replay
 /// takes up to about 550 of the caller's descriptors. Its processes end when it is dropped.
@@ -136,12 +142,7 @@ impl Sandbox {
     }
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
-        // The snapshot may have been killed since its last use, so a failure earns one fresh start.
-        let outcome = self.0.run(transcript, cpu).or_else(|error| match error {
-            Error::Sandbox(_) => self.0.run(transcript, cpu),
-            error => Err(error),
-        });
-        outcome.inspect_err(|error| self.0.complain(error)).ok()
+        self.0.with_snapshot(|snapshot| snapshot.replay(transcript, cpu)).ok()
     }
 }
 
@@ -174,7 +175,8 @@ impl Shared {
         }
         drop(state);
         // Names would slow start-up, whose faults are all tolerated.
-        let snapshot = Arc::new(Snapshot::start(&self.bundle, &self.cache, &[], self.learning)?);
+        let snapshot =
+            Arc::new(Snapshot::start(&self.bundle, &self.cache, &[], self.learning, None)?);
         let mut state = self.state();
         snapshot.arm(&state.names)?;
         if !state.dropped {
@@ -185,9 +187,24 @@ impl Shared {
         Ok(snapshot)
     }
 
-    fn run(self: &Arc<Self>, transcript: &Transcript, cpu: Duration) -> Result<Outcome, Error> {
+    /// The snapshot may have been killed since its last use, so a failure earns one fresh start.
+    fn with_snapshot<T>(
+        self: &Arc<Self>,
+        work: impl Fn(&Snapshot) -> std::io::Result<T>,
+    ) -> Result<T, Error> {
+        let outcome = self.run(&work).or_else(|error| match error {
+            Error::Sandbox(_) => self.run(&work),
+            error => Err(error),
+        });
+        outcome.inspect_err(|error| self.complain(error))
+    }
+
+    fn run<T>(
+        self: &Arc<Self>,
+        work: impl Fn(&Snapshot) -> std::io::Result<T>,
+    ) -> Result<T, Error> {
         let snapshot = self.snapshot()?;
-        let outcome = snapshot.replay(transcript, cpu);
+        let outcome = work(&snapshot);
         if outcome.is_err() {
             self.state().snapshot.take_if(|current| Arc::ptr_eq(current, &snapshot));
             self.changed.notify_all();
@@ -227,13 +244,17 @@ pub(crate) fn is_known(bundle: &Bundle, fault: &Fault) -> bool {
     has(fault.name.site) && (fault.name.object == SiteKey::NONE || has(fault.name.object))
 }
 
+/// What to tolerate once a benign request has tripped `fault`. How far apart two objects lie differs from run to run.
+pub(crate) fn lesson(fault: &Fault) -> Tolerated {
+    Tolerated(Fault { extent: if fault.far { u64::MAX } else { fault.extent }, ..*fault })
+}
+
 fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
     let Outcome { stop, heard, .. } = outcome;
     if heard.garbled || !heard.faults.iter().all(|fault| is_known(bundle, fault)) {
         return Verdict::Abstained(Abstention::Inconclusive);
     }
-    let is_tolerated = |fault: &Fault| bundle.tolerated().iter().any(|it| it.excuses(fault));
-    let faults: Vec<_> = heard.faults.iter().copied().filter(|it| !is_tolerated(it)).collect();
+    let faults: Vec<_> = heard.faults.iter().copied().filter(|it| !bundle.tolerates(it)).collect();
     match stop {
         _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
         None if outcome.called_for_help || heard.tried_exec => {

@@ -42,6 +42,10 @@ impl Tasks {
         Self { root, threads: Vec::new(), times: BTreeMap::new(), stale: true, told_of_threads }
     }
 
+    pub fn has_root(&self) -> bool {
+        self.root != 0
+    }
+
     pub fn expect_more(&mut self) {
         self.stale = true;
     }

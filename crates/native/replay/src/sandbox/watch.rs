@@ -1,8 +1,9 @@
 //! Supervises start-up or one replay until it has nothing left to do, and keeps it within its budget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, PipeReader, Read};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cordon_native::Fault;
@@ -11,17 +12,26 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::consent::Consent;
 use super::peers::Peers;
 use super::tasks::{Tasks, own_time};
-use super::wire::{Channel, Kind, Message, Word, World};
+use super::wire::{Channel, Kind, Message, RequestEnd, Word, World};
+use crate::Harness;
 
 /// The most different faults that are kept. The one that ends a replay is kept in any case.
 pub const FAULTS_MAX: usize = 4096;
 const LISTENERS_MAX: usize = 256;
 const LOOSE_ENDS_MAX: usize = 256;
+const UNKNOWN_PATHS_MAX: usize = 256;
 const OUTPUT_BYTES_MAX: usize = 2048;
 /// The supervisor checks the budget this often, and sleeps no longer.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// Files cost more to measure, so only one check in this many includes them.
 const CHECKS_PER_FILE_CHECK: u64 = 16;
+/// The wall clock ends a run only after this many times its budget, and [`BACKSTOP_MIN`] more.
+const BACKSTOP_FACTOR: u32 = 20;
+const BACKSTOP_MIN: Duration = Duration::from_secs(10);
+const BACKSTOP_BUDGET_MAX: Duration = Duration::from_secs(60);
+/// The supervisor spends at most this many times a replay's budget on it, and [`SUPERVISOR_MIN`] more.
+const SUPERVISOR_FACTOR: u32 = 2;
+const SUPERVISOR_MIN: Duration = Duration::from_millis(100);
 /// The virtual clock stops at about 140 years, well before anything overflows.
 pub const TIME_MAX_NS: u64 = 1 << 62;
 
@@ -56,6 +66,14 @@ pub struct Budget {
     pub backstop: Instant,
 }
 
+impl Budget {
+    pub fn new(processor: Duration, memory_bytes: u64) -> Self {
+        let backstop =
+            Instant::now() + BACKSTOP_MIN + processor.min(BACKSTOP_BUDGET_MAX) * BACKSTOP_FACTOR;
+        Self { processor, own_processor: Duration::MAX, memory_bytes, baseline_bytes: 0, backstop }
+    }
+}
+
 /// What the library has said so far.
 #[derive(Default)]
 pub struct Heard {
@@ -70,6 +88,10 @@ pub struct Heard {
     pub plaintext: bool,
     /// Whether a request made the server try to run another program, which the sandbox refuses.
     pub tried_exec: bool,
+    /// How a harness ended its request, and whether it read the clock.
+    pub answer: Option<(RequestEnd, bool)>,
+    /// The paths at which a harness found nothing, although a real machine may have something there.
+    pub unknown_paths: BTreeSet<String>,
     pub exit_status: Option<i32>,
     /// The end of what start-up printed.
     pub output: Vec<u8>,
@@ -85,6 +107,7 @@ pub struct Watch {
     pub output: Option<PipeReader>,
     /// Whether the server has yet to be given any input.
     pub trusted: bool,
+    pub harness: Option<Arc<Harness>>,
     /// The ends of pipes and pairs that only a process outside the snapshot had.
     loose_ends: Vec<OwnedFd>,
     consent: Option<Consent>,
@@ -106,6 +129,7 @@ impl Watch {
             heard,
             output: None,
             trusted: true,
+            harness: None,
             loose_ends: Vec::new(),
             consent: None,
             checks: 0,
@@ -114,9 +138,33 @@ impl Watch {
         }
     }
 
+    pub fn of_fork(channel: Channel, world: World, budget: Budget) -> Self {
+        Self::new(channel, world, Tasks::new(0, true), budget)
+    }
+
+    /// Gives the replay this much processor time, from now on.
+    pub fn allow(&mut self, processor: Duration) {
+        let own = processor.saturating_mul(SUPERVISOR_FACTOR).saturating_add(SUPERVISOR_MIN);
+        self.checked = Instant::now();
+        self.budget = Budget {
+            processor: self.tasks.processor_time().saturating_add(processor),
+            own_processor: own_time().saturating_add(own),
+            baseline_bytes: self.budget.baseline_bytes,
+            ..Budget::new(processor, self.budget.memory_bytes)
+        };
+    }
+
+    /// Listens until a harness has been silent for a moment. Its answer ends the replay, like any `Stop`.
+    pub fn await_answer(&mut self) -> Result<(), Stop> {
+        while self.serve(CHECK_INTERVAL)? {
+            self.check_budget_if_due()?;
+        }
+        Ok(())
+    }
+
     /// Waits for a new replay to say that it is confined.
     pub fn await_ready(&mut self) -> Result<(), Stop> {
-        while self.consent.is_none() {
+        while !self.tasks.has_root() {
             if Instant::now() > self.budget.backstop {
                 return Err(Stop::Hung);
             }
@@ -245,7 +293,7 @@ impl Watch {
     }
 
     fn hear(&mut self, message: Message) -> Result<(), Stop> {
-        let Message { kind, number, id, fault, descriptor } = message;
+        let Message { kind, number, id, fault, descriptor, text } = message;
         let trusted = self.trusted;
         let add = |listeners: &mut Vec<_>| {
             // A transcript's positions wrap around, so one that is opened later must not shift them.
@@ -265,9 +313,21 @@ impl Watch {
             }
             (Kind::Waiting, _) if trusted => _ = self.heard.waiting.get_or_insert(number as i32),
             (Kind::Frozen, _) if trusted => self.heard.frozen = true,
-            (Kind::Ready, Some(listener)) if trusted => {
+            (Kind::Ready, listener) if trusted => {
                 self.tasks = Tasks::new(number as i32, true);
-                self.consent = Some(Consent::new(listener));
+                self.consent = listener.map(Consent::new);
+            }
+            (Kind::Missing, _) if self.harness.as_ref().is_none_or(|it| it.knows(&text)) => {}
+            (Kind::Missing, _) => {
+                if self.heard.unknown_paths.len() < UNKNOWN_PATHS_MAX {
+                    self.heard.unknown_paths.insert(text);
+                }
+                // Any fault from here on might be the sandbox's alone.
+                return if trusted { Ok(()) } else { Err(Stop::Ended) };
+            }
+            (Kind::Answer, _) => {
+                self.heard.answer = RequestEnd::from_repr(number).map(|end| (end, id != 0));
+                return Err(Stop::Ended);
             }
             (Kind::Exited, _) if trusted => {
                 self.heard.exit_status = Some(number as i32);

@@ -22,6 +22,7 @@ const FILTER_MAX: usize = 256;
 const RANDOM_MAX: usize = 1 << 16;
 const NAMES_MAX: usize = 1 << 22;
 const MESSAGE_BYTES: usize = 16 + FAULT_BYTES;
+const TEXT_BYTES_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u32)]
@@ -43,6 +44,18 @@ pub enum Kind {
     Fork,
     End,
     Arm,
+    ForkReusable,
+    Request,
+    Answer,
+    Missing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u32)]
+pub enum RequestEnd {
+    Returned,
+    Exited,
+    Abandoned,
 }
 
 pub struct Message {
@@ -51,6 +64,7 @@ pub struct Message {
     pub id: u64,
     pub fault: [u8; FAULT_BYTES],
     pub descriptor: Option<OwnedFd>,
+    pub text: String,
 }
 
 /// The supervisor's end of a channel. It never blocks.
@@ -72,7 +86,7 @@ impl Channel {
 
     /// Returns `None` if nothing has come, and an error if the channel is closed or carries nonsense.
     pub fn receive(&self) -> io::Result<Option<Message>> {
-        let mut bytes = [0; MESSAGE_BYTES];
+        let mut bytes = [0; MESSAGE_BYTES + TEXT_BYTES_MAX];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
@@ -85,12 +99,13 @@ impl Channel {
             _ => None,
         });
         let mut rest = &bytes[..];
-        let kind = Kind::from_repr(rest.get_u32_le()).filter(|_| size == MESSAGE_BYTES);
+        let kind = Kind::from_repr(rest.get_u32_le()).filter(|_| size >= MESSAGE_BYTES);
         let kind = kind.ok_or(io::ErrorKind::UnexpectedEof)?;
         let (number, id) = (rest.get_u32_le(), rest.get_u64_le());
         let mut fault = [0; FAULT_BYTES];
         rest.copy_to_slice(&mut fault);
-        Ok(Some(Message { kind, number, id, fault, descriptor }))
+        let text = String::from_utf8_lossy(&bytes[MESSAGE_BYTES..size]).into_owned();
+        Ok(Some(Message { kind, number, id, fault, descriptor, text }))
     }
 }
 
@@ -156,6 +171,7 @@ pub enum Word {
     RandomLength,
     RandomTaken,
     NameCount,
+    PastWrites,
     FirstRandom,
 }
 
@@ -183,6 +199,15 @@ impl World {
         world.0.write_all_at(records.as_flattened(), world.0.metadata()?.len())?;
         world.set(Word::NameCount, names.len() as u64)?;
         Ok(world)
+    }
+
+    pub fn set_request(&self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, Word::FirstRandom as u64 * 8 + RANDOM_MAX as u64)
+    }
+
+    /// Sets the date at which the program started, in seconds.
+    pub fn set_date(&self, date: u64) -> io::Result<()> {
+        self.set(Word::StartedNs, date.min(u32::MAX.into()) * 1_000_000_000)
     }
 
     pub fn get(&self, word: Word) -> io::Result<u64> {

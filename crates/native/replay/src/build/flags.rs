@@ -8,7 +8,6 @@ use std::path::{Component, Path, PathBuf};
 
 use serde::Deserialize;
 
-use super::Config;
 use crate::Error;
 
 /// Flags whose value is a folder.
@@ -27,22 +26,35 @@ struct Entry {
     command: Option<String>,
 }
 
+#[derive(Clone, Default)]
+pub struct Flags {
+    pub words: Vec<String>,
+    /// Whether the recorded command compiles the source as C++.
+    pub is_cpp: bool,
+}
+
 /// Returns the flags for each of the service's sources, in order. Paths are given for a compiler
 /// that runs in the service's folder.
-pub fn for_sources(service: &Path, config: &Config) -> Result<Vec<Vec<String>>, Error> {
-    let mut flags = match &config.compile_commands {
-        Some(database) => recorded(service, &service.join(database), &config.sources)?,
-        None => vec![Vec::new(); config.sources.len()],
+pub fn for_sources(
+    service: &Path,
+    sources: &[String],
+    database: Option<&str>,
+    include: &[String],
+    defines: &[String],
+) -> Result<Vec<Flags>, Error> {
+    let mut flags = match database {
+        Some(database) => recorded(service, &service.join(database), sources)?,
+        None => vec![Flags::default(); sources.len()],
     };
     for flags in &mut flags {
-        flags.extend(config.include.iter().map(|folder| format!("-I{folder}")));
-        flags.extend(config.defines.iter().map(|define| format!("-D{define}")));
+        flags.words.extend(include.iter().map(|folder| format!("-I{folder}")));
+        flags.words.extend(defines.iter().map(|define| format!("-D{define}")));
     }
     Ok(flags)
 }
 
-fn recorded(service: &Path, path: &Path, sources: &[String]) -> Result<Vec<Vec<String>>, Error> {
-    let bad = |problem: String| Error::Config { path: path.to_path_buf(), problem };
+fn recorded(service: &Path, path: &Path, sources: &[String]) -> Result<Vec<Flags>, Error> {
+    let bad = |problem: String| Error::service(path, problem);
     let text = std::fs::read(path).map_err(Error::file(path))?;
     let entries: Vec<Entry> = serde_json::from_slice(&text).map_err(|it| bad(it.to_string()))?;
     let service = service.canonicalize().map_err(Error::file(service))?;
@@ -58,13 +70,11 @@ fn recorded(service: &Path, path: &Path, sources: &[String]) -> Result<Vec<Vec<S
         return Err(bad("it has an entry for none of `sources`".to_string()));
     }
     let flags = sources.iter().zip(found).map(|(source, found)| {
-        let Some((entry, directory)) = found else { return Ok(Vec::new()) };
+        let Some((entry, directory)) = found else { return Ok(Flags::default()) };
         let words = entry.arguments.clone().or_else(|| shlex::split(entry.command.as_ref()?));
         let words = words.ok_or_else(|| bad(format!("the command for {source} is unreadable")))?;
-        match is_cpp(&words) {
-            true => Err(Error::Cpp(source.clone())),
-            false => Ok(select(&words, &directory, &service, old_folder.as_deref())),
-        }
+        let is_cpp = is_cpp(&words);
+        Ok(Flags { words: select(&words, &directory, &service, old_folder.as_deref()), is_cpp })
     });
     flags.collect()
 }

@@ -1,20 +1,24 @@
 //! Starts a new bundle, and replays its benign requests to learn how the server behaves.
 
+mod harness;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_native::{BugName, Class, Event, Fault, SiteKey, Tolerated, Transcript};
 
+use super::config::Config;
 use crate::bundle::Transport;
-use crate::sandbox::{Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading, is_known};
+use crate::sandbox::{
+    BENIGN_PROCESSOR, Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading, is_known, lesson,
+};
 use crate::{Bundle, Error};
 
-/// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
-const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
+const NO_BENIGN: &str = "benign/ has no requests, so a harmless fault in legitimate traffic could \
+    become a signature. Add some";
 
 #[derive(Default)]
 struct Lessons {
@@ -25,17 +29,23 @@ struct Lessons {
 }
 
 /// Completes the bundle's manifest, and returns warnings for its owner.
-pub fn run(bundle: &mut Bundle, folder: &Path) -> Result<Vec<String>, Error> {
+pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<String>, Error> {
     let cache = tempfile::Builder::new().prefix("cordon-build-").tempdir()?;
     // A forged signature could name any site, so the far accesses of every site must be seen.
     let name = |(site, _)| BugName { class: Class::Bounds, site, object: SiteKey::NONE };
     let names: Vec<_> = bundle.sites().iter().map(name).collect();
-    let mut snapshot = Snapshot::start(bundle, cache.path(), &names, true)?;
-    let mut lessons = Lessons::gather(bundle, &snapshot, folder)?;
+    let mut snapshot = Snapshot::start(bundle, cache.path(), &names, true, None)?;
+    let mut lessons = match config.is_harness() {
+        true => {
+            snapshot.left_out = None;
+            Lessons::gather_from_harness(bundle, &snapshot, folder, config)?
+        }
+        false => Lessons::gather(bundle, &snapshot, folder)?,
+    };
     if let Some(others) = snapshot.left_out.take_if(|it| it.has_helpers || lessons.called_for_help)
     {
         bundle.manifest.early_snapshot = Some(others.remedy);
-        snapshot = Snapshot::start(bundle, cache.path(), &names, true)?;
+        snapshot = Snapshot::start(bundle, cache.path(), &names, true, None)?;
         lessons = Lessons::gather(bundle, &snapshot, folder)?;
     }
 
@@ -79,9 +89,7 @@ impl Lessons {
         for path in &paths {
             lessons.replay_benign(bundle, snapshot, path)?;
         }
-        let none = "benign/ has no requests, so a harmless fault in legitimate traffic could \
-                    become a signature. Add some";
-        lessons.warnings.extend(paths.is_empty().then(|| none.into()));
+        lessons.warnings.extend(paths.is_empty().then(|| NO_BENIGN.into()));
         Ok(lessons)
     }
 
@@ -108,9 +116,7 @@ impl Lessons {
 
     fn learn(&mut self, teacher: &str, faults: &[Fault]) {
         for fault in faults {
-            // How far apart two objects lie differs from run to run.
-            let fault =
-                &Fault { extent: if fault.far { u64::MAX } else { fault.extent }, ..*fault };
+            let fault = &lesson(fault).0;
             let kind = (fault.name.site, fault.name.class, fault.write, fault.far);
             if self.faults.get(&kind).is_none_or(|(known, _)| known.extent < fault.extent) {
                 self.faults.insert(kind, (*fault, teacher.into()));
@@ -125,6 +131,8 @@ impl Lessons {
         outcome: Outcome,
     ) -> Result<(), Error> {
         let name = format!("benign/{}", path.file_name().unwrap_or_default().display());
+        let lacks = outcome.heard.unknown_paths.first().map(|it| it.escape_debug());
+        let lacks = lacks.map(|path| format!("it looks for {path}, which is not in `files`"));
         let why = match (outcome.stop, outcome.heard.faults.last()) {
             (None, _) => outcome.heard.tried_exec.then_some("it needs another program"),
             (Some(Stop::Failed(cause)), _) => return Err(cause.into()),
@@ -134,7 +142,7 @@ impl Lessons {
                 return Err(Error::service(path, problem));
             }
             (Some(Stop::OverBudget | Stop::Hung), _) => Some("it runs out of time or memory"),
-            (Some(Stop::Faulted | Stop::Ended), _) => Some("the server ends"),
+            (Some(Stop::Faulted | Stop::Ended), _) => lacks.as_deref().or(Some("the server ends")),
         };
         let warning = |why| format!("{name}, and any request like it, will be unchecked: {why}");
         self.warnings.extend(why.map(warning));

@@ -1,0 +1,87 @@
+//! The trial of a harness, which also sets its budget.
+
+use std::path::Path;
+use std::time::Duration;
+
+use super::{Lessons, NO_BENIGN, files_in, read_sample};
+use crate::build::config::Config;
+use crate::sandbox::{BENIGN_PROCESSOR, Request, Snapshot, Stop};
+use crate::{Bundle, Error, evidence};
+
+/// A harness's budget is multiplied by [`BUDGET_HEADROOM`] as often as this must be to fit its slowest benign
+/// request. The steps are coarse so that two builds nearly always agree.
+const QUICK_BENIGN: Duration = Duration::from_millis(25);
+const BUDGET_HEADROOM: u32 = 4;
+
+impl Lessons {
+    /// Some request must return, because a harness that always exits early would make every one look clean.
+    pub(super) fn gather_from_harness(
+        bundle: &mut Bundle,
+        snapshot: &Snapshot,
+        folder: &Path,
+        config: &Config,
+    ) -> Result<Self, Error> {
+        let mut lessons = Self::default();
+        lessons.learn("start-up", &snapshot.start_up_faults);
+        lessons.warnings.extend(check_paths(snapshot, config)?);
+        let benign = folder.join("benign");
+        let paths = files_in(&benign).map_err(Error::file(&benign))?;
+        let (mut samples, mut any_returns, mut slowest) = (Vec::new(), false, QUICK_BENIGN);
+        for path in &paths {
+            let sample = read_sample(path, bundle.max_request_bytes())?;
+            let (bytes, date) = evidence::split(&sample);
+            let outcome = loop {
+                let outcome = snapshot.request(Request {
+                    bytes,
+                    date,
+                    processor: slowest,
+                    past_writes: true,
+                })?;
+                if !matches!(outcome.stop, Some(Stop::OverBudget)) || slowest >= BENIGN_PROCESSOR {
+                    break outcome;
+                }
+                slowest *= BUDGET_HEADROOM;
+            };
+            any_returns |= outcome.has_returned();
+            lessons.learn_from_benign(bundle, path, outcome)?;
+            samples.push(sample);
+        }
+        if let Some(path) = paths.first().filter(|_| !any_returns) {
+            let problem =
+                "no benign request returns from the harness, so the guard would see no fault";
+            return Err(Error::service(path, problem));
+        }
+        if let Some(harness) = bundle.manifest.harness.as_mut().filter(|_| config.budget.is_none())
+        {
+            let factor = (slowest.as_millis() / QUICK_BENIGN.as_millis()) as u32;
+            (harness.budget, harness.budget_per_byte) =
+                (harness.budget * factor, harness.budget_per_byte * factor);
+        }
+        bundle.benign = postcard::to_stdvec(&samples).map_err(std::io::Error::other)?.into();
+        lessons.warnings.extend(paths.is_empty().then(|| NO_BENIGN.into()));
+        Ok(lessons)
+    }
+}
+
+/// Returns a warning if a harness's start-up looked for a file that it was not given. With `unlisted`, that is an error.
+fn check_paths(snapshot: &Snapshot, config: &Config) -> Result<Option<String>, Error> {
+    let is_unlisted = |path: &&String| {
+        config
+            .unlisted
+            .iter()
+            .flatten()
+            .any(|it| Path::new(path).starts_with(Path::new("/").join(it)))
+    };
+    let Some(path) = snapshot.unknown_paths.iter().find(|path| !is_unlisted(path)) else {
+        return Ok(None);
+    };
+    let problem = format!(
+        "looks for {}, which is not in `files`, and finds nothing. If a server has it, a legitimate request \
+         could get a signature. Add it to `files`, or to `unlisted` if the program does as well without it",
+        path.escape_debug()
+    );
+    match config.unlisted {
+        Some(_) => Err(Error::StartUp(format!("it {problem}"))),
+        None => Ok(Some(format!("start-up {problem}"))),
+    }
+}

@@ -1,0 +1,96 @@
+//! The replays of a bundle that has a harness.
+
+use cordon_native::{Abstention, Fault, Verdict};
+
+use super::{
+    BENIGN_PROCESSOR, Outcome, Request, Sandbox, Snapshot, Stop, is_known, lesson, verdict,
+};
+use crate::{Bundle, Error, Harness, evidence};
+
+/// What a harness did with one request.
+pub struct Called {
+    pub verdict: Verdict,
+    pub tolerated: Vec<Fault>,
+    /// Whether it might have done something else on another date.
+    pub depends_on_date: bool,
+    /// Whether the same is true of its start-up.
+    pub start_up_depends_on_date: bool,
+    /// Why it stopped, unless it returned, ended the program, or tripped a fault that cannot go ahead.
+    pub unfinished: Option<Abstention>,
+}
+
+impl Sandbox {
+    /// Replays a request in a fresh fork.
+    pub fn call(&self, request: Request) -> Result<Called, Error> {
+        self.0.with_snapshot(|snapshot| {
+            Ok(Called::new(self.bundle(), snapshot, &snapshot.request(request)?))
+        })
+    }
+
+    /// Like [`Sandbox::call`], but many times quicker for a clean request. A fork that has run earlier
+    /// inputs may call it clean, so this is not for evidence.
+    pub fn screen(&self, request: Request) -> Result<Called, Error> {
+        self.0.with_snapshot(|snapshot| {
+            let outcome = match snapshot.screen(request) {
+                Ok(read_clock) => Outcome::returned(read_clock),
+                Err(stop @ Some(Stop::OverBudget)) => Outcome { stop, ..Outcome::default() },
+                Err(_) => snapshot.request(request)?,
+            };
+            Ok(Called::new(self.bundle(), snapshot, &outcome))
+        })
+    }
+
+    /// Like [`Sandbox::call`], in a program that has started on this date. This costs a start-up.
+    pub fn call_after_start_up(
+        &self,
+        date: u64,
+        requests: &[Request],
+    ) -> Result<Vec<Called>, Error> {
+        let snapshot = Snapshot::start(self.bundle(), &self.0.cache, &[], false, Some(date))?;
+        let names = self.0.state().names.clone();
+        snapshot.arm(&names)?;
+        let call = |request: &Request| {
+            Ok(Called::new(self.bundle(), &snapshot, &snapshot.request(*request)?))
+        };
+        requests.iter().map(call).collect()
+    }
+
+    /// Returns whether start-up and the benign requests trip every fault that the bundle tolerates.
+    pub fn earns_its_tolerance(&self) -> Result<bool, Error> {
+        let bundle = self.bundle();
+        let names: Vec<_> = bundle.tolerated().iter().map(|it| it.0.name).collect();
+        let snapshot = Snapshot::start(bundle, &self.0.cache, &names, true, None)?;
+        let mut tripped = snapshot.start_up_faults.clone();
+        for (bytes, date) in
+            bundle.benign().into_iter().filter(|_| !names.is_empty()).map(evidence::split)
+        {
+            let request = Request { bytes, date, processor: BENIGN_PROCESSOR, past_writes: true };
+            tripped.extend(snapshot.request(request)?.heard.faults);
+        }
+        let lessons: Vec<_> = tripped.iter().map(lesson).collect();
+        Ok(bundle.tolerated().iter().all(|claimed| lessons.iter().any(|it| it.excuses(&claimed.0))))
+    }
+}
+
+impl Called {
+    fn new(bundle: &Bundle, snapshot: &Snapshot, outcome: &Outcome) -> Self {
+        let rename = |fault: &Fault| Harness::rename(*fault, bundle.sites());
+        let is_tolerated = |fault: &&Fault| is_known(bundle, fault) && bundle.tolerates(fault);
+        let verdict = verdict(bundle, outcome);
+        Self {
+            unfinished: match (&verdict, &outcome.stop) {
+                (Verdict::Abstained(why), _) => Some(*why),
+                (_, None | Some(Stop::Faulted)) => None,
+                (_, Some(Stop::OverBudget)) => Some(Abstention::OverBudget),
+                (_, Some(_)) => Some(Abstention::Inconclusive),
+            },
+            verdict: match verdict {
+                Verdict::Faulted(faults) => Verdict::Faulted(faults.iter().map(rename).collect()),
+                other => other,
+            },
+            tolerated: outcome.heard.faults.iter().filter(is_tolerated).map(rename).collect(),
+            depends_on_date: outcome.clock_moved,
+            start_up_depends_on_date: snapshot.uptime_ns > 0,
+        }
+    }
+}

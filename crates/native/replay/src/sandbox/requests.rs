@@ -1,0 +1,124 @@
+//! Gives a harness one request, in a fork of its own or in one that undoes each request and takes another.
+
+use std::io;
+use std::sync::PoisonError;
+use std::time::Duration;
+
+use super::snapshot::{Fork, Outcome, Snapshot, begin, budget};
+use super::watch::{Heard, Stop, TIME_MAX_NS, Watch};
+use super::wire::{Kind, RequestEnd, Word};
+
+/// A reusable fork costs as much to prepare as several plain ones, so this many requests come before the first.
+const REQUESTS_BEFORE_REUSE: u32 = 4;
+/// A request that makes a system call ends a reusable fork. If one ends this young, the next is put off.
+const USES_TO_PAY_OFF: u32 = 4;
+const REQUESTS_AFTER_FAILURE: u32 = 32;
+/// This bounds what an input could do to later requests, if it took a fork over without tripping a check.
+const USES_MAX: u32 = 4096;
+const IDLE_MAX: usize = 16;
+
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    pub bytes: &'a [u8],
+    /// The date, in seconds.
+    pub date: u64,
+    pub processor: Duration,
+    /// Whether faulting writes go ahead, as they do in a server once their signatures are lifted.
+    pub past_writes: bool,
+}
+
+struct Reusable {
+    id: u64,
+    watch: Watch,
+    uses: u32,
+}
+
+pub struct Reuse {
+    idle: Vec<Reusable>,
+    /// How many requests must come before another reusable fork is made.
+    wait: u32,
+    /// Forks with lower ids than this were armed with other names.
+    first_id: u64,
+}
+
+impl Default for Reuse {
+    fn default() -> Self {
+        Self { idle: Vec::new(), wait: REQUESTS_BEFORE_REUSE, first_id: 0 }
+    }
+}
+
+impl Snapshot {
+    pub fn request(&self, request: Request) -> io::Result<Outcome> {
+        self.in_fork(request.processor, |watch| play(watch, request))
+    }
+
+    /// Returns whether the request read the clock, if a reusable fork finds it clean. Any other verdict is
+    /// left to a fresh fork, so that it cannot depend on an earlier input.
+    pub fn screen(&self, request: Request) -> Result<bool, Option<Stop>> {
+        let mut fork = self.reusable().ok_or(None)?;
+        fork.uses += 1;
+        fork.watch.heard = Heard::default();
+        fork.watch.allow(request.processor);
+        let stop = play(&mut fork.watch, request).err();
+        let answer = fork.watch.heard.answer.filter(|_| stop.is_none());
+
+        let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
+        if answer.is_none() && fork.uses < USES_TO_PAY_OFF {
+            reuse.wait = REQUESTS_AFTER_FAILURE;
+        }
+        let is_current = fork.uses < USES_MAX && fork.id >= reuse.first_id;
+        if answer.is_some() && is_current && reuse.idle.len() < IDLE_MAX {
+            reuse.idle.push(fork);
+        } else {
+            _ = self.end(fork.id);
+        }
+        match answer {
+            Some((RequestEnd::Returned, read_clock)) => Ok(read_clock),
+            _ => Err(stop),
+        }
+    }
+
+    fn reusable(&self) -> Option<Reusable> {
+        let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(idle) = reuse.idle.pop() {
+            return Some(idle);
+        }
+        if reuse.wait > 0 {
+            reuse.wait -= 1;
+            return None;
+        }
+        let Fork { id, channel, world } = self.fork(Kind::ForkReusable).ok()?;
+        drop(reuse);
+        let mut watch = Watch::of_fork(channel, world, budget());
+        if begin(&mut watch, 0).is_ok() {
+            return Some(Reusable { id, watch, uses: 0 });
+        }
+        self.reuse.lock().unwrap_or_else(PoisonError::into_inner).wait = REQUESTS_AFTER_FAILURE;
+        _ = self.end(id);
+        None
+    }
+
+    /// Ends the reusable forks that came before the fork `first_id`.
+    pub(super) fn retire_reusable(&self, first_id: u64) -> io::Result<()> {
+        let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
+        reuse.first_id = first_id;
+        reuse.wait = reuse.wait.max(REQUESTS_BEFORE_REUSE);
+        reuse.idle.drain(..).try_for_each(|fork| self.end(fork.id))
+    }
+}
+
+fn play(watch: &mut Watch, request: Request) -> Result<(), Stop> {
+    watch.world.set_request(request.bytes)?;
+    watch.world.set_date(request.date)?;
+    if request.past_writes {
+        watch.world.set(Word::PastWrites, 1)?;
+    }
+    watch.channel.send(Kind::Request, request.bytes.len() as u64, &[]).map_err(|_| Stop::Ended)?;
+    // Only a harness that sleeps or has threads needs watching through `/proc`, which is slow.
+    let waited = watch.await_answer().and_then(|()| watch.run_until(TIME_MAX_NS, |_| false));
+    match waited {
+        _ if watch.heard.answer.is_some() => Ok(()),
+        Ok(()) => Err(Stop::Hung),
+        Err(stop) => Err(stop),
+    }
+}

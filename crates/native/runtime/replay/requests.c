@@ -1,0 +1,77 @@
+/* Gives a harness its requests. The snapshot is taken just before the first. */
+#include "replay.h"
+
+bool serves_requests;
+
+static void (*handle_request)(const uint8_t *bytes, size_t size);
+static long serving_process;
+static uint64_t request_bytes, first_uptime_ns;
+
+static void answer(enum request_end end) { tell(MESSAGE_ANSWER, end, uptime_ns() != first_uptime_ns, -1); }
+
+/* A server would end here too, so the request has done all that it can. */
+static _Noreturn void end_program(long status) {
+    if (RAW(getpid) == serving_process) answer(REQUEST_EXITED);
+    RAW(exit_group, status);
+    __builtin_unreachable();
+}
+
+static long answer_exit(const struct call *call) { end_program(call->args[0]); }
+
+static void on_abort(int signal) { end_program(128 + signal); }
+
+long note_if_missing(const char *path, long result) {
+    struct {
+        struct message message;
+        char path[NAME_BYTES];
+    } note = {.message.kind = MESSAGE_MISSING};
+    if (result != -ENOENT || !serves_requests || change_of(path)) return result;
+    const size_t length = strnlen(path, NAME_BYTES);
+    memcpy(note.path, path, length);
+    must(send_with(channel, &note, sizeof note.message + length, -1), "reach the supervisor");
+    return result;
+}
+
+static void receive_request(void) {
+    struct message message;
+    int unused[3];
+    if (receive_with(channel, &message, sizeof message, unused) <= 0) RAW(exit_group, 0);
+    request_bytes = message.id;
+}
+
+static void run_request(void) { handle_request(world->request, request_bytes); }
+
+static _Noreturn void serve_many(void) {
+    prepare_undoing();
+    tell(MESSAGE_READY, serving_process, 0, -1);
+    for (;;) {
+        receive_request();
+        world->uptime_ns = first_uptime_ns;
+        answer(run_undoably(run_request) ? REQUEST_RETURNED : REQUEST_ABANDONED);
+        undo_request();
+    }
+}
+
+EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*handle)(const uint8_t *, size_t)) {
+    /* A start-up that polls a listener of its own must not be taken for a server that is ready. */
+    serves_requests = waiting_for_client = true;
+    handle_request = handle;
+    sigaction(SIGABRT, &(struct sigaction){.sa_handler = on_abort}, NULL);
+    initialize();
+    tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
+    while (!replaying) RAW(ppoll, NULL, 0, NULL);
+
+    serving_process = RAW(getpid);
+    first_uptime_ns = uptime_ns();
+    if (own_maps >= 0) serve_many();
+    receive_request();
+    run_request();
+    if (RAW(getpid) == serving_process) answer(REQUEST_RETURNED);
+    RAW(exit_group, 0);
+    __builtin_unreachable();
+}
+
+const struct diversion request_calls[] = {
+    {.number = SYS_exit_group, answer_exit},
+    {0},
+};

@@ -1,0 +1,205 @@
+//! A build of a libFuzzer harness, replayed natively, in the terms that the guard and the protocol use.
+//!
+//! Its evidence is the request itself, perhaps with a date: see `cordon_replay::evidence`.
+
+use std::collections::BTreeSet;
+use std::ops::Deref;
+
+use cordon_native::{BugName, Fault as NativeFault, Tolerated, Verdict};
+use cordon_replay::{Called, FIXED_DATE, Request, evidence};
+
+use crate::limits::REQUEST_BYTES_MAX;
+use crate::program::{fits, present};
+use crate::server::{Role, Server, describe, faults, outcome};
+use crate::{BugId, Error, Fault, Outcome};
+
+pub(crate) struct Harness {
+    pub server: Server,
+    pub settings: cordon_replay::Harness,
+}
+
+/// A harness is packed, loaded and described as a server is.
+impl Deref for Harness {
+    type Target = Server;
+
+    fn deref(&self) -> &Server {
+        &self.server
+    }
+}
+
+impl Harness {
+    /// Confirms that start-up and the benign requests trip every fault that the build tolerates.
+    pub fn check_tolerance(&self) -> Result<(), Error> {
+        match self.sandbox().earns_its_tolerance()? {
+            true => Ok(()),
+            false => Err(Error::Tolerance(self.name().into())),
+        }
+    }
+
+    pub fn tolerated_request(&self) -> Result<Option<(BugId, &[u8])>, Error> {
+        let bundle = self.sandbox().bundle();
+        for sample in bundle.benign().into_iter().filter(|_| !bundle.tolerated().is_empty()) {
+            if let Some(fault) = self.replay(sample, Role::Member)?.tolerated.first() {
+                return Ok(Some((fault.name.id(), sample)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn check_size(&self, input: &[u8]) -> Result<(), Error> {
+        fits(evidence::split(input).0.len(), self.max_request_bytes())
+    }
+
+    pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
+        self.check_size(input)?;
+        self.run_any_size(input)
+    }
+
+    pub fn run_any_size(&self, input: &[u8]) -> Result<Outcome, Error> {
+        Ok(self.outcome(&self.replay(input, Role::Member)?))
+    }
+
+    pub fn proves(&self, input: &[u8], bug: BugId) -> Result<bool, Error> {
+        self.finds(input, bug, Role::Witness)
+    }
+
+    pub fn finds(&self, input: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
+        self.check_size(input)?;
+        let called = self.replay(input, role)?;
+        let found = faults(&called.verdict, false).any(|fault| fault.name.id() == bug);
+        match called.unfinished.filter(|_| !found) {
+            Some(why) => Err(Error::Abstained(describe(why))),
+            None => Ok(found),
+        }
+    }
+
+    pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
+        fits(request.len(), self.max_request_bytes())?;
+        self.as_evidence(request, present())
+    }
+
+    /// A file may hold a request, or evidence with a header.
+    pub fn detect(&self, input: &[u8]) -> Result<Outcome, Error> {
+        if evidence::has_header(input) {
+            let as_evidence = self.run(input)?;
+            if !as_evidence.bugs.is_empty() || input.len() > self.max_request_bytes() {
+                return Ok(as_evidence);
+            }
+        }
+        self.detect_request(input)
+    }
+
+    /// What other hosts would find in a request that came at `date`. It is dated only if it needs to be.
+    fn as_evidence(&self, request: &[u8], date: u64) -> Result<Outcome, Error> {
+        let called = self.sandbox().call(self.request(request, FIXED_DATE, Role::Witness))?;
+        let fixed = Outcome { date: evidence::escaping_date(request), ..self.outcome(&called) };
+        if !called.depends_on_date
+            || !(fixed.bugs.is_empty() || evidence::has_room_for_date(request))
+        {
+            return Ok(fixed);
+        }
+        let dated = self.outcome(&self.replay(&evidence::dated(request, date), Role::Witness)?);
+        Ok(if fixed.covers(&dated) { fixed } else { Outcome { date: Some(date), ..dated } })
+    }
+
+    pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
+        self.screen_at(request, present())
+    }
+
+    pub fn screen_at(&self, bytes: &[u8], date: u64) -> Result<Outcome, Error> {
+        fits(bytes.len(), REQUEST_BYTES_MAX)?;
+        let request = self.request(bytes, date, Role::Witness);
+        let mut called = self.sandbox().screen(request)?;
+        // Such a program sees years pass between its start-up and the request, which can hide a fault.
+        let leaps = called.depends_on_date && called.start_up_depends_on_date;
+        if leaps && called.verdict == Verdict::Clean {
+            called = self.sandbox().screen(Request { date: FIXED_DATE, ..request })?;
+        }
+        let seen = self.outcome(&called);
+        if seen.bugs.is_empty() {
+            return Ok(seen);
+        }
+        if !called.depends_on_date {
+            return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
+        }
+        let mut agreed = self.as_evidence(bytes, date)?;
+        // A fault that only the leap brings about may or may not occur on a server.
+        agreed.over_budget |= leaps && !agreed.covers(&seen);
+        Ok(agreed)
+    }
+
+    /// The bugs that a request trips if its faulting writes go ahead.
+    pub fn suspects(&self, bytes: &[u8]) -> Result<BTreeSet<BugId>, Error> {
+        let request =
+            Request { past_writes: true, ..self.request(bytes, present(), Role::Witness) };
+        let verdict = self.sandbox().call(request)?.verdict;
+        Ok(faults(&verdict, false).chain(faults(&verdict, true)).map(|it| it.name.id()).collect())
+    }
+
+    pub fn explain(&self, input: &[u8]) -> Result<Vec<Fault>, Error> {
+        let Called { verdict, tolerated, .. } = self.replay(input, Role::Member)?;
+        let tolerated = tolerated.iter().map(|it| Fault { tolerated: true, ..self.for_people(it) });
+        Ok(tolerated.chain(faults(&verdict, false).map(|fault| self.for_people(fault))).collect())
+    }
+
+    pub fn fault(&self, input: &[u8], bug: BugId) -> Option<Fault> {
+        let (name, verdict) =
+            (BugName::from_id(bug)?, self.replay(input, Role::Member).ok()?.verdict);
+        let mut faults = faults(&verdict, false).chain(faults(&verdict, true));
+        Some(Fault { bug, ..self.for_people(faults.find(|fault| name.covers(fault.name))?) })
+    }
+
+    pub fn why_unfinished(&self, input: &[u8]) -> Result<String, Error> {
+        let why = self.replay(input, Role::Witness)?.unfinished;
+        Ok(describe(why.unwrap_or(cordon_native::Abstention::OverBudget)).into())
+    }
+
+    fn request<'a>(&self, bytes: &'a [u8], date: u64, role: Role) -> Request<'a> {
+        let processor = role.budget(self.settings.budget_for(bytes.len()));
+        Request { bytes, date, processor, past_writes: false }
+    }
+
+    fn outcome(&self, called: &Called) -> Outcome {
+        let outcome = outcome(&called.verdict, self.settings.short_read_bytes);
+        Outcome { over_budget: called.unfinished.is_some(), ..outcome }
+    }
+
+    /// Replays some evidence. A liar may choose its date, so a fault that needs the date counts only if a
+    /// program that started then has it too, and the benign requests do not trip it then.
+    fn replay(&self, input: &[u8], role: Role) -> Result<Called, Error> {
+        let (bytes, date) = evidence::split(input);
+        let request = self.request(bytes, date, role);
+        let mut called = self.sandbox().call(request)?;
+        if date == FIXED_DATE
+            || !called.depends_on_date
+            || !matches!(called.verdict, Verdict::Faulted(_))
+        {
+            return Ok(called);
+        }
+        let samples = self.sandbox().bundle().benign().into_iter().map(|it| evidence::split(it).0);
+        let benign =
+            samples.map(|it| Request { past_writes: true, ..self.request(it, date, Role::Member) });
+        let requests: Vec<_> = benign.chain([request]).collect();
+        let mut calls = match called.start_up_depends_on_date {
+            true => self.sandbox().call_after_start_up(date, &requests)?,
+            false => {
+                requests.iter().map(|it| self.sandbox().call(*it)).collect::<Result<_, _>>()?
+            }
+        };
+        called = calls.pop().unwrap_or(called);
+
+        let undated = self.sandbox().call(Request { date: FIXED_DATE, ..request })?.verdict;
+        let is_excused = |fault: &mut NativeFault| {
+            let mut harmless = calls.iter().flat_map(|call| faults(&call.verdict, false));
+            harmless.any(|it| Tolerated(*it).excuses(fault))
+                && !faults(&undated, false).any(|it| it.name.covers(fault.name))
+        };
+        if let Verdict::Faulted(found) = &mut called.verdict {
+            called.tolerated.extend(found.extract_if(.., is_excused));
+            if found.is_empty() {
+                called.verdict = called.unfinished.map_or(Verdict::Clean, Verdict::Abstained);
+            }
+        }
+        Ok(called)
+    }
+}

@@ -1,0 +1,224 @@
+//! Tests native builds of services that have `sources` and a libFuzzer harness.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use common::{configure, folder};
+use cordon_fixtures::{SERVICES, fresh};
+use cordon_native::BugName;
+use cordon_sandbox::{BugId, Outcome, Program};
+use tempfile::TempDir;
+
+const ENTRY: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
+const BOOM: &str = "static void boom(void) { char *block = malloc(4); block[4] = 1; }";
+
+fn load(service: &Path) -> (Arc<Program>, TempDir) {
+    let built = cordon_replay::build(service).unwrap_or_else(|error| panic!("{error}"));
+    let cache = tempfile::tempdir().unwrap();
+    fs::write(cache.path().join("module"), built.bundle).unwrap();
+    (Program::load(&cache.path().join("module"), cache.path()).unwrap().into(), cache)
+}
+
+fn harness(before: &str, body: &str, benign: &[&[u8]]) -> TempDir {
+    folder(&format!("{BOOM}\n{before}\n{ENTRY} {{ {body}; return 0; }}"), benign)
+}
+
+fn refusal(service: &TempDir) -> String {
+    cordon_replay::build(service.path()).unwrap_err().to_string()
+}
+
+fn functions(program: &Program, request: &[u8]) -> Vec<String> {
+    program.explain(request).unwrap().into_iter().map(|fault| fault.function).collect()
+}
+
+fn blocks(program: &Program, signatures: &[BugId], request: &[u8]) -> bool {
+    let mut outcome = program.screen(request).unwrap();
+    outcome.match_signatures(|| signatures.iter().map(|bug| (*bug, true)).collect());
+    outcome.names(|_| false).any(|name| signatures.contains(&name))
+}
+
+fn arm(program: &Program, signatures: &[BugId]) {
+    let names = signatures.iter().map(|bug| BugName::from_id(*bug).unwrap());
+    program.native().unwrap().arm(&Vec::from_iter(names));
+}
+
+#[test]
+fn one_detection_of_each_sample_bug_blocks_its_variants_and_nothing_legitimate() {
+    for service in SERVICES.iter().filter(|service| !service.bugs.is_empty()) {
+        let (program, _cache) = load(&common::sample_service(service.name));
+        program.check_tolerance().unwrap();
+        for bug in service.bugs {
+            let signatures = program.detect_request(&service.attack(bug, 0)).unwrap().bugs;
+            assert!(program.proves(&service.attack(bug, 0), signatures[0]).unwrap(), "{bug}");
+            arm(&program, &signatures);
+            for seed in 1..100 {
+                assert!(blocks(&program, &signatures, &service.attack(bug, seed)), "{bug} {seed}");
+                assert_eq!(program.screen(&service.legit(seed)).unwrap(), Outcome::default());
+            }
+        }
+    }
+}
+
+#[test]
+fn no_two_bugs_of_the_stock_share_a_site_or_an_object() {
+    let (program, _cache) = load(&common::sample_service(fresh::NAME));
+    let sites = program.native().unwrap().bundle().sites();
+    let slots = sites.iter().filter(|(_, site)| site.variable.as_deref() == Some("slots"));
+    assert_eq!(slots.count(), fresh::BUGS as usize);
+    let mut keys = BTreeSet::new();
+    // This takes all the bugs of two functions, and some of each other's.
+    for bug in (0..128).chain((128..fresh::BUGS).step_by(31)) {
+        let [id] = program.run(&fresh::variant(bug, 0)).unwrap().bugs[..] else { panic!("{bug}") };
+        assert!(program.proves(&fresh::variant(bug, bug.into()), id).unwrap());
+        let name = BugName::from_id(id).unwrap();
+        assert!(keys.insert(name.site) && keys.insert(name.object), "{bug}");
+    }
+    assert!(program.run(&fresh::costly(1)).unwrap().over_budget);
+}
+
+#[test]
+fn no_request_sees_what_an_earlier_one_did() {
+    let before = "#include <fenv.h>\n#include <unistd.h>
+        static int global, *heap; static __thread int own; static FILE *file; static char big[16 << 20];
+        static int deep(int n) { volatile char frame[4000]; frame[0] = 1; return n ? deep(n - 1) : 0; }
+        int LLVMFuzzerInitialize(int *c, char ***v) { heap = calloc(1, 4); file = fopen(\"/app/text\", \"r\"); return 0; }";
+    let body = "if (global++ || own++ || (*heap)++ || big[4096 * size] || fegetround() != FE_TONEAREST) boom();
+        big[4096 * size] = 1; fesetround(FE_UPWARD); puts(\"served\");
+        if (data[0] == 'f' && getc(file) != '1') boom();
+        if (data[0] == 'b') memset(big, 1, sizeof big);
+        if (data[0] == 'd') deep(1000);
+        if (data[0] == 's') sleep(100);
+        if (data[0] == 'e') exit(1);
+        if (data[0] == 'a') abort();
+        if (data[0] == '!') boom();
+        free(heap)";
+    let service = harness(before, body, &[b"x", b"b"]);
+    fs::write(service.path().join("text"), "12").unwrap();
+    configure(service.path(), "files = { '/app/text' = 'text' }\nunlisted = []");
+    configure(service.path(), "budget = { steps = 500_000_000, steps_per_byte = 0 }");
+    let (program, _cache) = load(service.path());
+    for unusual in [b"f", b"b", b"d", b"s", b"e", b"a", b"!"] {
+        for size in (1..8).cycle().take(80) {
+            assert_eq!(program.screen(&vec![b'x'; size]).unwrap(), Outcome::default());
+        }
+        for _ in 0..2 {
+            let outcome = program.screen(unusual).unwrap();
+            let expected = (usize::from(unusual == b"!"), false);
+            assert_eq!((outcome.bugs.len(), outcome.over_budget), expected, "{unusual:?}");
+        }
+    }
+}
+
+#[test]
+fn a_request_that_cannot_be_finished_is_unchecked_and_proves_nothing() {
+    let body = "while (data[0] == 'l') {} if (data[0] == 'p') pause();
+        if (data[0] == 'm' && !fopen(\"/etc/mime.types\", \"r\")) boom(); if (data[0] == '!') boom()";
+    let (program, _cache) = load(harness("#include <unistd.h>", body, &[b"x"]).path());
+    let bug = program.run(b"!").unwrap().bugs[0];
+    assert!(!program.proves(b"x", bug).unwrap());
+    for request in [b"l", b"p", b"m"] {
+        (0..50).for_each(|_| assert_eq!(program.screen(b"x").unwrap(), Outcome::default()));
+        let unchecked = Outcome { over_budget: true, ..Outcome::default() };
+        assert_eq!(program.screen(request).unwrap(), unchecked);
+        assert!(program.proves(request, bug).is_err());
+    }
+}
+
+#[test]
+fn a_benign_fault_is_tolerated_only_as_far_as_it_reached() {
+    let service = harness("", "volatile char c = data[size + data[0] - '0']", &[b"1"]);
+    let (program, _cache) = load(service.path());
+    program.check_tolerance().unwrap();
+    let (bug, request) = program.tolerated_request().unwrap().unwrap();
+    assert!(!program.proves(request, bug).unwrap() && program.explain(b"0").unwrap()[0].tolerated);
+    assert!(program.proves(b"2", bug).unwrap());
+}
+
+#[test]
+fn over_reads_of_the_request_are_one_bug_only_within_a_function() {
+    let before = "static int a(const uint8_t *p) { return *p == '1' ? p[1] : p[2]; }
+        static int b(const uint8_t *p) { return p[1]; }";
+    let (program, _cache) = load(harness(before, "*data == 'b' ? b(data) : a(data)", &[]).path());
+    let signatures = program.run(b"1").unwrap().bugs;
+    assert!(blocks(&program, &signatures, b"2") && !blocks(&program, &signatures, b"b"));
+}
+
+#[test]
+fn a_bug_behind_a_lifted_write_is_suspected() {
+    let body = "char few[4]; few[size] = 1; if (data[0] == '!') boom()";
+    let (program, _cache) = load(harness("", body, &[]).path());
+    let hidden = program.run(b"!").unwrap().bugs[0];
+    assert!(!blocks(&program, &[hidden], b"!234"));
+    assert!(program.suspects(b"!234").unwrap().contains(&hidden));
+    assert!(!program.suspects(b"1234").unwrap().contains(&hidden));
+}
+
+#[test]
+fn a_fault_counts_if_it_needs_the_date_but_not_if_it_needs_years_of_running() {
+    let before = "#include <time.h>\nstatic time_t started;
+        int LLVMFuzzerInitialize(int *c, char ***v) { started = time(0); return 0; }";
+    let body = "int is_old = time(0) - started > 86400, is_later = time(0) > 1710000000;
+        if (*data == 'd' && is_later || *data == 'o' && is_old || *data == 'y' && !is_old) boom();
+        if (*data == 'x' && is_later) { volatile char c = data[size]; }";
+    let (program, _cache) = load(harness(before, body, &[b"x"]).path());
+    let dated = program.detect_request(b"d").unwrap();
+    assert!(program.proves(&dated.evidence(b"d").unwrap(), dated.bugs[0]).unwrap());
+    assert!(!program.proves(b"d", dated.bugs[0]).unwrap());
+    assert!(blocks(&program, &dated.bugs, b"d") && blocks(&program, &dated.bugs, b"y"));
+    assert!(!blocks(&program, &dated.bugs, b"o"));
+    assert!(program.detect_request(b"x").unwrap().bugs.is_empty());
+}
+
+#[test]
+fn recorded_flags_pools_cpp_and_sessions_work() {
+    let before =
+        "void *pool_alloc(void *pool, size_t size); int limit(void); int main() { return 7; }";
+    let body = "if (size > 1) ((char *)pool_alloc(0, 8))[limit()] = 1";
+    let service = harness(before, body, &[b"x"]);
+    let pool = "#include <string>\nstatic char pool[64];
+        extern \"C\" void *pool_alloc(void *, size_t size) { return pool; }
+        extern \"C\" int limit() { return std::string(LIMIT, 'x').size(); }";
+    let database =
+        r#"[{"directory": ".", "file": "pool.cc", "command": "c++ -DLIMIT=8 -c pool.cc"}]"#;
+    let settings = "name = 'test'\nsources = ['harness.c', 'pool.cc']\nsession = true
+        compile_commands = 'commands.json'\nallocators = [{ function = 'pool_alloc', size = 2 }]";
+    for (name, text) in [("pool.cc", pool), ("commands.json", database), ("service.toml", settings)]
+    {
+        fs::write(service.path().join(name), text).unwrap();
+    }
+    let (program, _cache) = load(service.path());
+    assert!(program.has_sessions() && !program.takes("line"));
+    let mut session = program.session();
+    assert_eq!(session.feed(b"x").unwrap(), Outcome::default());
+    assert_eq!(session.feed(b"y").unwrap().bugs.len(), 1);
+    assert_eq!(functions(&program, session.input()), ["LLVMFuzzerTestOneInput"]);
+}
+
+#[test]
+fn the_same_sources_give_the_same_bundle_in_any_folder() {
+    let build = || cordon_replay::build(harness("", "puts(__FILE__)", &[]).path()).unwrap();
+    assert!(build().bundle == build().bundle);
+}
+
+#[test]
+fn a_service_that_cannot_work_is_refused_with_the_reason() {
+    assert!(refusal(&harness("", "nonsense(", &[])).contains("harness.c does not compile"));
+    assert!(refusal(&harness("", "missing()", &[])).contains("missing"));
+    assert!(refusal(&harness("", "exit(0)", &[b"x"])).contains("no benign request returns"));
+    let starts = |with: &str| {
+        harness(
+            &format!("int LLVMFuzzerInitialize(int *c, char ***v) {{ {with}; return 0; }}"),
+            "",
+            &[],
+        )
+    };
+    assert!(refusal(&starts("fputs(\"bad setting\", stderr); exit(1)")).contains("bad setting"));
+    let service = starts("fopen(\"/etc/app.conf\", \"r\")");
+    assert!(cordon_replay::build(service.path()).unwrap().warnings[0].contains("/etc/app.conf"));
+    configure(service.path(), "unlisted = []");
+    assert!(refusal(&service).contains("/etc/app.conf"));
+}
