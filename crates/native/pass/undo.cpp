@@ -5,7 +5,6 @@
 // `cordon_clones` has the clones.
 #include "undo.h"
 
-#include "llvm/Analysis/CFG.h"
 #include "llvm/Analysis/CaptureTracking.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/IRBuilder.h"
@@ -30,6 +29,7 @@ constexpr StringLiteral ClonesSection = "cordon_clones";
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
 enum LogField { Cursor, End, InvertedTop };
 constexpr uint64_t InlineBytesMax = 64;
+constexpr uint64_t ArgumentListBytes = 24;
 constexpr unsigned SizeShift = 48;
 constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
 
@@ -161,6 +161,7 @@ private:
         const DataLayout &layout = module.getDataLayout();
         if (auto *store = dyn_cast<StoreInst>(&instruction)) {
             if (isStrongerThanMonotonic(store->getOrdering())) return commit();
+            if (store->isAtomic()) return logAtomicStore(*store);
             saveInline(store->getPointerOperand(), layout.getTypeStoreSize(store->getValueOperand()->getType()));
         } else if (auto *update = dyn_cast<AtomicRMWInst>(&instruction)) {
             logAtomicUpdate(*update);
@@ -181,6 +182,14 @@ private:
                is_contained({Intrinsic::vastart, Intrinsic::vaend, Intrinsic::vacopy, Intrinsic::stacksave,
                              Intrinsic::stackrestore, Intrinsic::prefetch, Intrinsic::trap, Intrinsic::ubsantrap},
                             intrinsic.getIntrinsicID());
+    }
+
+    // It is undone only if no other thread has stored since.
+    void logAtomicStore(StoreInst &store) {
+        uint64_t size = module.getDataLayout().getTypeStoreSize(store.getValueOperand()->getType());
+        if (size > 8 || store.getPointerAddressSpace()) return commit();
+        Value *bits = builder.CreateBitOrPointerCast(store.getValueOperand(), builder.getIntNTy(8 * size));
+        callRuntime(builder, "store", {store.getPointerOperand(), asSize(bits), builder.getInt64(size)});
     }
 
     // A counter that nobody acts on is undone by subtraction. Any other atomic operation may tell another thread
@@ -231,6 +240,8 @@ private:
 
     void logLibraryCall(CallBase &call, const Effects &effects) {
         SmallVector<Value *> arguments(call.args());
+        // The `v` forms of `printf` and `syslog` use up the list that is their last argument.
+        if (effects.name.ltrim('_').starts_with("v") && !arguments.empty()) save(arguments.back(), builder.getInt64(ArgumentListBytes));
         switch (effects.effect) {
         case Effect::None:
             break;
@@ -297,16 +308,10 @@ private:
         }
     }
 
-    bool hasLoop() const {
-        SmallVector<std::pair<const BasicBlock *, const BasicBlock *>> backEdges;
-        FindFunctionBackedges(function, backEdges);
-        return !backEdges.empty();
-    }
-
-    // A long-running function may share its variables with other threads, so a rewind must not restore them with the
-    // rest of its frame. It finds them by notes in the frame itself.
+    // A function may share its variables with other threads, so a rewind must not restore them with the rest of its
+    // frame. It finds them by notes in the frame itself.
     void noteVariables() {
-        if (!hasLoop()) return;
+        if (!mayHoldCheckpoint()) return;
         Instruction *start = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
         for (Instruction *instruction : original) {
             auto *variable = dyn_cast<AllocaInst>(instruction);
@@ -324,25 +329,29 @@ private:
         }
     }
 
-    void watchReturns() {
-        function.addFnAttr("frame-pointer", "non-leaf");
+    // A checkpoint is only ever taken inside a call.
+    bool mayHoldCheckpoint() const {
         auto isCall = [](Instruction *instruction) { return isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction); };
         auto isOwnCall = [&](Instruction *instruction) {
             const Function *callee = isCall(instruction) ? cast<CallBase>(instruction)->getCalledFunction() : nullptr;
             return isCall(instruction) && !(callee && callee->getName().starts_with("cordon_check"));
         };
-        // A checkpoint is only ever taken inside a call.
-        bool mayHoldCheckpoint = any_of(original, isOwnCall);
+        return any_of(original, isOwnCall);
+    }
+
+    void watchReturns() {
+        function.addFnAttr("frame-pointer", "non-leaf");
+        if (!mayHoldCheckpoint()) return;
         for (Instruction *instruction : original) {
             if (!isa<ReturnInst>(instruction)) continue;
             CallInst *jump = instruction->getParent()->getTerminatingMustTailCall();
             before(jump ? jump : instruction);
-            for (Value *seal : seals) builder.CreateStore(builder.getInt64(0), seal, true);
-            if (!mayHoldCheckpoint) continue;
+            for (Value *seal : seals) before(builder.CreateStore(builder.getInt64(0), seal, true));
             if (isOriginal()) before(runtime.ifPresent(&*builder.GetInsertPoint()));
             Value *slot = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
             onlyIf(builder.CreateICmpUGE(asNumber(slot), builder.CreateNot(asNumber(load(InvertedTop)))), true);
-            callRuntime(builder, "leave", {builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, -8)});
+            callRuntime(builder, seals.empty() ? "leave" : "leave_noted",
+                        {builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, -8)});
         }
     }
 };

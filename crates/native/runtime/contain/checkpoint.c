@@ -4,6 +4,7 @@
  * also where the thread finds that an event handler has ended, or that it is returning to code with no log. */
 #include <errno.h>
 #include <pthread.h>
+#include <sys/single_threaded.h>
 
 #include "cordon_runtime.h"
 #include "descriptors.h"
@@ -79,10 +80,9 @@ static void watch_return(const struct frame *frame) {
 
 static void save_frame(const void *low, const struct frame *frame) {
     cordon_undo.fresh_stack_end = low;
-    cordon_undo.outermost_frame = frame;
-    cordon_undo.frame_start = cordon_undo_log.cursor;
+    char *start = cordon_undo_log.cursor;
     cordon_undo_save(low, (const char *)(frame + 1) - (const char *)low);
-    cordon_undo.frame_end = cordon_undo_log.cursor;
+    cordon_undo.saved_frame = (struct saved_frame){low, frame, {start, cordon_undo_log.cursor}};
     watch_return(frame);
 }
 
@@ -131,6 +131,15 @@ void cordon_undo_leave(struct frame *frame) {
         save_frame(frame + 1, frame->caller);
     else
         watch_return(undo->owned ? frame->caller : NULL);
+}
+
+void cordon_undo_leave_noted(struct frame *frame) {
+    const struct saved_frame *saved = &cordon_undo.saved_frame;
+    if (!__libc_single_threaded && saved->frame == frame) {
+        cordon_undo_save(saved, sizeof *saved);
+        cordon_undo_save(saved->low, (const char *)(frame + 1) - saved->low);
+    }
+    cordon_undo_leave(frame);
 }
 
 void cordon_undo_waiting(struct frame *frame) {

@@ -33,6 +33,7 @@ static __thread struct cordon_fault recovering;
 void cordon_contain_enable(bool enabled) {
     /* Releases of locks are not counted meanwhile, so no checkpoint may outlast a change. */
     if (enabled != cordon_contain_enabled) cordon_undo_invalidate();
+    if (enabled) cordon_allow_redos();
     __atomic_store_n(&cordon_contain_enabled, enabled, __ATOMIC_SEQ_CST);
 }
 
@@ -43,8 +44,10 @@ void cordon_end_worker(const struct cordon_fault *fault) {
     _exit(WORKER_ENDED_STATUS);
 }
 
+/* A library may have closed the connection, and another thread may have given its number to a new client. */
 static void drop_owner(void) {
-    if (cordon_undo.owned) cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
+    if (cordon_undo.owned && cordon_descriptor(cordon_undo.owner)->connection == cordon_undo.owner_connection)
+        cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
 }
 
 static void try_rewinding(const struct cordon_fault *fault) {

@@ -23,6 +23,7 @@ struct descriptor {
     bool duplicated;
     bool finished; /* The peer has sent all that it will. */
     bool dropped;  /* Containment has cut the connection. */
+    uint32_t dropped_inode;
     /* The listener's position, for a listener, a datagram socket and a client. */
     uint16_t listener;
     /* Tells apart the connections that have had this descriptor. */
@@ -63,5 +64,7 @@ uint32_t cordon_new_connection_number(void);
 /* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. The input that was
  * recorded at `input_ns` or later is forgotten, or for a datagram socket only that one datagram. */
 void cordon_drop(int number, uint64_t input_ns);
+/* Whether the descriptor is still the connection that was cut. */
+bool cordon_is_dropped(int number);
 
 #endif

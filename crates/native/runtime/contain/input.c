@@ -16,13 +16,7 @@ _Noreturn void __chk_fail(void);
 static __thread bool inside_tls;
 
 static bool refuses(int descriptor) {
-    const struct descriptor *entry = cordon_descriptor(descriptor);
-    if (!entry || !entry->dropped) return false;
-    /* A program may close a descriptor with a bare system call, and then reuse its number for a file. */
-    if (getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &(int){0}, &(socklen_t){sizeof(int)})) {
-        cordon_descriptor_reset(descriptor, ROLE_UNKNOWN);
-        return false;
-    }
+    if (!cordon_is_dropped(descriptor)) return false;
     errno = ECONNRESET;
     return true;
 }

@@ -9,6 +9,7 @@
 #include <errno.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/single_threaded.h>
 #include <time.h>
 
 #include "descriptors.h"
@@ -18,6 +19,7 @@
 enum {
     COUNTER_BITS = 14,
     CLAIM_WAIT_MS_MAX = 50,
+    REDO_WAIT_S_MAX = 2,
     CLAIMING_MS = 60000,
     /* The bits of glibc's `__kind` that mark a mutex as robust, prioritised or shared between processes. */
     SPECIAL_MUTEX_KINDS = 0xf0,
@@ -114,8 +116,46 @@ static bool seen_by_others(const struct lock *lock) {
     return lock->published && __atomic_load_n(releases_of(lock->address), __ATOMIC_RELAXED) != lock->releases;
 }
 
-static void release_mutex(void *mutex) { pthread_mutex_unlock(mutex); }
-static void release_rwlock(void *lock) { pthread_rwlock_unlock(lock); }
+static struct kept_lock *find_kept(const void *address) {
+    for (unsigned index = 0; index < cordon_undo.redo.kept_count; index++)
+        if (cordon_undo.redo.kept[index].address == address) return &cordon_undo.redo.kept[index];
+    return NULL;
+}
+
+/* Returns whether the thread has the lock already. A second taking of it ends the redo, one way or the other. */
+static bool take_kept(const void *address) {
+    struct kept_lock *kept = find_kept(address);
+    if (!kept) return false;
+    if (!kept->is_holding) return kept->is_holding = true;
+    cordon_undo_commit();
+    return false;
+}
+
+static int release(void *lock, enum lock_kind kind) {
+    struct kept_lock *kept = find_kept(lock);
+    if (!kept) return kind == MUTEX ? pthread_mutex_unlock(lock) : pthread_rwlock_unlock(lock);
+    count_release(lock);
+    kept->is_holding = false;
+    return 0;
+}
+
+static void release_mutex(void *mutex) { release(mutex, MUTEX); }
+static void release_rwlock(void *lock) { release(lock, WRITE_LOCK); }
+
+/* A lock that the requests themselves made can be reached only through an older one. */
+void cordon_keep_locks(void) {
+    struct redo *redo = &cordon_undo.redo;
+    for (const struct lock *lock = cordon_undo.locks; lock < cordon_undo.locks + cordon_undo.lock_count; lock++)
+        if (!__libc_single_threaded && lock->kind != READ_LOCK && !cordon_undo_would_destroy(lock->address))
+            redo->kept[redo->kept_count++] = (struct kept_lock){lock->address, lock->kind, true};
+}
+
+void cordon_release_kept_locks(void) {
+    for (struct redo *redo = &cordon_undo.redo; redo->kept_count;) {
+        const struct kept_lock *kept = &redo->kept[--redo->kept_count];
+        if (!kept->is_holding) release(kept->address, kept->kind);
+    }
+}
 
 static int taken(void *address, enum lock_kind kind, int error) {
     if (error) return error;
@@ -158,6 +198,19 @@ static int acquire(void *lock, enum lock_kind kind) {
     return kind == READ_LOCK ? pthread_rwlock_rdlock(lock) : pthread_rwlock_wrlock(lock);
 }
 
+/* The kept locks break the program's order of locking, so a long wait means a deadlock. */
+static int acquire_in_redo(void *lock, enum lock_kind kind) {
+    struct timespec until;
+    clock_gettime(CLOCK_MONOTONIC, &until);
+    until.tv_sec += REDO_WAIT_S_MAX;
+    int error = kind == MUTEX       ? pthread_mutex_clocklock(lock, CLOCK_MONOTONIC, &until)
+                : kind == READ_LOCK ? pthread_rwlock_clockrdlock(lock, CLOCK_MONOTONIC, &until)
+                                    : pthread_rwlock_clockwrlock(lock, CLOCK_MONOTONIC, &until);
+    if (error == ETIMEDOUT) cordon_undo_abandon();
+    if (error) cordon_undo_commit();
+    return error ? acquire(lock, kind) : 0;
+}
+
 /* This release is not counted, because the thread has not looked at anything under the lock. */
 static void give_back(void *lock, enum lock_kind kind) {
     if (kind == MUTEX)
@@ -168,6 +221,8 @@ static void give_back(void *lock, enum lock_kind kind) {
 
 /* A claim that outlasts the wait is removed, so that only one wait is lost to it. */
 static int take(void *lock, enum lock_kind kind) {
+    if (take_kept(lock)) return taken(lock, kind, 0);
+    if (cordon_undo.redo.kept_count) return taken(lock, kind, acquire_in_redo(lock, kind));
     int error = acquire(lock, kind);
     for (uint64_t deadline_ms = 0; !error && is_claimed_by_other(lock); error = acquire(lock, kind)) {
         if (!deadline_ms) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
@@ -190,21 +245,22 @@ int cordon_logged_pthread_rwlock_wrlock(pthread_rwlock_t *lock) { return take(lo
 
 /* It never fails for a claim, since the program may know that nobody holds the lock. */
 int cordon_logged_pthread_mutex_trylock(pthread_mutex_t *mutex) {
-    return taken(mutex, MUTEX, pthread_mutex_trylock(mutex));
+    return taken(mutex, MUTEX, take_kept(mutex) ? 0 : pthread_mutex_trylock(mutex));
 }
 
 int cordon_logged_pthread_mutex_unlock(pthread_mutex_t *mutex) {
     releasing(mutex, MUTEX);
-    return pthread_mutex_unlock(mutex);
+    return release(mutex, MUTEX);
 }
 
 int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) {
     releasing(lock, WRITE_LOCK);
-    return pthread_rwlock_unlock(lock);
+    return release(lock, WRITE_LOCK);
 }
 
 /* Another thread may have the lock for just long enough to see the claim. */
 static bool retake(const struct lock *lock) {
+    if (take_kept(lock->address)) return true;
     for (uint64_t deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX; !seen_by_others(lock) && now_ms() < deadline_ms; sched_yield()) {
         int error = lock->kind == MUTEX ? pthread_mutex_trylock(lock->address) : pthread_rwlock_trywrlock(lock->address);
         if (error != EBUSY) return !error;
@@ -212,16 +268,17 @@ static bool retake(const struct lock *lock) {
     return false;
 }
 
-static void let_go(const struct lock *lock) { (lock->kind == MUTEX ? release_mutex : release_rwlock)(lock->address); }
-
 bool cordon_retake_locks(void) {
     const struct lock *locks = cordon_undo.locks;
     unsigned count = 0;
     bool unseen = true;
+    /* A thread that has had one lock may have freed another. */
+    for (unsigned index = 0; index < cordon_undo.lock_count; index++)
+        if (seen_by_others(&locks[index])) return false;
     while (count < cordon_undo.lock_count && (locks[count].held || retake(&locks[count])))
         unseen &= !seen_by_others(&locks[count++]);
     if (unseen && count == cordon_undo.lock_count) return true;
     while (count--)
-        if (!locks[count].held) let_go(&locks[count]);
+        if (!locks[count].held) release(locks[count].address, locks[count].kind);
     return false;
 }

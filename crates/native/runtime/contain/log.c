@@ -1,5 +1,6 @@
 /* The undo log. Each entry is the old bytes, padded to 8, and then a word with their address and size. */
 #include <errno.h>
+#include <malloc.h>
 #include <pthread.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -133,6 +134,7 @@ void cordon_undo_at_rewind(void (*action)(void *), void *argument) { cordon_undo
 void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *)) {
     struct undo *undo = &cordon_undo;
     if (!cordon_undo_note(release, block, false)) return;
+    undo->release_block = release;
     undo->fresh_blocks[undo->fresh_block_count++ % FRESH_BLOCKS_MAX] = (struct extent){block, (char *)block + bytes};
 }
 
@@ -174,6 +176,10 @@ static struct entry entry_before(const char *cursor) {
     return (struct entry){address, size, (char *)cursor - sizeof word - padded(size)};
 }
 
+static bool holds_saved_frame(struct entry entry) {
+    return entry.old >= cordon_undo.saved_frame.entries.start && entry.old < cordon_undo.saved_frame.entries.end;
+}
+
 static void find_stack(void) {
     pthread_attr_t attributes;
     void *start = (void *)UINTPTR_MAX;
@@ -202,7 +208,21 @@ bool cordon_undo_is_private_since(const char *cursor) {
     return true;
 }
 
-/* A function with a loop describes, inside its own frame, each variable whose address it gives away. */
+bool cordon_undo_would_destroy(const char *address) {
+    const struct undo *undo = &cordon_undo;
+    if (is_fresh(address)) return true;
+    for (const struct action *action = undo->actions; action < undo->actions + undo->action_count; action++)
+        if (action->run && action->run == undo->release_block &&
+            (uintptr_t)address - (uintptr_t)action->argument < malloc_usable_size(action->argument))
+            return true;
+    for (const char *at = cordon_undo_log.cursor; at > undo->memory; at = entry_before(at).old) {
+        struct entry entry = entry_before(at);
+        if ((uintptr_t)address - (uintptr_t)entry.address < entry.size && !holds_saved_frame(entry)) return true;
+    }
+    return false;
+}
+
+/* A function describes, inside its own frame, each variable whose address it gives away. */
 struct variable_note {
     uintptr_t seal; /* The note's own address, XOR the frame's return address, XOR VARIABLE_NOTE_SEAL. */
     char *start;
@@ -210,11 +230,11 @@ struct variable_note {
 };
 static const uintptr_t VARIABLE_NOTE_SEAL = 0x5ea1c04d0f4a3e51;
 
-/* Finds the first noted variable of the outermost saved frame that ends after `address`. */
+/* Finds the first noted variable of the saved frame that ends after `address`. */
 static struct extent next_variable(const char *address, char *limit) {
-    const struct frame *frame = cordon_undo.outermost_frame;
+    const struct frame *frame = cordon_undo.saved_frame.frame;
     struct extent next = {limit, limit};
-    for (const char *at = cordon_undo.fresh_stack_end; at + sizeof(struct variable_note) <= (const char *)frame; at += 8) {
+    for (const char *at = cordon_undo.saved_frame.low; at + sizeof(struct variable_note) <= (const char *)frame; at += 8) {
         const struct variable_note *note = (const struct variable_note *)at;
         if (note->seal != ((uintptr_t)note ^ (uintptr_t)frame->return_address ^ VARIABLE_NOTE_SEAL)) continue;
         if (note->start + note->size > address && note->start < next.start)
@@ -223,8 +243,8 @@ static struct extent next_variable(const char *address, char *limit) {
     return next;
 }
 
-/* The outermost saved frame is still live, and other threads may share its variables, as they often do those
- * of `main`. This thread's stores to them are in the log one by one, so only the rest is put back. */
+/* Other threads may share a frame's variables, as they often do those of `main`. This thread's stores to them
+ * are in the log one by one, so only the rest is put back. */
 static void restore_around_variables(struct entry entry) {
     for (char *at = entry.address, *end = at + entry.size; at < end;) {
         struct extent variable = next_variable(at, end);
@@ -238,7 +258,7 @@ static void undo_stores(const char *down_to) {
     while (log->cursor > down_to) {
         struct entry entry = entry_before(log->cursor);
         log->cursor = entry.old;
-        if (log->cursor >= cordon_undo.frame_start && log->cursor < cordon_undo.frame_end && !__libc_single_threaded)
+        if (holds_saved_frame(entry) && !__libc_single_threaded)
             restore_around_variables(entry);
         else if (memcmp(entry.address, entry.old, entry.size) != 0) /* The store may have faulted on read-only memory. */
             memcpy(entry.address, entry.old, entry.size);

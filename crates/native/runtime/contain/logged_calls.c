@@ -163,7 +163,7 @@ void cordon_undo_separate(char **rest, const char *delimiters) {
 
 void cordon_undo_print(FILE *stream) {
     if (!stream) stream = stdout;
-    if ((stream != stdout && stream != stderr) || is_connection(cordon_descriptor(stream->_fileno))) cordon_undo_commit();
+    if ((stream != stdout && stream != stderr) || !cordon_is_own_log(stream->_fileno)) cordon_undo_commit();
 }
 
 /* A jump may skip the return that would have saved its target's frame. */
@@ -176,31 +176,4 @@ void cordon_undo_jump(const struct __jmp_buf_tag *target) {
     bool leaves_signal_handler = cordon_undo.pauses != 0;
     cordon_undo.pauses = 0;
     if (leaves_signal_handler || stack > ~cordon_undo_log.inverted_top || stack < (uintptr_t)THIS_FRAME) cordon_undo_commit();
-}
-
-/* ---- A counter that other threads share is undone by subtraction, which keeps their additions. */
-
-struct addition {
-    void *counter;
-    uint64_t amount;
-    size_t size;
-};
-
-static void subtract(void *noted) {
-    const struct addition *addition = noted;
-    if (addition->size == sizeof(uint64_t))
-        __atomic_sub_fetch((uint64_t *)addition->counter, addition->amount, __ATOMIC_RELAXED);
-    else
-        __atomic_sub_fetch((uint32_t *)addition->counter, (uint32_t)addition->amount, __ATOMIC_RELAXED);
-}
-
-void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
-    struct action *action = cordon_undo_note(subtract, NULL, false);
-    if (!action) return;
-    /* The details need room, so they become a log entry that restores a scratch variable. The entry is undone
-     * just before the action runs. */
-    static __thread struct addition scratch;
-    scratch = (struct addition){counter, amount, size};
-    action->argument = &scratch;
-    cordon_undo_save(&scratch, sizeof scratch);
 }

@@ -54,6 +54,7 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
     undo->owned_by_loop = cordon_undo_is_loop(caller);
     undo->owned = true;
     undo->owner = descriptor;
+    undo->owner_connection = cordon_descriptor(descriptor)->connection;
     undo->owner_input_ns = cordon_serving.recorded_ns;
     return !cordon_descriptor(descriptor)->dropped && take_checkpoint(descriptor, caller);
 }
@@ -64,8 +65,9 @@ bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
 
 char *cordon_staging(size_t capacity) {
     if (!cordon_undo_open() || capacity > LOG_BYTES / 8 || !cordon_undo_is_roomy()) return NULL;
-    /* It lies in the log's free part, beyond the entries that `cordon_unstage` will add. */
-    return cordon_undo_log.cursor + capacity + capacity / 1024 + 64;
+    /* It lies in the log's free part, beyond the entries that `cordon_unstage` will add. A file that was opened with
+     * O_DIRECT can be read only into aligned memory. */
+    return __builtin_align_up(cordon_undo_log.cursor + capacity + capacity / 1024 + 64, 4096);
 }
 
 char *cordon_staging_for_read(int descriptor, size_t capacity) {
@@ -83,12 +85,16 @@ void cordon_unstage(void *buffer, const char *staged, ssize_t length) {
     memcpy(buffer, staged, length);
 }
 
+bool cordon_is_own_log(int descriptor) {
+    return (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) &&
+           !is_connection(cordon_descriptor_classified(descriptor));
+}
+
 bool cordon_before_write(int descriptor) {
     const struct descriptor *entry = cordon_descriptor(descriptor);
-    /* A line in the server's own log acknowledges nothing to a client. */
-    if ((descriptor != STDOUT_FILENO && descriptor != STDERR_FILENO) || is_connection(entry)) cordon_undo_commit();
+    if (!cordon_is_own_log(descriptor)) cordon_undo_commit();
     if (cordon_undo.owned_by_loop && !is_owner(descriptor) && is_connection(entry)) cordon_undo.owned = false;
-    if (!entry || !entry->dropped) return true;
+    if (!cordon_is_dropped(descriptor)) return true;
     /* The real call would raise SIGPIPE, which a reset does not do at once. */
     errno = EPIPE;
     return false;

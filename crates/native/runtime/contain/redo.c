@@ -3,14 +3,35 @@
  * Failing the last reply is not enough, because many programs ignore that and carry on. So the log stays open across
  * short replies, and the thread goes back to the read, which then returns only a prefix of its bytes, as any read
  * may. The replies are not sent again, but compared. A binary search finds a prefix that gives exactly the same
- * replies and no fault, so all that the client was told is true again before anyone can look.
+ * replies and no fault, so all that the client was told is true again before anyone can look. Meanwhile the thread
+ * keeps the locks that the requests took, and signals and disarming wait.
  *
  * If there is no such prefix, the fault belongs to a request that was answered. A last run on the whole input then
  * takes an ordinary checkpoint at the last reply. */
+#include <pthread.h>
+#include <sched.h>
 #include <string.h>
 
 #include "descriptors.h"
 #include "logged_io.h"
+
+enum { CLOSED = -1 };
+/* How many threads are in a redo, or CLOSED. */
+static int redos;
+
+static void forget_redos(void) { redos = 0; }
+__attribute__((constructor(101))) static void start_redos(void) { pthread_atfork(NULL, NULL, forget_redos); }
+
+bool cordon_contain_wind_down(void) { return __sync_val_compare_and_swap(&redos, 0, CLOSED) <= 0; }
+void cordon_allow_redos(void) { __sync_bool_compare_and_swap(&redos, CLOSED, 0); }
+
+static bool enter_redo(void) {
+    for (int count; (count = __atomic_load_n(&redos, __ATOMIC_RELAXED)) != CLOSED;)
+        if (__sync_bool_compare_and_swap(&redos, count, count + 1)) return true;
+    return false;
+}
+
+static void leave_redo(void) { __atomic_sub_fetch(&redos, 1, __ATOMIC_SEQ_CST); }
 
 static char *replies(void) { return cordon_undo.memory + REPLIES_OFFSET; }
 
@@ -42,11 +63,15 @@ static _Noreturn void continue_search(size_t *bound) {
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
     struct redo *redo = &cordon_undo.redo;
     if (redo->stage == REDO_RUNNING) continue_search(&redo->too_long);
-    if (intact || !redo->replied || !cordon_prepare_rewind()) return;
+    if (intact || !redo->replied || !enter_redo()) return;
+    if (!cordon_prepare_rewind()) return leave_redo();
     *redo = (struct redo){.input_bytes = redo->input_bytes,
                           .acknowledged = redo->replied,
                           .too_long = redo->input_bytes,
-                          .fault = *fault};
+                          .fault = *fault,
+                          .signal_mask = cordon_undo.signal_mask};
+    sigfillset(&cordon_undo.signal_mask);
+    cordon_keep_locks();
     run_again();
 }
 
@@ -64,7 +89,8 @@ ssize_t cordon_redo_input(ssize_t length) {
 void cordon_redo_committing(void) {
     struct redo *redo = &cordon_undo.redo;
     if (redo->stage == REDO_REWINDING) return;
-    if (redo->stage == REDO_RUNNING) {
+    bool is_finishing = redo->stage == REDO_RUNNING;
+    if (is_finishing) {
         if (redo->replied < redo->acknowledged) continue_search(&redo->too_short);
         if (redo->prefix < redo->input_bytes) {
             cordon_live_contained(&redo->fault, CORDON_REWOUND);
@@ -74,6 +100,11 @@ void cordon_redo_committing(void) {
     redo->stage = REDO_IDLE;
     redo->input_bytes = 0;
     redo->replied = 0;
+    if (!is_finishing) return;
+    cordon_release_kept_locks();
+    leave_redo();
+    pthread_sigmask(SIG_SETMASK, &redo->signal_mask, NULL);
+    cordon_unblock_fault_signals();
 }
 
 ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count) {

@@ -72,9 +72,22 @@ struct extent {
     char *end;
 };
 
+struct saved_frame {
+    const char *low;
+    const struct frame *frame;
+    struct extent entries;
+};
+
 struct enlargement {
     uint64_t origin;
     size_t bytes;
+};
+
+/* A lock that the thread keeps through a redo, whether or not the program `is_holding` it. */
+struct kept_lock {
+    void *address;
+    enum lock_kind kind;
+    bool is_holding;
 };
 
 /* See redo.c. */
@@ -89,6 +102,9 @@ struct redo {
     size_t too_short;
     size_t too_long;
     struct cordon_fault fault;
+    sigset_t signal_mask;
+    struct kept_lock kept[LOCKS_MAX];
+    unsigned kept_count;
 };
 
 struct attempt;
@@ -110,16 +126,15 @@ struct undo {
     struct frame *checkpoint_frame;
     struct registers registers;
     enum resumption resumption;
-    /* The outermost saved frame, and the part of the log that holds it. */
-    const struct frame *outermost_frame;
-    char *frame_start;
-    char *frame_end;
+    /* The outermost saved frame. A rewind takes this back through the earlier ones that have noted variables. */
+    struct saved_frame saved_frame;
     /* The stack below this address has been filled since the checkpoint. */
     const char *fresh_stack_end;
     const char *stack_start;
     /* The latest blocks to be allocated since the checkpoint. */
     struct extent fresh_blocks[FRESH_BLOCKS_MAX];
     unsigned fresh_block_count;
+    void (*release_block)(void *);
     const char *fresh_streams[FRESH_STREAMS_MAX];
     unsigned fresh_stream_count;
     struct attempt *attempt_at_checkpoint;
@@ -135,6 +150,7 @@ struct undo {
     /* The client that the running event handler has read from, if `owned`. */
     bool owned;
     int owner;
+    uint32_t owner_connection;
     /* The event loop read from it directly, so no return marks the end of the handler. */
     bool owned_by_loop;
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
@@ -170,6 +186,8 @@ bool cordon_undo_is_roomy(void);
 /* Whether every store since the log was at `cursor` went to memory that is newer than the checkpoint. No other
  * thread can know of such memory, unless a store to older memory has told it. */
 bool cordon_undo_is_private_since(const char *cursor);
+/* Whether a rewind would free or overwrite the object at this address. */
+bool cordon_undo_would_destroy(const char *address);
 /* Undoes the whole log. It must run on another stack than the thread's own. */
 void cordon_undo_apply(void);
 /* Around a library's call whose own state need not be undone. */
@@ -189,6 +207,8 @@ bool cordon_undo_wanted(void);
 enum resumption cordon_checkpoint(enum checkpoint_kind kind, struct frame *frame);
 /* Compiled code calls this before it returns to a frame that has not run since the checkpoint. */
 void cordon_undo_leave(struct frame *frame);
+/* The same, from a frame with variables that other threads may have changed since it was saved. */
+void cordon_undo_leave_noted(struct frame *frame);
 /* Compiled code calls this before it calls outside its own module. */
 void cordon_undo_call(const void *callee);
 /* Compiled code calls this before it allocates, if the log is closed. */
@@ -215,6 +235,7 @@ _Noreturn void cordon_end_worker(const struct cordon_fault *fault);
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact);
 /* Comes first in a commit. It does not return if a repeated run has not yet given all the earlier replies. */
 void cordon_redo_committing(void);
+void cordon_allow_redos(void);
 
 /* ---- locks.c */
 
@@ -224,6 +245,9 @@ bool cordon_retake_locks(void);
 /* Notes that a fault has been stopped, or a signature has arrived. For a while, threads then wait for each other's commits. */
 void cordon_expect_faults(void);
 void cordon_withdraw_claims(void);
+/* Follows `cordon_retake_locks`. No other thread gets those locks until the second call. */
+void cordon_keep_locks(void);
+void cordon_release_kept_locks(void);
 
 static inline uint64_t *origin_word(uint64_t origin) { return &cordon_undo.origins[origin / 64 % ORIGIN_WORDS]; }
 static inline uint64_t origin_bit(uint64_t origin) { return (uint64_t)1 << origin % 64; }

@@ -75,6 +75,9 @@ void cordon_contain(const struct cordon_fault *fault, bool intact);
 /* Comes before a wild access is judged, and before the program gives up. If the cause may be an allocation that
  * containment made fail, it ends the process and reports that. */
 void cordon_undo_failing(void);
+/* Comes before disarming. It returns false if that must be put off, because a thread needs its log to finish
+ * doing answered requests again. */
+bool cordon_contain_wind_down(void);
 /* Writes the recent input as a transcript, and returns its length, or 0 if it does not fit. */
 size_t cordon_record_copy(void *buffer, size_t capacity);
 /* Gives the address of the client that this thread last read from, or returns false. */

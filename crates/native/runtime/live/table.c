@@ -81,6 +81,8 @@ static void arm(void) {
 
         /* No check may be armed while its fault could not be contained. */
         bool armed = detector || count > 0;
+        /* The next input tries again. Faults are judged by the new table meanwhile. */
+        if (!armed && !cordon_contain_wind_down()) return;
         if (armed) cordon_contain_enable(true);
         cordon_arm(names, count, detector);
         if (!armed) cordon_contain_enable(false);

@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -125,6 +126,20 @@ static void send_transcript(struct client *client) {
 __attribute__((noinline)) static void copy_to(char *to, size_t length) { memset(to, 1, length); }
 
 // NOLINTBEGIN: these are the planted bugs.
+__attribute__((noinline)) static void overrun_after_formatting(const char *format, va_list arguments) {
+    char *volatile block = malloc(24);
+    vsnprintf(block, 24, format, arguments);
+    block[past_end] = 1;
+    total += atol(block);
+}
+
+static void overrun_formatted(const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    overrun_after_formatting(format, arguments);
+    va_end(arguments);
+}
+
 static int trip(const char *step) {
     if (!strcmp(step, "overrun")) {
         old_block[past_end] = 1;
@@ -135,6 +150,8 @@ static int trip(const char *step) {
     } else if (!strcmp(step, "overrun-far")) {
         volatile char *block = malloc(24);
         for (size_t at = 0; at < 100 * past_end; at++) block[at] = 1;
+    } else if (!strcmp(step, "overrun-formatted")) {
+        overrun_formatted("%d", 7, 1000);
     } else if (!strcmp(step, "overrun-main")) {
         copy_to((char *)on_main_stack, past_end);
     } else if (!strcmp(step, "stale")) {

@@ -3,3 +3,4 @@
 mod recording;
 mod rewinding;
 mod rig;
+mod sharing;

@@ -134,6 +134,13 @@ fn with_no_read_to_go_back_to_the_overrun_block_is_enlarged() {
 }
 
 #[test]
+fn a_repeated_run_gets_the_same_variable_arguments() {
+    let mut server = Server::ledger("loop");
+    assert_eq!(server.attack("save overrun-formatted"), dropped(How::Rewound));
+    assert!(server.connect().state().starts_with("total=7 "));
+}
+
+#[test]
 fn a_failed_allocation_is_the_last_chance() {
     let mut server = Server::ledger("loop");
     assert_eq!(server.attack("add later allocate overrun ok"), dropped(How::Rewound));

@@ -25,6 +25,8 @@ pub static SHARED_LEDGER: LazyLock<PathBuf> = LazyLock::new(|| {
 });
 pub static TLS_LEDGER: LazyLock<PathBuf> =
     LazyLock::new(|| build("tls-ledger", Language::C, &["ledger.c", "-O2", "-DTLS", "-lssl"]));
+pub static NEIGHBOURS: LazyLock<PathBuf> =
+    LazyLock::new(|| build("neighbours", Language::C, &["neighbours.c", "-O2"]));
 pub static CATALOGUE: LazyLock<PathBuf> =
     LazyLock::new(|| build("catalogue", Language::Cxx, &["catalogue.cpp", "-O2", "-x", "c"]));
 
@@ -72,7 +74,7 @@ impl Server {
         Self::start(&LEDGER, &[mode])
     }
 
-    fn line(&mut self) -> String {
+    pub fn line(&mut self) -> String {
         (&mut self.output).lines().next().expect("the server has ended").unwrap()
     }
 

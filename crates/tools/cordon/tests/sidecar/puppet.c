@@ -24,6 +24,7 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
 }
 
 void cordon_contain_enable(bool enabled) { recording = enabled; }
+bool cordon_contain_wind_down(void) { return true; }
 
 size_t cordon_record_copy(void *buffer, size_t capacity) { return snprintf(buffer, capacity, "recent input"); }
 

@@ -1,0 +1,71 @@
+//! Containment harms neither another thread's work, nor a client or a file that had no part in the fault.
+
+use crate::rig::{How, NEIGHBOURS, Server};
+
+/// The server's state once it has contained an attack, which must have got `replies`.
+#[track_caller]
+fn state_after(attack: &str, replies: &str) -> String {
+    let mut server = Server::start(&NEIGHBOURS, &[]);
+    assert_eq!(server.attack(attack), (replies.into(), How::Rewound), "{attack}");
+    assert_eq!(server.line(), "done");
+    server.connect().ask("lock unlock write-lock rw-unlock get")
+}
+
+#[test]
+fn another_threads_write_to_a_local_variable_survives() {
+    for attack in ["add visit overrun", "add visit overrun-later"] {
+        assert!(state_after(attack, "").starts_with("total=0 visits=1 "), "{attack}");
+    }
+}
+
+#[test]
+fn an_atomic_store_is_undone_only_if_no_other_has_replaced_it() {
+    assert!(state_after("set-level overrun", "").contains("level=0"));
+    assert!(state_after("set-level raise-level overrun", "").contains("level=2"));
+}
+
+/// The neighbour looks once before the work is acknowledged, and then in each repeated run.
+#[test]
+fn no_thread_sees_acknowledged_work_undone_while_it_is_done_again() {
+    for answered in ["look lock add unlock ok", "read write-lock add rw-unlock ok"] {
+        let state = state_after(&format!("{answered}\noverrun"), "ok\n");
+        assert_eq!(state, "total=1 visits=0 level=0 sightings=1 signals=0", "{answered}");
+    }
+}
+
+#[test]
+fn a_signal_waits_until_acknowledged_work_has_been_done_again() {
+    let state = state_after("again-signal add ok\noverrun", "ok\n");
+    assert_eq!(state, "total=1 visits=0 level=0 sightings=0 signals=1");
+}
+
+#[test]
+fn disarming_waits_until_acknowledged_work_has_been_done_again() {
+    assert!(state_after("again-disarm lock add unlock ok\noverrun", "ok\n").starts_with("total=1 "));
+}
+
+#[test]
+fn a_direct_read_of_a_file_works_while_stores_are_logged() {
+    assert_eq!(Server::start(&NEIGHBOURS, &[]).connect().ask("direct"), "ok");
+}
+
+#[test]
+fn a_file_that_gets_a_dropped_clients_number_can_be_written() {
+    let mut server = Server::start(&NEIGHBOURS, &["close-barely"]);
+    assert_eq!(server.attack("overrun").1, How::Rewound);
+    assert_eq!(server.line(), "done");
+}
+
+#[test]
+fn a_client_that_gets_the_offenders_number_is_not_dropped() {
+    let mut server = Server::start(&NEIGHBOURS, &["close-early"]);
+    server.connect().ask("ok");
+    let mut innocent = server.connect();
+    assert_eq!((server.contained(), server.line()), (How::Quarantined, "done".into()));
+    assert_eq!(innocent.ask("ok"), "ok");
+}
+
+#[test]
+fn a_reply_on_an_inherited_standard_output_is_not_sent_twice() {
+    assert_eq!(Server::start(&NEIGHBOURS, &["output"]).connect().rest(), "ok\n");
+}

@@ -1,0 +1,50 @@
+/* Relaxed atomic operations. Other threads use the same variables meanwhile, so a rewind must keep their changes. */
+#include "undo.h"
+
+struct operation {
+    void *variable;
+    size_t size;
+    uint64_t operand;
+    uint64_t replaced;
+};
+
+#define BY_SIZE(size, step)                  \
+    switch (size) {                          \
+    case 1: step(uint8_t); break;            \
+    case 2: step(uint16_t); break;           \
+    case 4: step(uint32_t); break;           \
+    default: step(uint64_t);                 \
+    }
+
+/* The details need room, so they become a log entry that restores a scratch variable. The entry is undone just
+ * before the action runs. */
+static void note(void (*undo)(void *), struct operation operation) {
+    static __thread struct operation scratch;
+    if (!cordon_undo_note(undo, &scratch, false)) return;
+    scratch = operation;
+    cordon_undo_save(&scratch, sizeof scratch);
+}
+
+static void subtract(void *noted) {
+    const struct operation *it = noted;
+#define SUBTRACT(type) __atomic_sub_fetch((type *)it->variable, (type)it->operand, __ATOMIC_RELAXED)
+    BY_SIZE(it->size, SUBTRACT)
+}
+
+void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
+    note(subtract, (struct operation){counter, size, amount, 0});
+}
+
+static void put_back(void *noted) {
+    const struct operation *it = noted;
+#define PUT_BACK(type) __sync_bool_compare_and_swap((type *)it->variable, (type)it->operand, (type)it->replaced)
+    BY_SIZE(it->size, PUT_BACK)
+}
+
+void cordon_undo_store(void *variable, uint64_t value, size_t size) {
+    if (!cordon_undo_open()) return;
+    struct operation it = {variable, size, value, 0};
+#define LOAD(type) it.replaced = __atomic_load_n((type *)variable, __ATOMIC_RELAXED)
+    BY_SIZE(size, LOAD)
+    if (it.replaced != value) note(put_back, it);
+}
