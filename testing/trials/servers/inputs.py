@@ -30,7 +30,8 @@ def legitimate_store(rng, key):
 def legitimate_board(rng, key):
     size = rng.randint(0, 63)
     return lines(*(f"POST {key} {word(rng, 1, 60)}" for _ in range(3)), f"REPLY {key} 1 {word(rng)}",
-                 f"READ {key} {rng.randint(0, 5)}", f"POLL {key} {size}", f"PICK {key} {rng.choice([0, size, size + 2])}",
+                 f"READ {key} {rng.randint(0, 5)}", f"POLL {key} {size}",
+                 f"PICK {key} {rng.choice([0, size, size + 2])}",
                  f"UNHEX {word(rng, *rng.choice([(1, 48), (48, 48)])).encode().hex()}", "UNHEX zz", "STYLE on",
                  f"SAY {word(rng, 1, 90)}", f"GREET {word(rng, 1, 90)}", "STYLE off", "STYLE on", "SAY again")
 
@@ -48,7 +49,8 @@ def legitimate_post(rng, _key):
 def legitimate_names(rng, _key):
     text = word(rng, 0, 200).encode()
     return [b"E" + bytes([rng.choice([len(text), len(text) // 2])]) + text, b"L" + labels(rng, rng.choice([9, 63, 64])),
-            b"T" + rng.randbytes(rng.choice([1, 100, 255])), b"Z" + bytes([rng.choice([0, 31, 32]), rng.randrange(256)])]
+            b"T" + rng.randbytes(rng.choice([1, 100, 255])),
+            b"Z" + bytes([rng.choice([0, 31, 32]), rng.randrange(256)])]
 
 
 def stale_parent(rng, key):
@@ -68,7 +70,8 @@ BUGS = {
         "long-suffix": lambda rng, key: lines(f"SET {key} {word(rng, 0, 30)}", f"APPEND {key} {word(rng, 70, 900)}"),
         "stale-cursor": lambda rng, key: lines(f"SET {key} {word(rng)}", f"SEEK {key}", f"DEL {key}",
                                                *[f"SET {key}2 {word(rng)}"] * rng.randint(0, 9), "CLEAR"),
-        "pool-escape": lambda rng, key: lines(f"QUOTE x {word(rng, 0, 99)}{word(rng, 1, 40, chr(92))}{word(rng, 0, 9)}"),
+        "pool-escape": lambda rng, key: lines(
+            f"QUOTE x {word(rng, 0, 99)}{word(rng, 1, 40, chr(92))}{word(rng, 0, 9)}"),
         "high-vote": lambda rng, key: lines(f"VOTE {rng.randint(16, 19)} {rng.randint(1, 999)}"),
         "move-to-self": lambda rng, key: lines(f"SET {key} {word(rng, 1, 300)}", f"MOVE {key} {key}"),
     },
@@ -76,7 +79,8 @@ BUGS = {
         "long-hex": lambda rng, key: lines(f"UNHEX {word(rng, 49, 400).encode().hex()}"),
         "last-choice": last_choice,
         "stale-parent": stale_parent,
-        "stale-style": lambda rng, key: lines("STYLE on", *["SAY x"] * rng.randint(0, 3), "STYLE off", f"SAY {word(rng)}"),
+        "stale-style": lambda rng, key: lines(
+            "STYLE on", *["SAY x"] * rng.randint(0, 3), "STYLE off", f"SAY {word(rng)}"),
         "stale-view": lambda rng, key: lines(f"GREET @{word(rng, 1, 300)}"),
     },
     "post": {
@@ -90,6 +94,7 @@ BUGS = {
         "long-echo": lambda rng, key: [b"E" + bytes([rng.randint(41, 255)]) + word(rng, 0, 40).encode()],
         "long-name": lambda rng, key: [b"L" + labels(rng, rng.randint(65, 400))],
         "wrapped-size": lambda rng, key: [b"T" + rng.randbytes(rng.randint(257, 1400))],
-        "signed-zone": lambda rng, key: [b"Z" + bytes([rng.randint(256 - rng.choice([4, 128]), 255), rng.randrange(256)])],
+        "signed-zone": lambda rng, key: [
+            b"Z" + bytes([rng.randint(256 - rng.choice([4, 128]), 255), rng.randrange(256)])],
     },
 }
