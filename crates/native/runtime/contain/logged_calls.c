@@ -108,7 +108,8 @@ void cordon_undo_save_append(char *to, const char *from, size_t length_max) {
 }
 
 void cordon_undo_save_vformat(char *to, size_t capacity, const char *format, va_list arguments) {
-    if (!cordon_undo_open() || !capacity) return;
+    bool is_in_fresh_frame = to > (char *)THIS_FRAME && to < cordon_undo.fresh_stack_end;
+    if (!cordon_undo_open() || !capacity || is_in_fresh_frame) return;
     va_list copy;
     va_copy(copy, arguments);
     int saved_errno = errno;

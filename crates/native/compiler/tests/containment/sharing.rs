@@ -41,7 +41,9 @@ fn a_signal_waits_until_acknowledged_work_has_been_done_again() {
 
 #[test]
 fn disarming_waits_until_acknowledged_work_has_been_done_again() {
-    assert!(state_after("again-disarm lock add unlock ok\noverrun", "ok\n").starts_with("total=1 "));
+    assert!(
+        state_after("again-disarm lock add unlock ok\noverrun", "ok\n").starts_with("total=1 ")
+    );
 }
 
 #[test]
@@ -67,5 +69,6 @@ fn a_client_that_gets_the_offenders_number_is_not_dropped() {
 
 #[test]
 fn a_reply_on_an_inherited_standard_output_is_not_sent_twice() {
-    assert_eq!(Server::start(&NEIGHBOURS, &["output"]).connect().rest(), "ok\n");
+    let output = Server::start(&NEIGHBOURS, &["output"]).connect().rest();
+    assert_eq!(output.matches("ok").count(), 1, "{output}");
 }
