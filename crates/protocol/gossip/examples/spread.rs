@@ -176,7 +176,7 @@ impl World {
             self.installs.extend((!host.swallows).then_some(now));
             let cx =
                 Context { now, me, chain: &self.chains[1], confirmed: ConfirmedSignatures::NONE };
-            host.gossip.on_installed(cx, from, news, &mut out);
+            host.gossip.on_installed(cx, from, (news, true), &mut out);
         }
         let alarm = host.gossip.next_tick(now).max(now);
         if std::mem::replace(&mut host.alarm, alarm) != alarm {

@@ -12,7 +12,7 @@ use cordon_ledger::Time;
 
 /// The number of rings that give a host its near neighbours, two from each ring. The flood misses a
 /// host only if all 16 are bad. With 30% of hosts bad, that chance is 0.3^16, or one host in 6,000
-/// outbreaks on a fleet of 40,000. The price is about eight copies of each block, or 12 KB, for
+/// outbreaks on a fleet of 40,000. The price is about eight copies of each certificate for
 /// each host.
 pub const NEAR_RINGS: u32 = 8;
 
@@ -37,6 +37,10 @@ pub const SEEDERS: usize = 3;
 /// A host pushes at most this many new blocks at once. More blocks mean that the host is catching
 /// up, so it only tells its peers its height, and they pull what they lack.
 pub const PUSH_BLOCKS_MAX: usize = 4;
+
+/// A host pushes every block to a neighbour for this long after that has pulled from it. In a stream of blocks,
+/// a host whose parent is dead then waits for a pulse only now and then.
+pub const GRAFT_FOR: Time = Time::from_secs(3);
 
 // Pulses. `journal/pulse.md` has their measurements.
 

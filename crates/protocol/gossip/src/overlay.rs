@@ -15,19 +15,23 @@ use crate::config::{FAN_OUT, NEAR_DISTANCE_MAX, NEAR_RINGS, RINGS, SEEDERS};
 /// One host's peers in the overlay.
 #[derive(Clone, Debug, Default)]
 pub struct Overlay {
-    /// This host's parent in its datacenter's tree, unless it is a root or is not in the tree.
+    /// This host's parent in its datacenter's tree, unless it is a root.
     pub parent: Option<HostId>,
     pub children: Vec<HostId>,
+    /// The hosts up to the next branch of the tree, if this host is a branch. It is their parent.
+    pub leaves: Vec<HostId>,
     /// The near neighbours, and then the far ones. This host is a neighbour of each of them too.
     pub neighbours: Vec<HostId>,
     /// The roots of the trees that this host pushes to, if it is a member.
     pub roots: Vec<HostId>,
+    /// Those of `roots` to which it pushes its pulses. Every member makes a pulse in each slot.
+    pub pulse_roots: Vec<HostId>,
     /// How many of `neighbours` are near.
     near: usize,
 }
 
-/// The tree that joins evenly spaced hosts of a datacenter, so that the flood starts everywhere at
-/// once. Strictly it is a forest in heap order, whose roots are the ranks below `FAN_OUT`.
+/// The tree that joins evenly spaced hosts of a datacenter, its *branches*, so that the flood starts
+/// everywhere at once. Strictly it is a forest in heap order, whose roots are the ranks below `FAN_OUT`.
 struct Tree {
     /// The number of positions in the datacenter.
     len: u64,
@@ -50,10 +54,10 @@ impl Tree {
         ((self.start + offset) % self.len) as u32
     }
 
-    fn rank(&self, position: u32) -> Option<u32> {
+    /// The rank of the last branch that is at or before `position`.
+    fn rank(&self, position: u32) -> u32 {
         let offset = (u64::from(position) + self.len - self.start) % self.len;
-        let rank = self.ranks.rank_of((offset * u64::from(self.size) / self.len) as u32);
-        (self.position(rank) == position).then_some(rank)
+        self.ranks.rank_of((offset * u64::from(self.size) / self.len) as u32)
     }
 
     fn siblings(&self, from_rank: u32) -> impl Iterator<Item = u32> {
@@ -68,9 +72,14 @@ impl Overlay {
         let Some((datacenter, position)) = fleet.place(me) else { return overlay };
         let (len, at) = (fleet.positions(datacenter), |position| fleet.at(datacenter, position));
         let tree = Tree::new(chain, datacenter);
-        if let Some(rank) = tree.rank(position) {
+        let rank = tree.rank(position);
+        if tree.position(rank) == position {
             overlay.parent = (rank / FAN_OUT).checked_sub(1).map(|rank| at(tree.position(rank)));
             overlay.children = tree.siblings((rank + 1).saturating_mul(FAN_OUT)).map(at).collect();
+            let after = (1..len).map(|step| (position + step) % len);
+            overlay.leaves = after.take_while(|&it| tree.rank(it) == rank).map(at).collect();
+        } else {
+            overlay.parent = Some(at(tree.position(rank)));
         }
         let everywhere = (fleet.count() as u32, fleet.position(me).unwrap_or_default());
         for ring in 0..RINGS {
@@ -86,8 +95,31 @@ impl Overlay {
                 }
             }
         }
-        overlay.roots = roots(chain, me, datacenter);
+        overlay.add_roots(chain, me, datacenter);
         overlay
+    }
+
+    /// Roots in other datacenters come first, since their packets have farther to go.
+    fn add_roots(&mut self, chain: &Chain, me: HostId, home: u8) {
+        let (fleet, seats) = (chain.fleet(), chain.committee().size());
+        let Some(seat) = chain.committee().seat_of(me) else { return };
+        let (mut number, mut at_home) = (0, Vec::new());
+        for datacenter in 0..fleet.datacenters() {
+            let tree = Tree::new(chain, datacenter);
+            for root in tree.siblings(0).map(|position| fleet.at(datacenter, position)) {
+                let is_seeder = |nth| (number + nth * seats / SEEDERS) % seats == seat.index();
+                let pushes = datacenter == home || (0..SEEDERS).any(is_seeder);
+                if pushes {
+                    if datacenter == home { &mut at_home } else { &mut self.roots }.push(root);
+                }
+                // A full set of roots has many different first seeders, and any one can start the flood.
+                if is_seeder(0) || (pushes && tree.size < FAN_OUT) {
+                    self.pulse_roots.push(root);
+                }
+                number += 1;
+            }
+        }
+        self.roots.extend(at_home);
     }
 
     /// The neighbours that are a few racks away at most.
@@ -100,7 +132,8 @@ impl Overlay {
     }
 
     pub fn peers(&self) -> impl Iterator<Item = HostId> {
-        let all = [self.parent.as_slice(), &self.children, &self.roots, &self.neighbours];
+        let all =
+            [self.parent.as_slice(), &self.children, &self.leaves, &self.roots, &self.neighbours];
         all.into_iter().flatten().copied()
     }
 }
@@ -125,22 +158,4 @@ fn ring_offset(seed: Digest, ring: u32, len: u32) -> u32 {
 fn seed(chain: &Chain, part: u32, datacenter: u8) -> Digest {
     let generation = (chain.committee().epoch().0 + u64::from(part)) / u64::from(RINGS + 1);
     Digest::of("cordon overlay", &(chain.fleet().id(), part, generation, datacenter))
-}
-
-/// The roots that `me` pushes to, if it is a member. Roots in other datacenters come first, since
-/// their packets have farther to go.
-fn roots(chain: &Chain, me: HostId, home: u8) -> Vec<HostId> {
-    let (fleet, committee) = (chain.fleet(), chain.committee());
-    let Some(seat) = committee.seat_of(me) else { return Vec::new() };
-    let seats = committee.size();
-    let mut roots = Vec::new();
-    for datacenter in 0..fleet.datacenters() {
-        let tree = Tree::new(chain, datacenter);
-        roots.extend(tree.siblings(0).map(|position| (datacenter, fleet.at(datacenter, position))));
-    }
-    let mine =
-        |root: usize| (0..SEEDERS).any(|k| (root + k * seats / SEEDERS) % seats == seat.index());
-    let far = roots.iter().enumerate().filter(|(root, (dc, _))| *dc != home && mine(*root));
-    let near = roots.iter().filter(|(dc, _)| *dc == home);
-    far.map(|(_, root)| root).chain(near).map(|(_, host)| *host).collect()
 }

@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock};
 
-use cordon_ledger::{Chain, Committee, Digest, PublicKey, Seal, SealClaim, SeatHolder, Verifier};
+use cordon_ledger::{
+    Aggregate, Chain, Committee, Digest, PublicKey, Seal, SealClaim, SeatHolder, Verifier,
+};
 use ed25519_dalek::{Signature, VerifyingKey};
 
 use crate::locks::{read_lock, write_lock};
@@ -63,6 +65,11 @@ impl MemberKeyVerifier {
 impl Verifier for MemberKeyVerifier {
     fn verify(&self, claims: &[SealClaim]) -> bool {
         self.accepts(claims) || self.general.verify(claims)
+    }
+
+    fn verify_aggregate(&self, aggregate: &Aggregate, sealed: &[(PublicKey, Digest)]) -> bool {
+        let known = read_lock(&self.keys).clone();
+        aggregate.is_valid_with(sealed, |key| known.get(key).map(VerifyingKey::to_edwards))
     }
 }
 

@@ -71,10 +71,13 @@ impl Gossip {
     ) -> Vec<Block> {
         let height = cx.chain.height();
         match message {
-            Message::Pull { first } if first <= height => {
-                out.push(Output::Serve { to: from, first })
+            Message::Pull { first } => {
+                self.flood.on_pulled(cx, &self.overlay, from);
+                out.push(match first <= height {
+                    true => Output::Serve { to: from, first },
+                    false => Output::Send(vec![from], Message::have(cx)),
+                });
             }
-            Message::Pull { .. } => out.push(Output::Send(vec![from], Message::have(cx))),
             Message::Poll(theirs, sequence) => {
                 out.push(Output::Send(vec![from], Message::have(cx)));
                 self.on_heard(cx, from, (theirs, sequence), out);
@@ -279,12 +282,12 @@ impl Gossip {
     }
 
     /// Passes on `blocks`, which now end the log. `from` is their sender, or `None` if this host
-    /// made their certificate itself.
+    /// made their certificate itself. They are urgent unless they only order what the host had seen confirmed.
     pub fn on_installed(
         &mut self,
         cx: Context,
         from: Option<HostId>,
-        blocks: Vec<Block>,
+        (blocks, is_urgent): (Vec<Block>, bool),
         out: &mut Vec<Output>,
     ) {
         let height = cx.chain.height();
@@ -292,7 +295,7 @@ impl Gossip {
         let (to, message) = if blocks.len() <= PUSH_BLOCKS_MAX {
             let first = Height(height.next().0 - blocks.len() as u64);
             (
-                self.push_targets(cx, from),
+                self.push_targets(cx, from, &self.overlay.leaves),
                 Message::Blocks { first, blocks: blocks.clone(), more: false },
             )
         } else {
@@ -306,7 +309,11 @@ impl Gossip {
         // telling them.
         let busy = paging && blocks.len() > PUSH_BLOCKS_MAX;
         self.pulses.is_check_due = true;
-        self.flood.on_installed(cx.now + if busy { PAGE_TIME } else { Time::ZERO }, blocks);
+        self.flood.on_installed(
+            cx.now + if busy { PAGE_TIME } else { Time::ZERO },
+            blocks,
+            is_urgent,
+        );
         let overlay_inputs = (cx.chain.committee().epoch(), cx.chain.fleet().changes());
         if overlay_inputs != self.derived_at {
             // The block that changes the overlay is flooded along the old overlay, because that is
@@ -329,7 +336,7 @@ impl Gossip {
     /// this host made the certificate itself.
     pub fn on_certificate(&mut self, cx: Context, from: Option<HostId>, out: &mut Vec<Output>) {
         let Some(newest) = cx.confirmed.newest(cx.chain) else { return };
-        let mut to = self.push_targets(cx, from);
+        let mut to = self.push_targets(cx, from, &[]);
         for &peer in to.iter().chain(&from) {
             self.certificates.note_peer_has(cx, &self.overlay, peer, newest.sequence());
         }
@@ -361,9 +368,9 @@ impl Gossip {
         out.push(Output::Send(to.into_iter().collect(), Message::Certificate(certificate.clone())));
     }
 
-    /// The peers that this host pushes to: its children in the tree and, if it is a member, the
+    /// The peers that this host pushes to: its children in the tree, `leaves` and, if it is a member, the
     /// nominees and the roots of the trees.
-    fn push_targets(&self, cx: Context, from: Option<HostId>) -> Vec<HostId> {
+    fn push_targets(&self, cx: Context, from: Option<HostId>, leaves: &[HostId]) -> Vec<HostId> {
         let mut to = Vec::new();
         // Only a member sends to roots.
         let is_member = !self.overlay.roots.is_empty();
@@ -375,7 +382,7 @@ impl Gossip {
             }
             to.extend(cx.chain.nominees().iter().map(|nominee| nominee.host));
         }
-        to.extend(self.overlay.roots.iter().chain(&self.overlay.children));
+        to.extend(self.overlay.roots.iter().chain(&self.overlay.children).chain(leaves));
         let mut told: BTreeSet<HostId> = [cx.me].into_iter().chain(from).collect();
         to.retain(|&host| told.insert(host));
         to

@@ -136,7 +136,7 @@ impl Gossip {
         let near = &overlay.near()[..overlay.near().len().min(PULSE_NEIGHBOURS)];
         let mut to = Vec::new();
         let neighbours = self.pulses.progress.tell(near, after);
-        for &peer in overlay.roots.iter().chain(&overlay.children).chain(&neighbours) {
+        for &peer in overlay.pulse_roots.iter().chain(&overlay.children).chain(&neighbours) {
             if peer != cx.me && !senders.contains(&peer) && !to.contains(&peer) {
                 to.push(peer);
             }

@@ -17,12 +17,18 @@ fn the_tree_is_seeded_and_evenly_spaced_and_neighbours_are_mutual() {
         let mut tree = Vec::new();
         let mut seeded: Vec<_> = all.iter().flat_map(|overlay| overlay.roots.clone()).collect();
         seeded.sort();
+        let pulsed = BTreeSet::from_iter(all.iter().flat_map(|it| &it.pulse_roots));
         for (me, overlay) in (0..).map(HostId).zip(&all) {
             let of = |host: &HostId| &all[host.0 as usize];
             assert!(overlay.neighbours.iter().all(|other| of(other).neighbours.contains(&me)));
-            assert!(overlay.children.iter().all(|child| of(child).parent == Some(me)));
-            assert!(overlay.parent.iter().all(|parent| of(parent).children.contains(&me)));
-            if overlay.parent.is_some() || seeded.binary_search(&me).is_ok() {
+            let mut below = overlay.children.iter().chain(&overlay.leaves);
+            assert!(below.all(|child| of(child).parent == Some(me)));
+            let is_child = overlay.parent.is_some_and(|it| of(&it).children.contains(&me));
+            let is_leaf = overlay.parent.is_some_and(|it| of(&it).leaves.contains(&me));
+            let is_root = seeded.binary_search(&me).is_ok();
+            assert_eq!(u8::from(is_child) + u8::from(is_leaf) + u8::from(is_root), 1);
+            assert_eq!(pulsed.contains(&me), is_root);
+            if !is_leaf {
                 tree.push(me.0);
             }
             assert!(overlay.children.is_empty() || tree.last() == Some(&me.0));

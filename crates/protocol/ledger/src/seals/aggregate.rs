@@ -39,6 +39,15 @@ impl Aggregate {
     /// Whether each key has sealed its digest. The caller must see to it that the keys are of distinct
     /// signers. Protocol code calls [`crate::Chain::verify_aggregate`] instead.
     pub fn is_valid(&self, sealed: &[(PublicKey, Digest)]) -> bool {
+        self.is_valid_with(sealed, |_| None)
+    }
+
+    /// The same, for a caller that has `decompressed` some of the keys before.
+    pub fn is_valid_with(
+        &self,
+        sealed: &[(PublicKey, Digest)],
+        decompressed: impl Fn(&PublicKey) -> Option<EdwardsPoint>,
+    ) -> bool {
         let Some(sum) = scalar(self.sum) else { return false };
         if sealed.is_empty() || sealed.len() != self.commitments.len() {
             return false;
@@ -50,7 +59,8 @@ impl Aggregate {
             let challenge =
                 Scalar::from_bytes_mod_order_wide(&hash.chain_update(digest.0).finalize().into());
             scalars.extend([weight, weight * challenge]);
-            points.extend([*commitment, key.0].map(|it| CompressedEdwardsY(it).decompress()));
+            let point = |bytes| CompressedEdwardsY(bytes).decompress();
+            points.extend([point(*commitment), decompressed(key).or_else(|| point(key.0))]);
         }
         EdwardsPoint::optional_multiscalar_mul(scalars, points)
             .is_some_and(|it| it.is_small_order())

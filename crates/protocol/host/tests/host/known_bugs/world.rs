@@ -106,6 +106,8 @@ pub struct World {
     pub sent: BTreeMap<&'static str, usize>,
     /// How many messages each host has been sent.
     pub received: BTreeMap<HostId, usize>,
+    /// How many of those held blocks.
+    pub pages_received: BTreeMap<HostId, usize>,
     /// How much longer each message from a member to an ordinary host takes, by its serial number.
     pub member_takes: fn(u64) -> Time,
     /// How many replays hosts have run for their peers, and how many detections were answered as busy.
@@ -149,6 +151,7 @@ impl World {
             loses_ballots: false,
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
+            pages_received: BTreeMap::new(),
             member_takes: |_| Time::ZERO,
             replays: 0,
             busy_replies: 0,
@@ -205,6 +208,9 @@ impl World {
         let queued = queued + (self.member_takes)(self.serial) * u32::from(is_outward);
         self.proofs += usize::from(is_proof);
         *self.received.entry(to).or_default() += 1;
+        if let Message::Gossip(gossip::Message::Blocks { .. }) = message {
+            *self.pages_received.entry(to).or_default() += 1;
+        }
         self.post(to, after + queued + way, Input::Message { from, message });
     }
 

@@ -1,0 +1,38 @@
+//! How many copies of a block hosts get, and how soon they get one when relays fail.
+
+use cordon_ledger::*;
+
+use crate::known_bugs::world::*;
+
+fn has_logged(world: &World, host: &HostId) -> bool {
+    world.hosts[host].chain().ordered_in(signature(1)).is_some()
+}
+
+#[test]
+fn most_hosts_get_one_copy_of_a_block_whose_signatures_they_enforce() {
+    let mut world = World::start(&genesis(2000, HOUR), |_| true);
+    world.run(ms(3000));
+    world.outbreak(&input(1, 1, 100));
+    world.run(ms(2000));
+    assert!(world.hosts.keys().all(|host| has_logged(&world, host)));
+    let copies: usize = world.ordinary().iter().map(|host| world.pages_received[host]).sum();
+    assert!(copies <= 2 * 2000, "{copies}");
+}
+
+#[test]
+fn every_host_logs_a_block_within_a_second_of_the_first_although_relays_are_silent() {
+    for (percent, phase) in
+        [10, 30, 60, 95].into_iter().flat_map(|it| [0, 170, 340].map(|at| (it, at)))
+    {
+        let chain = genesis(1200, HOUR);
+        let traitors = Vec::from_iter(chain.committee().hosts().take(10));
+        let mut world =
+            World::start(&chain, |it| !lies(&chain, it, percent) && !traitors.contains(&it));
+        world.run(ms(10_000 + phase));
+        world.outbreak(&input(1, 1, 100));
+        world.wait(ms(5000), |it| it.hosts.keys().any(|host| has_logged(it, host)));
+        let took = world.wait(ms(5000), |it| it.hosts.keys().all(|host| has_logged(it, host)));
+        println!("{percent}% silent: the last host came {took:?} after the first");
+        assert!(took <= ms(1000), "{percent}%, {phase}: {took:?}");
+    }
+}
