@@ -20,6 +20,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from itertools import pairwise
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -85,6 +86,9 @@ def summary(result: dict[str, Any], samples: list[Sample]) -> Iterator[str]:
     yield f"{result['run']['scenario']}, {hosts} hosts, {result['cost']['cores']} cores: {verdict}"
     timed = [it for it in outbreaks if it["deadline_applies"] and not it["covered"]]
     yield "  ms, median/worst: " + ", ".join(f"{name} {times(timed, field)}" for name, field in TIMES.items())
+    for it in sorted(timed, key=lambda it: it["confirm_ms"] or math.inf)[-2:]:
+        stages = ", ".join(f"{name} {ms:.0f}" for name, ms in sorted(it["stages_ms"].items(), key=itemgetter(1)))
+        yield f"  slow at {it['at_s']:.1f} s, {it['reporters']} x {it['input_bytes_max']} bytes: {stages}"
     whole = span(samples)
     peak = max((b.datagrams - a.datagrams) / (b.at - a.at) for a, b in pairwise(samples[::SAMPLES_PER_SECOND]))
     yield (
