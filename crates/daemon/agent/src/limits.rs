@@ -20,17 +20,8 @@ pub const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 
 /// Each level of urgency lowers the engine's niceness by this much, which triples its share of a contested core.
-/// A member's is lowered by 15, which is as far as the packaged unit permits.
+/// A member's is lowered by 10.
 pub const NICENESS_PER_URGENCY: i32 = 5;
-
-/// An engine is starved if a turn ends this long after it was due.
-pub const STARVED_AFTER: Duration = Duration::from_secs(1);
-
-/// It is also taken to be starved if its lease has less than this left. It has missed four pulses by then.
-pub const STARVED_LEASE_LEFT: Duration = Duration::from_secs(2);
-
-/// A starved engine keeps its priority raised for this long, because it needs a core to raise it again.
-pub const STARVED_FOR: Duration = Duration::from_secs(30);
 
 /// A page of blocks is checked at a niceness this much higher than usual. Each checked page makes more
 /// work for the engines of a machine, so this keeps their queue for a core short, and a new certificate

@@ -43,7 +43,12 @@ impl ReplayWindow {
         if timestamp <= self.floor {
             return Freshness::TooOld;
         }
-        let Err(place) = self.recent.binary_search(&timestamp) else { return Freshness::Duplicate };
+        // Nearly every datagram is its sender's latest, and a search would miss the cache several times.
+        let found = match timestamp > self.highest() {
+            true => Err(self.recent.len()),
+            false => self.recent.binary_search(&timestamp),
+        };
+        let Err(place) = found else { return Freshness::Duplicate };
         self.recent.insert(place, timestamp);
         if self.recent.len() == REPLAY_WINDOW {
             self.floor = self.recent.pop_front().unwrap_or(self.floor);
