@@ -92,7 +92,8 @@ def summary(result: dict[str, Any], samples: list[Sample]) -> Iterator[str]:
     whole = span(samples)
     peak = max((b.datagrams - a.datagrams) / (b.at - a.at) for a, b in pairwise(samples[::SAMPLES_PER_SECOND]))
     yield (
-        f"  in {whole.seconds:.0f} s: CPU {sum(whole.cpu_s):.1f} s (the {seats} busiest {sum(whole.cpu_s[-seats:]):.1f}),"
+        f"  in {whole.seconds:.0f} s: CPU {sum(whole.cpu_s):.1f} s"
+        f" (the {seats} busiest {sum(whole.cpu_s[-seats:]):.1f}),"
         f" {whole.datagrams} datagrams (peak {peak:.0f}/s), {result['busy_replies']} busy"
     )
     first = min((it["at_s"] for it in outbreaks), default=math.inf)
