@@ -318,11 +318,12 @@ private:
             if (!variable || !variable->isStaticAlloca() || !PointerMayBeCaptured(variable, true, true)) continue;
             notedVariables.insert(variable);
             before(&function.getEntryBlock().front());
-            Value *note = builder.CreateAlloca(ArrayType::get(builder.getInt64Ty(), 3));
+            Value *note = builder.CreateAlloca(ArrayType::get(builder.getInt64Ty(), 2));
             before(variable->comesBefore(start) ? start : variable->getNextNode());
             Value *caller = builder.CreateIntrinsic(Intrinsic::returnaddress, {}, {builder.getInt32(0)});
-            Value *words[] = {builder.CreateXor(builder.CreateXor(asNumber(note), asNumber(caller)), VariableNoteSeal), variable,
-                            sizeOf(*variable)};
+            Value *offset = builder.CreateShl(builder.CreateSub(asNumber(variable), asNumber(note)), 32);
+            Value *words[] = {builder.CreateXor(builder.CreateXor(asNumber(note), asNumber(caller)), VariableNoteSeal),
+                              builder.CreateOr(offset, sizeOf(*variable))};
             for (auto [index, word] : enumerate(words))
                 builder.CreateStore(word, builder.CreateConstGEP1_32(builder.getInt64Ty(), note, index), true);
             seals.push_back(note);

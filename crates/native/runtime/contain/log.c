@@ -225,8 +225,8 @@ bool cordon_undo_would_destroy(const char *address) {
 /* A function describes, inside its own frame, each variable whose address it gives away. */
 struct variable_note {
     uintptr_t seal; /* The note's own address, XOR the frame's return address, XOR VARIABLE_NOTE_SEAL. */
-    char *start;
-    size_t size;
+    uint32_t size;
+    int32_t offset; /* From the note to the variable. */
 };
 static const uintptr_t VARIABLE_NOTE_SEAL = 0x5ea1c04d0f4a3e51;
 
@@ -237,8 +237,8 @@ static struct extent next_variable(const char *address, char *limit) {
     for (const char *at = cordon_undo.saved_frame.low; at + sizeof(struct variable_note) <= (const char *)frame; at += 8) {
         const struct variable_note *note = (const struct variable_note *)at;
         if (note->seal != ((uintptr_t)note ^ (uintptr_t)frame->return_address ^ VARIABLE_NOTE_SEAL)) continue;
-        if (note->start + note->size > address && note->start < next.start)
-            next = (struct extent){note->start, note->start + note->size};
+        char *start = (char *)note + note->offset;
+        if (start + note->size > address && start < next.start) next = (struct extent){start, start + note->size};
     }
     return next;
 }
