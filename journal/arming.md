@@ -42,6 +42,8 @@ We built only the last. The objections to the others are reasoning.
 - **A transcript is sent only when the agent asks for it.** At first it came with the report, and the server's counts waited behind it for 10 to 15 s
   while an earlier report was being replayed in vain.
 - **Limits apply to each user and service.** A program that reaches the socket can claim to be many servers, but the kernel gives its user.
+  At first each invented service name got limits of its own, so one user could have had 128 transcripts of 32 MB in the agent, and 100 log lines for each new connection.
+  Now only an enrolled service is asked for a transcript, and all other names share one allowance for the log.
 
 A server takes the signatures of every build that was ever active. A name that a later build has revoked stays revoked, and so do the names from which it was carried over.
 

@@ -2,20 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::Signature;
+use cordon_ledger::{RateLimiter, Signature};
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{BugName, Fault, SiteKey};
 
 use crate::clock::{wall_clock, wall_clock_us};
 use crate::locks::lock_mutex;
-use crate::servers::limits::{SERVER_LINE_COST, SERVER_NAMES_LOGGED_MAX};
+use crate::servers::limits::{SERVER_LINE_COST, SERVER_LINES_BURST, SERVER_NAMES_LOGGED_MAX};
 use crate::servers::{Group, tables};
 use crate::shared::Agent;
 
 impl Group {
-    /// Whether the group may have another log line now.
-    pub(super) fn may_log(&self) -> bool {
-        lock_mutex(&self.log_lines).admit(wall_clock(), SERVER_LINE_COST)
+    /// Whether the group may have another log line now. Connecting again, under any name, earns none.
+    pub(super) fn may_log(&self, agent: &Agent) -> bool {
+        let account = (self.user, agent.label(&self.service).to_owned());
+        let mut accounts = lock_mutex(&agent.servers.log_lines);
+        let lines = accounts.entry(account).or_insert(RateLimiter::new(SERVER_LINES_BURST));
+        lines.admit(wall_clock(), SERVER_LINE_COST)
     }
 }
 
@@ -56,7 +59,7 @@ impl CountLog {
             };
             let key = (fault.name, outcome);
             let is_once = matches!(outcome, Outcome::ShortRead | Outcome::Undecided);
-            if (!is_once || !self.0.contains(&key)) && group.may_log() {
+            if (!is_once || !self.0.contains(&key)) && group.may_log(agent) {
                 self.0.extend((is_once && self.0.len() < SERVER_NAMES_LOGGED_MAX).then_some(key));
                 write_line(agent, group, (event, message), signature.unwrap_or(fault.name), count);
             }
@@ -66,7 +69,7 @@ impl CountLog {
 
 pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why: &str) {
     agent.metrics.on_server_fault(agent.label(&group.service), "unreproduced", 1);
-    if !group.may_log() {
+    if !group.may_log(agent) {
         return;
     }
     // The tallies are kept by site, and only for the build's own, so that a server cannot invent any number.

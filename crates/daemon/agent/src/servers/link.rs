@@ -106,7 +106,7 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: Uni
     let server = lock_mutex(&agent.servers.linked).remove(&id);
     agent.servers.review();
     if let (Err(error), Some(armed)) = (ended, server.and_then(|server| server.armed))
-        && group.may_log()
+        && group.may_log(agent)
     {
         let (service, pid) = (&group.service, armed.pid);
         tracing::warn!(service, pid, %error, "lost a server's sidecar; restart the server unless it is back in the status");

@@ -26,7 +26,7 @@ use crate::files::setup::Secret;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
 use crate::servers::election::Election;
-use crate::servers::limits::{FUTILE_REPLAY_BURST, SERVER_LINES_BURST, SERVER_REPORTS_AT_ONCE};
+use crate::servers::limits::{FUTILE_REPLAY_BURST, SERVER_REPORTS_AT_ONCE};
 use crate::shared::Agent;
 
 /// One running server, with all of its workers.
@@ -52,7 +52,6 @@ struct Group {
     /// The group has one report at a time in the agent's memory.
     reports: Lane,
     futile_replays: Mutex<RateLimiter>,
-    log_lines: Mutex<RateLimiter>,
 }
 
 /// How far the host's log can be trusted.
@@ -69,6 +68,8 @@ pub(crate) struct Servers {
     host_name: String,
     linked: Mutex<BTreeMap<u64, Server>>,
     groups: Mutex<Vec<Arc<Group>>>,
+    /// By user and enrolled service. All other names share one allowance.
+    log_lines: Mutex<BTreeMap<(u32, String), RateLimiter>>,
     /// The tables in the agent's folder, which an earlier agent may have written.
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
@@ -94,6 +95,7 @@ impl Servers {
             host_name,
             linked: Mutex::default(),
             groups: Mutex::default(),
+            log_lines: Mutex::default(),
             saved: Mutex::new(tables::load(config)),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),
@@ -128,10 +130,9 @@ impl Servers {
         groups.retain(|group| Arc::strong_count(group) > 1 || owes(group));
         let known = groups.iter().find(|group| group.service == service && group.user == user);
         known.cloned().unwrap_or_else(|| {
-            let log_lines = Mutex::new(RateLimiter::new(SERVER_LINES_BURST));
             let (reports, futile_replays) =
                 (Lane::new(1), RateLimiter::new(FUTILE_REPLAY_BURST).into());
-            let group = Arc::new(Group { service, user, reports, futile_replays, log_lines });
+            let group = Arc::new(Group { service, user, reports, futile_replays });
             groups.push(group.clone());
             group
         })

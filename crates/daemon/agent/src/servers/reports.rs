@@ -56,6 +56,14 @@ pub(super) async fn take(
     if !is_reportable(&fault) || decided.any(|name| name.covers(fault.name)) {
         return answer(true);
     }
+    // Every name has a group of its own, so a transcript for each invented one would fill the memory.
+    while agent.guard.active_build(&group.service).is_none() {
+        if agent.servers.standing().has_caught_up || ask.is_closed() {
+            counts::show_unreproduced(&agent, &group, fault, "the service is not enrolled");
+            return answer(false);
+        }
+        sleep(SERVER_REPORT_RETRY).await;
+    }
     let (sender, transcript) = oneshot::channel();
     ask.send(sender).ok();
     to_sidecar.try_send(ToSidecar::WantTranscript).ok();
@@ -89,9 +97,6 @@ async fn submit(
     fault: Fault,
     input: &Bytes,
 ) -> Result<(), Refusal> {
-    if agent.guard.active_build(service).is_none() && agent.servers.standing().has_caught_up {
-        return Err(Refusal::Unreproduced("the service is not enrolled"));
-    }
     let (shared, name, input) = (agent.clone(), service.to_owned(), input.clone());
     let turn = agent.servers.replays.turn().await;
     let prepared = turn.run(move || prepare(&shared, &name, fault, input)).await;

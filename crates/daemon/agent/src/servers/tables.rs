@@ -13,7 +13,7 @@ use cordon_native::link::{Detect, tables_path};
 use crate::files::config::Config;
 use crate::files::replace::replace_file;
 use crate::guard::lanes::Lane;
-use crate::locks::lock_mutex;
+use crate::locks::{lock_mutex, read_lock};
 use crate::servers::limits::{TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
 use crate::servers::{Server, Standing};
 use crate::shared::Agent;
@@ -29,12 +29,7 @@ pub(super) fn current(agent: &Agent, service: &str) -> Table {
     if !may_block {
         table.certified.clear();
     }
-    for (_, build) in agent.guard.services().live().filter(|(_, it)| it.module.name == service) {
-        let program = agent.programs.get(build.module.digest);
-        if let Some(sandbox) = program.as_ref().and_then(|program| program.native()) {
-            table.tolerated.get_or_insert_default().extend(sandbox.bundle().tolerated());
-        }
-    }
+    table.tolerated = read_lock(&agent.programs.tolerance).of(&agent.guard.services(), service);
     let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
     table.after(&saved.unwrap_or_default())
 }

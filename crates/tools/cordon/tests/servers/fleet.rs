@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use cordon_native::{Table, link};
 use serde_json::Value;
 
 use crate::common::{LabFleet, cordon, signal};
@@ -44,9 +45,23 @@ fn succeeds(command: &mut Command) {
 pub fn compile_depot() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     succeeds(Command::new("cp").arg("-r").arg(depot_folder()).arg(dir.path()));
-    let compiler = format!("CC={} cc", env!("CARGO_BIN_EXE_cordon"));
-    succeeds(Command::new("make").args(["-BC", "depot", &compiler]).current_dir(&dir));
+    make(&dir.path().join("depot"));
     dir
+}
+
+pub fn make(folder: &Path) {
+    let compiler = format!("CC={} cc", env!("CARGO_BIN_EXE_cordon"));
+    succeeds(Command::new("make").args(["-B", &compiler]).current_dir(folder));
+}
+
+/// An agent that the lab did not start, and so will not end.
+pub struct Agent(Child);
+
+impl Drop for Agent {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
 }
 
 pub struct Fleet {
@@ -113,6 +128,20 @@ impl Fleet {
 
     pub fn signal(&self, name: &str, hosts: impl IntoIterator<Item = usize>) {
         hosts.into_iter().for_each(|host| signal(name, &self.lab.host(host)["pid"]));
+    }
+
+    pub fn start_agent(&self, host: usize) -> Agent {
+        Agent(self.lab.command(host).stderr(Stdio::null()).spawn().unwrap())
+    }
+
+    /// Waits until the table in the agent's folder is as wanted.
+    pub fn saved_table(&self, host: usize, is_wanted: impl Fn(&Table) -> bool) -> Table {
+        let (file, mut table) = (link::tables_path(&self.lab.api(host)).join("depot"), None);
+        eventually(|| {
+            table = fs::read(&file).ok().and_then(|it| Table::decode(&it)).filter(&is_wanted);
+            table.is_some()
+        });
+        table.unwrap()
     }
 
     /// `arguments` are those of `cordon run` after the socket.

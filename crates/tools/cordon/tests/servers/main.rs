@@ -5,13 +5,15 @@
 mod common;
 mod fleet;
 mod recording;
+mod upgrades;
 
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
+use std::time::Instant;
 
-use cordon_native::link::{self, Detect, Hello, ToAgent, ToSidecar};
+use cordon_native::link::{self, Count, Detect, Hello, Outcome, ToAgent, ToSidecar};
 use cordon_native::{BugName, Class, Fault, SiteKey, Sites, Table, Transcript};
 use fleet::{Depot, Fleet, eventually, inputs};
 use serde_json::{Value, json};
@@ -154,7 +156,11 @@ fn a_fleet_detects_with_no_setting_and_shows_what_it_cannot_reproduce() {
 }
 
 fn sites(fleet: &Fleet) -> Sites {
-    Sites::read(&fs::read(fleet.lab.dir().join("depot/depot")).unwrap()).unwrap()
+    sites_in(fleet, "depot")
+}
+
+fn sites_in(fleet: &Fleet, folder: &str) -> Sites {
+    Sites::read(&fs::read(fleet.lab.dir().join(folder).join("depot")).unwrap()).unwrap()
 }
 
 /// Every name in the program, but for those with a site in `function`.
@@ -189,8 +195,12 @@ fn forged_names_block_nothing_in_a_server_with_a_harmless_over_read_elsewhere() 
 
 /// Connects as a sidecar would.
 fn impostor(fleet: &Fleet, host: usize) -> UnixStream {
+    impostor_of("depot", fleet, host)
+}
+
+fn impostor_of(service: &str, fleet: &Fleet, host: usize) -> UnixStream {
     let mut stream = UnixStream::connect(link::socket_path(&fleet.lab.api(host))).unwrap();
-    let hello = Hello::V1 { service: "depot".into(), program: [0; 32], detect: Detect::IfChosen };
+    let hello = Hello::V1 { service: service.into(), program: [0; 32], detect: Detect::IfChosen };
     stream.write_all(&link::frame(&hello)).ok();
     stream
 }
@@ -240,4 +250,25 @@ fn a_server_that_lies_to_its_agent_gets_no_signature_and_does_not_hinder_the_oth
     fleet.wait_until_armed(&detector, 1);
     detector.carries_on();
     drop(crowd);
+}
+
+#[test]
+fn invented_services_get_no_more_of_the_agents_memory_or_log() {
+    let fleet = Fleet::up();
+    let site = SiteKey::new(1).unwrap();
+    let name = BugName { class: Class::Bounds, site, object: site };
+    let fault = Fault { name, write: true, extent: 100, far: false };
+    let count = Count { fault, outcome: Outcome::WorkerEnded, times: 1, client: None };
+    let began = Instant::now();
+    for number in 0..50 {
+        let mut liar = impostor_of(&format!("invented{number}"), &fleet, 0);
+        for message in [ToAgent::Counts(vec![count; 100]), ToAgent::Report(fault)] {
+            liar.write_all(&link::frame(&message)).unwrap();
+        }
+        let mut replies = std::iter::repeat_with(|| link::read::<ToSidecar>(&liar).unwrap());
+        let reply = replies.find(|it| !matches!(it, ToSidecar::Table { .. }));
+        assert_eq!(reply, Some(ToSidecar::Answer { submitted: false }), "no transcript is taken");
+    }
+    let lines = fleet.events(0, "worker_ended").len() as u64;
+    assert!(lines <= 111 + 10 * began.elapsed().as_secs(), "{lines} lines");
 }

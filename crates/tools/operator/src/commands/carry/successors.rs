@@ -9,6 +9,9 @@ use cordon_sandbox::{Fault, Outcome, Program, trimmed_from};
 
 use crate::client::copies::Copies;
 
+const MADE_TOLERATED: &str =
+    "its exploit trips a fault that the new benign requests make tolerated";
+
 /// The bug's names on the new build, each with an input that trips it there. If there is no name and
 /// no doubt, the bug is fixed.
 #[derive(Clone, Default)]
@@ -79,6 +82,9 @@ impl Comparison<'_> {
                 Some(same) => vec![(same, !is_in_force)],
                 None => {
                     found.doubt = doubt(is_in_force, &before, &after).or(found.doubt);
+                    if is_in_force && self.is_tolerated_now(bug, input) {
+                        found.doubt = Some(MADE_TOLERATED);
+                    }
                     self.changed_faults(bug, &before, &after)
                 }
             };
@@ -98,6 +104,16 @@ impl Comparison<'_> {
                 Some("fewer than f+1 members' exploits trip the same bug on the new build");
         }
         Ok(found)
+    }
+
+    /// Whether a real server's new build tolerates a fault like the bug's. Its replays do not list those.
+    fn is_tolerated_now(&self, bug: BugId, input: &[u8]) -> bool {
+        let Some(sandbox) = self.new.native() else { return false };
+        let Some(old) = self.old.fault(input, bug) else { return false };
+        let tolerated = sandbox.bundle().tolerated().iter().filter(|it| !it.0.far);
+        tolerated.filter_map(|it| self.new.describe(&it.0)).any(|it| {
+            (&it.function, it.write) == (&old.function, old.write) && it.extent >= old.extent
+        })
     }
 
     /// The bugs that `bug` may have become. Each comes with whether f+1 members' inputs must show it.
@@ -135,7 +151,7 @@ fn doubt(is_in_force: bool, before: &Replay, after: &Replay) -> Option<&'static 
     } else if after.ignores_date && !before.ignores_date {
         Some("its exploit needs a date, and the new build's start-up reads the clock")
     } else if is_in_force && !after.tolerated.is_subset(&before.tolerated) {
-        Some("its exploit trips a fault that the new benign requests make tolerated")
+        Some(MADE_TOLERATED)
     } else if !after.without_counterpart(before).is_empty() {
         Some("its exploit trips a fault that it did not, which may or may not be the same bug")
     } else {
