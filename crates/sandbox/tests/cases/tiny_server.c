@@ -15,7 +15,8 @@ static void serve(unsigned char routine, unsigned char at) {
     if (routine == 'c') first[at] = 2;
     if (routine == 'd') second[at] = 3;
     if (routine == 'r') sink = (unsigned char)second[at];
-    while (routine == 'l') sink++;
+    if (routine == 'l')
+        for (;;) sink++;
 }
 
 int main(void) {
