@@ -104,7 +104,7 @@ void Unit::addGlobal(Constant *start, uint64_t bytes, uint64_t key) {
     globals.push_back(ConstantStruct::getAnon({start, builder.getInt64(bytes), builder.getInt64(key)}));
 }
 
-Constant *Unit::table(Constant *value, bool isConstant, GlobalVariable *placeholder) {
+GlobalVariable *Unit::table(Constant *value, bool isConstant, GlobalVariable *placeholder) {
     auto *global =
         new GlobalVariable(module, value->getType(), isConstant, GlobalValue::PrivateLinkage, value, "cordon.list");
     global->setAlignment(Align(8));
@@ -122,6 +122,9 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
     Runtime runtime(module);
     StringRef siteBytes(reinterpret_cast<const char *>(sites.data()), sites.size() * sizeof(cordon_site));
     Constant *null = ConstantPointerNull::get(builder.getPtrTy());
+    // The section lets a tool tell which of a program's keys are origins.
+    GlobalVariable *originKeys = table(ConstantDataArray::get(context, origins), true);
+    if (!origins.empty()) originKeys->setSection("cordon_origins");
     Constant *fields = ConstantStruct::getAnon({
         builder.getInt32(0),
         builder.getInt32(origins.size()),
@@ -129,7 +132,7 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
         builder.getInt32(groupCount),
         builder.getInt32(globals.size()),
         null,
-        table(ConstantDataArray::get(context, origins), true),
+        originKeys,
         table(ConstantDataArray::getString(context, siteBytes, false), true, sitesPlaceholder),
         table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), groupCount)), false, masksPlaceholder),
         globals.empty()

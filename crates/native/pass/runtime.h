@@ -58,7 +58,7 @@ public:
     void emit(llvm::ArrayRef<uint64_t> origins);
 
 private:
-    llvm::Constant *table(llvm::Constant *value, bool isConstant, llvm::GlobalVariable *placeholder = nullptr);
+    llvm::GlobalVariable *table(llvm::Constant *value, bool isConstant, llvm::GlobalVariable *placeholder = nullptr);
 
     llvm::Module &module;
     llvm::GlobalVariable *sitesPlaceholder, *masksPlaceholder;

@@ -1,0 +1,119 @@
+//! Clients that each wait for a reply, check it, and ask again.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::traffic::{self, Client, Expected, Service};
+
+const CLIENTS: u64 = 64;
+const THREADS: usize = 6;
+
+struct Connection {
+    stream: TcpStream,
+    requests: Vec<u8>,
+    replies: Vec<u8>,
+}
+
+impl Connection {
+    async fn open(port: u16) -> Result<Self> {
+        let stream = TcpStream::connect(("127.0.0.1", port)).await?;
+        stream.set_nodelay(true)?;
+        Ok(Self { stream, requests: Vec::new(), replies: Vec::with_capacity(1 << 16) })
+    }
+
+    async fn ask(&mut self, count: usize, mut next: impl FnMut(&mut Vec<u8>) -> Expected) -> Result<Duration> {
+        self.requests.clear();
+        let expected = Vec::from_iter((0..count).map(|_| next(&mut self.requests)));
+        let began = Instant::now();
+        self.stream.write_all(&self.requests).await?;
+        for reply in expected {
+            self.check(&reply).await?;
+        }
+        Ok(began.elapsed())
+    }
+
+    async fn check(&mut self, Expected { start, end }: &Expected) -> Result<()> {
+        loop {
+            let blank_line = || self.replies.array_windows().position(|four| four == b"\r\n\r\n");
+            let headers = if start.is_empty() { Some(0) } else { blank_line() };
+            if let Some(reply) = headers.and_then(|bytes| self.replies.get(..bytes + end.len())) {
+                let is_right = reply.starts_with(start) && reply.ends_with(end);
+                ensure!(is_right, "a wrong reply: {}", reply.escape_ascii());
+                self.replies.drain(..reply.len());
+                return Ok(());
+            }
+            // An error is shorter than the reply that it replaces, so the rest would never come.
+            let first = if start.is_empty() { end } else { *start };
+            let agrees = first.iter().zip(&self.replies).all(|(one, other)| one == other);
+            ensure!(agrees, "a wrong reply: {}", self.replies.escape_ascii());
+            ensure!(self.stream.read_buf(&mut self.replies).await? > 0, "a client was dropped");
+        }
+    }
+}
+
+pub struct Load {
+    runtime: Runtime,
+    server_core: CpuSet,
+}
+
+impl Load {
+    /// Gives up this process's last core, to leave it for the server.
+    pub fn new() -> Result<Self> {
+        let (mut own, mut server_core) = (sched_getaffinity(None)?, CpuSet::new());
+        let last = (0..CpuSet::MAX_CPU).rfind(|core| own.is_set(*core)).context("no core")?;
+        own.unset(last);
+        server_core.set(last);
+        sched_setaffinity(None, &own).context("the benchmark needs several cores")?;
+        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_io().build()?;
+        Ok(Self { runtime, server_core })
+    }
+
+    pub fn isolate(&self, server: u32) -> Result<()> {
+        Ok(sched_setaffinity(Pid::from_raw(server as i32), &self.server_core)?)
+    }
+
+    pub fn fill(&self, service: Service) -> Result<()> {
+        const BATCH: usize = 100;
+        self.runtime.block_on(async {
+            let mut connection = Connection::open(service.port()).await?;
+            let mut keys = 0..service.keys();
+            while !keys.is_empty() {
+                connection.ask(BATCH, |out| traffic::set(out, keys.next().unwrap_or(0))).await?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn ask_once(&self, service: Service) -> Result<Duration> {
+        let mut client = Client::new(service, 1 << 32);
+        self.runtime.block_on(async {
+            Connection::open(service.port()).await?.ask(1, |out| client.next(out)).await
+        })
+    }
+
+    /// Returns how long each batch of `pipeline` requests took.
+    pub fn run(&self, service: Service, port: u16, seed: u64, pipeline: usize, seconds: f64) -> Result<Vec<Duration>> {
+        let deadline = Instant::now() + Duration::try_from_secs_f64(seconds)?;
+        let clients = Vec::from_iter((0..CLIENTS).map(|number| {
+            self.runtime.spawn(async move {
+                let mut client = Client::new(service, seed.wrapping_mul(CLIENTS) + number);
+                let (mut connection, mut times) = (Connection::open(port).await?, Vec::new());
+                while Instant::now() < deadline {
+                    times.push(connection.ask(pipeline, |out| client.next(out)).await?);
+                }
+                anyhow::Ok(times)
+            })
+        }));
+        let mut times = Vec::new();
+        for client in clients {
+            times.extend(self.runtime.block_on(client)??);
+        }
+        Ok(times)
+    }
+}
