@@ -71,6 +71,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
 - [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
 - [Checks that sleep inside the real server](native-checks.md): a shadow that marks only watched objects covers them at every site, and misses the targets for speed.
+- [Crashes, scopes, small variables and older pool blocks](closing-the-checks-gaps.md): four gaps in the checks are closed, by rules that no working program trips.
 - [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
@@ -141,7 +142,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
-| checks-1 to checks-5 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
+| checks-3, checks-6 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |

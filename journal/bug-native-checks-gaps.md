@@ -1,16 +1,13 @@
 # Faults that the checks inside a server miss
 
-Ids: checks-1, checks-2, checks-3, checks-4, checks-5. Open.
+Ids: checks-3, checks-6. Open.
 
-AddressSanitizer reports each of these. The tests are in `crates/native/compiler/tests/compiler/known_bugs.rs`.
+AddressSanitizer reports each of these. The tests are in `crates/native/compiler/tests/compiler/known_bugs.rs`. [Four others are fixed](closing-the-checks-gaps.md).
 
 | Id | How it shows | Cause | A fix |
 |---|---|---|---|
-| checks-1 | An access to an unmapped address, other than through a null pointer, crashes the server and gets no signature | Its shadow is zero, and nothing leads from the crash to a site | List each checked access's address with `!pcsections`, and raise the fault from a handler. A named site would ask the kernel whether the page is mapped |
-| checks-2 | A use of a stack variable after its scope, or its function, has ended is missed | A variable is on record for its function's whole call. Clang marks scopes only when it optimises | Ask clang for the marks at every level, and change the record at each |
-| checks-3 | A pool block that is older than the signature has only its whole pool's bounds | A dormant pool allocator records nothing | None is cheap. Restart the workers after such a signature, if they keep pool blocks for long |
-| checks-4 | An overrun inside `readv`, `recvmsg`, `fscanf`, `strftime`, the wide-character functions and others is missed | `pass/library.cpp` has no rule for them | Add the rules |
-| checks-5 | At a named site, an overrun of a stack variable of up to 16 bytes that is no array is missed, unless a signature names that variable too | Such variables are kept off the record. With them, the record took 5% of an armed Redis's profile, and without them 1.3% | Record a whole frame in a few inline instructions |
+| checks-3 | A pool block that is older than the signature is overrun unnoticed, if the overrun reaches no later block of that pool, or its pointer has itself moved there. The same goes for any older block of a pool that carves up more than 64 KB at a time, memory that is not from `malloc`, or more than one block for each 32 bytes | A dormant pool's blocks have no padding. A pool may also let its latest block grow in place, which looks just like an overrun | Give every pool block a stand-in even while dormant. Stand-ins took nginx from 0.68 of a plain build's speed to 0.57 |
+| checks-6 | A use of a stack variable after its function has returned is missed. If the function is inlined, it is caught as a use after scope, so one build may get a signature that another cannot enforce | Later frames use the same addresses | Put watched frames on the heap, as AddressSanitizer does |
 
 These narrower gaps have no test:
 
@@ -18,5 +15,6 @@ These narrower gaps have no test:
   functions in its own file.
 - A block that was freed before its signature arrived is noticed only at the named site, and only until its slot is used again.
 - An older block may have only one byte of padding, so an access at another site can jump over it.
-- A `read` that was already waiting when the signature arrived is not limited to its buffer.
+- A `read` that was already waiting when the signature arrived is not limited to its buffer. Nor are the later messages of a `recvmmsg`, which are judged only afterwards.
+- A crash inside a library is named only if frame pointers lead from there to checked code. A crash handler that exits or aborts, without raising the signal again, hides it.
 - Thread-local variables, and the masked and gathering accesses of AVX, are not checked.

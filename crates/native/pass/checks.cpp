@@ -3,8 +3,10 @@
 #include "checks.h"
 
 #include "llvm/ADT/PostOrderIterator.h"
+#include "llvm/ADT/StringExtras.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
+#include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Support/KnownBits.h"
 
@@ -183,6 +185,10 @@ void Checker::run() {
     }
     for (Instruction *instruction : others) {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
+            if (call->isIndirectCall()) {
+                siteOf(*call); // The record lets a signature that names the call arm the program.
+                labelForCrashes(*call);
+            }
             checkLibraryCall(*call, *this);
         } else {
             checkDivision(*instruction);
@@ -243,6 +249,7 @@ bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *b
     Value *storage = soleBase(address);
     if (!storage) return false;
     const Variable *variable = variableAt(storage);
+    if (variable && variable->outsideScope.contains(&access)) return false;
     const ConstantRange offsets = offsetsFrom(storage, address, function.getDataLayout());
     auto *fixedBytes = dyn_cast<ConstantInt>(bytes);
     if (!variable) {
@@ -276,6 +283,7 @@ void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool
     Value *base = baseOf(address);
     IRBuilder<> builder(&access);
     runtime.call(builder, writes ? "cordon_check_write" : "cordon_check_read", {siteOf(access), address, bytes, base});
+    labelForCrashes(access);
 }
 
 // `neighbours` have the same anchor and stretch. Those that lie close together share one test, before the first.
@@ -309,16 +317,22 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
             // Calculating the address again here lets the access itself keep its addressing mode.
             Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, access->offset);
             Constant *site = siteOf(*access->instruction, access->bytes, flagsOf(*access));
-            callRarely(builder, "cordon_check_access", {site, address, base, builder.getInt32(access->bytes)});
+            runtime.callSparingly(builder, "cordon_check_access", {site, address, base, builder.getInt32(access->bytes)});
         }
     }
+    labelForCrashes(*neighbours.front()->instruction);
 }
 
-// The callee saves the integer registers, so that the path that does not call it need not.
-void Checker::callRarely(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments) const {
-    CallInst *call = runtime.call(builder, name, arguments);
-    call->setCallingConv(CallingConv::PreserveMost);
-    call->getCalledFunction()->setCallingConv(CallingConv::PreserveMost);
+// The back end moves no access across this label. See `struct cordon_access`.
+void Checker::labelForCrashes(Instruction &access) {
+    std::string text = ".Lcordon${:uid}:\n.pushsection " + std::string(AccessesSection) +
+                       ",\"ao?\",@progbits,.Lcordon${:uid}\n";
+    for (const Site &site : sites.of(access)) {
+        text += ".long .Lcordon${:uid} - .\n.quad " + utostr(sites.publish(site)) + "\n";
+    }
+    IRBuilder<> builder(&access);
+    auto *label = InlineAsm::get(FunctionType::get(builder.getVoidTy(), false), text + ".popsection", "", true);
+    bookkeeping(builder.CreateCall(label))->setDoesNotThrow();
 }
 
 void Checker::checkDivision(Instruction &division) {
@@ -344,7 +358,7 @@ void Checker::checkDepth() {
     builder.SetInsertPoint(rarely(isDeep, place));
     Constant *site = unit.addSite(sites.publish(Sites::ofFunction(function)), 0, CORDON_SITE_STATIC);
     Value *frame = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
-    callRarely(builder, "cordon_check_depth", {site, frame});
+    runtime.callSparingly(builder, "cordon_check_depth", {site, frame});
 }
 
 } // namespace cordon

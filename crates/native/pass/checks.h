@@ -23,6 +23,8 @@ public:
     // The pointer from which `address` was calculated.
     llvm::Value *baseOf(llvm::Value *address);
     void checkRange(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, bool writes);
+    // Makes a crash in the code that follows a fault of `access`.
+    void labelForCrashes(llvm::Instruction &access);
 
     const Runtime runtime;
 
@@ -47,7 +49,6 @@ private:
     void checkShadow(llvm::ArrayRef<const Access *> neighbours);
     void checkDivision(llvm::Instruction &division);
     void checkDepth();
-    void callRarely(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments) const;
     unsigned flagsOf(const Access &access) const;
 
     llvm::Function &function;

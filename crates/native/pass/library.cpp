@@ -2,6 +2,7 @@
 
 #include "llvm/ADT/StringExtras.h"
 #include "llvm/IR/IntrinsicInst.h"
+#include "llvm/Transforms/Utils/ModuleUtils.h"
 
 #include "checks.h"
 
@@ -13,14 +14,14 @@ namespace {
 // Before a call of any of `callees`, call `cordon_check_<check>` with the site and `arguments`. Those are:
 //   pN  argument N, a pointer      nN  argument N, a number      bN  the base of argument N
 //   0   a null pointer             max  no limit                 ten  the number 10
-//   N.. the arguments from N on
+//   N.. the arguments from N on    one  the number 1            wide  the size of a wide character
 struct Rule {
     StringRef callees, check, arguments;
 };
 
 constexpr Rule Rules[] = {
     {"memcpy mempcpy", "memcpy", "p0 p1 n2 b0 b1"},
-    {"memmove memcmp bcmp write pwrite pwrite64 send sendto SSL_write", "read", "p1 n2 b1"},
+    {"memmove memcmp bcmp write pwrite pwrite64 send sendto SSL_write SSL_write_ex", "read", "p1 n2 b1"},
     {"memcmp bcmp", "read", "p0 n2 b0"},
     {"memmove memset", "write", "p0 n2 b0"},
     {"bzero explicit_bzero getrandom", "write", "p0 n1 b0"},
@@ -28,8 +29,26 @@ constexpr Rule Rules[] = {
     {"memmem", "read", "p0 n1 b0"},
     {"memmem", "read", "p2 n3 b2"},
     {"memchr", "memchr", "p0 n1 n2 b0"},
-    {"fwrite fwrite_unlocked", "items", "p0 n1 n2 b0"},
-    {"writev", "vectors", "p1 n2"},
+    {"fwrite fwrite_unlocked qsort qsort_r", "items", "p0 n1 n2 b0"},
+    {"writev pwritev pwritev64", "vectors", "p1 n2"},
+    {"sendmsg", "message", "p1"},
+    {"bcopy", "read", "p0 n2 b0"},
+    {"bcopy", "write", "p1 n2 b1"},
+    {"memccpy", "memccpy", "p0 p1 n2 n3 b0 b1"},
+    {"strlcpy", "strlcpy", "p0 p1 n2 b0 b1"},
+    {"strlcat", "strlcat", "p0 p1 n2 b0 b1"},
+    {"strftime", "strftime", "p0 n1 p2 p3 b0"},
+    {"inet_aton inet_addr", "string", "p0 max b0"},
+    {"inet_pton", "string", "p1 max b1"},
+    {"wcslen wcsdup wcsrchr wcscat wcsncat", "wide_string", "p0 max b0"},
+    {"wcsnlen", "wide_string", "p0 n1 b0"},
+    {"wcscpy wcpcpy wcscat", "wide_string", "p1 max b1"},
+    {"wcsncpy wcpncpy wcsncat", "wide_string", "p1 n2 b1"},
+    {"wcscpy wcpcpy", "wcscpy", "p0 p1 b0"},
+    {"wcscat", "wcscat", "p0 p1 max b0"},
+    {"wcsncat", "wcscat", "p0 p1 n2 b0"},
+    {"wmemcpy wmempcpy wmemmove", "wide_read", "p1 n2 b1"},
+    {"wmemcpy wmempcpy wmemmove wmemset wcsncpy wcpncpy", "wide_write", "p0 n2 b0"},
     {"strlen strdup strrchr puts fputs fopen fopen64", "string", "p0 max b0"},
     {"strnlen strndup", "string", "p0 n1 b0"},
     {"strcpy stpcpy", "strcpy", "p0 p1 max b0 b1"},
@@ -44,8 +63,8 @@ constexpr Rule Rules[] = {
     {"strstr", "strstr", "p0 p1 b0 b1"},
     {"strspn", "strspn", "p0 p1 b0"},
     {"strcspn strpbrk", "strcspn", "p0 p1 b0"},
-    {"atoi atol atoll", "number", "p0 ten b0"},
-    {"strtol strtoll strtoul strtoull", "number", "p0 n2 b0"},
+    {"atoi atol atoll atof strtod strtof strtold", "number", "p0 ten b0"},
+    {"strtol strtoll strtoul strtoull strtoimax strtoumax", "number", "p0 n2 b0"},
     {"free realloc reallocarray _ZdlPv _ZdaPv _ZdlPvm _ZdaPvm _ZdlPvSt11align_val_t _ZdaPvSt11align_val_t "
      "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t",
      "release", "p0"},
@@ -66,24 +85,37 @@ constexpr Rule Rules[] = {
     {"__vsnprintf_chk", "vprintf", "p0 n1 b0 p4 p5"},
 };
 
-// These fill a buffer with as much as there is, so they are checked afterwards.
-struct InputRule {
-    StringRef callees;
-    unsigned buffer, count;
-    std::optional<unsigned> itemBytes;
+// These fill a buffer with as much as there is. So they are first limited to what is harmless, and checked afterwards.
+// The result of `cordon_limit_<limit>` takes the place of the argument `limited`. The check's arguments may also be:
+//   limit  that result             result  the call's own
+struct FillRule {
+    StringRef callees, limit, limitArguments;
+    std::optional<unsigned> limited;
+    StringRef check, arguments;
 };
 
-constexpr InputRule InputRules[] = {
-    {"read pread pread64 recv recvfrom SSL_read", 1, 2, std::nullopt},
-    {"fread fread_unlocked", 0, 2, 1},
-    {"fgets fgets_unlocked", 0, 1, std::nullopt},
-    {"__fread_chk", 0, 3, 2},
-    {"__fgets_chk", 0, 2, std::nullopt},
+constexpr FillRule FillRules[] = {
+    {"read pread pread64 recv recvfrom readlink SSL_read SSL_peek", "input", "p1 n2 one", 2, "input",
+     "p1 result limit one b1"},
+    {"SSL_read_ex SSL_peek_ex", "input", "p1 n2 one", 2, "counted", "p1 result p3 b1"},
+    {"fread fread_unlocked", "input", "p0 n2 n1", 2, "input", "p0 result limit n1 b0"},
+    {"__fread_chk", "input", "p0 n3 n2", 3, "input", "p0 result limit n2 b0"},
+    {"mbstowcs mbsrtowcs", "input", "p0 n2 wide", 2, "input", "p0 result limit wide b0"},
+    {"wcstombs wcsrtombs", "input", "p0 n2 one", 2, "input", "p0 result limit one b0"},
+    {"fgets fgets_unlocked getcwd", "input", "p0 n1 one", 1, "line", "result b0"},
+    {"__fgets_chk", "input", "p0 n2 one", 2, "line", "result b0"},
+    {"inet_ntop", "input", "p2 n3 one", 3, "line", "result b2"},
+    {"readv preadv preadv64", "vectors", "p1 n2", 1, "scattered", "p1 n2 result"},
+    {"recvmsg", "message", "p1", std::nullopt, "received", "p1 limit result"},
+    {"recvmmsg", "message", "p1", std::nullopt, "batch", "p1 limit result"},
+    {"fscanf", "scan", "p1 2..", 1, "scanned", "result p1 2.."},
+    {"scanf", "scan", "p0 1..", 0, "scanned", "result p0 1.."},
 };
 
-constexpr StringRef OtherInput =
-    "readv recvmsg recvmmsg accept accept4 poll ppoll select pselect epoll_wait epoll_pwait "
-    "getline getdelim __getdelim getc fgetc getchar __uflow fscanf scanf SSL_read_ex";
+constexpr StringRef Input =
+    "read pread pread64 recv recvfrom readv recvmsg recvmmsg SSL_read SSL_read_ex accept accept4 poll ppoll select "
+    "pselect epoll_wait epoll_pwait fread fread_unlocked __fread_chk fgets fgets_unlocked __fgets_chk getline getdelim "
+    "__getdelim getc fgetc getchar __uflow fscanf scanf";
 
 bool lists(StringRef list, StringRef name) { return is_contained(split(list, ' '), name); }
 
@@ -108,57 +140,91 @@ Value *argumentOf(CallBase &call, unsigned position, bool isPointer) {
     return argument->getType()->isIntegerTy() ? builder.CreateSExtOrTrunc(argument, builder.getInt64Ty()) : nullptr;
 }
 
-// A program may have a function of its own with one of these names. If the types differ, it is left alone.
-void apply(const Rule &rule, CallBase &call, Checker &checker) {
-    IRBuilder<> builder(&call);
-    SmallVector<Value *> arguments{nullptr};
-    std::optional<unsigned> rest;
-    for (StringRef word : split(rule.arguments, ' ')) {
-        if (word.ends_with("..")) {
-            rest = word[0] - '0';
-            break;
+// Builds one call of the runtime from a rule's words.
+class Arguments {
+public:
+    Arguments(CallBase &call, Checker &checker) : call(call), checker(checker) {}
+
+    // A program may have a function of its own with one of the library's names. If the types differ, this fails.
+    // It leaves a gap for `limit` and `result`.
+    bool parse(StringRef words) {
+        IRBuilder<> builder(&call);
+        for (StringRef word : split(words, ' ')) {
+            if (word.ends_with("..")) {
+                rest = word[0] - '0';
+            } else if (word == "limit" || word == "result") {
+                gaps[word] = values.size();
+                values.push_back(nullptr);
+            } else {
+                Value *value = word == "0"      ? ConstantPointerNull::get(builder.getPtrTy())
+                               : word == "max"  ? builder.getInt64(UINT64_MAX)
+                               : word == "one"  ? builder.getInt64(1)
+                               : word == "wide" ? builder.getInt64(sizeof(wchar_t))
+                               : word == "ten"  ? builder.getInt64(10)
+                                                : argumentOf(call, word[1] - '0', word[0] != 'n');
+                if (!value) return false;
+                values.push_back(word[0] == 'b' ? checker.baseOf(value) : value);
+            }
         }
-        Value *argument = word == "0"     ? ConstantPointerNull::get(builder.getPtrTy())
-                          : word == "max" ? builder.getInt64(UINT64_MAX)
-                          : word == "ten" ? builder.getInt64(10)
-                                          : argumentOf(call, word[1] - '0', word[0] != 'n');
-        if (!argument) return;
-        arguments.push_back(word[0] == 'b' ? checker.baseOf(argument) : argument);
+        return true;
     }
+
+    void fill(StringRef gap, Value *value) {
+        if (gaps.contains(gap)) values[gaps[gap]] = value;
+    }
+
+    CallInst *emit(IRBuilder<> &builder, const Twine &name, Type *result) {
+        SmallVector<Type *> types(map_range(values, [](Value *value) { return value->getType(); }));
+        SmallVector<AttributeSet> attributes(values.size());
+        for (unsigned at = rest.value_or(call.arg_size()); at < call.arg_size(); at++) {
+            values.push_back(call.getArgOperand(at));
+            attributes.push_back(call.getAttributes().getParamAttrs(at));
+        }
+        auto *type = FunctionType::get(result, types, rest.has_value());
+        CallInst *made = builder.CreateCall(checker.runtime.function(name.str(), type), values);
+        made->setAttributes(AttributeList::get(call.getContext(), {}, {}, attributes));
+        return made;
+    }
+
+    void emitCheck(IRBuilder<> &builder, StringRef check) {
+        values.insert(values.begin(), checker.siteOf(call));
+        emit(builder, "cordon_check_" + check, builder.getVoidTy());
+    }
+
+    SmallVector<Value *> values;
+
+private:
+    CallBase &call;
+    Checker &checker;
+    std::optional<unsigned> rest;
+    StringMap<size_t> gaps;
+};
+
+void apply(const Rule &rule, CallBase &call, Checker &checker) {
+    Arguments arguments(call, checker);
+    if (!arguments.parse(rule.arguments)) return;
     if (rule.check == "read" || rule.check == "write") {
-        checker.checkRange(call, arguments[1], arguments[2], rule.check == "write");
+        checker.checkRange(call, arguments.values[0], arguments.values[1], rule.check == "write");
         return;
     }
-    arguments[0] = checker.siteOf(call);
-    SmallVector<Type *> types(map_range(arguments, [](Value *argument) { return argument->getType(); }));
-    SmallVector<AttributeSet> attributes(arguments.size());
-    for (unsigned at = rest.value_or(call.arg_size()); at < call.arg_size(); at++) {
-        arguments.push_back(call.getArgOperand(at));
-        attributes.push_back(call.getAttributes().getParamAttrs(at));
-    }
-    auto *type = FunctionType::get(builder.getVoidTy(), types, rest.has_value());
-    CallInst *check =
-        builder.CreateCall(checker.runtime.function(("cordon_check_" + rule.check).str(), type), arguments);
-    check->setAttributes(AttributeList::get(call.getContext(), {}, {}, attributes));
+    IRBuilder<> builder(&call);
+    arguments.emitCheck(builder, rule.check);
 }
 
-void apply(const InputRule &rule, CallBase &call, Checker &checker) {
+void apply(const FillRule &rule, CallBase &call, Checker &checker) {
+    Arguments before(call, checker), after(call, checker);
+    if (!call.getType()->isIntOrPtrTy() || call.isMustTailCall()) return;
+    if (!before.parse(rule.limitArguments) || !after.parse(rule.arguments)) return;
     IRBuilder<> builder(&call);
-    Value *buffer = argumentOf(call, rule.buffer, true), *count = argumentOf(call, rule.count, false);
-    Value *itemBytes = rule.itemBytes ? argumentOf(call, *rule.itemBytes, false) : builder.getInt64(1);
-    if (!buffer || !count || !itemBytes || !call.getType()->isIntOrPtrTy() || call.isMustTailCall()) return;
-    Value *base = checker.baseOf(buffer);
-    Value *limit =
-        checker.runtime.call(builder, "cordon_limit_input", {buffer, count, itemBytes}, builder.getInt64Ty());
-    call.setArgOperand(rule.count, builder.CreateZExtOrTrunc(limit, call.getArgOperand(rule.count)->getType()));
+    Type *replaced = rule.limited ? call.getArgOperand(*rule.limited)->getType() : builder.getPtrTy();
+    Type *type = replaced->isPointerTy() ? replaced : builder.getInt64Ty();
+    Value *limit = before.emit(builder, "cordon_limit_" + rule.limit, type);
+    if (rule.limited) call.setArgOperand(*rule.limited, builder.CreateTruncOrBitCast(limit, replaced));
 
     builder.SetInsertPoint(afterCall(call));
-    if (call.getType()->isPointerTy()) {
-        checker.runtime.call(builder, "cordon_check_line", {checker.siteOf(call), &call, base});
-        return;
-    }
-    Value *result = builder.CreateSExtOrTrunc(&call, builder.getInt64Ty());
-    checker.runtime.call(builder, "cordon_check_input", {checker.siteOf(call), buffer, result, limit, itemBytes, base});
+    after.fill("limit", limit);
+    after.fill("result", call.getType()->isPointerTy() ? &call : builder.CreateSExtOrTrunc(&call, builder.getInt64Ty()));
+    after.emitCheck(builder, rule.check);
 }
 
 } // namespace
@@ -166,12 +232,13 @@ void apply(const InputRule &rule, CallBase &call, Checker &checker) {
 void checkLibraryCall(CallBase &call, Checker &checker) {
     // A range of a fixed size has been checked as a load or a store is.
     if (auto *range = dyn_cast<MemIntrinsic>(&call); range && isa<ConstantInt>(range->getLength())) return;
+    if (!isChecked(call)) return;
+    checker.labelForCrashes(call);
     StringRef callee = calleeOf(call);
-    if (callee.empty()) return;
     for (const Rule &rule : Rules) {
         if (lists(rule.callees, callee)) apply(rule, call, checker);
     }
-    for (const InputRule &rule : InputRules) {
+    for (const FillRule &rule : FillRules) {
         if (lists(rule.callees, callee)) apply(rule, call, checker);
     }
 }
@@ -180,13 +247,21 @@ bool isChecked(const CallBase &call) {
     auto applies = [callee = calleeOf(call)](const auto &rule) {
         return !callee.empty() && lists(rule.callees, callee);
     };
-    return any_of(Rules, applies) || any_of(InputRules, applies);
+    return any_of(Rules, applies) || any_of(FillRules, applies);
 }
 
-bool takesInput(const CallBase &call) {
-    StringRef callee = calleeOf(call);
-    return lists(OtherInput, callee) ||
-           any_of(InputRules, [&](const InputRule &rule) { return lists(rule.callees, callee); });
+bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)); }
+
+void requireWrappedLibraries(Module &module) {
+    auto isNeeded = [&](StringRef name) {
+        const Function *function = module.getFunction(name);
+        return function && function->isDeclaration() && !function->hasExternalWeakLinkage() && !function->use_empty();
+    };
+    if (!isNeeded("SSL_read") && !isNeeded("SSL_read_ex")) return;
+    auto *unwrapped =
+        cast<Constant>(module.getOrInsertFunction("SSL_write", Type::getVoidTy(module.getContext())).getCallee());
+    appendToUsed(module, {new GlobalVariable(module, unwrapped->getType(), true, GlobalValue::PrivateLinkage, unwrapped,
+                                             "cordon.needs")});
 }
 
 } // namespace cordon

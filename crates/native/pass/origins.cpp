@@ -232,10 +232,13 @@ private:
 
 std::vector<uint64_t> markOrigins(Module &module, Sites &sites) { return Marker(module, sites).run(); }
 
-void removePoolHooks(Function &function) {
-    for (Instruction &instruction : make_early_inc_range(instructions(function))) {
-        auto *call = dyn_cast<CallInst>(&instruction);
+void quietenPoolHooks(Function &function) {
+    const Runtime runtime(*function.getParent());
+    for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
+        auto *call = dyn_cast<CallInst>(instruction);
         if (!call || call->getCalledOperand()->getName() != PoolHook) continue;
+        IRBuilder<> builder(runtime.ifPresent(call));
+        runtime.call(builder, "cordon_pool_piece", SmallVector<Value *>(call->args()));
         call->replaceAllUsesWith(call->getArgOperand(0));
         call->eraseFromParent();
     }

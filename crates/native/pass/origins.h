@@ -16,6 +16,7 @@ constexpr const char *PoolHook = "cordon_pool_block";
 // Runs before the optimiser, and returns the keys of the unit's origins.
 std::vector<uint64_t> markOrigins(llvm::Module &module, Sites &sites);
 
-void removePoolHooks(llvm::Function &function);
+// Makes a dormant allocator only tell the runtime of its blocks.
+void quietenPoolHooks(llvm::Function &function);
 
 } // namespace cordon

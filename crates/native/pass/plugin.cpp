@@ -73,6 +73,7 @@ public:
         }
         for (Function *function : functions) prepare(*function);
         globals = padGlobals(module, names.sites, unit);
+        requireWrappedLibraries(module);
         const Waits waits(module);
         for (Function *function : functions) checked[function] = cloneForChecks(*function);
         for (Function *function : functions) instrument(*function, waits);
@@ -105,8 +106,9 @@ private:
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
         cloned.push_back({&original, {&copy}, {}});
-        const Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
+        Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+        joinFrame(copy, frame);
 
         const SmallVector<CallBase *> points = findResumePoints(original, waits);
         const bool livesLong = waits.livesLong(original);
@@ -115,17 +117,19 @@ private:
         if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame);
             resumed.function) {
             addChecks(*resumed.function, original, resumed.frame, resumed.start);
+            joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
         if (livesLong) {
             publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit,
                          /*isChecked=*/false);
         }
-        removePoolHooks(original);
+        if (!ownFrame.empty()) joinFrame(original, ownFrame);
+        quietenPoolHooks(original);
         divertEntry(original, copy);
     }
 
-    void addChecks(Function &copy, Function &original, const Variables &frame, Instruction *start) {
+    void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start) {
         settleCopy(copy, original);
         publishFrame(start, frame, names.sites, unit, /*isChecked=*/true);
         Checker(copy, frame, globals, names.sites, unit).run();

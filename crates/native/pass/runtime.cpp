@@ -35,6 +35,12 @@ CallInst *Runtime::call(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> 
     return builder.CreateCall(type, function(name, type), arguments);
 }
 
+void Runtime::callSparingly(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments) const {
+    CallInst *made = call(builder, name, arguments);
+    made->setCallingConv(CallingConv::PreserveMost);
+    made->getCalledFunction()->setCallingConv(CallingConv::PreserveMost);
+}
+
 Instruction *Runtime::ifPresent(Instruction *before) const {
     if (!mayBeAbsent()) return before;
     IRBuilder<> builder(before);
@@ -99,6 +105,15 @@ Constant *Unit::addSite(uint64_t key, uint64_t bytes, unsigned flags) {
     return offsetFrom(sitesPlaceholder, (sites.size() - 1) * sizeof(cordon_site));
 }
 
+template <typename Record> static Constant *bytesOf(LLVMContext &context, ArrayRef<Record> records) {
+    StringRef bytes(reinterpret_cast<const char *>(records.data()), records.size() * sizeof(Record));
+    return ConstantDataArray::getString(context, bytes, false);
+}
+
+Constant *Unit::addLayout(ArrayRef<cordon_variable> variables) {
+    return table(bytesOf(module.getContext(), variables), true);
+}
+
 void Unit::addGlobal(Constant *start, uint64_t bytes, uint64_t key) {
     IRBuilder<> builder(module.getContext());
     globals.push_back(ConstantStruct::getAnon({start, builder.getInt64(bytes), builder.getInt64(key)}));
@@ -120,8 +135,13 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
     LLVMContext &context = module.getContext();
     IRBuilder<> builder(context);
     Runtime runtime(module);
-    StringRef siteBytes(reinterpret_cast<const char *>(sites.data()), sites.size() * sizeof(cordon_site));
     Constant *null = ConstantPointerNull::get(builder.getPtrTy());
+    auto boundOfAccesses = [&](StringRef side) {
+        auto *bound = new GlobalVariable(module, builder.getInt8Ty(), true, GlobalValue::ExternalWeakLinkage, nullptr,
+                                         side + AccessesSection);
+        bound->setVisibility(GlobalValue::HiddenVisibility);
+        return bound;
+    };
     // The section lets a tool tell which of a program's keys are origins.
     GlobalVariable *originKeys = table(ConstantDataArray::get(context, origins), true);
     if (!origins.empty()) originKeys->setSection("cordon_origins");
@@ -133,12 +153,14 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
         builder.getInt32(globals.size()),
         null,
         originKeys,
-        table(ConstantDataArray::getString(context, siteBytes, false), true, sitesPlaceholder),
+        table(bytesOf(context, ArrayRef(sites)), true, sitesPlaceholder),
         table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), groupCount)), false, masksPlaceholder),
         globals.empty()
             ? null
             : table(ConstantArray::get(ArrayType::get(globals[0]->getType(), globals.size()), globals), true),
         runtime.armed(),
+        boundOfAccesses("__start_"),
+        boundOfAccesses("__stop_"),
     });
     Constant *unit = table(fields, false, firstOrigin(module));
 

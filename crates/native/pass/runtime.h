@@ -20,6 +20,8 @@ public:
     llvm::GlobalVariable *threadLocal(llvm::StringRef name, llvm::Type *type) const;
     llvm::CallInst *call(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments,
                          llvm::Type *result = nullptr) const;
+    // The callee saves the integer registers, so that the caller need not.
+    void callSparingly(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments) const;
     // Returns a place just ahead of `before` that is reached only if the program has the runtime.
     llvm::Instruction *ifPresent(llvm::Instruction *before) const;
     // The byte that is nonzero while functions must run their checked copies.
@@ -42,6 +44,8 @@ llvm::Instruction *afterCall(llvm::CallBase &call);
 // Returns a place just ahead of `before` that is reached only if `condition` holds, which is rare.
 llvm::Instruction *rarely(llvm::Value *condition, llvm::Instruction *before);
 
+constexpr const char *AccessesSection = "cordon_accesses";
+
 // Collects a `struct cordon_unit`.
 class Unit {
 public:
@@ -54,6 +58,7 @@ public:
     void startGroup() { groupCount++; }
     llvm::Constant *addressMask() const;
     llvm::Constant *addSite(uint64_t key, uint64_t bytes, unsigned flags);
+    llvm::Constant *addLayout(llvm::ArrayRef<cordon_variable> variables);
     void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t key);
     void emit(llvm::ArrayRef<uint64_t> origins);
 

@@ -332,10 +332,11 @@ private:
 
     // A checkpoint is only ever taken inside a call.
     bool mayHoldCheckpoint() const {
-        auto isCall = [](Instruction *instruction) { return isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction); };
-        auto isOwnCall = [&](Instruction *instruction) {
-            const Function *callee = isCall(instruction) ? cast<CallBase>(instruction)->getCalledFunction() : nullptr;
-            return isCall(instruction) && !(callee && callee->getName().starts_with("cordon_check"));
+        auto isOwnCall = [](Instruction *instruction) {
+            auto *call = dyn_cast<CallBase>(instruction);
+            if (!call || isa<IntrinsicInst>(call) || call->isInlineAsm()) return false;
+            StringRef callee = call->getCalledOperand()->getName();
+            return !callee.starts_with("cordon_check") && !callee.starts_with("cordon_stack");
         };
         return any_of(original, isOwnCall);
     }

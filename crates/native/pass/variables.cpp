@@ -1,7 +1,11 @@
 #include "variables.h"
 
+#include "llvm/ADT/SetOperations.h"
+#include "llvm/Analysis/ValueTracking.h"
+#include "llvm/IR/CFG.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
+#include "llvm/Transforms/Utils/BasicBlockUtils.h"
 
 using namespace llvm;
 
@@ -58,8 +62,8 @@ GlobalVariable *withPadding(GlobalVariable &global, uint64_t bytes) {
 
 uint64_t paddingBefore(const AllocaInst &variable) { return alignTo(CORDON_PAD_BEFORE, variable.getAlign()); }
 
-// Turns `variable` into storage of `bytes` in all, and returns where in it the variable now starts.
-Value *pad(AllocaInst &variable, Value *bytes, Instruction *before) {
+// Turns `variable` into storage of `bytes` in all, which starts with padding.
+void pad(AllocaInst &variable, Value *bytes, Instruction *before) {
     IRBuilder<> builder(before);
     Value *start = builder.CreateConstGEP1_64(builder.getInt8Ty(), &variable, paddingBefore(variable));
     variable.replaceAllUsesWith(start);
@@ -69,12 +73,65 @@ Value *pad(AllocaInst &variable, Value *bytes, Instruction *before) {
                                     : cast<Type>(builder.getInt8Ty()));
     variable.setOperand(0, fixed ? builder.getInt32(1) : bytes);
     variable.setAlignment(std::max(variable.getAlign(), Align(CORDON_GRANULE)));
-    return start;
 }
 
 bool returnsAfterJump(const CallBase &call) {
     StringRef name = call.getCalledOperand()->getName().ltrim('_');
     return (name == "setjmp" || name == "sigsetjmp") && call.getType()->isIntegerTy();
+}
+
+// Where each published variable's storage starts in the joined storage, and how large that is.
+struct Layout {
+    explicit Layout(const Variables &variables) {
+        for (const auto &[storage, variable] : variables) {
+            if (!variable.isPublished) continue;
+            // The padding before a variable is a multiple of its alignment.
+            bytes = offsets[storage] = alignTo(bytes, variable.offset);
+            bytes += variable.offset + cordon_padded_bytes(variable.bytes);
+        }
+    }
+
+    MapVector<Value *, uint64_t> offsets;
+    uint64_t bytes = 0;
+};
+
+// The marks of each variable's scope. If the optimiser has left one that may be about several, none can be trusted.
+MapVector<Value *, SmallVector<IntrinsicInst *>> findScopes(Function &function, const Variables &variables) {
+    MapVector<Value *, SmallVector<IntrinsicInst *>> scopes;
+    for (Instruction &instruction : instructions(function)) {
+        if (!instruction.isLifetimeStartOrEnd()) continue;
+        SmallVector<const Value *> objects;
+        getUnderlyingObjects(instruction.getOperand(1), objects, nullptr, 0);
+        auto *storage = const_cast<Value *>(objects.front());
+        if (objects.size() != 1 || !variables.contains(storage)) return {};
+        scopes[storage].push_back(cast<IntrinsicInst>(&instruction));
+    }
+    return scopes;
+}
+
+bool endsScope(const IntrinsicInst *mark) { return mark->getIntrinsicID() == Intrinsic::lifetime_end; }
+
+// The instructions that may touch memory after a scope has ended, or with `!ended` started, and before its next mark.
+SmallPtrSet<const Instruction *, 1> accessesAfter(ArrayRef<IntrinsicInst *> marks, bool ended) {
+    SmallPtrSet<const Instruction *, 1> accesses;
+    SmallPtrSet<const BasicBlock *, 16> seen;
+    SmallVector<const Instruction *> pending;
+    for (IntrinsicInst *mark : marks) {
+        if (endsScope(mark) == ended) pending.push_back(mark->getNextNode());
+    }
+    while (!pending.empty()) {
+        const Instruction *next = pending.pop_back_val();
+        if (next->isLifetimeStartOrEnd() && is_contained(marks, next)) continue;
+        if (next->mayReadOrWriteMemory() && !next->isLifetimeStartOrEnd()) accesses.insert(next);
+        if (!next->isTerminator()) {
+            pending.push_back(next->getNextNode());
+            continue;
+        }
+        for (const BasicBlock *block : successors(next)) {
+            if (seen.insert(block).second) pending.push_back(&block->front());
+        }
+    }
+    return accesses;
 }
 
 class Publisher {
@@ -83,22 +140,42 @@ public:
         : builder(start), runtime(*start->getModule()), sites(sites), unit(unit), isChecked(isChecked) {}
 
     void addFixed(const Variables &variables) {
-        auto addEach = [&](bool small) {
-            for (const auto &[storage, variable] : variables) {
-                if (!variable.isPublished || variable.isSmall != small) continue;
-                Value *start = builder.CreateConstGEP1_64(builder.getInt8Ty(), storage, variable.offset);
-                add(variable.site, start, builder.getInt64(variable.bytes));
-            }
-        };
-        addEach(false);
-        if (none_of(variables, [](const auto &entry) { return entry.second.isPublished && entry.second.isSmall; }))
-            return;
-        Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
-        Value *isAsked = builder.CreateIsNotNull(builder.CreateAnd(mask, CORDON_RECORDS_SMALL_VARIABLES));
-        Value *earlier = hasAdded;
-        builder.SetInsertPoint(rarely(isAsked, &*builder.GetInsertPoint()));
-        addEach(true);
-        hasAdded = earlier ? earlier : isAsked;
+        const Layout layout(variables);
+        if (layout.offsets.empty()) return;
+        SmallVector<cordon_variable> list;
+        bool allAreSmall = true;
+        for (const auto &[storage, offset] : layout.offsets) {
+            const Variable &variable = variables.find(storage)->second;
+            list.push_back(describe(variable.site, offset + variable.offset, variable.bytes));
+            allAreSmall &= variable.isSmall;
+        }
+        maskAtStart = loadMask();
+        Value *isAsked = allAreSmall ? maskHas(CORDON_RECORDS_VARIABLES) : builder.getTrue();
+        if (allAreSmall) builder.SetInsertPoint(SplitBlockAndInsertIfThen(isAsked, builder.GetInsertPoint(), false));
+        add(list, layout.offsets.front().first, builder.getInt64(0), maskAtStart);
+        hasAdded = isAsked;
+    }
+
+    // A whole call goes by the mask that it started with, or it might report a scope's end and not its next start.
+    void followScopes(Function &function, Variables &variables) {
+        const Layout layout(variables);
+        const auto scopes = findScopes(function, variables);
+        SmallVector<std::pair<IntrinsicInst *, unsigned>> followed;
+        for (auto [number, entry] : enumerate(layout.offsets)) {
+            const SmallVector<IntrinsicInst *> marks = scopes.lookup(entry.first);
+            auto outside = accessesAfter(marks, true);
+            if (number >= CORDON_SCOPES_MAX || outside.empty() || all_of(marks, endsScope)) continue;
+            set_subtract(outside, accessesAfter(marks, false));
+            variables[entry.first].outsideScope = std::move(outside);
+            for (IntrinsicInst *mark : marks) followed.emplace_back(mark, number);
+        }
+        for (auto [mark, number] : followed) {
+            builder.SetInsertPoint(mark);
+            builder.SetInsertPoint(rarely(maskHas(CORDON_FOLLOWS_SCOPES), mark));
+            runtime.callSparingly(
+                builder, "cordon_stack_scope",
+                {layout.offsets.front().first, builder.getInt32(number), builder.getInt32(endsScope(mark))});
+        }
     }
 
     void addSized(AllocaInst &variable) {
@@ -108,16 +185,16 @@ public:
             count, builder.getInt64(variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType())));
         uint64_t mostPadding = cordon_padded_bytes(1 << 20) - (1 << 20) + CORDON_GRANULE;
         Instruction *next = variable.getNextNode();
-        Value *start =
-            pad(variable, builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);
+        pad(variable, builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);
         builder.SetInsertPoint(next);
-        add(sites.ofVariable(variable), start, bytes);
+        add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE)}, &variable, bytes,
+            loadMask());
     }
 
     void followStack(CallBase &call) {
         if (call.getIntrinsicID() == Intrinsic::stackrestore) {
             builder.SetInsertPoint(&call);
-            tell("cordon_stack_restore", {call.getArgOperand(0)});
+            tell("cordon_stack_shrink", {call.getArgOperand(0)});
             return;
         }
         bool catches = call.getCalledOperand()->getName() == "__cxa_begin_catch";
@@ -129,23 +206,35 @@ public:
 
     void leave(Instruction *exit) {
         if (!hasAdded) return;
-        builder.SetInsertPoint(isa<Constant>(hasAdded) ? exit : rarely(hasAdded, exit));
-        tell("cordon_stack_leave", {frame()});
+        builder.SetInsertPoint(isa<Constant>(hasAdded) ? exit : SplitBlockAndInsertIfThen(hasAdded, exit, false));
+        tell("cordon_stack_leave", {frame()}, /*isFrequent=*/true);
     }
 
 private:
-    void tell(StringRef name, ArrayRef<Value *> arguments) {
+    void tell(StringRef name, ArrayRef<Value *> arguments, bool isFrequent = false) {
         Instruction *next = &*builder.GetInsertPoint();
         if (!isChecked) builder.SetInsertPoint(runtime.ifPresent(next));
-        runtime.call(builder, name, arguments);
+        if (isFrequent) {
+            runtime.callSparingly(builder, name, arguments);
+        } else {
+            runtime.call(builder, name, arguments);
+        }
         builder.SetInsertPoint(next);
     }
 
     Value *frame() { return builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {}); }
 
-    void add(const Site &site, Value *start, Value *bytes) {
-        Constant *record = unit.addSite(sites.publish(site), 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
-        tell("cordon_stack_add", {record, start, bytes, frame()});
+    Value *loadMask() { return bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask())); }
+    Value *maskHas(uint64_t bit) { return builder.CreateIsNotNull(builder.CreateAnd(maskAtStart, bit)); }
+
+    cordon_variable describe(const Site &site, uint32_t offset, uint32_t bytes) {
+        unit.addSite(sites.publish(site), 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
+        return {site.key, offset, bytes};
+    }
+
+    void add(SmallVector<cordon_variable> list, Value *storage, Value *bytes, Value *mask) {
+        list.push_back({});
+        tell("cordon_stack_add", {unit.addLayout(list), storage, bytes, frame(), mask}, /*isFrequent=*/true);
         hasAdded = builder.getTrue();
     }
 
@@ -156,6 +245,7 @@ private:
     bool isChecked;
     // Whether the function has put any variable on record, or null if it never does.
     Value *hasAdded = nullptr;
+    Value *maskAtStart = nullptr;
 };
 
 } // namespace
@@ -203,10 +293,6 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
         variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();
         variables[storage] = std::move(variable);
     }
-    // Variables are on record for the whole call, so they must not share their storage.
-    for (Instruction &instruction : make_early_inc_range(instructions(function))) {
-        if (instruction.isLifetimeStartOrEnd()) instruction.eraseFromParent();
-    }
     Instruction *body = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
     for (auto &[value, variable] : variables) {
         if (!variable.isPublished) continue;
@@ -218,11 +304,12 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
     return variables;
 }
 
-void publishFrame(Instruction *start, const Variables &variables, Sites &sites, Unit &unit, bool isChecked) {
+void publishFrame(Instruction *start, Variables &variables, Sites &sites, Unit &unit, bool isChecked) {
     const auto all = to_vector(make_pointer_range(instructions(*start->getFunction())));
     unit.startGroup();
     Publisher publisher(start, sites, unit, isChecked);
     publisher.addFixed(variables);
+    if (isChecked) publisher.followScopes(*start->getFunction(), variables);
     SmallVector<Instruction *> exits;
     for (Instruction *instruction : all) {
         if (auto *variable = dyn_cast<AllocaInst>(instruction); variable && !variables.contains(variable)) {
@@ -236,6 +323,24 @@ void publishFrame(Instruction *start, const Variables &variables, Sites &sites, 
     for (Instruction *exit : exits) {
         Instruction *jump = exit->getParent()->getTerminatingMustTailCall();
         publisher.leave(jump ? jump : exit);
+    }
+}
+
+void joinFrame(Function &function, const Variables &variables) {
+    // Variables are on record for the whole call, so the back end must not let them share their storage.
+    for (Instruction &instruction : make_early_inc_range(instructions(function))) {
+        if (instruction.isLifetimeStartOrEnd()) instruction.eraseFromParent();
+    }
+    const Layout layout(variables);
+    if (layout.offsets.size() < 2) return;
+    auto *joined = cast<AllocaInst>(layout.offsets.front().first);
+    IRBuilder<> builder(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+    joined->setAllocatedType(ArrayType::get(builder.getInt8Ty(), layout.bytes));
+    for (const auto &[value, offset] : drop_begin(layout.offsets)) {
+        auto *storage = cast<AllocaInst>(value);
+        joined->setAlignment(std::max(joined->getAlign(), storage->getAlign()));
+        storage->replaceAllUsesWith(builder.CreateConstGEP1_64(builder.getInt8Ty(), joined, offset));
+        storage->eraseFromParent();
     }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "llvm/ADT/MapVector.h"
+#include "llvm/ADT/SmallPtrSet.h"
 #include "llvm/IR/Function.h"
 
 #include "runtime.h"
@@ -17,8 +18,10 @@ struct Variable {
     // Whether it is padded, and the runtime is told of it. Otherwise every access to it is checked on the spot.
     bool isPublished = false;
     bool escapes = false;
-    // Whether it is a stack variable that is published only when that is asked for.
+    // Whether it is a stack variable that by itself is published only when that is asked for.
     bool isSmall = false;
+    // Its function's instructions that run only after its scope has ended.
+    llvm::SmallPtrSet<const llvm::Instruction *, 1> outsideScope;
 };
 
 // The keys are the variables' storage: globals, allocas, or in a resumed copy, pointers to its caller's allocas.
@@ -34,6 +37,10 @@ void gatherAllocas(llvm::Function &function);
 Variables padFrame(llvm::Function &function, const Sites &sites, bool isResumable);
 
 // Makes a function keep the runtime's list of stack variables up to date. `start` is where its variables exist.
-void publishFrame(llvm::Instruction *start, const Variables &variables, Sites &sites, Unit &unit, bool isChecked);
+void publishFrame(llvm::Instruction *start, Variables &variables, Sites &sites, Unit &unit, bool isChecked);
+
+// Gives the published variables the one piece of storage that the runtime was told of. This comes after the checks,
+// which tell variables apart by their storage.
+void joinFrame(llvm::Function &function, const Variables &variables);
 
 } // namespace cordon

@@ -27,9 +27,14 @@ impl Language {
 /// information. It comes first, so that the user's own `-Rpass` wins.
 const BEFORE: [&str; 1] = ["-Rpass=^$"];
 /// Keys are made from columns and variables' names. Link-time optimisation would bypass the jumps to checked copies.
-/// `EXEMPTIONS` must not make a strict C89 build warn.
-const AFTER: [&str; 4] =
-    ["-gcolumn-info", "-fno-discard-value-names", "-fno-lto", "-Wno-variadic-macros"];
+/// `EXEMPTIONS` must not make a strict C89 build warn. The last makes clang mark variables' scopes even at `-O0`.
+const AFTER: [&str; 5] = [
+    "-gcolumn-info",
+    "-fno-discard-value-names",
+    "-fno-lto",
+    "-Wno-variadic-macros",
+    "-Xclang=-fsanitize-address-use-after-scope",
+];
 /// Clang drops these attributes unless AddressSanitizer is on. The pass needs to see them, since a function such as a
 /// stack scanner reads outside its objects on purpose.
 const EXEMPTIONS: [&str; 4] = [

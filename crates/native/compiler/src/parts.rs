@@ -38,8 +38,12 @@ const RUNTIME: Part = Part {
     folders: &["runtime/checks/", "runtime/live/", "runtime/contain/"],
     compile: "-O2 -fPIE -D_GNU_SOURCE -U_FORTIFY_SOURCE -ftls-model=local-exec -fno-omit-frame-pointer \
               -momit-leaf-frame-pointer -fno-builtin-malloc -fno-builtin-calloc",
-    link: "-r -nostdlib",
+    link: "-r -nostdlib -O2 -flto",
 };
+
+/// These are optimised as a whole, so that the allocator takes in the undo log's small functions. The rest of
+/// `contain/` depends on the frames that its source has.
+const JOINED: [&str; 2] = ["runtime/checks/", "runtime/contain/log.c"];
 
 const REPLAY: Part = Part {
     name: "libcordon-replay.so",
@@ -103,9 +107,11 @@ impl Part {
     /// Objects are cached too, so that a change to one file does not rebuild them all.
     fn object(&self, unit: Source, headers: &[Source]) -> Result<PathBuf, Error> {
         let sources = [headers, &[unit]].concat();
-        cache::get_or_build("unit.o", digest(&[self.compile], &sources), |scratch| {
+        let is_joined = JOINED.iter().any(|start| unit.0.starts_with(start));
+        let flags = format!("{} {}", self.compile, if is_joined { "-flto" } else { "" });
+        cache::get_or_build("unit.o", digest(&[&flags], &sources), |scratch| {
             write_out(&sources, scratch)?;
-            self.run(self.clang(scratch, self.compile).args([
+            self.run(self.clang(scratch, &flags).args([
                 "-Iruntime/include",
                 "-c",
                 unit.0,

@@ -11,7 +11,7 @@ uint8_t cordon_origin_roles[ORIGINS_MAX];
 uint64_t cordon_site_filter[SITE_FILTER_WORDS];
 static uint64_t next_filter[SITE_FILTER_WORDS];
 cordon_lock cordon_units_lock;
-static struct cordon_unit *units;
+struct cordon_unit *cordon_units;
 /* Origin 0 is that of blocks which unchecked code allocates. */
 static uint32_t origin_count = 1;
 /* Whether `cordon_arm` was last given any name. The program stays dormant if it has none of the keys. */
@@ -27,6 +27,7 @@ static unsigned needs_of(const struct cordon_unit *unit) {
         mode |= ARMED;
         if (roles & SITE_OF_BOUNDS && !(site->flags & CORDON_SITE_STATIC)) mode |= BOUNDS_EVERYTHING;
         if (roles & SITE_OF_FREED) mode |= HOLDS_EVERYTHING;
+        if (roles & SITE_OF_STALE) mode |= SCOPES_EVERYTHING;
     }
     for (uint32_t at = 0; at < unit->origin_count; at++) mode |= roles_of(unit->origins[at]) ? ARMED : 0;
     for (uint32_t at = 0; at < unit->global_count; at++) mode |= roles_of(unit->globals[at].key) ? ARMED : 0;
@@ -38,17 +39,18 @@ static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
     const struct cordon_site *site = unit->sites, *end = site + unit->site_count;
     for (uint32_t number = 0; number < unit->group_count; number++) {
         uint64_t mask = round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
-        bool records = mode & WATCHES_EVERYTHING;
+        bool watches = mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING);
         for (; site < end && site->group == number; site++) {
             if (LIKELY(!roles_of(site->key))) continue;
             if (site->bytes) mask = 0;
-            if (site->flags & CORDON_SITE_ESCAPES) records = true;
+            if (site->flags & CORDON_SITE_ESCAPES) watches = true;
             const struct cordon_site *first = site;
             while (first > unit->sites && first[-1].flags & CORDON_SITE_MERGED) first--;
             next_filter[filter_bit(first) / 64] |= 1UL << filter_bit(first) % 64;
             cordon_site_filter[filter_bit(first) / 64] |= 1UL << filter_bit(first) % 64;
         }
-        unit->address_masks[number] = mask | (records ? CORDON_RECORDS_SMALL_VARIABLES : 0);
+        if (watches || mode & BOUNDS_EVERYTHING) mask |= CORDON_RECORDS_VARIABLES;
+        unit->address_masks[number] = mask | (watches ? CORDON_FOLLOWS_SCOPES : 0);
     }
 }
 
@@ -81,14 +83,14 @@ static void enter_mode(unsigned mode) {
     if (!mode) cordon_undo_arming(false);
     if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
     memset(next_filter, 0, sizeof next_filter);
-    for (const struct cordon_unit *unit = units; unit; unit = unit->next) arm_unit(unit, mode);
+    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) arm_unit(unit, mode);
     for (size_t at = 0; at < SITE_FILTER_WORDS; at++) cordon_site_filter[at] = next_filter[at];
     cordon_mode = mode;
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
     if (older_blocks_need_marks) cordon_watch_older_blocks();
     older_blocks_need_marks = false;
     cordon_watch_variables();
-    for (const struct cordon_unit *unit = units; unit; unit = unit->next) *unit->armed = mode != 0;
+    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = mode != 0;
     if (mode) cordon_undo_arming(true);
 }
 
@@ -98,7 +100,7 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
     if (has_names || everything || cordon_mode) {
         cordon_names_replace(names, count);
         unsigned mode = everything ? ARMED | WATCHES_EVERYTHING : 0;
-        for (const struct cordon_unit *unit = units; unit && has_names; unit = unit->next) mode |= needs_of(unit);
+        for (const struct cordon_unit *unit = cordon_units; unit && has_names; unit = unit->next) mode |= needs_of(unit);
         enter_mode(mode);
     }
     unlock(&cordon_units_lock);
@@ -121,8 +123,8 @@ void cordon_unit_loaded(struct cordon_unit *unit) {
     cordon_globals_add(unit);
     lock(&cordon_units_lock);
     number_origins(unit);
-    unit->next = units;
-    units = unit;
+    unit->next = cordon_units;
+    cordon_units = unit;
     unsigned mode = cordon_mode | (has_names ? needs_of(unit) : 0);
     if (mode != cordon_mode) {
         enter_mode(mode);
@@ -137,7 +139,7 @@ void cordon_unit_loaded(struct cordon_unit *unit) {
 /* Each unit's last destructor calls this. */
 void cordon_unit_unloaded(struct cordon_unit *unit) {
     lock(&cordon_units_lock);
-    struct cordon_unit **link = &units;
+    struct cordon_unit **link = &cordon_units;
     while (*link && *link != unit) link = &(*link)->next;
     if (*link) *link = unit->next;
     unlock(&cordon_units_lock);

@@ -16,6 +16,8 @@
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base);
 void cordon_check_write(const struct cordon_site *site, const char *address, size_t bytes, const char *base);
 void cordon_check_string(const struct cordon_site *site, const char *text, size_t limit, const char *base);
+/* How many of `count` items fit in the buffer and its padding. */
+size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes);
 
 #pragma GCC visibility push(hidden)
 
@@ -24,7 +26,7 @@ struct object {
     const char *start;
     size_t bytes;
     uint64_t key;
-    enum block_state state; /* A variable is always BLOCK_LIVE, and no object is BLOCK_MARKED. */
+    enum block_state state; /* A variable is BLOCK_FREE outside its scope, and no object is BLOCK_MARKED. */
 };
 
 /* ---- start.c */
@@ -33,17 +35,20 @@ _Noreturn void cordon_give_up(const char *message);
 
 /* ---- threads.c */
 
-struct variable {
-    const char *start;
-    size_t bytes;
-    uint64_t key;
+/* One running function's variables. */
+struct variable_frame {
+    const char *storage; /* Null while the record is not in use. */
+    const struct cordon_variable *layout;
     const void *frame;
+    /* A bit for each of the first variables, which is set outside its scope. Or the size of a lone variable whose
+     * layout has none. */
+    uint64_t ended_or_bytes;
 };
-enum { THREAD_VARIABLES_MAX = 8192 };
+enum { THREAD_FRAMES_MAX = 8192 };
 struct variables {
     uint32_t count;
     uint32_t doubted; /* This many of the oldest are not to be relied on. */
-    struct variable list[THREAD_VARIABLES_MAX];
+    struct variable_frame list[THREAD_FRAMES_MAX];
 };
 extern __thread struct variables *cordon_variables;
 extern cordon_lock cordon_threads_lock;
@@ -51,6 +56,9 @@ extern cordon_lock cordon_threads_lock;
 /* Gives this thread its bins and its list of variables, unless it has them or is ending. */
 void cordon_thread_attach(void);
 void cordon_threads_start(void);
+/* Room for one check's own use, or null if the thread is ending. */
+enum { THREAD_SCRATCH_BYTES = 16384 };
+void *cordon_thread_scratch(void);
 /* Visits each thread's variables until `visit` returns true, and returns whether it did. */
 bool cordon_threads_visit(bool (*visit)(struct variables *, void *), void *context);
 
@@ -100,13 +108,15 @@ enum role {
     SITE_OF_BOUNDS = NAMED_FOR_BOUNDS << SITE_ROLES_SHIFT,
     SITE_OF_FREED = NAMED_FOR_FREED << SITE_ROLES_SHIFT,
     HELD_FOR_SITE = 64, /* Only for an origin: a site of a use after free has been given its blocks. */
+    SITE_OF_WILD = 128,
+    SITE_OF_STALE = 256,
 };
 
 struct name_table {
     uint64_t mask;
     struct name_entry {
         uint64_t key;
-        uint8_t roles, next_roles;
+        uint16_t roles, next_roles;
     } entries[];
 };
 extern struct name_table *cordon_names;
@@ -130,10 +140,12 @@ void cordon_names_replace(const struct cordon_fault *names, size_t count);
 enum mode {
     ARMED = 1,
     WATCHES_EVERYTHING = 2,
-    /* A named site may be given any object, so every pool block needs known bounds. */
+    /* A named site may be given any object, so every pool block and every variable needs known bounds. */
     BOUNDS_EVERYTHING = 4,
     /* A named site may be given any freed block, so each one spends a moment in quarantine. */
     HOLDS_EVERYTHING = 8,
+    /* A named site may be given any variable after its scope, so every scope is followed. */
+    SCOPES_EVERYTHING = 16,
 };
 extern volatile uint8_t cordon_mode;
 
@@ -150,6 +162,7 @@ static inline bool may_be_named(const struct cordon_site *site) {
 }
 
 extern cordon_lock cordon_units_lock;
+extern struct cordon_unit *cordon_units;
 
 enum { ORIGINS_MAX = 1 << (32 - CORDON_ORIGIN_SHIFT) };
 extern uint64_t cordon_origin_keys[ORIGINS_MAX];
@@ -187,6 +200,16 @@ extern cordon_lock cordon_pools_lock;
 
 /* Frees the stand-ins of the pool blocks that lay in this range. */
 void cordon_pools_release(const char *start, size_t bytes);
+
+/* ---- ledgers.c. A parent is the heap block that a pool carves up. */
+
+void cordon_ledger_add(struct slot parent, const char *block, size_t bytes, uint32_t origin, bool has_stand_in);
+/* Forgets the pieces. If a signature names one's origin in a use after free, it returns that origin. */
+uint32_t cordon_ledger_close(struct slot parent);
+/* Marks where the overrun of each watched piece would show. */
+void cordon_ledger_watch(struct slot parent);
+/* Whether an access that stops at `end` reaches beyond the piece that has `base`, which is in the heap. */
+bool cordon_ledger_overrun(const char *base, const char *end, struct object *overrun);
 
 /* ---- stack.c and globals.c */
 

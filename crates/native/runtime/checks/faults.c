@@ -49,7 +49,8 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
         cordon_raise_bounds(site, object, address, bytes, write, false);
         return;
     }
-    struct cordon_fault fault = {.kind = CORDON_FREED, .site = site->key, .object = object->key, .write = write};
+    uint8_t kind = in_heap(object->start) ? CORDON_FREED : CORDON_STALE;
+    struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     cordon_raise(fault, object->state == BLOCK_HELD && contains(object, address, bytes));
 }
 
@@ -78,6 +79,11 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         /* The bug's variants misuse whatever this site is given, so those origins are watched from now on. */
         uint8_t *origin = origin_roles(slot_origin(slot_at(address)));
         if (!(*origin & (NAMED_FOR_FREED | HELD_FOR_SITE))) *origin |= HELD_FOR_SITE;
+    }
+    if (inside && in_heap(address) && contains(&touched, base, 1) &&
+        cordon_ledger_overrun(base, address + judged, &meant) &&
+        (roles & SITE_OF_BOUNDS || roles_of(meant.key) & NAMED_FOR_BOUNDS)) {
+        cordon_raise_bounds(site, &meant, address, bytes, write, false);
     }
     if (inside && (!(roles & SITE_OF_BOUNDS) || contains(&touched, base, 0))) return;
 

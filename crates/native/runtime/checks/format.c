@@ -2,9 +2,12 @@
 #include <errno.h>
 #include <stdarg.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <time.h>
 
 #include "checks.h"
+#include "cordon_undo.h"
 
 /* Returns the width or precision at `*format`, and steps over it. */
 static long read_number(const char **format, va_list *arguments) {
@@ -47,6 +50,11 @@ static void check_strings(const struct cordon_site *site, const char *format, va
     }
 }
 
+static bool may_overrun(const char *to, size_t capacity) {
+    struct object object;
+    return cordon_find_object(to, &object) && capacity > (size_t)(object.start + object.bytes - to);
+}
+
 /* `to` is null if the text goes to a stream. */
 void cordon_check_vprintf(const struct cordon_site *site, const char *to, size_t capacity, const char *base,
                           const char *format, va_list arguments) {
@@ -57,11 +65,10 @@ void cordon_check_vprintf(const struct cordon_site *site, const char *to, size_t
     va_end(copy);
 
     /* Formatting twice is slow, so it is done only if the capacity is more than the buffer has. */
-    struct object object;
     if (!to || !capacity) return;
-    if (capacity <= PAGE_BYTES && !(roles_of(site->key) & NAMED_SITE) && shadow_allows(to, capacity)) return;
+    if (capacity <= PAGE_BYTES && !may_be_named(site) && shadow_allows(to, capacity)) return;
     size_t written = 1;
-    if (cordon_find_object(to, &object) && capacity > (size_t)(object.start + object.bytes - to)) {
+    if (may_overrun(to, capacity)) {
         int saved_errno = errno;
         va_copy(copy, arguments);
         int length = vsnprintf(NULL, 0, format, copy);
@@ -78,6 +85,20 @@ void cordon_check_printf(const struct cordon_site *site, const char *to, size_t 
     va_start(arguments, format);
     cordon_check_vprintf(site, to, capacity, base, format, arguments);
     va_end(arguments);
+}
+
+void cordon_check_strftime(const struct cordon_site *site, const char *to, size_t capacity, const char *format,
+                           const struct tm *time, const char *base) {
+    cordon_check_string(site, format, SIZE_MAX, format);
+    size_t written = capacity != 0;
+    char *trial = may_overrun(to, capacity) ? cordon_thread_scratch() : NULL;
+    if (trial) {
+        /* The C library may load the time zone, and keep it. */
+        cordon_undo_pause();
+        written += strftime(trial, smaller(capacity, THREAD_SCRATCH_BYTES), format, time);
+        cordon_undo_unpause();
+    }
+    cordon_check_write(site, to, written, base);
 }
 
 /* Returns the end of the conversion whose width starts at `format`, or NULL if it is one that we do not follow. */
@@ -122,4 +143,58 @@ void cordon_check_sscanf(const struct cordon_site *site, const char *text, const
     }
     va_end(arguments);
     errno = saved_errno;
+}
+
+/* A conversion that stores something. */
+struct conversion {
+    const char *start, *end; /* From its width, or where that would be. */
+    char letter;
+    char *to;
+};
+
+static bool next_conversion(struct conversion *found, va_list *arguments) {
+    for (const char *format = found->end; format && (format = strchr(format, '%'));) {
+        bool stores = format[1] != '*' && format[1] != '%';
+        found->start = format + 2 - stores;
+        format = found->end = format[1] == '%' ? format + 2 : end_of_conversion(found->start, &found->letter);
+        if (!format || !stores) continue;
+        found->to = va_arg(*arguments, char *);
+        return true;
+    }
+    return false;
+}
+
+static bool stores_text(const struct conversion *conversion) {
+    char after_width = conversion->start[strspn(conversion->start, "0123456789")];
+    return after_width == 's' || after_width == '[';
+}
+
+/* A stream cannot be scanned twice. So this returns a format whose widths keep each text to its buffer's padding. */
+const char *cordon_limit_scan(const char *format, ...) {
+    enum { WIDTH_DIGITS_MAX = 10 };
+    char *limited = cordon_thread_scratch(), *end = limited;
+    if (!limited || strlen(format) >= THREAD_SCRATCH_BYTES / WIDTH_DIGITS_MAX) return format;
+    va_list arguments;
+    va_start(arguments, format);
+    for (struct conversion each = {.end = format}; next_conversion(&each, &arguments);) {
+        if (!stores_text(&each)) continue;
+        char *after_width;
+        size_t width = smaller(strtoul(each.start, &after_width, 10) - 1, INT32_MAX - 1) + 1;
+        end = mempcpy(end, format, each.start - format);
+        end += sprintf(end, "%zu", cordon_limit_input(each.to, width + 1, 1) - 1 ?: 1);
+        format = after_width;
+    }
+    va_end(arguments);
+    strcpy(end, format);
+    return limited;
+}
+
+void cordon_check_scanned(const struct cordon_site *site, long count, const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    for (struct conversion each = {.end = format}; count > 0 && next_conversion(&each, &arguments);) {
+        if (stores_text(&each)) cordon_check_write(site, each.to, strlen(each.to) + 1, each.to);
+        count -= each.letter != 'n';
+    }
+    va_end(arguments);
 }

@@ -80,10 +80,14 @@ void cordon_check_strcasecmp(const struct cordon_site *site, const char *a, cons
     check_comparison(site, a, b, limit, a_base, b_base, true);
 }
 
+static size_t bytes_through(const char *start, size_t byte, size_t limit) {
+    const char *found = limit && (uintptr_t)start >= NULL_BYTES ? memchr(start, (int)byte, limit) : NULL;
+    return found ? (size_t)(found - start) + 1 : limit;
+}
+
 void cordon_check_memchr(const struct cordon_site *site, const char *start, size_t byte, size_t limit,
                          const char *base) {
-    const char *found = limit && (uintptr_t)start >= NULL_BYTES ? memchr(start, (int)byte, limit) : NULL;
-    cordon_check_read(site, start, found ? (size_t)(found - start) + 1 : limit, base);
+    cordon_check_read(site, start, bytes_through(start, byte, limit), base);
 }
 
 void cordon_check_strchr(const struct cordon_site *site, const char *text, size_t byte, const char *base) {
@@ -126,25 +130,27 @@ void cordon_check_vectors(const struct cordon_site *site, const struct iovec *ve
     if (count <= 0 || count > UIO_MAXIOV || !vectors) return;
     cordon_check_read(site, (const char *)vectors, count * sizeof *vectors, (const char *)vectors);
     for (long at = 0; at < count; at++) {
-        cordon_check_read(site, vectors[at].iov_base, vectors[at].iov_len, vectors[at].iov_base);
+        /* It has no base, because a program may join neighbouring pool blocks into one vector. */
+        cordon_check_read(site, vectors[at].iov_base, vectors[at].iov_len, NULL);
     }
 }
 
-/* Correct programs give `read` more capacity than the buffer has, if they know that less will come. So the call is
- * limited to the buffer and its padding, and what it did write is judged afterwards. */
-size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
-    struct object object;
-    if (!item_bytes || !cordon_find_object(buffer, &object)) return count;
-    size_t offset = (uintptr_t)buffer - (uintptr_t)object.start;
-    size_t padded = in_heap(buffer) ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
-    return offset < padded ? smaller(count, (padded - offset) / item_bytes ?: 1) : count;
+void cordon_check_message(const struct cordon_site *site, const struct msghdr *message) {
+    if (message) cordon_check_vectors(site, message->msg_iov, (long)message->msg_iovlen);
 }
 
-void cordon_check_input(const struct cordon_site *site, const char *buffer, long result, size_t limit,
-                        size_t item_bytes, const char *base) {
-    if (result > 0 && buffer) cordon_check_write(site, buffer, smaller(result, limit) * item_bytes, base);
+void cordon_check_strlcpy(const struct cordon_site *site, const char *to, const char *from, size_t capacity,
+                          const char *to_base, const char *from_base) {
+    cordon_check_write(site, to, smaller(checked_length(site, from, SIZE_MAX, from_base) + 1, capacity), to_base);
 }
 
-void cordon_check_line(const struct cordon_site *site, const char *line, const char *base) {
-    if (line) cordon_check_write(site, line, strlen(line) + 1, base);
+void cordon_check_strlcat(const struct cordon_site *site, const char *to, const char *from, size_t capacity,
+                          const char *to_base, const char *from_base) {
+    size_t kept = checked_length(site, to, capacity, to_base);
+    cordon_check_strlcpy(site, to + kept, from, capacity - kept, to_base, from_base);
+}
+
+void cordon_check_memccpy(const struct cordon_site *site, const char *to, const char *from, size_t byte, size_t limit,
+                          const char *to_base, const char *from_base) {
+    cordon_check_memcpy(site, to, from, bytes_through(from, byte, limit), to_base, from_base);
 }

@@ -38,6 +38,8 @@ void cordon_names_replace(const struct cordon_fault *names, size_t count) {
                                                       : 0;
         make_room(2);
         add_roles(name->site, NAMED_SITE | roles << SITE_ROLES_SHIFT);
+        if (name->kind == CORDON_WILD) add_roles(name->site, SITE_OF_WILD);
+        if (name->kind == CORDON_STALE) add_roles(name->site, SITE_OF_STALE);
         add_roles(name->object, NAMED_OBJECT | roles);
     }
     for (size_t at = 0; at <= cordon_names->mask; at++) {

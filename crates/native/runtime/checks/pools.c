@@ -1,5 +1,6 @@
-/* Blocks from the program's own pool allocators. They have no room for padding, so the caller gets a heap block in
- * place of each. That stand-in is freed when the pool frees the memory, or hands it out again. */
+/* Blocks from the program's own pool allocators. They have no room for padding, so while their bounds matter, the
+ * caller gets a heap block in place of each. That stand-in is freed when the pool frees the memory, or hands it out
+ * again. */
 #include <string.h>
 
 #include "checks.h"
@@ -40,18 +41,35 @@ static struct stand_in **remove_overlaps(uintptr_t page, const char *start, cons
 
 static void replace_range(const char *start, size_t bytes, struct stand_in *added);
 
-static void recycle_record(void *record) { recycle_slot(slot_at(record)); }
+static void recycle_records(void *list) {
+    for (struct stand_in *next, *each = list; each; each = next) {
+        next = each->next;
+        recycle_slot(slot_at(each));
+    }
+}
 
 /* A rewind undoes a removal with this, and an addition with the next. The allocator sees to the blocks. */
-static void put_back(void *record) {
-    struct stand_in *stand_in = record;
-    replace_range(stand_in->start, stand_in->end - stand_in->start, stand_in);
+static void put_back(void *list) {
+    for (struct stand_in *next, *each = list; each; each = next) {
+        next = each->next;
+        replace_range(each->start, each->end - each->start, each);
+    }
 }
 
 static void take_out(void *record) {
     struct stand_in *stand_in = record;
     stand_in->block = NULL;
     replace_range(stand_in->start, stand_in->end - stand_in->start, NULL);
+}
+
+static __attribute__((noinline)) void release_all(struct stand_in *removed) {
+    for (const struct stand_in *dead = removed; dead; dead = dead->next) {
+        /* The program may have passed the stand-in to `free` itself. */
+        enum block_state state = dead->block ? slot_state(slot_at(dead->block)) : BLOCK_FREE;
+        if (state == BLOCK_LIVE || state == BLOCK_MARKED) cordon_release(slot_at(dead->block));
+    }
+    cordon_undo_at_rewind(put_back, removed);
+    if (!cordon_undo_at_commit(recycle_records, removed, 0)) recycle_records(removed);
 }
 
 static void replace_range(const char *start, size_t bytes, struct stand_in *added) {
@@ -66,35 +84,14 @@ static void replace_range(const char *start, size_t bytes, struct stand_in *adde
         stand_in_count++;
     }
     unlock(&cordon_pools_lock);
-    while (removed) {
-        struct stand_in *dead = removed;
-        removed = dead->next;
-        /* The program may have passed the stand-in to `free` itself. */
-        enum block_state state = dead->block ? slot_state(slot_at(dead->block)) : BLOCK_FREE;
-        if (state == BLOCK_LIVE || state == BLOCK_MARKED) cordon_release(slot_at(dead->block));
-        cordon_undo_at_rewind(put_back, dead);
-        if (!cordon_undo_at_commit(recycle_record, dead, 0)) recycle_record(dead);
-    }
+    if (removed) release_all(removed);
 }
 
 void cordon_pools_release(const char *start, size_t bytes) {
     if (stand_in_count && bytes) replace_range(start, bytes, NULL);
 }
 
-/* A listed allocator returns this function's result in place of `block`. */
-void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
-    if (cordon_undo_enlargement(origin_key(origin)) == CORDON_UNDO_REFUSED) return NULL;
-    bool wanted = cordon_mode & (WATCHES_EVERYTHING | BOUNDS_EVERYTHING) || *origin_roles(origin);
-    if (!wanted || (uintptr_t)block < NULL_BYTES || !bytes || bytes > BLOCK_BYTES_MAX) return block;
-    if (in_heap(block)) {
-        struct slot parent = slot_at(block);
-        enum block_state state = parent.index ? slot_state(parent) : BLOCK_FREE;
-        if (state != BLOCK_LIVE && state != BLOCK_MARKED) return block;
-        /* The allocator passed this request on to `malloc`, perhaps rounded up and with a header. The program may
-         * well free such a block by its address, and it has bounds already. */
-        if (slot_origin(parent) == origin && block_bytes(parent) <= 2 * bytes + HEADER_BYTES_MAX) return block;
-        if (state == BLOCK_LIVE) set_state(parent, BLOCK_MARKED);
-    }
+static __attribute__((noinline)) void *stand_in_for(char *block, size_t bytes, uint32_t origin) {
     struct slot record = take_slot(PLAIN_REGIONS + class_for(sizeof(struct stand_in) - 1));
     if (!record.index) return block;
     size_t alignment = smaller((uintptr_t)block & -(uintptr_t)block, bytes % ALIGNMENT_MAX ? 16 : ALIGNMENT_MAX);
@@ -108,4 +105,30 @@ void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
     replace_range(block, bytes, stand_in);
     cordon_undo_at_rewind(take_out, stand_in);
     return copy;
+}
+
+/* Returns false if the block is to be left alone. */
+static inline __attribute__((always_inline)) bool note_block(const char *block, size_t bytes, uint32_t origin,
+                                                             bool has_stand_in) {
+    if (!bytes || bytes > BLOCK_BYTES_MAX) return false;
+    if (!in_heap(block)) return (uintptr_t)block >= NULL_BYTES;
+    struct slot parent = slot_at(block);
+    enum block_state state = parent.index ? slot_state(parent) : BLOCK_FREE;
+    if (state != BLOCK_LIVE && state != BLOCK_MARKED) return false;
+    /* The allocator passed this request on to `malloc`, perhaps rounded up and with a header. The program may well
+     * free such a block by its address, and it has bounds already. */
+    if (slot_origin(parent) == origin && block_bytes(parent) <= 2 * bytes + HEADER_BYTES_MAX) return false;
+    if (state == BLOCK_LIVE) set_state(parent, BLOCK_MARKED);
+    cordon_ledger_add(parent, block, bytes, origin, has_stand_in);
+    return true;
+}
+
+/* A listed allocator calls this while it is dormant. */
+FLAT void cordon_pool_piece(const char *block, size_t bytes, uint32_t origin) { note_block(block, bytes, origin, false); }
+
+/* Its checked copy returns this function's result in place of `block`. */
+FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
+    if (cordon_undo_enlargement(origin_key(origin)) == CORDON_UNDO_REFUSED) return NULL;
+    bool wanted = cordon_mode & (WATCHES_EVERYTHING | BOUNDS_EVERYTHING) || *origin_roles(origin);
+    return note_block(block, bytes, origin, wanted) && wanted ? stand_in_for(block, bytes, origin) : block;
 }

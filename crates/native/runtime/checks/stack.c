@@ -8,20 +8,42 @@
 
 static bool is_watched(uint64_t key) { return cordon_mode & WATCHES_EVERYTHING || roles_of(key); }
 
-static __attribute__((noinline)) void mark(const char *start, size_t bytes) {
-    cordon_shadow_mark(start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
-    cordon_shadow_mark_after(start + bytes, start + cordon_padded_bytes(bytes));
+static struct object object_of(const struct variable_frame *record, const struct cordon_variable *variable) {
+    struct object object = {record->storage + variable->offset, variable->bytes, variable->key, BLOCK_LIVE};
+    size_t number = variable - record->layout;
+    if (variable->bytes == CORDON_VARIABLE_SIZE) {
+        object.bytes = record->ended_or_bytes;
+    } else if (number < CORDON_SCOPES_MAX && record->ended_or_bytes >> number & 1) {
+        object.state = BLOCK_FREE;
+    }
+    return object;
 }
 
-static __attribute__((noinline)) void unmark(const char *start, size_t bytes) {
-    size_t whole = round_down(bytes, CORDON_GRANULE);
-    cordon_shadow_clear(start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
-    cordon_shadow_clear(start + whole, cordon_padded_bytes(bytes) - whole);
+/* The storage starts with padding, whose mark says that there are others to clear. */
+static __attribute__((noinline)) COLD_ENTRY void mark_watched(const struct variable_frame *record) {
+    for (const struct cordon_variable *variable = record->layout; variable->key; variable++) {
+        if (!is_watched(variable->key)) continue;
+        struct object object = object_of(record, variable);
+        cordon_shadow_mark(object.start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
+        cordon_shadow_mark_after(object.start + object.bytes, object.start + cordon_padded_bytes(object.bytes));
+        if (!*shadow_of(record->storage)) cordon_shadow_mark(record->storage, CORDON_GRANULE);
+    }
 }
 
-static inline void drop(struct variable *variable) {
-    if (UNLIKELY(variable->start && shadow_of(variable->start)[-1])) unmark(variable->start, variable->bytes);
-    variable->start = NULL;
+static __attribute__((noinline)) COLD_ENTRY void unmark(const struct variable_frame *record) {
+    cordon_shadow_clear(record->storage, CORDON_GRANULE);
+    for (const struct cordon_variable *variable = record->layout; variable->key; variable++) {
+        struct object object = object_of(record, variable);
+        if (!shadow_of(object.start)[-1]) continue;
+        size_t clear = object.state == BLOCK_LIVE ? round_down(object.bytes, CORDON_GRANULE) : 0;
+        cordon_shadow_clear(object.start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
+        cordon_shadow_clear(object.start + clear, cordon_padded_bytes(object.bytes) - clear);
+    }
+}
+
+static inline void drop(struct variable_frame *record) {
+    if (UNLIKELY(*shadow_of(record->storage)) && record->storage) unmark(record);
+    record->storage = NULL;
 }
 
 static inline void keep_only(struct variables *own, uint32_t kept) {
@@ -29,23 +51,46 @@ static inline void keep_only(struct variables *own, uint32_t kept) {
     if (own->doubted > kept) own->doubted = kept;
 }
 
-/* `frame` is the address of the function's return address. When the list is full, the variable goes unchecked. */
-void cordon_stack_add(const struct cordon_site *site, const char *start, size_t bytes, const void *frame) {
-    if (UNLIKELY(!cordon_variables)) cordon_thread_attach();
+static __attribute__((noinline)) COLD_ENTRY void attach(void) { cordon_thread_attach(); }
+
+/* `frame` is the address of the function's return address, and `mask` is its variables' address mask. When the list
+ * is full, the variables go unchecked. */
+COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const char *storage, size_t bytes,
+                                 const void *frame, uint64_t mask) {
+    if (UNLIKELY(!cordon_variables)) attach();
     struct variables *own = cordon_variables;
-    if (UNLIKELY(!own || own->count == THREAD_VARIABLES_MAX)) return;
+    if (UNLIKELY(!own || own->count == THREAD_FRAMES_MAX)) return;
     /* A signal handler may add and remove its own variables at any point. */
-    struct variable *variable = &own->list[own->count++];
+    struct variable_frame *record = &own->list[own->count++];
     __atomic_signal_fence(__ATOMIC_SEQ_CST);
-    variable->bytes = bytes;
-    variable->key = site->key;
-    variable->frame = frame;
-    __atomic_store_n(&variable->start, start, __ATOMIC_RELEASE);
-    if (UNLIKELY(cordon_mode & WATCHES_EVERYTHING || may_be_named(site)) && is_watched(site->key)) mark(start, bytes);
+    record->layout = layout;
+    record->frame = frame;
+    record->ended_or_bytes = bytes;
+    __atomic_store_n(&record->storage, storage, __ATOMIC_RELEASE);
+    if (UNLIKELY(mask & CORDON_FOLLOWS_SCOPES)) mark_watched(record);
+}
+
+static void switch_scope(struct variable_frame *record, unsigned number) {
+    record->ended_or_bytes ^= 1UL << number;
+    struct object object = object_of(record, record->layout + number);
+    if (!shadow_of(object.start)[-1]) return;
+    if (object.state != BLOCK_LIVE) return cordon_shadow_mark(object.start, object.bytes);
+    cordon_shadow_clear(object.start, object.bytes);
+    cordon_shadow_mark_after(object.start + object.bytes, object.start + object.bytes + 1);
+}
+
+/* Checked code calls this where the scope of a layout's variable starts or ends, if it follows scopes. */
+COLD_ENTRY void cordon_stack_scope(const char *storage, unsigned number, unsigned has_ended) {
+    struct variables *own = cordon_variables;
+    struct variable_frame *record = own ? own->list + own->count : NULL;
+    do {
+        if (!own || record-- == own->list) return;
+    } while (record->storage != storage);
+    if ((record->ended_or_bytes >> number & 1) != has_ended) switch_scope(record, number);
 }
 
 /* Later frames' records go too. They can remain only if the program switches between stacks. */
-void cordon_stack_leave(const void *frame) {
+COLD_ENTRY void cordon_stack_leave(const void *frame) {
     struct variables *own = cordon_variables;
     uint32_t kept = own ? own->count : 0;
     while (kept && own->list[kept - 1].frame != frame) kept--;
@@ -54,13 +99,23 @@ void cordon_stack_leave(const void *frame) {
     keep_only(own, kept);
 }
 
-/* Drops the variables that lie below the restored stack pointer. */
-void cordon_stack_restore(const char *stack_pointer) {
+/* Checked code calls this where the scope of an array of variable length ends. */
+void cordon_stack_shrink(const char *stack_pointer) {
     struct variables *own = cordon_variables;
     if (!own) return;
     uint32_t kept = own->count;
-    while (kept && own->list[kept - 1].start < stack_pointer) kept--;
+    while (kept && own->list[kept - 1].storage < stack_pointer) kept--;
     keep_only(own, kept);
+}
+
+/* The jump may lead back into a scope that has ended since. */
+void cordon_stack_restore(const char *stack_pointer) {
+    cordon_stack_shrink(stack_pointer);
+    for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++) {
+        struct variable_frame *record = &cordon_variables->list[at];
+        if (!record->storage || record->layout->bytes == CORDON_VARIABLE_SIZE) continue;
+        while (record->ended_or_bytes) switch_scope(record, __builtin_ctzl(record->ended_or_bytes));
+    }
 }
 
 /* Checked code calls this when it catches an exception, and when `setjmp` returns again. */
@@ -83,25 +138,24 @@ static void doubt(void) {
             if (at < own->doubted) drop(&own->list[at]);
             if (at >= own->doubted) own->list[at - own->doubted] = own->list[at];
         }
-        for (; own->count > good; own->count--) own->list[own->count - 1].start = NULL;
+        for (; own->count > good; own->count--) own->list[own->count - 1].storage = NULL;
     }
     own->doubted = own->count;
 }
 
 /* Copies a record whose thread may be changing it, and returns whether the copy is whole. */
-static bool read_record(const struct variable *record, struct object *copy) {
-    const char *start = __atomic_load_n(&record->start, __ATOMIC_ACQUIRE);
-    *copy = (struct object){start, record->bytes, record->key, BLOCK_LIVE};
+static bool read_record(const struct variable_frame *record, struct variable_frame *copy) {
+    const char *storage = __atomic_load_n(&record->storage, __ATOMIC_ACQUIRE);
+    *copy = (struct variable_frame){storage, record->layout, NULL, record->ended_or_bytes};
     __atomic_thread_fence(__ATOMIC_ACQUIRE);
-    return start && __atomic_load_n(&record->start, __ATOMIC_RELAXED) == start;
+    return storage && __atomic_load_n(&record->storage, __ATOMIC_RELAXED) == storage && record->layout == copy->layout;
 }
 
 static bool watch_list(struct variables *variables, void *unused) {
     (void)unused;
-    struct object variable;
+    struct variable_frame record;
     for (uint32_t at = 0; at < variables->count; at++) {
-        if (read_record(&variables->list[at], &variable) && is_watched(variable.key))
-            mark(variable.start, variable.bytes);
+        if (read_record(&variables->list[at], &record)) mark_watched(&record);
     }
     return false;
 }
@@ -123,13 +177,16 @@ struct search {
 
 static bool search_list(struct variables *variables, void *context) {
     const struct search *search = context;
-    struct object variable;
+    struct variable_frame record;
     for (uint32_t at = variables->count; at > variables->doubted; at--) {
-        if (!read_record(&variables->list[at - 1], &variable)) continue;
-        uintptr_t offset = (uintptr_t)search->address - (uintptr_t)variable.start + CORDON_PAD_BEFORE;
-        if (offset >= CORDON_PAD_BEFORE + cordon_padded_bytes(variable.bytes)) continue;
-        *search->found = variable;
-        return true;
+        if (!read_record(&variables->list[at - 1], &record) || search->address < record.storage) continue;
+        for (const struct cordon_variable *each = record.layout; each->key; each++) {
+            struct object variable = object_of(&record, each);
+            uintptr_t offset = (uintptr_t)search->address - (uintptr_t)variable.start + CORDON_PAD_BEFORE;
+            if (offset >= CORDON_PAD_BEFORE + cordon_padded_bytes(variable.bytes)) continue;
+            *search->found = variable;
+            return true;
+        }
     }
     return false;
 }

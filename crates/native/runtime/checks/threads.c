@@ -8,6 +8,7 @@ struct records {
     struct bin bins[REGION_COUNT];
     struct records *next, *next_spare;
     struct variables variables;
+    _Alignas(16) char scratch[THREAD_SCRATCH_BYTES];
 };
 
 __thread struct bin *cordon_bins;
@@ -46,6 +47,11 @@ void cordon_thread_attach(void) {
     cordon_bins = records->bins;
     cordon_variables = &records->variables;
     pthread_setspecific(detach_key, records);
+}
+
+void *cordon_thread_scratch(void) {
+    cordon_thread_attach();
+    return cordon_bins ? ((struct records *)cordon_bins)->scratch : NULL;
 }
 
 void cordon_threads_start(void) { has_key = pthread_key_create(&detach_key, detach) == 0; }

@@ -124,7 +124,9 @@ static void restore_marks(void *block) {
     struct slot slot = slot_at(block);
     if (in_watched_region(slot)) cordon_shadow_clear(block, block_bytes(slot));
     if (!in_watched_region(slot)) clear_marks(slot, 0);
-    if (slot_state(slot) == BLOCK_MARKED) mark_surroundings(slot);
+    if (slot_state(slot) != BLOCK_MARKED) return;
+    mark_surroundings(slot);
+    cordon_ledger_watch(slot);
 }
 
 /* A rewind puts back the tag, and then makes the shadow agree with it. */
@@ -216,6 +218,9 @@ void cordon_release(struct slot slot) {
     if (cordon_undo_open()) log_tag(slot, marks || slot_state(slot) == BLOCK_MARKED);
     if (slot_state(slot) == BLOCK_MARKED) {
         cordon_pools_release(start, block_bytes(slot));
+        uint32_t named_piece = cordon_ledger_close(slot);
+        if (named_piece && !marks) set_tag(slot, block_bytes(slot), named_piece, BLOCK_MARKED);
+        marks |= named_piece != 0;
         size_t end = usable_bytes(slot);
         if (!in_watched_region(slot) && *shadow_of(start + end)) clear_marks(slot, end);
     }
@@ -230,11 +235,12 @@ void cordon_release(struct slot slot) {
 
 void cordon_watch_older_blocks(void) {
     uint8_t everything = cordon_mode & WATCHES_EVERYTHING ? NAMED_FOR_BOUNDS : 0;
-    for (unsigned number = PLAIN_REGIONS; number < WATCHED_REGIONS; number++) {
+    for (unsigned number = PLAIN_REGIONS; number < ONE_WAY_REGIONS; number++) {
         struct region region = cordon_regions[number];
         for (uint32_t index = 1; index < region.used; index++) {
             uint32_t *tag = slot_tag((struct slot){&region, index}), seen = *tag;
-            if (LIKELY(!((*origin_roles(seen) | everything) & NAMED_FOR_BOUNDS))) continue;
+            if ((seen & STATE_MASK) == BLOCK_MARKED) cordon_ledger_watch((struct slot){&cordon_regions[number], index});
+            if (LIKELY(!((*origin_roles(seen) | everything) & NAMED_FOR_BOUNDS)) || number >= WATCHED_REGIONS) continue;
             if ((seen & STATE_MASK) != BLOCK_LIVE && (seen & STATE_MASK) != BLOCK_MARKED) continue;
             /* Another thread may be freeing the block. */
             uint32_t marked = (seen & ~STATE_MASK) | BLOCK_MARKED;

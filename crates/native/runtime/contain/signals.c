@@ -12,8 +12,34 @@ typedef void (*any_function)(void);
 
 static handler handlers[NSIG];
 
+static void on_signal(int number, siginfo_t *information, void *context);
+
+/* The checks must see a crash even if the program has no handler for it. */
+__attribute__((constructor(101))) static void watch_crashes(void) {
+    struct sigaction action;
+    if (NEXT(sigaction)(SIGSEGV, NULL, &action)) return;
+    if (action.sa_handler == SIG_DFL) {
+        handlers[SIGSEGV] = NULL;
+        action = (struct sigaction){.sa_sigaction = on_signal};
+    }
+    action.sa_flags |= SA_SIGINFO;
+    if (action.sa_sigaction == on_signal) NEXT(sigaction)(SIGSEGV, &action, NULL);
+}
+
+/* A faulting instruction runs again once the handler returns. */
+static void crash_by_default(bool is_sent) {
+    NEXT(signal)(SIGSEGV, SIG_DFL);
+    if (is_sent) (void)raise(SIGSEGV);
+}
+
 static void on_signal(int number, siginfo_t *information, void *context) {
     handler own = __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE);
+    if (number == SIGSEGV) {
+        bool is_sent = information->si_code <= 0;
+        watch_crashes(); /* SA_RESETHAND may have just removed this handler. */
+        cordon_check_crash(context, is_sent, !own);
+        if (!own) return crash_by_default(is_sent);
+    }
     cordon_undo_abandon();
     if (!cordon_contain_enabled) return own(number, information, context);
     cordon_undo_pause();
@@ -46,14 +72,17 @@ WRAPPER int sigaction(int number, const struct sigaction *action, struct sigacti
     }
     int result = NEXT(sigaction)(number, action ? &installed : NULL, previous);
     if (!result && previous) previous->sa_handler = reveal(previous->sa_handler, enclosed);
+    if (number == SIGSEGV && action) watch_crashes();
     return result;
 }
 
-#define WRAP_SIGNAL(name)                                                   \
-    WRAPPER sighandler_t name(int number, sighandler_t given) {             \
-        if (number <= 0 || number >= NSIG) return NEXT(name)(number, given); \
-        handler enclosed = handlers[number];                                \
-        return reveal(NEXT(name)(number, enclose(number, given)), enclosed); \
+#define WRAP_SIGNAL(name)                                                                  \
+    WRAPPER sighandler_t name(int number, sighandler_t given) {                            \
+        if (number <= 0 || number >= NSIG) return NEXT(name)(number, given);               \
+        handler enclosed = handlers[number];                                               \
+        sighandler_t previous = NEXT(name)(number, enclose(number, given));                \
+        if (number == SIGSEGV) watch_crashes();                                            \
+        return reveal(previous, enclosed);                                                 \
     }
 WRAP_SIGNAL(signal)
 WRAP_SIGNAL(__sysv_signal)

@@ -190,9 +190,6 @@ bool cordon_undo_is_private_since(const char *cursor);
 bool cordon_undo_would_destroy(const char *address);
 /* Undoes the whole log. It must run on another stack than the thread's own. */
 void cordon_undo_apply(void);
-/* Around a library's call whose own state need not be undone. */
-void cordon_undo_pause(void);
-void cordon_undo_unpause(void);
 
 /* ---- checkpoint.c */
 

@@ -25,6 +25,9 @@ static inline bool cordon_undo_open(void) { return cordon_undo_log.end != NULL; 
 
 /* Says whether every function of the program enters a clone that logs its stores. */
 void cordon_undo_arming(bool complete);
+/* Around a library's call whose own state need not be undone. */
+void cordon_undo_pause(void);
+void cordon_undo_unpause(void);
 /* Logs the present contents of these bytes, if the log is open. */
 void cordon_undo_save(const void *address, size_t size);
 /* Calls `action(argument)` if the thread is rewound to before this call. */

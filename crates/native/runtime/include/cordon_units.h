@@ -27,9 +27,29 @@ static inline uint64_t cordon_padded_bytes(uint64_t bytes) {
 /* The room for the values that a running function hands to its checked copy. */
 enum { CORDON_RESUME_BYTES = 4096 };
 
-/* Small stack variables are many, and seldom overrun. A function puts them on record only if their group's address
- * mask has this bit, which is too low to affect the shadow's address. */
-enum { CORDON_RECORDS_SMALL_VARIABLES = 1 };
+/* The address mask of a function's variables has these bits, which are too low to affect the shadow's address. */
+enum {
+    /* Without it, a function whose variables are all small puts none on record. */
+    CORDON_RECORDS_VARIABLES = 1,
+    /* The function says where its variables' scopes end. */
+    CORDON_FOLLOWS_SCOPES = 2,
+};
+
+/* A function's variables share one piece of its frame. Its layout lists them in order of address, and ends with a
+ * key of zero. A variable whose size is not constant has a layout to itself. */
+struct cordon_variable {
+    uint64_t key;
+    uint32_t offset, bytes;
+};
+#define CORDON_VARIABLE_SIZE UINT32_MAX
+/* Only this many of a layout's first variables have their scopes followed. */
+enum { CORDON_SCOPES_MAX = 64 };
+
+/* The place in the machine code where a checked access begins. Merged sites have a record each. */
+struct __attribute__((packed)) cordon_access {
+    int32_t distance; /* From this record. */
+    uint64_t key;
+};
 
 enum cordon_site_flag {
     CORDON_SITE_WRITES = 1,
@@ -70,6 +90,8 @@ struct cordon_unit {
     const struct cordon_global *globals;
     /* While this is nonzero, functions run their checked copies. The units of one ELF file share it. */
     volatile uint8_t *armed;
+    /* These are the whole ELF file's. */
+    const struct cordon_access *accesses_start, *accesses_end;
 };
 
 #endif

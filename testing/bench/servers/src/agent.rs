@@ -19,7 +19,8 @@ impl Agent {
 
     /// Returns once the sidecar has put the table in force.
     pub fn send(&mut self, table: &Table) -> Result<()> {
-        self.0.write_all(&link::frame(&ToSidecar::Table { table: table.clone(), chosen: false }))?;
+        self.0
+            .write_all(&link::frame(&ToSidecar::Table { table: table.clone(), chosen: false }))?;
         loop {
             if let ToAgent::Armed(armed) = link::parse(&self.read_frame()?)?
                 && armed.signatures as usize == table.certified.len()

@@ -27,7 +27,11 @@ impl Connection {
         Ok(Self { stream, requests: Vec::new(), replies: Vec::with_capacity(1 << 16) })
     }
 
-    async fn ask(&mut self, count: usize, mut next: impl FnMut(&mut Vec<u8>) -> Expected) -> Result<Duration> {
+    async fn ask(
+        &mut self,
+        count: usize,
+        mut next: impl FnMut(&mut Vec<u8>) -> Expected,
+    ) -> Result<Duration> {
         self.requests.clear();
         let expected = Vec::from_iter((0..count).map(|_| next(&mut self.requests)));
         let began = Instant::now();
@@ -98,7 +102,14 @@ impl Load {
     }
 
     /// Returns how long each batch of `pipeline` requests took.
-    pub fn run(&self, service: Service, port: u16, seed: u64, pipeline: usize, seconds: f64) -> Result<Vec<Duration>> {
+    pub fn run(
+        &self,
+        service: Service,
+        port: u16,
+        seed: u64,
+        pipeline: usize,
+        seconds: f64,
+    ) -> Result<Vec<Duration>> {
         let deadline = Instant::now() + Duration::try_from_secs_f64(seconds)?;
         let clients = Vec::from_iter((0..CLIENTS).map(|number| {
             self.runtime.spawn(async move {

@@ -88,7 +88,8 @@ impl Bench<'_> {
         if has_signatures && first == &dormant {
             server.arm(&armed)?;
         }
-        let proxy = (setup == Setup::Proxy).then(|| Proxy::start(cordon, &self.folder, self.service));
+        let proxy =
+            (setup == Setup::Proxy).then(|| Proxy::start(cordon, &self.folder, self.service));
         let proxy = proxy.transpose()?;
         let port = if proxy.is_some() { proxy::PORT } else { self.service.port() };
         let pids = Vec::from_iter(proxy.iter().flat_map(Proxy::pids).chain([server.pid()]));
@@ -121,7 +122,8 @@ impl Bench<'_> {
         let baseline = &self.samples[&self.options.setups[0]];
         for (setup, samples) in &self.samples {
             let median = |of: fn(&Sample) -> f64| quantile(samples.iter().map(of), 0.5);
-            let shares = samples.iter().zip(baseline).map(|(it, base)| it.per_second / base.per_second);
+            let shares =
+                samples.iter().zip(baseline).map(|(it, base)| it.per_second / base.per_second);
             let [share, least, most] = [0.5, 0.0, 1.0].map(|at| quantile(shares.clone(), at));
             writeln!(
                 table,
@@ -134,7 +136,8 @@ impl Bench<'_> {
             )?;
         }
         let [arming, worst] = [0.5, 1.0].map(|at| quantile(self.arming_ms.clone(), at));
-        let replays = self.replayer.time_benign_replays()?.into_iter().map(milliseconds);
+        let replays =
+            self.replayer.time_benign_replays(self.options.rounds)?.into_iter().map(milliseconds);
         let [replay, p99] = [0.5, 0.99].map(|at| quantile(replays.clone(), at));
         write!(table, "arming {arming:.1} ms, worst {worst:.1}; ")?;
         Ok(writeln!(table, "warm replay {replay:.1} ms, p99 {p99:.1}")?)

@@ -66,7 +66,15 @@ impl Proxy {
         ensure!(blocks, "the fleet confirmed no bug");
 
         let mut proxy = Command::new(cordon);
-        proxy.args(["proxy", name, "--fail=open", "--api", api, "--request", service.request_kind()]);
+        proxy.args([
+            "proxy",
+            name,
+            "--fail=open",
+            "--api",
+            api,
+            "--request",
+            service.request_kind(),
+        ]);
         proxy.arg(format!("--listen=127.0.0.1:{PORT}"));
         proxy.arg(format!("--upstream=127.0.0.1:{}", service.port()));
         let mut process = Process(proxy.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?);

@@ -65,7 +65,10 @@ impl Server {
         table: &Table,
     ) -> Result<Self> {
         let connect = || TcpStream::connect(("127.0.0.1", service.port()));
-        drop(std::net::TcpListener::bind(("127.0.0.1", service.port())).context("the port is taken")?);
+        drop(
+            std::net::TcpListener::bind(("127.0.0.1", service.port()))
+                .context("the port is taken")?,
+        );
         let program = folder.join(match setup {
             Setup::Plain | Setup::Proxy => "plain",
             Setup::Asan => "asan",
@@ -108,12 +111,15 @@ pub fn cpu_us(pid: u32) -> Result<f64> {
         let fields = fs::read_to_string(thread.path().join("schedstat")).ok()?;
         fields.split(' ').next()?.parse::<f64>().ok()
     };
-    Ok(fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(of_thread).sum::<f64>() / 1e3)
+    Ok(fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(of_thread).sum::<f64>()
+        / 1e3)
 }
 
 /// The most that a process has had resident, and its page tables.
 pub fn peak_memory_mb(pid: u32) -> Result<f64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let lines = status.lines().filter(|line| line.starts_with("VmHWM") || line.starts_with("VmPTE"));
-    Ok(lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<f64>().ok()).sum::<f64>() / 1024.0)
+    let lines =
+        status.lines().filter(|line| line.starts_with("VmHWM") || line.starts_with("VmPTE"));
+    Ok(lines.filter_map(|line| line.split_whitespace().nth(1)?.parse::<f64>().ok()).sum::<f64>()
+        / 1024.0)
 }

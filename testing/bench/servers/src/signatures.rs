@@ -23,7 +23,7 @@ use crate::traffic::Service;
 const SIGNATURES: usize = 32;
 const HOT_SIGNATURES: usize = 4;
 const REPLAY_BUDGET: Duration = Duration::from_secs(1);
-const TIMED_REPLAYS: usize = 500;
+const TIMED_REPLAYS_EACH_ROUND: usize = 100;
 /// The snapshot forks its next process in this pause, as it does between a member's replays.
 const REPLAY_GAP: Duration = Duration::from_millis(10);
 
@@ -45,7 +45,7 @@ impl Replayer {
         let built = cordon_replay::build(&folder.join("protected"))?;
         let bundle = Arc::new(Bundle::open(built.bundle.into())?);
         let all = allocations(&bundle, folder, service)?;
-        let is_hot = |site: &Site| service.hot_functions().contains(&&*site.function);
+        let is_hot = |site: Site| service.hot_functions().contains(&&*site.function);
         let hot = all.iter().filter(|(_, object)| bundle.sites().get(*object).is_some_and(is_hot));
         let hot = Vec::from_iter(hot.copied());
         ensure!(hot.len() >= HOT_SIGNATURES, "the program lacks its hot functions");
@@ -80,7 +80,7 @@ impl Replayer {
         Table { certified, tolerated, ..Table::default() }
     }
 
-    pub fn time_benign_replays(&self) -> Result<Vec<Duration>> {
+    pub fn time_benign_replays(&self, rounds: u64) -> Result<Vec<Duration>> {
         let cache = tempfile::tempdir()?;
         let sandbox = Sandbox::new(self.bundle.clone(), cache.path());
         sandbox.start()?;
@@ -93,24 +93,30 @@ impl Replayer {
             ensure!(verdict == Verdict::Clean, "{file:?} gave {verdict:?}");
             Ok(began.elapsed())
         };
-        files.iter().cycle().take(TIMED_REPLAYS).map(time).collect()
+        files.iter().cycle().take(TIMED_REPLAYS_EACH_ROUND * rounds as usize).map(time).collect()
     }
 }
 
 /// The compiler lists every call that may allocate, and `build` lists the lines that plainly do.
-fn allocations(bundle: &Bundle, folder: &Path, service: Service) -> Result<Vec<(SiteKey, SiteKey)>> {
+fn allocations(
+    bundle: &Bundle,
+    folder: &Path,
+    service: Service,
+) -> Result<Vec<(SiteKey, SiteKey)>> {
     let program = fs::read(folder.join(service.protected_program()))?;
     let elf = object::File::parse(&*program)?;
-    let keys = elf.section_by_name("cordon_origins").context("the program has no origins")?.data()?;
+    let keys =
+        elf.section_by_name("cordon_origins").context("the program has no origins")?.data()?;
     let origins = BTreeSet::from_iter(keys.as_chunks().0.iter().copied().map(u64::from_le_bytes));
     let lines = fs::read_to_string(folder.join("allocations"))?;
     let lines = BTreeSet::from_iter(lines.lines());
     let places = bundle.sites().iter().filter(|(_, site)| site.variable.is_none());
-    let (calls, accesses): (Vec<_>, Vec<_>) = places.partition(|(key, _)| origins.contains(&key.get()));
-    let with_access = |&(object, call): &(SiteKey, &Site)| {
+    let (calls, accesses): (Vec<_>, Vec<_>) =
+        places.partition(|(key, _)| origins.contains(&key.get()));
+    let with_access = |(object, call): &(SiteKey, Site)| {
         let follows = |site: &Site| site.line > call.line && site.function == call.function;
         let later = accesses.iter().filter(|(_, site)| follows(site));
-        Some((later.min_by_key(|(_, site)| site.line)?.0, object))
+        Some((later.min_by_key(|(_, site)| site.line)?.0, *object))
     };
     let allocates = |call: &Site| lines.contains(&*format!("{}:{}", call.file, call.line));
     Ok(calls.iter().filter(|(_, call)| allocates(call)).filter_map(with_access).collect())

@@ -94,6 +94,14 @@ fn the_same_source_gives_the_same_program_in_any_folder() {
 }
 
 #[test]
+fn a_configure_script_finds_that_it_needs_openssl() {
+    let folder = Folder::new();
+    folder.write("conftest.c", "char SSL_read(void); int main(void) { return SSL_read(); }");
+    assert!(!folder.compiler("conftest.c").unwrap().output().unwrap().status.success());
+    folder.compile("conftest.c -Wl,--as-needed -lssl");
+}
+
+#[test]
 fn what_cannot_work_is_refused() {
     let folder = Folder::new();
     assert!(matches!(folder.compiler("-static probe.c"), Err(Error::Static)));

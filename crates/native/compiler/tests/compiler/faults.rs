@@ -81,22 +81,16 @@ fn working_programs_never_fault() {
 #[test]
 fn a_signature_covers_its_variants() {
     let program = Program::build("-O2 variants.c allocators.c");
-    for first in ["overrun", "dangling"] {
+    for first in ["overrun", "dangling", "pool_overrun", "pool_dangling"] {
         let signature = program.name_of(first);
         for case in program.cases().iter().filter(|case| case.starts_with(first)) {
             let fault = program.run(case, Armed::For(signature));
             assert!(fault.is_some_and(|fault| signature.covers(fault.name)), "{case}: {fault:?}");
         }
-        assert_eq!(program.run("survivors", Armed::For(signature)), None);
+        for case in ["survivors", "grown_in_place"] {
+            assert_eq!(program.run(case, Armed::For(signature)), None, "{case}");
+        }
     }
-}
-
-#[test]
-fn a_small_variable_is_watched_once_it_is_named() {
-    let program = Program::build("-O2 variants.c allocators.c");
-    let name = program.name_of("small_variable");
-    let by_object = Armed::For(BugName { site: absent_key(), ..name });
-    assert_eq!(program.run("small_variable", by_object).unwrap().name, name);
 }
 
 #[test]

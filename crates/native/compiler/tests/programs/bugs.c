@@ -1,13 +1,18 @@
 /* One planted bug to a case. The comment before each gives its class, its site's function, and its object, which is
  * a variable or the function that allocated it. A dot stands for the case itself, and a dash for no object. */
 // NOLINTBEGIN
+#define _GNU_SOURCE
 #include <pthread.h>
 #include <setjmp.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
+#include <time.h>
 #include <unistd.h>
+#include <wchar.h>
 
 #include "allocators.h"
 #include "probe.h"
@@ -152,6 +157,35 @@ CASE(in_read) {
 CASE(in_fgets) { opaque(fgets(opaque(malloc(8)), number(40), fmemopen(opaque(long_text), 40, "r"))); }
 /* Bounds . . */
 CASE(in_writev) { number(writev(-1, &(struct iovec){calloc(1, 8), 64}, 1)); }
+static int filled_socket(void) {
+    int ends[2];
+    static const char request[4000];
+    EXPECT(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0 && write(ends[1], request, sizeof request) > 0);
+    return ends[0];
+}
+/* Bounds . request */
+CASE(in_readv) {
+    char head[4], request[16];
+    struct iovec parts[] = {{head, 4}, {request, 4000}};
+    number(readv(filled_socket(), parts, 2));
+}
+/* Bounds . . */
+CASE(in_recvmsg) {
+    struct msghdr message = {.msg_iov = &(struct iovec){malloc(8), 4000}, .msg_iovlen = 1};
+    number(recvmsg(filled_socket(), &message, 0));
+}
+CASE(in_recvmmsg) {
+    struct mmsghdr message = {{.msg_iov = &(struct iovec){malloc(8), 4000}, .msg_iovlen = 1}};
+    number(recvmmsg(filled_socket(), &message, 1, 0, NULL));
+}
+CASE(in_fscanf) {
+    int first;
+    number(fscanf(fmemopen(opaque(long_text), 40, "r"), "%2d%*c%[0-9]", &first, (char *)opaque(malloc(8))));
+}
+CASE(in_strftime) { number(strftime(opaque(malloc(8)), number(64), "%F %T", &(struct tm){0})); }
+CASE(in_wcscpy) { opaque(wcscpy(opaque(malloc(8)), opaque(L"ab"))); }
+CASE(in_mbstowcs) { number(mbstowcs(opaque(malloc(8)), long_text, number(8))); }
+CASE(in_memccpy) { opaque(memccpy(opaque(malloc(8)), opaque(long_text), '9', number(40))); }
 /* Overlap . . */
 CASE(overlapping_copy) {
     char *block = opaque(calloc(1, 32));
@@ -181,6 +215,44 @@ CASE(double_free) {
 CASE(free_of_the_middle) { free(opaque((char *)malloc(40) + 8)); }
 /* Wild poke - */
 CASE(null_pointer) { poke(opaque(NULL), 8); }
+CASE(unmapped_address) { poke(opaque((char *)(1L << 30)), 0); }
+static void complain(int number) {
+    signal(number, SIG_DFL);
+    raise(number);
+}
+CASE(unmapped_address_with_a_crash_handler) {
+    signal(SIGSEGV, complain);
+    poke(opaque((char *)(1L << 30)), 0);
+}
+/* Wild peek - */
+CASE(text_as_a_pointer) { peek(opaque((char *)0x4141414141414141), 0); }
+/* Wild . - */
+CASE(unmapped_string) { number(strlen(opaque((char *)(1L << 30)))); }
+CASE(unmapped_function) { number(((long (*)(void))opaque((char *)(1L << 30)))()); }
+CASE(unmapped_copy) { opaque(memcpy(opaque(global_table), opaque((char *)(1L << 30)), number(20))); }
+/* Stale poke name */
+CASE(variable_out_of_scope) {
+    char *kept;
+    {
+        char name[32];
+        kept = opaque(name);
+    }
+    poke(kept, 0);
+}
+/* Stale . count */
+CASE(variable_out_of_scope_in_place) {
+    volatile int *kept;
+    {
+        int count;
+        opaque((int *)(kept = &count));
+    }
+    *kept = 1;
+}
+/* Bounds poke count */
+CASE(small_variable) {
+    int count;
+    poke((char *)&count, 4);
+}
 /* Division . - */
 CASE(division_by_zero) { number(number(1) / number(0)); }
 

@@ -8,6 +8,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <ucontext.h>
 #include <unistd.h>
@@ -163,6 +164,29 @@ static void on_signal(int unused) { use_stack(); }
 CASE(signal_handler) {
     signal(SIGUSR1, on_signal);
     raise(SIGUSR1);
+}
+
+static sigjmp_buf probing;
+static void give_up_probe(int unused) { siglongjmp(probing, 1); }
+CASE(probing_for_a_mapping) {
+    EXPECT(signal(SIGSEGV, give_up_probe) == SIG_DFL);
+    if (!sigsetjmp(probing, 1)) last(opaque((char *)(1L << 30)));
+}
+CASE(scopes_in_a_loop) {
+    for (long turn = 0; turn < number(6); turn++) {
+        if (turn % 3 == 1) continue;
+        char name[13];
+        last((char *)memset(opaque(name), 0, number(13)) + 13);
+    }
+    use_stack();
+}
+CASE(generous_readv_and_fscanf) {
+    int ends[2];
+    char *word = block(8), other[8];
+    const struct iovec parts[] = {{other, 2}, {word, 800}, {other, 800}};
+    EXPECT(pipe(ends) == 0 && write(ends[1], "12345678", 8) == 8 && readv(ends[0], parts, 3) == 8 && word[5] == '8');
+    EXPECT(fscanf(fmemopen(opaque("5% one three"), 12, "r"), "%d%% %s %2s", ends, word, other) == 3);
+    EXPECT(ends[0] == 5 && !strcmp(word, "one") && !strcmp(other, "th"));
 }
 
 CASE(pool_used_again) {

@@ -1,20 +1,15 @@
 /* Faults that AddressSanitizer reports, and the checks miss. */
 // NOLINTBEGIN
-#include <sys/uio.h>
-#include <unistd.h>
-
 #include "allocators.h"
 #include "probe.h"
 
 APART static void poke(char *bytes, long at) { ((volatile char *)bytes)[at] = 1; }
 
-CASE(null_pointer) { poke(opaque(NULL), 0); }
-CASE(unmapped_address) { poke(opaque((char *)(1L << 30)), 0); }
-
-CASE(variable_overrun) {
+APART static char *finished_call(void) {
     char name[32];
-    poke(name, 32);
+    return opaque(name);
 }
+CASE(variable_of_a_finished_call) { poke(finished_call(), 0); }
 CASE(variable_out_of_scope) {
     char *kept;
     {
@@ -33,12 +28,4 @@ static void overrun_pool_block(bool is_older) {
 }
 LATE_CASE(newer_pool_block) { overrun_pool_block(false); }
 LATE_CASE(older_pool_block) { overrun_pool_block(true); }
-
-static int filled_pipe(void) {
-    int ends[2];
-    EXPECT(pipe(ends) == 0 && write(ends[1], "0123456789", 10) == 10);
-    return ends[0];
-}
-CASE(overrun_in_read) { number(read(filled_pipe(), opaque(malloc(8)), 10)); }
-CASE(overrun_in_readv) { number(readv(filled_pipe(), &(struct iovec){malloc(8), 10}, 1)); }
 // NOLINTEND

@@ -25,7 +25,38 @@ CASE(overrun_of_a_pool_block) {
     opaque(pool_alloc(&pool, 8));
     poke(first, 8);
 }
-CASE(small_variable) {
+static char *older_pool_block(void) {
+    struct pool pool = {malloc(256), 0};
+    char *first = pool_alloc(&pool, 8);
+    opaque(pool_alloc(&pool, 8));
+    probe_arm();
+    return first;
+}
+LATE_CASE(overrun_of_an_older_pool_block) { poke(older_pool_block(), 8); }
+CASE(pool_overrun) { poke(older_pool_block(), 8); }
+LATE_CASE(pool_overrun_of_an_older_block_at_another_site) { memset(older_pool_block(), 0, number(9)); }
+static char *dangling_piece(void) {
+    struct pool pool = {malloc(256), 0};
+    char *block = pool_alloc(&pool, 8);
+    probe_arm();
+    free(pool.start);
+    return block;
+}
+CASE(pool_dangling) { peek(dangling_piece(), 0); }
+LATE_CASE(pool_dangling_older_block_at_another_site) { poke(dangling_piece(), 0); }
+/* The latest block grows in place, over blocks that the pool handed out before it was reset. */
+LATE_CASE(grown_in_place) {
+    struct pool pool = {malloc(256), 0};
+    for (int turn = 0; turn < 4; turn++) opaque(pool_alloc(&pool, 8));
+    pool.used = 0;
+    char *array = pool_alloc(&pool, 8);
+    pool.used += 24;
+    probe_arm();
+    opaque(pool_alloc(&pool, 8));
+    poke(array, 31);
+    poke(opaque(array + 8), 23);
+}
+CASE(overrun_of_a_small_variable) {
     int count;
     poke((char *)&count, 4);
 }

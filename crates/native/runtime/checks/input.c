@@ -1,0 +1,74 @@
+/* The checks around calls that fill a buffer with as much as there is.
+ *
+ * Correct programs give `read` more capacity than the buffer has, if they know that less will come. So the call is
+ * limited to the buffer and its padding, and what it did write is judged afterwards. */
+#include <string.h>
+#include <sys/uio.h>
+
+#include "checks.h"
+
+size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
+    struct object object;
+    if (!item_bytes || !cordon_find_object(buffer, &object)) return count;
+    size_t offset = (uintptr_t)buffer - (uintptr_t)object.start;
+    size_t padded = in_heap(buffer) ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
+    return offset < padded ? smaller(count, (padded - offset) / item_bytes ?: 1) : count;
+}
+
+void cordon_check_input(const struct cordon_site *site, const char *buffer, long result, size_t limit,
+                        size_t item_bytes, const char *base) {
+    if (result > 0 && buffer) cordon_check_write(site, buffer, smaller(result, limit) * item_bytes, base);
+}
+
+void cordon_check_counted(const struct cordon_site *site, const char *buffer, long result, const size_t *count,
+                          const char *base) {
+    if (result > 0) cordon_check_write(site, buffer, *count, base);
+}
+
+void cordon_check_line(const struct cordon_site *site, const char *line, const char *base) {
+    if (line) cordon_check_write(site, line, strlen(line) + 1, base);
+}
+
+/* Returns `vectors`, or a copy that ends with the first one that had to be limited. */
+struct iovec *cordon_limit_vectors(struct iovec *vectors, long count) {
+    for (long at = 0; vectors && count <= UIO_MAXIOV && at < count; at++) {
+        size_t limit = cordon_limit_input(vectors[at].iov_base, vectors[at].iov_len, 1);
+        struct iovec *copy = limit < vectors[at].iov_len ? cordon_thread_scratch() : NULL;
+        if (!copy) continue;
+        _Static_assert(UIO_MAXIOV * sizeof *copy <= THREAD_SCRATCH_BYTES, "the copy may not fit");
+        memset(copy, 0, count * sizeof *copy);
+        memcpy(copy, vectors, at * sizeof *copy);
+        copy[at] = (struct iovec){vectors[at].iov_base, limit};
+        return copy;
+    }
+    return vectors;
+}
+
+void cordon_check_scattered(const struct cordon_site *site, const struct iovec *vectors, long count, long result) {
+    for (long at = 0; at < count && result > 0; at++) {
+        size_t bytes = smaller(result, vectors[at].iov_len);
+        cordon_check_write(site, vectors[at].iov_base, bytes, NULL);
+        result -= (long)bytes;
+    }
+}
+
+/* Returns the message's own vectors, which `cordon_check_received` puts back. */
+struct iovec *cordon_limit_message(struct msghdr *message) {
+    struct iovec *own = message ? message->msg_iov : NULL;
+    if (own) message->msg_iov = cordon_limit_vectors(own, (long)message->msg_iovlen);
+    return own;
+}
+
+void cordon_check_received(const struct cordon_site *site, struct msghdr *message, struct iovec *own, long result) {
+    if (!own) return;
+    message->msg_iov = own;
+    cordon_check_scattered(site, own, (long)message->msg_iovlen, result);
+}
+
+/* Only the first message is limited, since an armed program mostly gets them one at a time. */
+void cordon_check_batch(const struct cordon_site *site, struct mmsghdr *batch, struct iovec *own, long result) {
+    if (own) batch->msg_hdr.msg_iov = own;
+    for (; result > 0; result--, batch++) {
+        cordon_check_received(site, &batch->msg_hdr, batch->msg_hdr.msg_iov, batch->msg_len);
+    }
+}
