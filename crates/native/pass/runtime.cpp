@@ -114,9 +114,10 @@ Constant *Unit::addLayout(ArrayRef<cordon_variable> variables) {
     return table(bytesOf(module.getContext(), variables), true);
 }
 
-void Unit::addGlobal(Constant *start, uint64_t bytes, uint64_t key) {
+void Unit::addGlobal(Constant *start, uint64_t bytes, uint64_t paddedBytes, uint64_t key) {
     IRBuilder<> builder(module.getContext());
-    globals.push_back(ConstantStruct::getAnon({start, builder.getInt64(bytes), builder.getInt64(key)}));
+    globals.push_back(ConstantStruct::getAnon(
+        {start, builder.getInt64(bytes), builder.getInt64(paddedBytes), builder.getInt64(key)}));
 }
 
 GlobalVariable *Unit::table(Constant *value, bool isConstant, GlobalVariable *placeholder) {

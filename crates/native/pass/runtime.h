@@ -59,7 +59,7 @@ public:
     llvm::Constant *addressMask() const;
     llvm::Constant *addSite(uint64_t key, uint64_t bytes, unsigned flags);
     llvm::Constant *addLayout(llvm::ArrayRef<cordon_variable> variables);
-    void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t key);
+    void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t paddedBytes, uint64_t key);
     void emit(llvm::ArrayRef<uint64_t> origins);
 
 private:

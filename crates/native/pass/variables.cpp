@@ -42,9 +42,9 @@ bool hasKnownSize(const GlobalVariable &global) {
            !global.getName().starts_with("llvm.") && !global.getName().starts_with("cordon.");
 }
 
-GlobalVariable *withPadding(GlobalVariable &global, uint64_t bytes) {
+GlobalVariable *withPadding(GlobalVariable &global, uint64_t paddingBytes) {
     Module &module = *global.getParent();
-    Type *padding = ArrayType::get(Type::getInt8Ty(module.getContext()), cordon_padded_bytes(bytes) - bytes);
+    Type *padding = ArrayType::get(Type::getInt8Ty(module.getContext()), paddingBytes);
     Constant *value =
         ConstantStruct::getAnon({global.getInitializer(), Constant::getNullValue(padding)}, /*Packed=*/true);
     auto *padded =
@@ -58,6 +58,13 @@ GlobalVariable *withPadding(GlobalVariable &global, uint64_t bytes) {
     global.replaceAllUsesWith(padded);
     global.eraseFromParent();
     return padded;
+}
+
+// A harness can spare the memory to keep any index of one byte from reaching the next variable.
+uint64_t spaceAfter(const GlobalVariable &global) {
+    auto *table = dyn_cast<ArrayType>(global.getValueType());
+    if (!table || global.hasPrivateLinkage() || !getenv("CORDON_HARNESS")) return 0;
+    return 256 * std::min<uint64_t>(global.getDataLayout().getTypeAllocSize(table->getElementType()), 16);
 }
 
 uint64_t paddingBefore(const AllocaInst &variable) { return alignTo(CORDON_PAD_BEFORE, variable.getAlign()); }
@@ -260,11 +267,12 @@ Variables padGlobals(Module &module, Sites &sites, Unit &unit) {
         variable.isPublished = reach != Reach::FixedOffsets;
         variable.escapes = reach == Reach::Elsewhere;
         if (variable.isPublished) {
-            global = withPadding(*global, variable.bytes);
+            const uint64_t paddedBytes = cordon_padded_bytes(variable.bytes) + spaceAfter(*global);
+            global = withPadding(*global, paddedBytes - variable.bytes);
             // The record must describe this copy, even if another ELF file's definition takes its place.
             Constant *own = global;
             if (!global->isDSOLocal()) own = GlobalAlias::create(GlobalValue::PrivateLinkage, "cordon.own", global);
-            unit.addGlobal(own, variable.bytes, sites.publish(variable.site));
+            unit.addGlobal(own, variable.bytes, paddedBytes, sites.publish(variable.site));
         }
         if (global->isDSOLocal()) variables[global] = std::move(variable);
     }

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 use std::ops::Deref;
 
-use cordon_native::{BugName, Fault as NativeFault, Tolerated, Verdict};
-use cordon_replay::{Called, FIXED_DATE, Request, evidence};
+use cordon_native::{Abstention, BugName, Fault as NativeFault, Tolerated, Verdict};
+use cordon_replay::{Called, FIXED_DATE, Mode, Request, evidence};
 
 use crate::limits::REQUEST_BYTES_MAX;
 use crate::program::{fits, present};
@@ -65,9 +65,10 @@ impl Harness {
 
     pub fn finds(&self, input: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
         self.check_size(input)?;
-        let called = self.replay(input, role)?;
+        let called = self.seek(input, role, |name| name.id() == bug)?;
         let found = faults(&called.verdict, false).any(|fault| fault.name.id() == bug);
-        match called.unfinished.filter(|_| !found) {
+        let doubt = called.unfinished.or(called.may_hide_more.then_some(Abstention::OverBudget));
+        match doubt.filter(|_| !found) {
             Some(why) => Err(Error::Abstained(describe(why))),
             None => Ok(found),
         }
@@ -91,7 +92,7 @@ impl Harness {
 
     /// What other hosts would find in a request that came at `date`. It is dated only if it needs to be.
     fn as_evidence(&self, request: &[u8], date: u64) -> Result<Outcome, Error> {
-        let called = self.sandbox().call(self.request(request, FIXED_DATE, Role::Witness))?;
+        let called = self.replay(&evidence::dated(request, FIXED_DATE), Role::Witness)?;
         let fixed = Outcome { date: evidence::escaping_date(request), ..self.outcome(&called) };
         if !called.depends_on_date
             || !(fixed.bugs.is_empty() || evidence::has_room_for_date(request))
@@ -131,7 +132,7 @@ impl Harness {
     /// The bugs that a request trips if its faulting writes go ahead.
     pub fn suspects(&self, bytes: &[u8]) -> Result<BTreeSet<BugId>, Error> {
         let request =
-            Request { past_writes: true, ..self.request(bytes, present(), Role::Witness) };
+            Request { mode: Mode::PastWrites, ..self.request(bytes, present(), Role::Witness) };
         let verdict = self.sandbox().call(request)?.verdict;
         Ok(faults(&verdict, false).chain(faults(&verdict, true)).map(|it| it.name.id()).collect())
     }
@@ -143,20 +144,20 @@ impl Harness {
     }
 
     pub fn fault(&self, input: &[u8], bug: BugId) -> Option<Fault> {
-        let (name, verdict) =
-            (BugName::from_id(bug)?, self.replay(input, Role::Member).ok()?.verdict);
+        let name = BugName::from_id(bug)?;
+        let verdict = self.seek(input, Role::Member, |it| name.covers(it)).ok()?.verdict;
         let mut faults = faults(&verdict, false).chain(faults(&verdict, true));
         Some(Fault { bug, ..self.for_people(faults.find(|fault| name.covers(fault.name))?) })
     }
 
     pub fn why_unfinished(&self, input: &[u8]) -> Result<String, Error> {
         let why = self.replay(input, Role::Witness)?.unfinished;
-        Ok(describe(why.unwrap_or(cordon_native::Abstention::OverBudget)).into())
+        Ok(describe(why.unwrap_or(Abstention::OverBudget)).into())
     }
 
     fn request<'a>(&self, bytes: &'a [u8], date: u64, role: Role) -> Request<'a> {
         let processor = role.budget(self.settings.budget_for(bytes.len()));
-        Request { bytes, date, processor, past_writes: false }
+        Request { bytes, date, processor, mode: Mode::Plain }
     }
 
     fn outcome(&self, called: &Called) -> Outcome {
@@ -164,11 +165,36 @@ impl Harness {
         Outcome { over_budget: called.unfinished.is_some(), ..outcome }
     }
 
-    /// Replays some evidence. A liar may choose its date, so a fault that needs the date counts only if a
-    /// program that started then has it too, and the benign requests do not trip it then.
     fn replay(&self, input: &[u8], role: Role) -> Result<Called, Error> {
+        self.seek(input, role, |_| true)
+    }
+
+    /// Replays some evidence. If that shows no fault that `is_wanted`, it tries again with the heap spaced out.
+    fn seek(
+        &self,
+        input: &[u8],
+        role: Role,
+        is_wanted: impl Fn(BugName) -> bool,
+    ) -> Result<Called, Error> {
         let (bytes, date) = evidence::split(input);
+        let has_one = |called: &Called| faults(&called.verdict, false).any(|it| is_wanted(it.name));
         let request = self.request(bytes, date, role);
+        let plain = self.call(request)?;
+        if has_one(&plain) || plain.unfinished == Some(Abstention::OverBudget) {
+            return Ok(plain);
+        }
+        let spaced = self.call(Request { mode: Mode::Spaced, ..request })?;
+        Ok(if has_one(&spaced) {
+            spaced
+        } else {
+            Called { may_hide_more: spaced.unfinished.is_some(), ..plain }
+        })
+    }
+
+    /// A liar may choose the date, so a fault that needs the date counts only if a
+    /// program that started then has it too, and the benign requests do not trip it then.
+    fn call(&self, request: Request) -> Result<Called, Error> {
+        let date = request.date;
         let mut called = self.sandbox().call(request)?;
         if date == FIXED_DATE
             || !called.depends_on_date
@@ -177,8 +203,8 @@ impl Harness {
             return Ok(called);
         }
         let samples = self.sandbox().bundle().benign().into_iter().map(|it| evidence::split(it).0);
-        let benign =
-            samples.map(|it| Request { past_writes: true, ..self.request(it, date, Role::Member) });
+        let benign = samples
+            .map(|it| Request { mode: Mode::PastWrites, ..self.request(it, date, Role::Member) });
         let requests: Vec<_> = benign.chain([request]).collect();
         let mut calls = match called.start_up_depends_on_date {
             true => self.sandbox().call_after_start_up(date, &requests)?,

@@ -222,3 +222,24 @@ fn a_service_that_cannot_work_is_refused_with_the_reason() {
     configure(service.path(), "unlisted = []");
     assert!(refusal(&service).contains("/etc/app.conf"));
 }
+
+#[test]
+fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
+    let before = "#include <sanitizer/asan_interface.h>\nchar rows[4][4], after[4096];";
+    let body = "char *block = malloc(32), *next = malloc(32), *row = rows[size * 40];
+        #if __has_feature(address_sanitizer)
+        if (*data == 'p' || *data == 'u') ASAN_POISON_MEMORY_REGION(block + 10, 22);
+        #endif
+        if (*data == 'u') ASAN_UNPOISON_MEMORY_REGION(block + 10, 1);
+        block[9] = block[10] = 1;
+        if (*data == 'd') return strlen(next);
+        if (*data == 'h') block[48] = 1;
+        if (*data == 'g') *row = 1;
+        if (*data == 'c') block[next - block] = after[size]";
+    let (program, _cache) = load(harness(before, body, &[]).path());
+    for (requests, bugs) in [("pdhg", 1), ("xuc", 0)] {
+        for request in requests.as_bytes().chunks(1) {
+            assert_eq!(program.run(request).unwrap().bugs.len(), bugs, "{request:?}");
+        }
+    }
+}

@@ -12,6 +12,13 @@ const OBJECT: &str = "harness.o";
 const MESSAGE_CHARACTERS_MAX: usize = 4000;
 /// The C library calls `runtime/harness/main.c` in place of any `main` that the sources have.
 const LINK: [&str; 3] = ["-s", "-Wl,--wrap=main,-z,now,--as-needed", "-lm"];
+/// Libraries that see AddressSanitizer mark the bounds within their pools, and leave out harmless over-reads.
+const SANITIZED: [&str; 4] = [
+    "-D__SANITIZE_ADDRESS__",
+    "-D__has_feature(x)=(__has_extension(x) || __cordon_has_##x)",
+    "-D__cordon_has_address_sanitizer",
+    "-Wno-builtin-macro-redefined",
+];
 
 /// One compiled source file.
 pub struct Unit {
@@ -29,10 +36,14 @@ impl Unit {
         source: &str,
     ) -> Result<Self, Error> {
         let dialect = if language == Language::C { "-xc" } else { "-xc++" };
+        let own = parts::harness()?;
         let clang = |action: &[&OsStr]| {
             let last = [dialect, "--", source].map(OsStr::new);
-            let flags: Vec<_> = flags.iter().map(OsStr::new).collect();
-            command(language, folder, &[&flags, action, &last].concat())
+            let flags = flags.iter().chain(&SANITIZED).chain(&["-isystem"]).map(OsStr::new);
+            let flags: Vec<_> = flags.chain([own.as_os_str()]).collect();
+            let mut clang = command(language, folder, &[&flags, action, &last].concat())?;
+            clang.env("CORDON_HARNESS", "1");
+            Ok::<_, Error>(clang)
         };
         let mut listing = clang(&["-M".as_ref()])?;
         let mut inputs = prerequisites(&run(&mut listing, language, source)?);
@@ -50,8 +61,8 @@ impl Unit {
             run(&mut clang(&["-c".as_ref(), "-o".as_ref(), object.as_ref()])?, language, source)
                 .map(drop)
         })?;
-        let headers = parts::headers()?;
-        inputs.retain(|path| !path.starts_with("/usr") && !path.starts_with(&headers));
+        let installed = ["/usr".into(), parts::headers()?, own];
+        inputs.retain(|path| !installed.iter().any(|folder| path.starts_with(folder)));
         Ok(Self { language, object, inputs })
     }
 }

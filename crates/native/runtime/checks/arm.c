@@ -69,7 +69,7 @@ static void arm_globals(const struct cordon_unit *unit, unsigned mode) {
         bool named = roles_of(global->key) & NAMED_FOR_BOUNDS;
         if (!named && !(mode & WATCHES_EVERYTHING)) continue;
         if (named) cordon_shadow_mark(global->start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
-        cordon_shadow_mark_after(global->start + global->bytes, global->start + cordon_padded_bytes(global->bytes));
+        cordon_shadow_mark_after(global->start + global->bytes, global->start + global->padded_bytes);
     }
 }
 

@@ -225,6 +225,13 @@ bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);
 void cordon_globals_remove(const struct cordon_unit *unit);
 
+/* ---- poison.c */
+
+extern bool cordon_has_poison;
+
+/* Takes an access that lies inside a live object. */
+void cordon_check_poison(const struct cordon_site *site, const char *address, size_t bytes, bool write);
+
 /* ---- depth.c */
 
 void cordon_depth_start(void);

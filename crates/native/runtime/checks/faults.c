@@ -75,6 +75,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     bool known = cordon_find_object(address, &touched);
     if (!known && roles & SITE_OF_BOUNDS && !in_heap(address)) known = cordon_find_in_any_thread(address, &touched);
     bool inside = known && touched.state == BLOCK_LIVE && contains(&touched, address, judged);
+    if (inside && UNLIKELY(cordon_has_poison)) cordon_check_poison(site, address, judged, write);
     if (inside && roles & SITE_OF_FREED && in_heap(address)) {
         /* The bug's variants misuse whatever this site is given, so those origins are watched from now on. */
         uint8_t *origin = origin_roles(slot_origin(slot_at(address)));

@@ -76,7 +76,7 @@ bool cordon_find_global(const char *address, struct object *found) {
         for (size_t left = sorted_count; left > 1; left -= left / 2)
             last += last[left / 2]->start <= address ? left / 2 : 0;
         *found = (struct object){(*last)->start, (*last)->bytes, (*last)->key, BLOCK_LIVE};
-        within = (size_t)(address - found->start) < cordon_padded_bytes(found->bytes);
+        within = (size_t)(address - found->start) < (*last)->padded_bytes;
     }
     unlock(&cordon_globals_lock);
     is_searching = false;

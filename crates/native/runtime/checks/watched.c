@@ -35,6 +35,9 @@ enum { ABANDONED_BYTES_MAX = 2 << 20 };
 static size_t abandoned_bytes;
 cordon_lock cordon_quarantine_lock;
 
+uint8_t cordon_harness;
+enum { FILL = 0xbe, FILLED_BYTES_MAX = 4096, SPACE_BYTES = 16 << 10 };
+
 static bool is_watched(uint32_t origin) {
     return cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
 }
@@ -60,10 +63,18 @@ static void mark_surroundings(struct slot slot) {
     cordon_shadow_mark_after(end, end + smaller(start + slot.region->slot_bytes - end, PAGE_BYTES));
 }
 
+static __attribute__((cold)) void prepare_for_harness(struct slot slot) {
+    char *start = slot_start(slot), *end = start + usable_bytes(slot);
+    memset(start, FILL, smaller(block_bytes(slot), FILLED_BYTES_MAX));
+    if (!(cordon_harness & CORDON_SPACES_BLOCKS) || is_one_way(slot)) return;
+    cordon_shadow_mark_after(end, end + smaller(start + slot.region->slot_bytes - end, MARKED_BYTES_MAX));
+    if (slot.index == 1) cordon_shadow_mark(start - SPACE_BYTES, SPACE_BYTES);
+}
+
 static size_t with_padding(size_t bytes) { return bytes + padding_for(bytes); }
 
 static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
-    if (watched) bytes = with_padding(bytes) - 1;
+    if (watched) bytes = with_padding(bytes) - 1 + (cordon_harness & CORDON_SPACES_BLOCKS ? SPACE_BYTES : 0);
     if (bytes > BLOCK_BYTES_MAX) return REGION_COUNT;
     unsigned size_class = class_for(bytes);
     if (alignment > 16) {
@@ -102,6 +113,7 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     if (watched) {
         cordon_shadow_clear(slot_start(slot), bytes);
         mark_surroundings(slot);
+        if (UNLIKELY(cordon_harness)) prepare_for_harness(slot);
     }
     if (added) memset(slot_start(slot) + bytes - added, 0, added);
     if (cordon_undo_open()) cordon_undo_allocated(slot_start(slot), bytes, take_back);

@@ -37,6 +37,13 @@ void cordon_stack_forget(void);
 /* Drops only the records of variables that lie below `stack_pointer`. */
 void cordon_stack_restore(const char *stack_pointer);
 
+/* This is zero unless the program is a harness in the sandbox. It may only grow. */
+enum cordon_harness_mode {
+    CORDON_FILLS_BLOCKS = 1,  /* New blocks are not zero, as under AddressSanitizer. */
+    CORDON_SPACES_BLOCKS = 2, /* New blocks lie far apart, so that an access which leaves one seldom lands in another. */
+};
+extern uint8_t cordon_harness;
+
 /* Maps what a small request is likely to need, so that it makes no system call. No other thread may be running.
  * The process then ends if a freed block has to leave quarantine. */
 void cordon_map_ahead(void);

@@ -73,7 +73,7 @@ struct cordon_site {
 
 struct cordon_global {
     const char *start;
-    uint64_t bytes;
+    uint64_t bytes, padded_bytes;
     uint64_t key;
 };
 

@@ -1,6 +1,10 @@
 /* Gives a harness its requests. The snapshot is taken just before the first. */
 #include "replay.h"
 
+#include "cordon_runtime.h"
+
+#pragma weak cordon_harness
+
 bool serves_requests;
 
 static void (*handle_request)(const uint8_t *bytes, size_t size);
@@ -56,6 +60,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     /* A start-up that polls a listener of its own must not be taken for a server that is ready. */
     serves_requests = waiting_for_client = true;
     handle_request = handle;
+    cordon_harness |= CORDON_FILLS_BLOCKS;
     sigaction(SIGABRT, &(struct sigaction){.sa_handler = on_abort}, NULL);
     initialize();
     tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
@@ -65,6 +70,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     first_uptime_ns = uptime_ns();
     if (own_maps >= 0) serve_many();
     receive_request();
+    if (world->spaced) cordon_harness |= CORDON_SPACES_BLOCKS;
     run_request();
     if (RAW(getpid) == serving_process) answer(REQUEST_RETURNED);
     RAW(exit_group, 0);

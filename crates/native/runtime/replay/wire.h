@@ -78,6 +78,7 @@ struct world {
     uint64_t random_taken;
     uint64_t name_count;
     uint64_t past_writes; /* Whether every fault of this replay that can go ahead does. */
+    uint64_t spaced;      /* Whether this replay's heap blocks lie far apart. */
     uint8_t random[RANDOM_MAX];
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */

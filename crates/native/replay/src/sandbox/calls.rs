@@ -3,7 +3,7 @@
 use cordon_native::{Abstention, Fault, Verdict};
 
 use super::{
-    BENIGN_PROCESSOR, Outcome, Request, Sandbox, Snapshot, Stop, is_known, lesson, verdict,
+    BENIGN_PROCESSOR, Mode, Outcome, Request, Sandbox, Snapshot, Stop, is_known, lesson, verdict,
 };
 use crate::{Bundle, Error, Harness, evidence};
 
@@ -17,6 +17,8 @@ pub struct Called {
     pub start_up_depends_on_date: bool,
     /// Why it stopped, unless it returned, ended the program, or tripped a fault that cannot go ahead.
     pub unfinished: Option<Abstention>,
+    /// Set by a caller whose further replay of the request was unfinished.
+    pub may_hide_more: bool,
 }
 
 impl Sandbox {
@@ -64,8 +66,10 @@ impl Sandbox {
         for (bytes, date) in
             bundle.benign().into_iter().filter(|_| !names.is_empty()).map(evidence::split)
         {
-            let request = Request { bytes, date, processor: BENIGN_PROCESSOR, past_writes: true };
-            tripped.extend(snapshot.request(request)?.heard.faults);
+            for mode in [Mode::Plain, Mode::Spaced] {
+                let request = Request { bytes, date, processor: BENIGN_PROCESSOR, mode };
+                tripped.extend(snapshot.request(request)?.heard.faults);
+            }
         }
         let lessons: Vec<_> = tripped.iter().map(lesson).collect();
         Ok(bundle.tolerated().iter().all(|claimed| lessons.iter().any(|it| it.excuses(&claimed.0))))
@@ -89,6 +93,7 @@ impl Called {
                 other => other,
             },
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).map(rename).collect(),
+            may_hide_more: false,
             depends_on_date: outcome.clock_moved,
             start_up_depends_on_date: snapshot.uptime_ns > 0,
         }

@@ -30,7 +30,7 @@ use crate::{Bundle, Error};
 pub use calls::Called;
 pub(crate) use player::is_answer;
 pub(crate) use readings::each_reading;
-pub use requests::Request;
+pub use requests::{Mode, Request};
 pub(crate) use snapshot::{Outcome, Snapshot};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;

@@ -23,8 +23,16 @@ pub struct Request<'a> {
     /// The date, in seconds.
     pub date: u64,
     pub processor: Duration,
-    /// Whether faulting writes go ahead, as they do in a server once their signatures are lifted.
-    pub past_writes: bool,
+    pub mode: Mode,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Plain,
+    /// Faulting writes go ahead, as they do in a server once their signatures are lifted.
+    PastWrites,
+    /// Heap blocks lie far apart. That shows an access which would jump into another, but costs a page for each.
+    Spaced,
 }
 
 struct Reusable {
@@ -110,8 +118,10 @@ impl Snapshot {
 fn play(watch: &mut Watch, request: Request) -> Result<(), Stop> {
     watch.world.set_request(request.bytes)?;
     watch.world.set_date(request.date)?;
-    if request.past_writes {
-        watch.world.set(Word::PastWrites, 1)?;
+    match request.mode {
+        Mode::Plain => {}
+        Mode::PastWrites => watch.world.set(Word::PastWrites, 1)?,
+        Mode::Spaced => watch.world.set(Word::Spaced, 1)?,
     }
     watch.channel.send(Kind::Request, request.bytes.len() as u64, &[]).map_err(|_| Stop::Ended)?;
     // Only a harness that sleeps or has threads needs watching through `/proc`, which is slow.

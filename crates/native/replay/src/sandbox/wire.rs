@@ -172,6 +172,7 @@ pub enum Word {
     RandomTaken,
     NameCount,
     PastWrites,
+    Spaced,
     FirstRandom,
 }
 

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use super::{Lessons, NO_BENIGN, files_in, read_sample};
+use super::{Lessons, NO_BENIGN, files_in, read_sample, teacher};
 use crate::build::config::Config;
-use crate::sandbox::{BENIGN_PROCESSOR, Request, Snapshot, Stop};
+use crate::sandbox::{BENIGN_PROCESSOR, Mode, Request, Snapshot, Stop};
 use crate::{Bundle, Error, evidence};
 
 /// A harness's budget is multiplied by [`BUDGET_HEADROOM`] as often as this must be to fit its slowest benign
@@ -35,7 +35,7 @@ impl Lessons {
                     bytes,
                     date,
                     processor: slowest,
-                    past_writes: true,
+                    mode: Mode::Plain,
                 })?;
                 if !matches!(outcome.stop, Some(Stop::OverBudget)) || slowest >= BENIGN_PROCESSOR {
                     break outcome;
@@ -44,6 +44,8 @@ impl Lessons {
             };
             any_returns |= outcome.has_returned();
             lessons.learn_from_benign(bundle, path, outcome)?;
+            let spaced = Request { bytes, date, processor: BENIGN_PROCESSOR, mode: Mode::Spaced };
+            lessons.learn(&teacher(path), &snapshot.request(spaced)?.heard.faults);
             samples.push(sample);
         }
         if let Some(path) = paths.first().filter(|_| !any_returns) {

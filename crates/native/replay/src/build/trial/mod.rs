@@ -130,7 +130,7 @@ impl Lessons {
         path: &Path,
         outcome: Outcome,
     ) -> Result<(), Error> {
-        let name = format!("benign/{}", path.file_name().unwrap_or_default().display());
+        let name = teacher(path);
         let lacks = outcome.heard.unknown_paths.first().map(|it| it.escape_debug());
         let lacks = lacks.map(|path| format!("it looks for {path}, which is not in `files`"));
         let why = match (outcome.stop, outcome.heard.faults.last()) {
@@ -150,6 +150,10 @@ impl Lessons {
         self.learn(&name, &outcome.heard.faults);
         Ok(())
     }
+}
+
+fn teacher(path: &Path) -> String {
+    format!("benign/{}", path.file_name().unwrap_or_default().display())
 }
 
 fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
