@@ -17,6 +17,7 @@
 #include "library.h"
 #include "origins.h"
 #include "resume.h"
+#include "trace.h"
 #include "undo.h"
 
 using namespace llvm;
@@ -105,6 +106,7 @@ private:
 
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
+        if (isHarness()) addTrace(copy);
         cloned.push_back({&original, {&copy}, {}});
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());

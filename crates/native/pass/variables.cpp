@@ -7,6 +7,8 @@
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 
+#include "trace.h"
+
 using namespace llvm;
 
 namespace cordon {
@@ -63,7 +65,7 @@ GlobalVariable *withPadding(GlobalVariable &global, uint64_t paddingBytes) {
 // A harness can spare the memory to keep any index of one byte from reaching the next variable.
 uint64_t spaceAfter(const GlobalVariable &global) {
     auto *table = dyn_cast<ArrayType>(global.getValueType());
-    if (!table || global.hasPrivateLinkage() || !getenv("CORDON_HARNESS")) return 0;
+    if (!table || global.hasPrivateLinkage() || !isHarness()) return 0;
     return 256 * std::min<uint64_t>(global.getDataLayout().getTypeAllocSize(table->getElementType()), 16);
 }
 

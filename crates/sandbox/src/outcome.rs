@@ -96,7 +96,7 @@ impl Outcome {
             known.iter().any(|(name, ..)| (name.class, name.site) == (far.class, far.site))
         };
         self.aliases.extend(self.far.iter().filter(is_at_named_site).map(|far| [far.id(); 4]));
-        for names in &mut self.aliases {
+        for names in self.aliases.iter_mut().chain(&mut self.depends_on_uptime) {
             let Some(fault) = BugName::from_id(names[0]) else { continue };
             let covering = known.iter().filter(|(name, ..)| name.covers(fault));
             if let Some(&(_, id, _)) = covering.min_by_key(|it| (it.0 != fault, !it.2)) {
@@ -104,6 +104,19 @@ impl Outcome {
                 self.reportable.retain(|bug| *bug != names[0]);
             }
         }
+    }
+
+    /// Takes out each bug that another covers, so that one bug gets one signature, which one revocation lifts.
+    pub(crate) fn drop_redundant_bugs(&mut self) {
+        let mut kept: Vec<BugName> = Vec::new();
+        for name in self.reportable.iter().chain(&self.bugs).filter_map(|id| BugName::from_id(*id))
+        {
+            if !kept.iter().any(|earlier| earlier.covers(name)) {
+                kept.push(name);
+            }
+        }
+        self.bugs = distinct(kept.into_iter().map(BugName::id));
+        self.reportable.retain(|bug| self.bugs.contains(bug));
     }
 
     /// Adds to `suspects` the signatures among `known` that cover one of them.

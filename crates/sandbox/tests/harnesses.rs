@@ -243,3 +243,26 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
         }
     }
 }
+
+#[test]
+fn a_tolerated_read_neither_hides_a_bug_nor_invents_one() {
+    let body = "int unknown = data[size];
+        if (*data == 'm' && (unknown << 8 & 0xff)) boom();
+        if (*data == 'c' && unknown == 7) puts(\"seven\");
+        if (*data == 'h' && unknown == 7) boom();
+        if (*data == 'i' && !unknown) boom()";
+    let (program, _cache) = load(harness("", body, &[b"x"]).path());
+    for harmless in [b"x", b"m", b"c"] {
+        assert_eq!(program.screen(harmless).unwrap(), Outcome::default());
+    }
+    assert!(program.screen(b"h").unwrap().depends_on_guess);
+    let invented = program.screen(b"i").unwrap();
+    assert_eq!((invented.bugs.len(), invented.reportable.len()), (1, 0));
+}
+
+#[test]
+fn a_detection_has_one_bug_for_one_object() {
+    let (program, _cache) = load(harness("char counts[4];", "counts[size]++", &[]).path());
+    assert_eq!(program.run(b"1234").unwrap().bugs.len(), 2);
+    assert_eq!(program.detect_request(b"1234").unwrap().bugs.len(), 1);
+}

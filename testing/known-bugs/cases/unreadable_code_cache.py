@@ -30,6 +30,6 @@ def case():
     host = fleet.split()[1][-1]
     fleet.confirm(bug(1))
     assert survives_losing(host, [host.home / tomllib.loads(host.config.read_text())["roster"]])
-    survives = survives_losing(host, [*(host.keys / "code").iterdir()])
+    survives = survives_losing(host, [path for path in (host.keys / "code").rglob("*") if path.is_file()])
     assert survives or os.waitstatus_to_exitcode(os.waitpid(host.pid, 0)[1]) == -signal.SIGBUS
     expect(survives, "an agent whose disk fails goes on guarding")

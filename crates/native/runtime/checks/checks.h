@@ -225,7 +225,10 @@ bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);
 void cordon_globals_remove(const struct cordon_unit *unit);
 
-/* ---- poison.c */
+/* ---- guesses.c and poison.c */
+
+/* Comes before a faulting read goes ahead in a harness. */
+void cordon_guess_bytes(const char *address, size_t bytes);
 
 extern bool cordon_has_poison;
 

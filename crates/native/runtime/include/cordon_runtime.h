@@ -43,6 +43,14 @@ enum cordon_harness_mode {
     CORDON_SPACES_BLOCKS = 2, /* New blocks lie far apart, so that an access which leaves one seldom lands in another. */
 };
 extern uint8_t cordon_harness;
+/* A hash of the numbers that have decided what a harness did. */
+extern uint64_t cordon_trace;
+/* What a harness's faulting reads return, and how many bytes they have read. Without a guess, that stops at 1. */
+extern struct cordon_guess {
+    bool is_set;
+    char value;
+    uint16_t bytes;
+} cordon_guess;
 
 /* Maps what a small request is likely to need, so that it makes no system call. No other thread may be running.
  * The process then ends if a freed block has to leave quarantine. */

@@ -44,7 +44,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
                           fault->kind == CORDON_STALE || fault->kind == CORDON_OVERLAP;
     /* A harmless read or a far access may come before the real bug, and must not hide it. */
     const bool harmless = fault->far || (!fault->write && fault->kind != CORDON_OVERLAP);
-    const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->past_writes || !replaying);
+    const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->mode == MODE_PAST_WRITES || !replaying);
     if (goes_ahead && !is_news(fault)) return;
     const struct message message = {.kind = MESSAGE_FAULT, .number = !goes_ahead, .fault = *fault};
     send_with(channel, &message, sizeof message, -1);

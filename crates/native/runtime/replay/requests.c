@@ -3,7 +3,9 @@
 
 #include "cordon_runtime.h"
 
+#pragma weak cordon_guess
 #pragma weak cordon_harness
+#pragma weak cordon_trace
 
 bool serves_requests;
 
@@ -11,7 +13,13 @@ static void (*handle_request)(const uint8_t *bytes, size_t size);
 static long serving_process;
 static uint64_t request_bytes, first_uptime_ns;
 
-static void answer(enum request_end end) { tell(MESSAGE_ANSWER, end, uptime_ns() != first_uptime_ns, -1); }
+static void answer(enum request_end end) {
+    const union {
+        struct answer fields;
+        uint32_t number;
+    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.bytes}};
+    tell(MESSAGE_ANSWER, it.number, cordon_trace, -1);
+}
 
 /* A server would end here too, so the request has done all that it can. */
 static _Noreturn void end_program(long status) {
@@ -43,7 +51,11 @@ static void receive_request(void) {
     request_bytes = message.id;
 }
 
-static void run_request(void) { handle_request(world->request, request_bytes); }
+static void run_request(void) {
+    if (world->mode == MODE_SPACED) cordon_harness |= CORDON_SPACES_BLOCKS;
+    cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
+    handle_request(world->request, request_bytes);
+}
 
 static _Noreturn void serve_many(void) {
     prepare_undoing();
@@ -70,7 +82,6 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     first_uptime_ns = uptime_ns();
     if (own_maps >= 0) serve_many();
     receive_request();
-    if (world->spaced) cordon_harness |= CORDON_SPACES_BLOCKS;
     run_request();
     if (RAW(getpid) == serving_process) answer(REQUEST_RETURNED);
     RAW(exit_group, 0);

@@ -35,12 +35,19 @@ enum message_kind {
     /* For a harness. The supervisor sends the first two. */
     MESSAGE_FORK_REUSABLE = 18, /* Like MESSAGE_FORK, for a replay that undoes each request and takes another. */
     MESSAGE_REQUEST = 19,       /* `world.request` has a request of `id` bytes. */
-    MESSAGE_ANSWER = 20,        /* `number` is a `request_end`, and `id` is whether the request read the clock. */
+    MESSAGE_ANSWER = 20,        /* `number` is a `struct answer`, and `id` is the request's trace. */
     MESSAGE_MISSING = 21,       /* The program found nothing at the path that follows the message. */
 };
 
 /* A reusable replay abandons a request at its first fault that is not tolerated. */
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_ABANDONED };
+
+struct answer {
+    uint8_t end, read_clock;
+    uint16_t unknown_bytes;
+};
+
+enum request_mode { MODE_PLAIN, MODE_PAST_WRITES, MODE_SPACED };
 
 struct message {
     uint32_t kind;
@@ -77,8 +84,7 @@ struct world {
     uint64_t random_length;
     uint64_t random_taken;
     uint64_t name_count;
-    uint64_t past_writes; /* Whether every fault of this replay that can go ahead does. */
-    uint64_t spaced;      /* Whether this replay's heap blocks lie far apart. */
+    uint8_t mode, has_guess, guess, unused[5]; /* See `Request` in the crate. */
     uint8_t random[RANDOM_MAX];
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */

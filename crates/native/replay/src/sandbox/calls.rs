@@ -19,6 +19,10 @@ pub struct Called {
     pub unfinished: Option<Abstention>,
     /// Set by a caller whose further replay of the request was unfinished.
     pub may_hide_more: bool,
+    /// A hash of the numbers that decided what it did, if it ran to its end.
+    pub trace: Option<u64>,
+    /// How many bytes it then had read outside its objects. Without a guess, the count stops at 1.
+    pub unknown_bytes: u16,
 }
 
 impl Sandbox {
@@ -67,7 +71,8 @@ impl Sandbox {
             bundle.benign().into_iter().filter(|_| !names.is_empty()).map(evidence::split)
         {
             for mode in [Mode::Plain, Mode::Spaced] {
-                let request = Request { bytes, date, processor: BENIGN_PROCESSOR, mode };
+                let request =
+                    Request { bytes, date, processor: BENIGN_PROCESSOR, mode, guess: None };
                 tripped.extend(snapshot.request(request)?.heard.faults);
             }
         }
@@ -94,6 +99,8 @@ impl Called {
             },
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).map(rename).collect(),
             may_hide_more: false,
+            trace: outcome.heard.answer.map(|answer| answer.trace),
+            unknown_bytes: outcome.heard.answer.map_or(0, |answer| answer.unknown_bytes),
             depends_on_date: outcome.clock_moved,
             start_up_depends_on_date: snapshot.uptime_ns > 0,
         }

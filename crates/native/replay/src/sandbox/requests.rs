@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::snapshot::{Fork, Outcome, Snapshot, begin, budget};
 use super::watch::{Heard, Stop, TIME_MAX_NS, Watch};
-use super::wire::{Kind, RequestEnd, Word};
+use super::wire::{Answer, Kind, RequestEnd, Word};
 
 /// A reusable fork costs as much to prepare as several plain ones, so this many requests come before the first.
 const REQUESTS_BEFORE_REUSE: u32 = 4;
@@ -24,6 +24,8 @@ pub struct Request<'a> {
     pub date: u64,
     pub processor: Duration,
     pub mode: Mode,
+    /// What each byte that it reads outside its objects is to hold.
+    pub guess: Option<u8>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,9 +62,9 @@ impl Snapshot {
         self.in_fork(request.processor, |watch| play(watch, request))
     }
 
-    /// Returns whether the request read the clock, if a reusable fork finds it clean. Any other verdict is
+    /// Returns the answer, if a reusable fork finds the request clean. Any other verdict is
     /// left to a fresh fork, so that it cannot depend on an earlier input.
-    pub fn screen(&self, request: Request) -> Result<bool, Option<Stop>> {
+    pub fn screen(&self, request: Request) -> Result<Answer, Option<Stop>> {
         let mut fork = self.reusable().ok_or(None)?;
         fork.uses += 1;
         fork.watch.heard = Heard::default();
@@ -81,7 +83,7 @@ impl Snapshot {
             _ = self.end(fork.id);
         }
         match answer {
-            Some((RequestEnd::Returned, read_clock)) => Ok(read_clock),
+            Some(answer) if answer.end == RequestEnd::Returned => Ok(answer),
             _ => Err(stop),
         }
     }
@@ -118,11 +120,9 @@ impl Snapshot {
 fn play(watch: &mut Watch, request: Request) -> Result<(), Stop> {
     watch.world.set_request(request.bytes)?;
     watch.world.set_date(request.date)?;
-    match request.mode {
-        Mode::Plain => {}
-        Mode::PastWrites => watch.world.set(Word::PastWrites, 1)?,
-        Mode::Spaced => watch.world.set(Word::Spaced, 1)?,
-    }
+    let (has_guess, guess) = (request.guess.is_some().into(), request.guess.unwrap_or(0));
+    let word = u32::from_le_bytes([request.mode as u8, has_guess, guess, 0]);
+    watch.world.set(Word::ModeAndGuess, word.into())?;
     watch.channel.send(Kind::Request, request.bytes.len() as u64, &[]).map_err(|_| Stop::Ended)?;
     // Only a harness that sleeps or has threads needs watching through `/proc`, which is slow.
     let waited = watch.await_answer().and_then(|()| watch.run_until(TIME_MAX_NS, |_| false));

@@ -16,7 +16,7 @@ use super::requests::Reuse;
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, signal};
 use super::watch::{Budget, Heard, Stop, Watch};
-use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
+use super::wire::{self, Answer, Channel, Kind, RequestEnd, Word, World};
 use super::{confine, filters, player};
 use crate::{Bundle, Error, FIXED_DATE, Harness};
 
@@ -43,12 +43,13 @@ pub struct Outcome {
 
 impl Outcome {
     /// A harness has returned, with no fault.
-    pub fn returned(clock_moved: bool) -> Self {
-        Self { clock_moved, ..Self::default() }
+    pub fn returned(answer: Answer) -> Self {
+        let heard = Heard { answer: Some(answer), ..Heard::default() };
+        Self { heard, clock_moved: answer.read_clock, ..Self::default() }
     }
 
     pub fn has_returned(&self) -> bool {
-        matches!(self.heard.answer, Some((RequestEnd::Returned, _)))
+        self.heard.answer.is_some_and(|answer| answer.end == RequestEnd::Returned)
     }
 }
 

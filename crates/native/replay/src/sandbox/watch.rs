@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::consent::Consent;
 use super::peers::Peers;
 use super::tasks::{Tasks, own_time};
-use super::wire::{Channel, Kind, Message, RequestEnd, Word, World};
+use super::wire::{Answer, Channel, Kind, Message, Word, World};
 use crate::Harness;
 
 /// The most different faults that are kept. The one that ends a replay is kept in any case.
@@ -88,8 +88,7 @@ pub struct Heard {
     pub plaintext: bool,
     /// Whether a request made the server try to run another program, which the sandbox refuses.
     pub tried_exec: bool,
-    /// How a harness ended its request, and whether it read the clock.
-    pub answer: Option<(RequestEnd, bool)>,
+    pub answer: Option<Answer>,
     /// The paths at which a harness found nothing, although a real machine may have something there.
     pub unknown_paths: BTreeSet<String>,
     pub exit_status: Option<i32>,
@@ -326,7 +325,7 @@ impl Watch {
                 return if trusted { Ok(()) } else { Err(Stop::Ended) };
             }
             (Kind::Answer, _) => {
-                self.heard.answer = RequestEnd::from_repr(number).map(|end| (end, id != 0));
+                self.heard.answer = Answer::decode(number, id);
                 return Err(Stop::Ended);
             }
             (Kind::Exited, _) if trusted => {

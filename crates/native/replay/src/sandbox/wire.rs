@@ -51,11 +51,28 @@ pub enum Kind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
-#[repr(u32)]
+#[repr(u8)]
 pub enum RequestEnd {
     Returned,
     Exited,
     Abandoned,
+}
+
+/// How a harness ended a request.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub end: RequestEnd,
+    pub read_clock: bool,
+    pub unknown_bytes: u16,
+    pub trace: u64,
+}
+
+impl Answer {
+    pub fn decode(number: u32, trace: u64) -> Option<Self> {
+        let [end, read_clock, unknown_bytes @ ..] = number.to_le_bytes();
+        let (end, unknown_bytes) = (RequestEnd::from_repr(end)?, u16::from_le_bytes(unknown_bytes));
+        Some(Self { end, read_clock: read_clock != 0, unknown_bytes, trace })
+    }
 }
 
 pub struct Message {
@@ -171,8 +188,7 @@ pub enum Word {
     RandomLength,
     RandomTaken,
     NameCount,
-    PastWrites,
-    Spaced,
+    ModeAndGuess,
     FirstRandom,
 }
 

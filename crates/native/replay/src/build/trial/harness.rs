@@ -36,6 +36,7 @@ impl Lessons {
                     date,
                     processor: slowest,
                     mode: Mode::Plain,
+                    guess: None,
                 })?;
                 if !matches!(outcome.stop, Some(Stop::OverBudget)) || slowest >= BENIGN_PROCESSOR {
                     break outcome;
@@ -44,7 +45,13 @@ impl Lessons {
             };
             any_returns |= outcome.has_returned();
             lessons.learn_from_benign(bundle, path, outcome)?;
-            let spaced = Request { bytes, date, processor: BENIGN_PROCESSOR, mode: Mode::Spaced };
+            let spaced = Request {
+                bytes,
+                date,
+                processor: BENIGN_PROCESSOR,
+                mode: Mode::Spaced,
+                guess: None,
+            };
             lessons.learn(&teacher(path), &snapshot.request(spaced)?.heard.faults);
             samples.push(sample);
         }

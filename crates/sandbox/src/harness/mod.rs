@@ -2,7 +2,8 @@
 //!
 //! Its evidence is the request itself, perhaps with a date: see `cordon_replay::evidence`.
 
-use std::collections::BTreeSet;
+mod guesses;
+
 use std::ops::Deref;
 
 use cordon_native::{Abstention, BugName, Fault as NativeFault, Tolerated, Verdict};
@@ -76,7 +77,9 @@ impl Harness {
 
     pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
         fits(request.len(), self.max_request_bytes())?;
-        self.as_evidence(request, present())
+        let mut outcome = self.as_evidence(request, present())?;
+        outcome.drop_redundant_bugs();
+        Ok(outcome)
     }
 
     /// A file may hold a request, or evidence with a header.
@@ -116,25 +119,23 @@ impl Harness {
         if leaps && called.verdict == Verdict::Clean {
             called = self.sandbox().screen(Request { date: FIXED_DATE, ..request })?;
         }
-        let seen = self.outcome(&called);
+        let mut seen = self.outcome(&called);
         if seen.bugs.is_empty() {
+            seen.depends_on_guess =
+                called.unknown_bytes > 0 && !self.is_clean_for_any_guess(request)?;
             return Ok(seen);
         }
+        self.withhold(request, &called, &mut seen.reportable)?;
         if !called.depends_on_date {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
         let mut agreed = self.as_evidence(bytes, date)?;
         // A fault that only the leap brings about may or may not occur on a server.
-        agreed.over_budget |= leaps && !agreed.covers(&seen);
+        seen.aliases.retain(|names| leaps && !agreed.aliases.contains(names));
+        agreed.has_bug_names |= !seen.aliases.is_empty();
+        agreed.depends_on_uptime = seen.aliases;
+        agreed.reportable.retain(|bug| seen.reportable.contains(bug));
         Ok(agreed)
-    }
-
-    /// The bugs that a request trips if its faulting writes go ahead.
-    pub fn suspects(&self, bytes: &[u8]) -> Result<BTreeSet<BugId>, Error> {
-        let request =
-            Request { mode: Mode::PastWrites, ..self.request(bytes, present(), Role::Witness) };
-        let verdict = self.sandbox().call(request)?.verdict;
-        Ok(faults(&verdict, false).chain(faults(&verdict, true)).map(|it| it.name.id()).collect())
     }
 
     pub fn explain(&self, input: &[u8]) -> Result<Vec<Fault>, Error> {
@@ -157,7 +158,7 @@ impl Harness {
 
     fn request<'a>(&self, bytes: &'a [u8], date: u64, role: Role) -> Request<'a> {
         let processor = role.budget(self.settings.budget_for(bytes.len()));
-        Request { bytes, date, processor, mode: Mode::Plain }
+        Request { bytes, date, processor, mode: Mode::Plain, guess: None }
     }
 
     fn outcome(&self, called: &Called) -> Outcome {

@@ -1,0 +1,29 @@
+/* Chooses what a harness finds when it reads outside its objects. Those bytes belong to nothing, so they can be set. */
+#include "checks.h"
+
+enum { GUESSED_BYTES_MAX = 4096 };
+
+uint64_t cordon_trace;
+struct cordon_guess cordon_guess;
+
+void cordon_guess_bytes(const char *address, size_t bytes) {
+    if (!cordon_guess.is_set) {
+        cordon_guess.bytes = 1;
+        return;
+    }
+    for (const char *at = address; at < address + bytes && cordon_guess.bytes < GUESSED_BYTES_MAX; at++) {
+        struct object near;
+        bool is_known = cordon_find_object(at, &near);
+        if (is_known && near.state == BLOCK_LIVE && (size_t)(at - near.start) < near.bytes) {
+            at = near.start + near.bytes - 1;
+            continue;
+        }
+        cordon_guess.bytes++;
+        /* The slot before a region's first block is mapped, although it is never used. */
+        if (!is_known && !(in_heap(at) && cordon_find_block(at + slot_at(at).region->slot_bytes, &near))) continue;
+        if (!in_heap(at) && cordon_find_global(at, &near)) {
+            mprotect((void *)round_down((uintptr_t)at, PAGE_BYTES), PAGE_BYTES, PROT_READ | PROT_WRITE);
+        }
+        *(char *)at = cordon_guess.value;
+    }
+}

@@ -1,0 +1,90 @@
+//! Finds out whether it matters what a request's reads outside its objects return.
+//!
+//! A server has other bytes there than the sandbox. So the request is run again with guesses in their
+//! place. If every guess gives the same trace, the program has discarded them.
+
+use std::collections::BTreeSet;
+
+use cordon_native::Verdict;
+use cordon_replay::{Called, Mode, Request};
+
+use super::Harness;
+use crate::program::present;
+use crate::server::{Role, faults};
+use crate::{BugId, Error};
+
+/// Each bit, and each pair of neighbouring bits, has all its values among these.
+const GUESSES: [u8; 4] = [0, 0x55, 0xaa, 0xff];
+/// When every value of a byte is tried, each gets this fraction of the request's budget.
+const SHARE_OF_BUDGET: u32 = 32;
+
+impl Harness {
+    /// Whether a request that trips only tolerated faults is clean whatever they read.
+    pub(super) fn is_clean_for_any_guess(&self, request: Request) -> Result<bool, Error> {
+        let tries = self.guess(request)?;
+        if tries.iter().any(|called| called.verdict != Verdict::Clean) {
+            return Ok(false);
+        }
+        if have_one_trace(&tries) || tries.iter().any(|called| called.unknown_bytes > 1) {
+            return Ok(have_one_trace(&tries));
+        }
+        for called in self.try_every_value(request) {
+            if called?.verdict != Verdict::Clean {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Takes from `reportable` the faults that follow a read outside, and that some guess avoids.
+    pub(super) fn withhold(
+        &self,
+        request: Request,
+        called: &Called,
+        reportable: &mut Vec<BugId>,
+    ) -> Result<(), Error> {
+        let first = faults(&called.verdict, false).next().filter(|_| called.tolerated.is_empty());
+        let is_first = |bug: &BugId| first.is_some_and(|fault| fault.name.id() == *bug);
+        if !reportable.iter().all(is_first) {
+            let tries = self.guess(request)?;
+            reportable.retain(|bug| is_first(bug) || tries.iter().all(|it| bugs(it).contains(bug)));
+        }
+        Ok(())
+    }
+
+    /// The bugs that a request may trip, if its faulting writes go ahead and its faulting reads return anything.
+    pub fn suspects(&self, bytes: &[u8]) -> Result<BTreeSet<BugId>, Error> {
+        let request =
+            Request { mode: Mode::PastWrites, ..self.request(bytes, present(), Role::Witness) };
+        let called = self.sandbox().call(request)?;
+        let mut suspects = bugs(&called);
+        if faults(&called.verdict, false).chain(&called.tolerated).any(|fault| !fault.write) {
+            let mut tries = self.guess(request)?;
+            if !have_one_trace(&tries) {
+                tries.append(&mut self.try_every_value(request).collect::<Result<_, _>>()?);
+            }
+            suspects.extend(tries.iter().flat_map(bugs));
+        }
+        Ok(suspects)
+    }
+
+    fn guess(&self, request: Request) -> Result<Vec<Called>, Error> {
+        let with = |guess| Ok(self.sandbox().screen(Request { guess: Some(guess), ..request })?);
+        GUESSES.into_iter().map(with).collect()
+    }
+
+    fn try_every_value(&self, request: Request) -> impl Iterator<Item = Result<Called, Error>> {
+        let request = Request { processor: request.processor / SHARE_OF_BUDGET, ..request };
+        (0..=u8::MAX)
+            .map(move |it| Ok(self.sandbox().screen(Request { guess: Some(it), ..request })?))
+    }
+}
+
+fn have_one_trace(tries: &[Called]) -> bool {
+    tries.iter().all(|called| called.trace.is_some() && called.trace == tries[0].trace)
+}
+
+fn bugs(called: &Called) -> BTreeSet<BugId> {
+    let all = faults(&called.verdict, false).chain(faults(&called.verdict, true));
+    all.map(|fault| fault.name.id()).collect()
+}
