@@ -115,8 +115,8 @@ pub const MODULE_REQUESTS_MAX: usize = 4;
 /// How long a member tries to fetch a module that is only proposed, and may never be enrolled.
 pub const PROPOSED_MODULE_FOR: Time = Time::from_secs(60);
 /// A module that has the right digest and will not load is not fetched again for this long, because
-/// another copy would have the same bytes.
-pub const UNLOADABLE_MODULE_FOR: Time = Time::from_secs(30);
+/// another copy would have the same bytes. The pause starts short and doubles, since memory may only have been scarce.
+pub const UNLOADABLE_MODULE_FOR: std::ops::Range<Time> = Time::from_secs(1)..Time::from_secs(30);
 
 // Copying evidence, which must outrun the loss of disks and yet not slow an outbreak.
 
@@ -147,7 +147,7 @@ pub const EVIDENCE_GIVES_WAY_EVERY: Time = Time::from_secs(30);
 pub const EVIDENCE_FIRST_RETRY_AFTER: Time = Time::from_millis(300);
 /// The pause after any other pass. It is long because each later request goes to up to five hosts.
 pub const EVIDENCE_RETRY_AFTER: Time = Time::from_secs(2);
-/// A candidate that was not asked for has its seals checked this often at most.
+/// A candidate that was not asked for has its seals checked this often at most for each sender.
 pub const EVIDENCE_UNASKED_EVERY: Time = Time::from_millis(10);
 /// How many missing signatures a member names to an operator, who then looks for each.
 pub const EVIDENCE_LISTED_MAX: usize = 16;

@@ -15,12 +15,13 @@ use rand::RngExt;
 
 use crate::admission::Seated;
 use crate::config::{
-    CLAIMS_KEPT_FOR, CLAIMS_MAX, LATER_FETCHES, expected_cost, member_wait, transfer_time,
+    CLAIM_CHECK_COST, CLAIM_CHECKS_DEBT_MAX, CLAIMS_KEPT_FOR, CLAIMS_MAX, LATER_FETCHES,
+    expected_cost, member_wait, transfer_time,
 };
 use crate::intake::Intake;
 use crate::message::{Claim, Message};
 use crate::output::Output;
-use crate::scheduler::{Origin, ReplayJob, Task};
+use crate::scheduler::{Accounts, Origin, ReplayJob, Task};
 
 #[derive(Clone, Copy, Default)]
 struct Claimant {
@@ -47,6 +48,8 @@ pub(crate) struct Claims {
     due: BTreeMap<Signature, Time>,
     /// The same, earliest first.
     rounds: BTreeSet<(Time, Signature)>,
+    /// The time spent on checking each host's reports.
+    checked: Accounts,
 }
 
 fn all_hosts(signature: Signature) -> RangeInclusive<(Signature, HostId)> {
@@ -73,6 +76,15 @@ impl Claims {
         self.notes.push_back((now, signature, host));
         let claimant = self.claimants.entry((signature, host)).or_default();
         *claimant = Claimant { at: now, untried_bytes, has_candidate, ..*claimant };
+    }
+
+    /// Whether `host` has any share left of the time for checking reports. If not, it will claim again.
+    fn may_check(&mut self, now: Time, host: HostId) -> bool {
+        let may_check = self.checked.debt(now, host) < CLAIM_CHECKS_DEBT_MAX;
+        if may_check {
+            self.checked.charge(now, host, CLAIM_CHECK_COST);
+        }
+        may_check
     }
 
     fn reports(&self, signature: Signature) -> impl Iterator<Item = Report> {
@@ -165,6 +177,7 @@ impl Intake {
         if cx.chain.committee().has(from)
             || self.claims.reports.contains_key(&(signature, from))
             || self.claims.vouch_for(cx, signature)
+            || !self.claims.may_check(cx.now, from)
             || !cx.chain.verify_seal(record.identity(), &statement, claim.seal)
         {
             return false;

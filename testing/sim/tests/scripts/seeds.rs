@@ -92,3 +92,11 @@ fn a_former_archivists_consent_to_prune_does_not_count() {
         RandomRun::new(4, seed).run().unwrap();
     }
 }
+
+/// In these runs most hosts lie, and the same few are always the first to volunteer as witnesses.
+#[test]
+fn liars_who_volunteer_again_and_again_do_not_make_an_outbreak_late() {
+    for seed in [9_000_002_302, 21_000_000_824, 21_000_001_367] {
+        RandomRun::new(4, seed).run().unwrap();
+    }
+}

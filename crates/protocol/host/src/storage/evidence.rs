@@ -43,8 +43,9 @@ pub(crate) struct EvidenceCopier {
     /// checked. The first is in the sandbox.
     replaying: VecDeque<(HostId, Height, Candidate)>,
     due: Time,
-    /// No candidate that was not asked for is checked before this time.
-    takes_unasked_from: Time,
+    /// The hosts that have just sent a candidate unasked, each with the time at which it may send another.
+    /// There are no more than this host can check in that interval.
+    unasked: Vec<(HostId, Time)>,
     asked_at: Time,
     /// Nothing is asked for before this time, while a catch-up has its turn.
     gives_way_until: Time,
@@ -241,11 +242,12 @@ impl EvidenceCopier {
     }
 
     /// Whether to check a candidate that was not asked for, which a later detection may have made.
-    fn takes_unasked(&mut self, cx: Context, signature: Signature) -> bool {
-        let takes = self.seems_lost(cx, signature) && self.takes_unasked_from <= cx.now;
-        if takes {
-            self.takes_unasked_from = cx.now + EVIDENCE_UNASKED_EVERY;
-        }
+    /// Each sender has its own turn, so that a liar cannot take them all.
+    fn takes_unasked(&mut self, cx: Context, from: HostId, signature: Signature) -> bool {
+        self.unasked.retain(|&(_, until)| cx.now < until);
+        let takes = self.seems_lost(cx, signature)
+            && self.unasked.iter().all(|&(sender, _)| sender != from);
+        self.unasked.extend(takes.then_some((from, cx.now + EVIDENCE_UNASKED_EVERY)));
         takes
     }
 
@@ -269,7 +271,7 @@ impl EvidenceCopier {
             *sender == from && other.signature == candidate.signature
         };
         if (self.take_request(from, candidate.signature)
-            || self.takes_unasked(cx, candidate.signature))
+            || self.takes_unasked(cx, from, candidate.signature))
             && !self.liars.contains(&from)
             && self.missing.contains_key(&candidate.signature)
             && self.replaying.len() < 2 * EVIDENCE_WINDOW

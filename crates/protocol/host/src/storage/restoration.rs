@@ -33,6 +33,8 @@ struct Offer {
     wanted_by: BTreeSet<HostId>,
     /// The members that have been sent the candidate in this attempt. A liar gets no more by asking again.
     served: BTreeSet<HostId>,
+    /// The witnesses that have been asked, and have not answered since. Checking a report hashes the whole input.
+    awaited: BTreeSet<HostId>,
     attempts_left: u8,
     due: Time,
 }
@@ -49,6 +51,7 @@ impl Restoration {
                     candidate: Candidate { signature, input, reports: Vec::new() },
                     wanted_by: BTreeSet::new(),
                     served: BTreeSet::new(),
+                    awaited: BTreeSet::new(),
                     attempts_left: RESTORATION_OFFERS,
                     // The first offer waits too, so that it never competes with an outbreak.
                     due: cx.now + RESTORATION_RETRY_AFTER,
@@ -112,7 +115,7 @@ impl Restoration {
     ) {
         let Some(offer) = self.offers.get_mut(&signature) else { return };
         let report = Report { host: from, seal };
-        if offer.is_wanted(cx)
+        if offer.awaited.remove(&from)
             && !offer.is_backed(cx)
             && offer.may_ask(cx, from)
             && offer.candidate.are_sealed(cx.chain, &[report])
@@ -141,10 +144,11 @@ impl Offer {
             && self.candidate.reporters().all(|it| it != host)
     }
 
-    fn ask_witnesses(&self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
+    fn ask_witnesses(&mut self, cx: Context, rng: &mut StdRng, out: &mut Vec<Action>) {
         let Candidate { signature, input, .. } = self.candidate.clone();
         let hosts = cx.chain.fleet().hosts().filter(|&host| self.may_ask(cx, host));
         let witnesses = hosts.sample(rng, cx.chain.committee().quorum());
+        self.awaited.extend(&witnesses);
         out.push(Action::send(witnesses, Message::Check { signature, input }));
     }
 

@@ -266,3 +266,82 @@ fn a_blocked_exploit_does_not_keep_a_witness_of_lost_evidence_replaying() {
     }
     assert!((10..=51).contains(&replays), "{replays} replays in 5 s");
 }
+
+#[test]
+fn a_stream_of_forged_claims_costs_few_checks_and_shuts_out_no_other_host() {
+    let (meter, [liar, other]) = (Arc::new(Meter::default()), ordinary());
+    let (mut host, start) = seated(genesis_chain_with(meter.clone()), members::<1>()[0]);
+    let mut cost = |from, ms| {
+        let (signature, seal) = (signature(1), Seal::default());
+        let claim = intake::Claim { signature, seal, input_bytes: 1, has_candidate: false };
+        let message = Message::Intake(intake::Message::Claim(claim));
+        meter.0.store(0, SeqCst);
+        step(&mut host, start + Time::from_millis(ms), Input::Message { from, message });
+        meter.0.load(SeqCst)
+    };
+    let checks: usize = (0..5000).map(|nth| cost(liar, nth / 5)).sum();
+    assert!(checks <= 256 + 90, "{checks} checks in a second");
+    assert_eq!(cost(other, 999), 1);
+}
+
+#[test]
+fn a_witness_of_lost_evidence_gets_one_report_checked_each_time_that_it_is_asked() {
+    use cordon_host::restoration::Message::{Check, Report, Wanted};
+    let meter = Arc::new(Meter::default());
+    let (mut chain, mut now) = (genesis_chain_with(meter.clone()), Time::ZERO);
+    certify(&mut chain, &[Entry::Signature(signature(1))]);
+    let mut host = start(chain.clone(), ordinary::<1>()[0], Epoch(0));
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    let fresh =
+        freshness::Message::FreshnessCertificate(freshness_certificate(&chain, nonce, [1; 3]));
+    step(&mut host, now, freshness_message(from, fresh));
+    let (bugs, input) = (vec![signature(1).bug], vec![1].into());
+    let detection = Detection { build: BuildId(0), bugs, input, has_reads: false };
+    step(
+        &mut host,
+        now,
+        Input::Detected { request_id: RequestId(0), detection, took: Time::ZERO, trimmed: None },
+    );
+    let mut hear = |from, message| {
+        step(&mut host, now, Input::Message { from, message: Message::Restoration(message) })
+    };
+    let actions = members::<2>().map(|member| hear(member, Wanted(signature(1))));
+    let liar = actions.into_iter().flatten().find_map(|action| match action {
+        Action::Send { to, message: Message::Restoration(Check { .. }) } => Some(to[0]),
+        _ => None,
+    });
+    meter.0.store(0, SeqCst);
+    for _ in 0..100 {
+        hear(liar.unwrap(), Report { signature: signature(1), seal: Seal::default() });
+    }
+    assert_eq!(meter.0.load(SeqCst), 1);
+}
+
+#[test]
+fn a_stream_of_false_evidence_costs_few_checks_and_keeps_no_restored_evidence_out() {
+    let (meter, [first, second, liar]) = (Arc::new(Meter::default()), ordinary());
+    let (mut host, mut now) = seated(genesis_chain_with(meter.clone()), members::<1>()[0]);
+    let block = certify(&mut genesis_chain(), &[Entry::Signature(signature(1))]);
+    step(&mut host, now, first_blocks(first, vec![block]));
+    for _ in 0..200 {
+        now += Time::from_millis(100);
+        step(&mut host, now, Input::Tick);
+    }
+    let evidence = |from, sealed| {
+        let (fleet, statement) =
+            (genesis_chain().fleet().id(), Statement::detection(signature(sealed)));
+        let reports = [first, second]
+            .map(|host| Report { host, seal: identity(host).seal(fleet, &statement) });
+        let candidate =
+            Candidate { signature: signature(1), input: vec![1].into(), reports: reports.into() };
+        Input::Message { from, message: Message::Evidence(candidate) }
+    };
+    meter.0.store(0, SeqCst);
+    for _ in 0..100 {
+        now += Time::from_millis(1);
+        step(&mut host, now, evidence(liar, 2));
+    }
+    assert_eq!(meter.0.load(SeqCst), 40, "two seals, on each of two statements, in each 10 ms");
+    let actions = step(&mut host, now, evidence(first, 1));
+    assert!(actions.iter().any(|action| matches!(action, Action::Replay { .. })));
+}

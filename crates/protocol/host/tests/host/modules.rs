@@ -140,3 +140,23 @@ fn a_host_gets_a_module_though_every_ordinary_host_and_f_members_lie() {
         assert!(took.is_some_and(|it| it < Time::from_secs(seconds)), "{lie:?}: {took:?}");
     }
 }
+
+#[test]
+fn a_module_that_fails_to_load_is_tried_again_soon_and_then_seldom() {
+    let (module, mut host) =
+        (module_of(b"file"), start(genesis_chain(), ordinary::<1>()[0], Epoch(0)));
+    let (digest, from, mut fetched_at) = (module.digest, members::<1>()[0], Vec::new());
+    obey(&mut host, Time::ZERO, Command::Enrol(module));
+    step(&mut host, Time::ZERO, Input::Module { digest, loaded: false });
+    for now in (0..100).map(Time::from_secs) {
+        let asks =
+            |it: &Action| matches!(it, Action::Send { message: Message::WantModule { .. }, .. });
+        if step(&mut host, now, Input::Tick).iter().any(asks) {
+            let message = Message::Module { digest, offset: 0, bytes: "file".into() };
+            step(&mut host, now, Input::Message { from, message });
+            step(&mut host, now, Input::Module { digest, loaded: false });
+            fetched_at.push(now.as_secs());
+        }
+    }
+    assert_eq!(fetched_at, [0, 1, 3, 7, 15, 31, 61, 91]);
+}

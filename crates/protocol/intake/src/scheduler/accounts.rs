@@ -9,7 +9,7 @@ use crate::config::{ACCOUNTS_MAX, DEBT_HALF_LIFE, DEBT_MAX};
 /// Each peer's debt, and when it was last charged. Debts fade, because a host that has lied may be
 /// cleaned and then detect a real worm.
 #[derive(Default)]
-pub(super) struct Accounts(BTreeMap<HostId, (Time, Time)>);
+pub(crate) struct Accounts(BTreeMap<HostId, (Time, Time)>);
 
 impl Accounts {
     pub fn debt(&self, now: Time, host: HostId) -> Time {

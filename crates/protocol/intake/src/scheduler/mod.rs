@@ -17,7 +17,7 @@ use cordon_ledger::{BugId, HostId, Signature, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use accounts::Accounts;
+pub(crate) use accounts::Accounts;
 pub(crate) use job::{Origin, ReplayJob, Task};
 use lane::{Lane, Position, Standing};
 

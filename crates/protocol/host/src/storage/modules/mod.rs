@@ -21,6 +21,8 @@ struct Wanted {
     /// Who proposed the module and when, as long as no entry of the log names it.
     proposed: Option<(HostId, Time)>,
     stage: Stage,
+    /// How often a fetched copy has failed to load.
+    failures: u32,
 }
 
 enum Stage {
@@ -97,8 +99,10 @@ impl Modules {
             }
             return;
         }
-        self.wanted
-            .insert(digest, Wanted { module: module.clone(), proposed, stage: Stage::Looking });
+        self.wanted.insert(
+            digest,
+            Wanted { module: module.clone(), proposed, stage: Stage::Looking, failures: 0 },
+        );
         if !self.loading.contains_key(&digest) {
             self.load(digest, None, out);
         }
@@ -121,7 +125,10 @@ impl Modules {
         let needs_vetting = wanted.proposed.is_some();
         if !loaded {
             let is_hopeless = matches!(wanted.stage, Stage::Fetched) && vetted == needs_vetting;
-            let start_at = if is_hopeless { now + UNLOADABLE_MODULE_FOR } else { now };
+            let pause = (UNLOADABLE_MODULE_FOR.start * (1 << wanted.failures.min(8)))
+                .min(UNLOADABLE_MODULE_FOR.end);
+            let start_at = if is_hopeless { now + pause } else { now };
+            wanted.failures += u32::from(is_hopeless);
             wanted.stage = Stage::Fetching(Download::new(wanted.module.clone(), start_at));
             return;
         }
