@@ -32,6 +32,9 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Steering a committee](capture.md): a fixed list of substitutes stops an attacker from knocking out nominees until its own hosts sit.
 - [Room for failures](room-for-failures.md): what a small fleet survives. Reports stand across a handover, and no handover seats the last witnesses.
 - [Joining](joining.md): a new host joins with a token, and can find a fleet whose founders are all gone.
+- [Real networks](real-networks.md): a peer is known by its key, and is answered at a new address once that has echoed a challenge.
+- [The recovery key](recovery-key.md): it is an ordinary operator, in a folder of its own.
+- [Sweeping the joined protocol](sweeps-after-the-merge.md): what failed once the pulse, vouchers and the new intake ran together, and three costs that one liar could raise.
 
 ## Gossip and the network
 
@@ -153,7 +156,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
-| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
 | network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
@@ -267,6 +269,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-27 | [One host could keep a member with a backlog busy saying how it is](bug-costly-presence.md) |
 | network-28 | [A detector sent a large input to every host that posed as a detector](bug-large-input-to-every-poser.md) |
 | network-32 | [The waiting lines let four liars use up a member's reserve](bug-waiting-lines-take-the-reserve.md) |
+| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](bug-upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](bug-leave-stops-committee.md) |
 | operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](bug-audit-of-short-log.md) |

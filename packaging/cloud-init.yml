@@ -14,7 +14,8 @@ runcmd:
     curl -fsS --retry 5 -o /var/cache/cordon.deb PACKAGE_URL
     echo 'PACKAGE_SHA256  /var/cache/cordon.deb' | sha256sum --check
     apt-get install -y /var/cache/cordon.deb
-    address=$(hostname -I | cut -d' ' -f1):7400
+    # Every host of a fleet has an address of the same family. This takes the first, which is IPv4 if there is one.
+    address=$(hostname -I | cut -d' ' -f1 | sed 's/.*:.*/[&]/'):7400
     runuser -u cordon -- cordon join - --dir /var/lib/cordon --api /run/cordon/api.sock \
         --name "$(hostname)" --address "$address" </root/cordon-token
     rm /root/cordon-token

@@ -34,7 +34,6 @@ ROWS_OF = {
     "network-9": "B15 D1",
     "network-10": "B7 D1 D17 D45",
     "network-13": "D3 D26",
-    "network-14": "D44",
     "network-21": "B7 B8 D1 D45",
     "network-30": "D1 D45",
     "network-31": "D28 D31",

@@ -2,12 +2,25 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use cordon_ledger::Time;
+use cordon_ledger::{Digest, Time};
+use cordon_link::Boot;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The time since 1970, by the system's clock.
 pub fn wall_clock() -> Time {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+/// The time since the machine booted, which goes on while it is suspended.
+pub(crate) fn uptime() -> Time {
+    Time::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default()
+}
+
+/// If the kernel does not name the boot, every start counts as a reboot.
+pub(crate) fn boot() -> Boot {
+    let name = std::fs::read("/proc/sys/kernel/random/boot_id");
+    let digest = name.map_or_else(|_| rand::random(), |name| Digest::of_bytes(&name).0);
+    Boot { id: std::array::from_fn(|at| digest[at]), uptime: uptime() }
 }
 
 pub(crate) fn wall_clock_us() -> u64 {

@@ -81,5 +81,6 @@ pub use guard::programs::chunk_of;
 pub use hooks::{Datagram, Hooks, Wire};
 pub use join::{OwnRecord, catch_up};
 pub use net::buffers::enlarge_buffers;
+pub use net::sockets::in_family_of;
 pub use seals::parallel::ParallelVerifier;
 pub use start::{keep_program_in_memory, run, start_logging};

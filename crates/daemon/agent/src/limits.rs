@@ -170,6 +170,13 @@ pub const DISCOVERY_QUERY_BURST: Duration = Duration::from_secs(1);
 /// not waste the search.
 pub const SEARCH_ADDRESSES: usize = 4;
 
+/// A host is answered at a new address only once nothing has come from the log's for this long. That is
+/// several of a member's heartbeats.
+pub const ROAMING_AFTER: Duration = Duration::from_secs(3);
+
+/// A challenge to such an address is repeated after this long, which is over a round trip.
+pub const ROAMING_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
+
 /// A host with no log repeats its first search after this long, about one round trip. The wait then
 /// doubles each time.
 pub const SEARCH_INTERVAL_MIN: Duration = Duration::from_millis(125);

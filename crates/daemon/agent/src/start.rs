@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use tracing_subscriber::prelude::*;
 
 use crate::api::{self, policy, scrape, threads};
-use crate::clock::wall_clock;
+use crate::clock::{boot, wall_clock};
 use crate::engine::renewal::Renewal;
 use crate::engine::{Engine, EngineState};
 use crate::files::config::Config;
@@ -100,7 +100,13 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     // the store's file lock shows that any earlier agent has stopped by now.
     let link = |secret: &Secret| Link::new(me, secret.link(), usize::MAX, wall_clock());
     let mut links = Links(identities.iter().map(link).collect());
-    let fast_clocks = FastClocks::restore(&keys.fast_clocks(), &mut links.0);
+    let fast_clocks = FastClocks::restore(&keys.fast_clocks(), boot(), &mut links.0);
+    if let Some(by) = fast_clocks.set_back_by(wall_clock()) {
+        tracing::warn!(
+            ?by,
+            "the clock has been set back, so each peer will lose a datagram; if it is right now, stop the agent and delete keys/fast-clocks"
+        );
+    }
     let verifier = Arc::new(MemberKeyVerifier::default());
     let genesis_chain = Chain::new(Arc::new(roster), verifier.clone());
     let (store, recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)

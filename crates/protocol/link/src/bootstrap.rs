@@ -12,7 +12,9 @@ use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::discovery::{Answer, Question, answer_heading};
-use crate::limits::{ADDRESSES_MAX, BOOTSTRAP_PEERS_MAX, LEARNED_ADDRESSES_MAX};
+use crate::limits::{
+    ADDRESSES_MAX, ASKED_ADDRESSES_MAX, BOOTSTRAP_PEERS_MAX, LEARNED_ADDRESSES_MAX,
+};
 use crate::{Packet, WIRE_VERSION};
 
 /// A peer that has answered a query. Only its address has been verified.
@@ -43,14 +45,16 @@ pub struct Bootstrap {
     /// turn.
     seeds: VecDeque<SocketAddr>,
     learned: Vec<SocketAddr>,
+    /// The addresses that were last asked, with their nonces, oldest first.
+    asked: VecDeque<(u64, SocketAddr)>,
     peers: Vec<BootstrapPeer>,
 }
 
 impl Bootstrap {
     pub fn new(fleet: Digest, mut seeds: Vec<SocketAddr>) -> Self {
         seeds.shuffle(&mut rand::rng());
-        let (learned, peers) = (Vec::new(), Vec::new());
-        Self { fleet, secret: rand::random(), seeds: seeds.into(), learned, peers }
+        let (learned, asked, peers) = Default::default();
+        Self { fleet, secret: rand::random(), seeds: seeds.into(), learned, asked, peers }
     }
 
     /// Adds an address at which there may be a host.
@@ -73,8 +77,14 @@ impl Bootstrap {
     }
 
     /// The datagram that puts `question` to whoever is at `address`.
-    pub fn query(&self, address: SocketAddr, question: &Question) -> Option<Packet> {
-        question.to_datagram(self.fleet, self.nonce(address))
+    pub fn query(&mut self, address: SocketAddr, question: &Question) -> Option<Packet> {
+        let nonce = self.nonce(address);
+        self.asked.retain(|&(other, _)| other != nonce);
+        if self.asked.len() == ASKED_ADDRESSES_MAX {
+            self.asked.pop_front();
+        }
+        self.asked.push_back((nonce, address));
+        question.to_datagram(self.fleet, nonce)
     }
 
     /// Only a peer that has received our query at this address can know the nonce.
@@ -89,25 +99,22 @@ impl Bootstrap {
         (version != WIRE_VERSION && nonce == self.nonce(source)).then_some(version)
     }
 
-    /// Records the peer that sent an answer. Returns `None` unless the datagram answers a query
-    /// that was sent to `source`. A new peer that `fleet` confirms needs no provisional id, so it
-    /// is not recorded, and is returned with its real id in both fields.
+    /// Records the peer that sent an answer. Returns `None` unless the datagram answers a query.
+    /// NAT may have changed its `source`, so the peer gets the address that was asked. A new peer that
+    /// `fleet` confirms needs no provisional id, so it is not recorded, and is returned with its real id in both fields.
     pub fn on_answer(
         &mut self,
         fleet: Option<&Fleet>,
         source: SocketAddr,
         datagram: &[u8],
     ) -> Option<(BootstrapPeer, Answer)> {
-        let (_, answer) =
-            Answer::from_datagram(datagram).filter(|(nonce, _)| *nonce == self.nonce(source))?;
+        let (nonce, answer) = Answer::from_datagram(datagram)?;
+        let asked = self.asked.iter().find(|asked| asked.0 == nonce).map(|asked| asked.1);
+        let address = asked.or((nonce == self.nonce(source)).then_some(source))?;
         answer.addresses.iter().take(ADDRESSES_MAX).for_each(|&address| self.learn(address));
-        let mut peer = BootstrapPeer {
-            provisional_id: answer.id,
-            id: answer.id,
-            link: answer.link,
-            address: source,
-        };
-        let place = match self.peers.iter().position(|peer| peer.address == source) {
+        let mut peer =
+            BootstrapPeer { provisional_id: answer.id, id: answer.id, link: answer.link, address };
+        let place = match self.peers.iter().position(|peer| peer.address == address) {
             Some(place) => place,
             None if fleet.is_some_and(|fleet| peer.is_enrolled(fleet)) => {
                 return Some((peer, answer));
@@ -134,6 +141,13 @@ impl Bootstrap {
     pub fn sender_of(&self, source: SocketAddr, datagram: &[u8]) -> Option<BootstrapPeer> {
         let id = crate::Link::claimed_sender(datagram)?;
         self.peers.iter().copied().find(|peer| (peer.address, peer.id) == (source, id))
+    }
+
+    /// A peer whose key may open a datagram that has come from an unexpected address. It is drawn among those that
+    /// claim the sender's id, so that liars can neither make a datagram cost many keys, nor always be the one tried.
+    pub fn guess_sender(&self, datagram: &[u8]) -> Option<BootstrapPeer> {
+        let id = crate::Link::claimed_sender(datagram)?;
+        self.peers.iter().copied().filter(|peer| peer.id == id).choose(&mut rand::rng())
     }
 
     /// Forgets the peers and the learned addresses, and keeps the seeds.

@@ -12,9 +12,13 @@ use std::collections::BTreeMap;
 use cordon_ledger::{HostId, Time, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{CLOCK_LEAD_MIN, CORRECTED_TIMESTAMPS};
+use crate::limits::{CLOCK_LEAD_MIN, CORRECTED_TIMESTAMPS, OWN_CEILING_AHEAD, OWN_NOTE_WAIT_MAX};
+use crate::own_clock::{Boot, OwnClock, Renewal};
 use crate::replay_window::Timestamp;
 use crate::{KeyPrefix, Link, prefix, timestamp_of};
+
+/// The note on this host's own clock is saved under this id, which no host has, and the id of the boot.
+const OWN: HostId = HostId::provisional(u8::MAX);
 
 /// Each timestamp accepted from a peer was at most `ceiling`, or at most `lead` ahead of this host's clock.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -48,6 +52,9 @@ impl Ahead {
 #[derive(Default)]
 pub struct FastClocks {
     notes: BTreeMap<(HostId, KeyPrefix), Note>,
+    own: OwnClock,
+    /// What every message waits for, since the saved note on this host's own clock fell behind.
+    own_wait: Option<Ahead>,
     version: NotesVersion,
     saved: NotesVersion,
 }
@@ -58,9 +65,20 @@ impl FastClocks {
     ///
     /// Each lead becomes a ceiling, which lapses once the clock has passed it. So one run with a
     /// wrong clock does not cost a datagram from every peer at each later start.
-    pub fn restore(saved: &[u8], links: &mut [Link]) -> Self {
+    pub fn restore(saved: &[u8], boot: Boot, links: &mut [Link]) -> Self {
+        let mut notes: BTreeMap<(HostId, KeyPrefix), Note> = decode(saved).unwrap_or_default();
+        let own = notes.extract_if(.., |name, _| name.0 == OWN).last();
+        let own = own.map(|((_, boot), Note { ceiling, lead, .. })| OwnClock {
+            boot,
+            ceiling,
+            lead,
+            reached: 0,
+        });
+        let own = own.unwrap_or_default().restored(boot);
+        for link in links.iter_mut() {
+            (link.started, link.earlier_clock) = (link.started.max(own.reached), own.reached);
+        }
         let started = links.iter().map(|link| link.started).max().unwrap_or(0);
-        let mut notes: BTreeMap<_, Note> = decode(saved).unwrap_or_default();
         let version = NotesVersion((!notes.is_empty()).into());
         notes.retain(|&name, note| {
             let floor = note.ceiling.max(started.saturating_add(note.lead));
@@ -71,7 +89,34 @@ impl FastClocks {
             *note = Note { ceiling, lead: 0, since: version };
             floor > started
         });
-        Self { notes, version, saved: NotesVersion::default() }
+        Self { notes, own, own_wait: None, version, saved: NotesVersion::default() }
+    }
+
+    /// How far this host's clock is behind what it showed in an earlier run, beyond what a quick reboot explains.
+    pub fn set_back_by(&self, now: Time) -> Option<Time> {
+        Time::from_nanos(self.own.reached.saturating_sub(OWN_CEILING_AHEAD)).checked_sub(now)
+    }
+
+    /// As [`FastClocks::observe`], for this host's own clock. Call it first.
+    #[must_use]
+    pub fn observe_own(
+        &mut self,
+        now: Time,
+        uptime: Time,
+        link: &Link,
+        from: HostId,
+    ) -> Option<Ahead> {
+        if let Some(renewal) =
+            self.own.read(now, uptime, link.peers.peek(&from)?.received.highest())
+        {
+            self.version.0 += 1;
+            if renewal == Renewal::Overdue {
+                let timestamp = timestamp_of(now).saturating_add(OWN_NOTE_WAIT_MAX);
+                self.own_wait = Some(Ahead { timestamp, noted_in: self.version });
+            }
+        }
+        self.own_wait = self.own_wait.filter(|&it| !self.is_safe(now, it));
+        self.own_wait
     }
 
     /// Takes note of `from`, whose datagram `link` has just accepted, if its clock is ahead. If this
@@ -97,7 +142,12 @@ impl FastClocks {
 
     /// The bytes to save, unless they have been saved, and the version to give to [`FastClocks::on_saved`].
     pub fn unsaved(&self) -> Option<(NotesVersion, Vec<u8>)> {
-        (self.version > self.saved).then(|| (self.version, encode(&self.notes)))
+        (self.version > self.saved).then(|| {
+            let (mut notes, OwnClock { boot, ceiling, lead, .. }) = (self.notes.clone(), &self.own);
+            notes
+                .insert((OWN, *boot), Note { ceiling: *ceiling, lead: *lead, since: self.version });
+            (self.version, encode(&notes))
+        })
     }
 
     pub fn on_saved(&mut self, version: NotesVersion) {

@@ -12,6 +12,7 @@
 //! | `datagram` | the format and the encryption of one datagram |
 //! | `replay_window` | refusing a datagram that was recorded and sent again |
 //! | `fast_clocks` | doing so after a restart, if the sender's clock is ahead |
+//! | `own_clock` | doing so if the receiver's clock has been set back |
 //! | `fragmented_message` | splitting a large message into erasure-coded shards, and reassembly |
 //! | [`discovery`], `bootstrap` | finding hosts whose keys the caller does not have |
 //! | `limits` | every size and limit, with its reason |
@@ -22,6 +23,7 @@ pub mod discovery;
 mod fast_clocks;
 mod fragmented_message;
 mod limits;
+mod own_clock;
 mod packet;
 mod replay_window;
 
@@ -38,6 +40,7 @@ pub use fast_clocks::{Ahead, FastClocks, NotesVersion};
 pub use fragmented_message::Frame;
 use fragmented_message::{CLOCK_NOTICE, Reassembler};
 pub use limits::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, OVERHEAD_BYTES};
+pub use own_clock::Boot;
 pub use packet::Packet;
 use replay_window::{Freshness, ReplayWindow, Timestamp};
 
@@ -59,6 +62,8 @@ pub struct Link {
     me: HostId,
     secret: LinkSecret,
     started: Timestamp,
+    /// How far this host's clock may have come in an earlier run. `started` is never less.
+    earlier_clock: Timestamp,
     /// When this cache is full, the peer that was used least recently is evicted.
     peers: LruCache<HostId, Peer>,
     peers_max: usize,
@@ -95,6 +100,7 @@ impl Link {
             me,
             secret,
             started: timestamp_of(started),
+            earlier_clock: 0,
             peers: LruCache::unbounded(),
             peers_max,
             evicted_floors: BTreeMap::new(),
@@ -136,7 +142,7 @@ impl Link {
     pub fn encrypt(&mut self, now: Time, to: HostId, key: LinkKey, frame: &Frame) -> Packet {
         // If our clock was far ahead at the start and has since been corrected, the old start time
         // would make us refuse every peer.
-        self.started = self.started.min(timestamp_of(now));
+        self.started = self.started.min(timestamp_of(now)).max(self.earlier_clock);
         self.warm(to, key);
         let peer = self.peers.get_mut(&to).expect("warmed just now");
         peer.last_sent = timestamp_of(now).max(peer.last_sent.saturating_add(1));

@@ -69,11 +69,25 @@ pub(crate) const CLOCK_LEAD_MIN: u64 = 1 << 20;
 /// timestamps above the floor are therefore no sign that its clock is ahead.
 pub(crate) const CORRECTED_TIMESTAMPS: u64 = 1 << 26;
 
+/// The saved ceiling of a host's own clock is this many nanoseconds ahead. That is about as long as a reboot
+/// takes, and until the clock has passed it, each peer loses its first datagram to the rebooted host.
+pub(crate) const OWN_CEILING_AHEAD: u64 = 60_000_000_000;
+
+/// It is saved again once the clock is this near, so that no message waits for the write.
+pub(crate) const OWN_CEILING_RENEWED_WITHIN: u64 = 10_000_000_000;
+
+/// After a start, a pause or a jump of the clock, messages do wait for that write, but for no more nanoseconds
+/// than this. A host whose disk hangs must go on guarding.
+pub(crate) const OWN_NOTE_WAIT_MAX: u64 = 100_000_000;
+
 // Discovery. When one of these lists is full, a new item replaces a random one, so liars who fill a
 // list cannot keep honest items out of it.
 
 /// How many addresses from answers are kept, which is eight full answers.
 pub(crate) const LEARNED_ADDRESSES_MAX: usize = 8 * ADDRESSES_MAX;
+
+/// For how many of the addresses that were last asked an answer may come from another address.
+pub(crate) const ASKED_ADDRESSES_MAX: usize = 256;
 
 /// How many unverified peers are kept. A peer's provisional id is its place in the list as one
 /// byte, so this must stay below 256.

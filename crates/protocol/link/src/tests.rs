@@ -191,8 +191,12 @@ fn a_restarted_receiver_refuses_what_was_sent_before_and_needs_no_handshake() {
 
 /// Host 1 after a start, with the notes that it has `saved`.
 fn restarted(saved: &[u8], at: Time) -> (Link, FastClocks) {
+    restarted_in(Boot { id: [1; 16], uptime: at }, saved, at)
+}
+
+fn restarted_in(boot: Boot, saved: &[u8], at: Time) -> (Link, FastClocks) {
     let mut links = [started_at(1, at)];
-    let notes = FastClocks::restore(saved, &mut links);
+    let notes = FastClocks::restore(saved, boot, &mut links);
     let [link] = links;
     (link, notes)
 }
@@ -291,20 +295,73 @@ fn a_receiver_that_crashes_just_as_it_meets_a_fast_clock_acts_on_the_datagram_on
     }
 }
 
-/// An open bug: see `testing/known-bugs/README.md`.
-mod known_bugs {
-    use super::*;
+/// Host 1 gets a datagram that is sent at `sent`, when its own clock shows `now` and the true time is `uptime`.
+/// Returns the datagram, and what its message waits for.
+fn hear(
+    (link, notes): &mut (Link, FastClocks),
+    [sent, now, uptime]: [Time; 3],
+) -> (Vec<u8>, Option<Ahead>) {
+    let datagram = heartbeat(&mut self::link(0), sent);
+    let (from, _) = link.open(&mut datagram.clone(), key).unwrap();
+    (datagram, notes.observe_own(now, uptime, link, from))
+}
 
-    #[test]
-    #[should_panic(expected = "network-14: the datagram is accepted twice")]
-    fn a_receiver_whose_clock_is_set_back_across_a_restart_refuses_a_recorded_datagram() {
-        let (recorded, mut first) = (heartbeat(&mut link(0), NOW), restarted(&[], NOW - SECOND));
-        assert!(accepts_at(&mut first, NOW, &recorded));
-        let saved = save(&mut first.1).unwrap_or_default();
-        let accepts_after = |start| accepts_at(&mut restarted(&saved, start), start, &recorded);
-        assert!(!accepts_after(NOW + SECOND), "the control");
-        assert!(!accepts_after(NOW - SECOND), "network-14: the datagram is accepted twice");
+#[test]
+fn a_receiver_whose_clock_is_set_back_across_a_restart_refuses_a_recorded_datagram() {
+    let (mut first, mut saved, mut writes) = (restarted(&[], NOW - SECOND), Vec::new(), 0);
+    for now in (0..200).map(|seconds| NOW + SECOND * seconds) {
+        let (recorded, wait) = hear(&mut first, [now; 3]);
+        assert_eq!(wait.is_some(), now == NOW, "only the first message waits");
+        // The crash comes before any write that the message did not wait for.
+        let written = save(&mut first.1).inspect(|_| writes += 1).unwrap_or(saved.clone());
+        let on_disk = if wait.is_some() { &written } else { &saved };
+        for boot in [Boot { id: [1; 16], uptime: now }, Boot { id: [2; 16], uptime: SECOND }] {
+            for start in [now + SECOND, now - SECOND, Time::ZERO] {
+                let mut second = restarted_in(boot, on_disk, start);
+                let frame = &Frame::split(b"ping")[0];
+                second.0.encrypt(start, HostId(2), key(HostId(2)).unwrap(), frame);
+                let is_accepted = accepts_at(&mut second, start, &recorded);
+                assert!(!is_accepted, "network-14: the datagram is accepted twice");
+            }
+        }
+        saved = written;
     }
+    assert_eq!(writes, 4);
+}
+
+#[test]
+fn a_restart_with_a_true_clock_costs_no_datagram_unless_the_machine_has_rebooted_within_a_minute() {
+    // In the second case the first run's clock has jumped a day ahead of the fleet's.
+    for (error, down, id) in [(0, 1, 1), (86_400, 61, 1), (0, 61, 2)] {
+        let mut first = restarted(&[], NOW - SECOND);
+        hear(&mut first, [NOW, NOW + SECOND * error, NOW]);
+        let start = NOW + SECOND * down;
+        let boot = Boot { id: [id; 16], uptime: start };
+        let mut second = restarted_in(boot, &save(&mut first.1).unwrap(), start);
+        let now = start + SECOND / 100;
+        assert!(accepts_at(&mut second, now, &heartbeat(&mut link(0), now)));
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_holds_messages_up_only_briefly() {
+    let mut receiver = restarted(&[], NOW - SECOND);
+    let waits =
+        (0..2000).filter(|&tick| hear(&mut receiver, [NOW + SECOND / 10 * tick; 3]).1.is_some());
+    assert_eq!(waits.count(), 1);
+}
+
+#[test]
+fn an_answer_counts_for_the_address_that_was_asked_wherever_it_comes_from() {
+    let [asked, source] = [1, 2].map(|last| ([10, 0, 0, last], 1).into());
+    let fleet = cordon_ledger::Digest([1; 32]);
+    let mut asker = Bootstrap::new(fleet, Vec::new());
+    let query = asker.query(asked, &discovery::Question::Hello([2; 32])).unwrap();
+    let (nonce, _) = discovery::Question::from_datagram(fleet, &query).unwrap();
+    let answer = discovery::Answer { id: HostId(1), link: [3; 32], addresses: vec![], state: None };
+    assert!(asker.on_answer(None, source, &answer.to_datagram(!nonce).unwrap()).is_none());
+    let (peer, _) = asker.on_answer(None, source, &answer.to_datagram(nonce).unwrap()).unwrap();
+    assert_eq!(peer.address, asked);
 }
 
 #[test]

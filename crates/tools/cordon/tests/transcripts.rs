@@ -101,6 +101,16 @@ fn no_datagram_is_fragmented_and_another_wire_version_is_named() {
 }
 
 #[test]
+fn hosts_are_known_by_their_keys_behind_nat_and_at_new_addresses() {
+    run_isolated("crates/tools/cordon/tests/transcripts/networks.md");
+}
+
+#[test]
+fn the_page_on_backup_and_recovery() {
+    run("docs/recovery.md");
+}
+
+#[test]
 fn commands_need_two_of_three_keys() {
     run("crates/tools/cordon/tests/transcripts/two_keys.md");
 }

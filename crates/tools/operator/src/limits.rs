@@ -287,3 +287,9 @@ pub const CLOCK_ERROR_IGNORED: Duration = Duration::from_secs(3);
 
 /// How near this machine's clock must be to the later of the members' two median clocks, for that to be chosen.
 pub const OWN_CLOCK_AGREES_WITHIN: Duration = Duration::from_secs(20);
+
+/// For how many addresses a subcommand remembers what came of asking them.
+pub(crate) const ATTEMPTS_MAX: usize = 1024;
+
+/// How many addresses with one outcome an error names.
+pub(crate) const ATTEMPTS_NAMED: usize = 4;

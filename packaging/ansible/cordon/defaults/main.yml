@@ -5,7 +5,7 @@
 
 # The host's name in the fleet, and the UDP address at which other hosts reach it.
 cordon_name: "{{ inventory_hostname }}"
-cordon_address: "{{ ansible_facts.default_ipv4.address }}:7400"
+cordon_address: "{{ ansible_facts.default_ipv4.address if 'address' in ansible_facts.default_ipv4 else '[' ~ ansible_facts.default_ipv6.address ~ ']' }}:7400"
 
 # Where to serve metrics for Prometheus, such as "0.0.0.0:9740". Nowhere, if empty.
 cordon_metrics: ""

@@ -4,13 +4,16 @@
 //! other member. The kernel then queues each member's datagrams separately, so a flood of reports
 //! cannot crowd out a vote. This is the resource isolation of Aardvark (Clement et al., NSDI 2009).
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 
 use anyhow::{Context, Result};
 use cordon_ledger::{Fleet, HostId, HostRecord};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use rustix::net::sockopt::set_socket_reuseport;
 use socket2::{Domain, Socket, Type};
 
@@ -39,6 +42,11 @@ pub(crate) struct Sockets {
     /// The port of the spare socket, if there is one. See [`Self::arrange_spare`].
     spare_port: Option<u16>,
     other_members: Vec<SocketAddr>,
+    /// The address by which peers know this host.
+    known_as: Option<IpAddr>,
+    /// That address, if the main socket listens on all of the machine's, and that is one of them. The kernel
+    /// might choose another to send from, and a peer's firewall would then not take the datagram for a reply.
+    source: Option<IpAddr>,
 }
 
 impl Sockets {
@@ -50,15 +58,17 @@ impl Sockets {
         me: HostId,
         registry: &Registry,
     ) -> Result<Self> {
+        let family = fleet.hosts().find_map(|host| Some(fleet.get(host)?.address()));
+        let [fixed, configured] = [fixed, configured].map(|it| Some(in_family_of(family?, it?)));
         let wanted = fixed
             .or(listen_address(configured, fleet, me))
             .or(joined_at)
             .context("this host is not in the roster; set `joined_at` to its UDP address")?;
         let held = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
-        let socket = retry_while_held(|| open(wanted, None), held).or_else(|error| {
+        let socket = retry_while_held(|| open(wanted, false), held).or_else(|error| {
             // `cordon join` may have moved this host while the agent was down.
             let moved = joined_at.filter(|&it| configured.is_none() && it != wanted);
-            moved.and_then(|address| open(address, None).ok()).ok_or(error)
+            moved.and_then(|address| open(address, false).ok()).ok_or(error)
         });
         let socket = socket.or_else(|error| {
             if error.kind() != io::ErrorKind::AddrNotAvailable {
@@ -67,7 +77,7 @@ impl Sockets {
             // The machine's address may have changed while the agent was down, by a log entry that
             // this host does not have yet.
             tracing::warn!(%wanted, "this machine does not have the address; listening on all addresses");
-            open(on_all_addresses(wanted), None)
+            open(on_all_addresses(wanted), false)
         });
         let socket = socket.with_context(|| {
             format!("cannot listen on {wanted}; free that UDP port, or set `listen`")
@@ -82,8 +92,11 @@ impl Sockets {
             wanted,
             spare_port: None,
             other_members: Vec::new(),
+            known_as: fleet.get(me).map(HostRecord::address).or(joined_at).map(|it| it.ip()),
+            source: None,
         };
         sockets.add(socket, None)?;
+        sockets.choose_source();
         Ok(sockets)
     }
 
@@ -92,15 +105,45 @@ impl Sockets {
     pub fn follow(&mut self, fleet: &Fleet, me: HostId, other_members: Vec<SocketAddr>) {
         self.wanted =
             self.fixed.or(listen_address(self.configured, fleet, me)).unwrap_or(self.wanted);
+        self.known_as = fleet.get(me).map(|it| it.address().ip()).or(self.known_as);
         self.other_members = other_members;
         self.arrange();
+        self.choose_source();
     }
 
-    /// Tries again to move to the new address, if binding to it failed. Call this periodically.
-    pub fn retry(&mut self) {
+    /// Follows the addresses that the machine has gained or lost. Call this periodically.
+    pub fn follow_machine(&mut self) {
         if self.must_move() {
             self.arrange();
         }
+        let address = self.bound;
+        if machine_lacks(address.ip()) {
+            match self.add_on_same_port(on_all_addresses(address), None) {
+                Ok(()) => {
+                    self.all.drain(..self.all.len() - 1);
+                    (self.bound, self.spare_port) = (on_all_addresses(address), None);
+                    self.arrange();
+                    tracing::warn!(%address, "this machine has lost its address; listening on all addresses. Give the new one with `cordon host update`");
+                }
+                Err(error) => {
+                    tracing::error!(%address, %error, "this machine has lost its address, and cannot listen on its others")
+                }
+            }
+        }
+        self.choose_source();
+    }
+
+    fn choose_source(&mut self) {
+        self.source =
+            self.known_as.filter(|&it| self.bound.ip().is_unspecified() && !machine_lacks(it));
+    }
+
+    /// Sends one datagram, or several of one size.
+    pub fn send(&self, datagrams: &[IoSlice], to: SocketAddr) -> io::Result<()> {
+        let send = |source| send_from(&self.all[0].socket, source, datagrams, to);
+        // The machine may have just lost that address.
+        send(self.source)
+            .or_else(|error| if self.source.is_some() { send(None) } else { Err(error) })
     }
 
     fn must_move(&self) -> bool {
@@ -114,7 +157,7 @@ impl Sockets {
         let address = self.wanted;
         self.arrange_spare();
         if self.must_move() && self.spare_port.is_none() {
-            match open(address, None).and_then(|socket| self.add(socket, None)) {
+            match open(address, false).and_then(|socket| self.add(socket, None)) {
                 Ok(()) => {
                     self.all.drain(..self.all.len() - 1);
                     self.bound = address;
@@ -128,7 +171,7 @@ impl Sockets {
         self.all.retain(|polled| polled.peer.is_none_or(|peer| self.other_members.contains(&peer)));
         for peer in self.other_members.clone() {
             if self.all.iter().all(|polled| polled.peer != Some(peer))
-                && let Err(error) = self.connect(peer)
+                && let Err(error) = self.add_on_same_port(self.bound, Some(peer))
             {
                 tracing::warn!(%peer, %error, "a member's votes will share the main socket");
             }
@@ -145,33 +188,38 @@ impl Sockets {
     /// also be a mistake, or one from an old log.
     fn arrange_spare(&mut self) {
         let address = self.wanted;
-        let lacks = |error: io::Error| error.kind() == io::ErrorKind::AddrNotAvailable;
-        let port = Some(address.port()).filter(|&port| {
-            port != self.bound.port() && open((address.ip(), 0).into(), None).is_err_and(lacks)
-        });
+        let port = Some(address.port())
+            .filter(|&port| port != self.bound.port() && machine_lacks(address.ip()));
         if port == self.spare_port {
             return;
         }
         self.all.extract_if(1.., |polled| polled.peer.is_none()).for_each(drop);
         self.spare_port = port.filter(|_| {
-            open(on_all_addresses(address), None).and_then(|socket| self.add(socket, None)).is_ok()
+            open(on_all_addresses(address), false).and_then(|socket| self.add(socket, None)).is_ok()
         });
         if self.spare_port.is_some() {
             tracing::warn!(%address, "this machine does not have the address; listening on its port too");
         }
     }
 
-    /// Opens a socket that is connected to `peer`, on the main socket's port.
+    /// Opens another socket on the main socket's port, and connects it to `peer` if there is one.
     ///
     /// The port is shared with `SO_REUSEPORT`, which the kernel allows only among one user's
     /// sockets (`SO_REUSEADDR` would admit any user). The option is set only during this call, so
     /// that even another program of the agent's user cannot bind to the port later.
-    fn connect(&mut self, peer: SocketAddr) -> io::Result<()> {
+    fn add_on_same_port(
+        &mut self,
+        address: SocketAddr,
+        peer: Option<SocketAddr>,
+    ) -> io::Result<()> {
         let share = |all: &[PolledSocket], shared| {
             all.iter().try_for_each(|polled| set_socket_reuseport(&polled.socket, shared))
         };
         share(&self.all, true)?;
-        let outcome = open(self.bound, Some(peer)).and_then(|socket| self.add(socket, Some(peer)));
+        let outcome = open(address, true).and_then(|socket| {
+            peer.map_or(Ok(()), |peer| socket.connect(peer))?;
+            self.add(socket, peer)
+        });
         share(&self.all, false)?;
         outcome
     }
@@ -206,14 +254,53 @@ fn on_all_addresses(address: SocketAddr) -> SocketAddr {
     (any, address.port()).into()
 }
 
-fn open(address: SocketAddr, peer: Option<SocketAddr>) -> io::Result<UdpSocket> {
+/// Either family's wildcard stands for all addresses of the family that the fleet uses.
+pub fn in_family_of(fleets: SocketAddr, listen: SocketAddr) -> SocketAddr {
+    if listen.ip().is_unspecified() {
+        on_all_addresses((fleets.ip(), listen.port()).into())
+    } else {
+        listen
+    }
+}
+
+fn machine_lacks(address: IpAddr) -> bool {
+    !(address.is_unspecified() || address.is_loopback())
+        && std::net::UdpSocket::bind((address, 0))
+            .is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+}
+
+fn send_from(
+    socket: &UdpSocket,
+    source: Option<IpAddr>,
+    datagrams: &[IoSlice],
+    to: SocketAddr,
+) -> io::Result<()> {
+    let (v4, v6);
+    let source = match source {
+        None => None,
+        Some(IpAddr::V4(ip)) => {
+            let ip = in_addr { s_addr: u32::from_ne_bytes(ip.octets()) };
+            v4 = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: ip, ipi_addr: ip };
+            Some(ControlMessage::Ipv4PacketInfo(&v4))
+        }
+        Some(IpAddr::V6(ip)) => {
+            v6 = in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: in6_addr { s6_addr: ip.octets() } };
+            Some(ControlMessage::Ipv6PacketInfo(&v6))
+        }
+    };
+    let size = datagrams.get(1).map(|it| it.len() as u16);
+    let control =
+        Vec::from_iter(source.into_iter().chain(size.as_ref().map(ControlMessage::UdpGsoSegments)));
+    let to = SockaddrStorage::from(to);
+    sendmsg(socket.as_raw_fd(), datagrams, &control, MsgFlags::empty(), Some(&to))?;
+    Ok(())
+}
+
+fn open(address: SocketAddr, shares_port: bool) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
-    set_socket_reuseport(&socket, peer.is_some())?;
+    set_socket_reuseport(&socket, shares_port)?;
     buffers::enlarge_or_warn(&socket)?;
     socket.bind(&address.into())?;
-    if let Some(peer) = peer {
-        socket.connect(&peer.into())?;
-    }
     Ok(UdpSocket::from_std(socket.into()))
 }

@@ -68,6 +68,9 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
             let status = fleet_status(&mut session).assess(tolerate);
             session.check_key()?;
             options.print(&status)?;
+            if status.unreachable.len() == status.hosts && !options.json {
+                eprintln!("{}", session.tried());
+            }
             // With `--json`, a script reads `healthy`, and a failure means that there is no status.
             ensure!(status.healthy || options.json, "the fleet is not healthy");
             Ok(())

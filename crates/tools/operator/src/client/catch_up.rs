@@ -40,8 +40,13 @@ impl Session {
         if self.reached == Reached::Nobody {
             self.peer.check_versions()?;
         }
-        ensure!(self.reached != Reached::Nobody, NOBODY_ANSWERS);
+        ensure!(self.reached != Reached::Nobody, "{NOBODY_ANSWERS}. {}", self.tried());
         Ok(())
+    }
+
+    /// Says where this session has looked for hosts.
+    pub(crate) fn tried(&self) -> String {
+        self.peer.tried(&self.config().seeds)
     }
 
     /// Fails unless the last catch-up showed that this session has the current log.

@@ -6,6 +6,7 @@
 //! evidence, `unordered` lists the signatures that the log does not have yet, and `lookup` and
 //! `names` translate between ids and what people type and read.
 
+mod attempts;
 pub mod captures;
 pub mod catch_up;
 pub mod config;

@@ -14,10 +14,12 @@ use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{Digest, Fleet, HostId, LinkKey, Time, encode};
 use cordon_link::discovery::{Answer, EnrolmentState, Question, is_discovery};
 use cordon_link::{
-    Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, Frame, Link, LinkSecret, Packet, WIRE_VERSION,
+    Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, Dropped, Frame, Link, LinkSecret, Packet,
+    WIRE_VERSION,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 
+use crate::client::attempts::Attempts;
 use crate::limits;
 
 /// A UDP socket whose reads take a deadline.
@@ -80,6 +82,7 @@ pub(crate) struct Peer {
     /// A link for each id that this peer has used. There are at most 256 operators' ids.
     links: BTreeMap<HostId, Link>,
     pub bootstrap: Bootstrap,
+    attempts: Attempts,
     /// The wire version at each address that has answered a query in another version than ours.
     pub other_versions: BTreeMap<SocketAddr, u8>,
 }
@@ -93,6 +96,7 @@ impl Peer {
             reported_numbers: BTreeMap::new(),
             links: BTreeMap::new(),
             bootstrap,
+            attempts: Attempts::default(),
             other_versions: BTreeMap::new(),
         }
     }
@@ -121,8 +125,15 @@ impl Peer {
         Some(self.links.entry(me).or_insert_with(new))
     }
 
-    pub fn ask(&self, address: SocketAddr, question: &Question) {
-        self.bootstrap.query(address, question).inspect(|query| self.socket.send(address, query));
+    pub fn ask(&mut self, address: SocketAddr, question: &Question) {
+        if let Some(query) = self.bootstrap.query(address, question) {
+            self.attempts.on_sent(address, self.socket.0.send_to(&query, address).err());
+        }
+    }
+
+    /// Says where this peer has looked for hosts, for an error that none answers.
+    pub fn tried(&self, seeds: &[String]) -> String {
+        self.attempts.describe(self.socket.0.local_addr().ok(), seeds)
     }
 
     /// Fails if a host has answered in another wire version. A caller that got too few answers calls this
@@ -143,7 +154,7 @@ impl Peer {
     }
 
     /// Asks who is at `address`.
-    pub fn greet(&self, address: SocketAddr) {
+    pub fn greet(&mut self, address: SocketAddr) {
         self.ask(address, &Question::Hello(self.secret.public()));
     }
 
@@ -185,6 +196,7 @@ impl Peer {
                     self.other_versions.insert(source, version);
                 }
                 if let Some((peer, answer)) = self.bootstrap.on_answer(fleet, source, &datagram) {
+                    self.attempts.on_answer(peer.address);
                     if let (Some(_), Some(EnrolmentState::Operator(number))) =
                         (fleet, &answer.state)
                     {
@@ -211,10 +223,26 @@ impl Peer {
         datagram: &mut [u8],
     ) -> Option<(HostId, Message)> {
         let peer = self.bootstrap.sender_of(source, datagram);
+        let (from, bytes) = match self.open_as(fleet, peer, datagram) {
+            Err(Dropped::Stranger | Dropped::Forged) if peer.is_none() => {
+                self.open_as(fleet, Some(self.bootstrap.guess_sender(datagram)?), datagram).ok()?
+            }
+            opened => opened.ok()?,
+        };
+        Some((from, Message::decode(&bytes?)?))
+    }
+
+    /// Opens a datagram with the key of `peer`, or else with the one that the log gives its sender.
+    fn open_as(
+        &mut self,
+        fleet: Option<&Fleet>,
+        peer: Option<BootstrapPeer>,
+        datagram: &mut [u8],
+    ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
         let stranger = peer.filter(|peer| !fleet.is_some_and(|fleet| peer.is_enrolled(fleet)));
         let sender =
-            stranger.map(|it| it.provisional_id).or_else(|| Link::claimed_sender(datagram))?;
-        let link = self.link_with(sender)?;
+            stranger.map(|it| it.provisional_id).or_else(|| Link::claimed_sender(datagram));
+        let link = sender.and_then(|it| self.link_with(it)).ok_or(Dropped::Stranger)?;
         let opened = match stranger {
             Some(peer) => link.open_from(peer, datagram),
             None => link.open(datagram, |host| Some(fleet?.get(host)?.link())),
@@ -225,8 +253,7 @@ impl Peer {
         {
             self.socket.send(address, &notice);
         }
-        let (from, bytes) = opened.ok()?;
-        Some((from, Message::decode(&bytes?)?))
+        opened
     }
 
     /// Fetches the file that `digest` names from one host, chunk by chunk. The caller must check

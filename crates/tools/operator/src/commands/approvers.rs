@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use cordon_ledger::{Command, Operators};
 
 use crate::client::session::Session;
+use crate::founding::recovery;
 
 #[derive(Default, clap::Args)]
 pub struct Approvers {
@@ -35,7 +36,9 @@ impl Approvers {
             chosen.len() <= needed,
             "--with names too many: a command needs {needed}, with you"
         );
-        for (number, ..) in signers() {
+        // The recovery key is locked away, so it comes last.
+        let (spare, usual): (Vec<_>, Vec<_>) = signers().partition(|it| it.1 == recovery::NAME);
+        for (number, ..) in usual.into_iter().chain(spare) {
             chosen.extend((chosen.len() < needed).then_some(number));
         }
         Ok(Vec::from_iter(chosen))

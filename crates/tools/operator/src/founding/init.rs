@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use cordon_agent::setup::{Secret, module_path};
-use cordon_agent::{chunk_of, wall_clock};
+use cordon_agent::{chunk_of, in_family_of, wall_clock};
 use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{
     Applicant, Digest, Ed25519, HostId, Join, LogIndex, PublicKey, Rejection, Roster, Time,
@@ -22,6 +22,7 @@ use cordon_link::{Frame, Link, Packet};
 
 use crate::client::peer::Socket;
 use crate::founding::keys::make_operator_key;
+use crate::founding::recovery;
 use crate::founding::roster::{build_services, describe_roster, prepare_folder, write_roster};
 use crate::founding::settings::Settings;
 use crate::join::token::{JoinToken, Trust, founding_id};
@@ -33,6 +34,9 @@ pub struct Options {
     /// This machine's UDP address, which the founders must be able to reach
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// The address at which the founders reach this machine, if --listen is a wildcard or is behind NAT
+    #[arg(long, value_name = "IP:PORT")]
+    address: Option<SocketAddr>,
     /// A datacenter, and how many hosts there found the fleet, such as east=16. May be repeated
     #[arg(long = "datacenter", value_name = "NAME=HOSTS", required = true, value_parser = datacenter)]
     datacenters: Vec<(String, usize)>,
@@ -45,6 +49,9 @@ pub struct Options {
     /// The folder for your key and operator.toml
     #[arg(long, value_name = "DIR", default_value = ".")]
     dir: PathBuf,
+    /// The folder for the recovery key, which belongs on another disk [default: DIR/recovery]
+    #[arg(long, value_name = "FOLDER")]
+    recovery: Option<PathBuf>,
     #[command(flatten)]
     settings: Settings,
 }
@@ -58,7 +65,7 @@ fn datacenter(text: &str) -> Result<(String, usize)> {
 /// The founders that have applied so far.
 struct Founders {
     scope: Digest,
-    listen: SocketAddr,
+    address: SocketAddr,
     /// For each token: its datacenter's number, and how many hosts it is for.
     tokens: BTreeMap<PublicKey, (u8, usize)>,
     /// Each founder with its datacenter's number. They are sorted by datacenter, as in a roster.
@@ -80,7 +87,7 @@ impl Founders {
         }
         ensure!(Ed25519.verify(&join.claims(self.scope)), Rejection::BadSeal);
         check_host_name(&new.name)?;
-        check_address(new.address, Some(self.listen))?;
+        check_address(new.address, Some(self.address))?;
         let clashes = |old: &Applicant| {
             old.name == new.name || old.address == new.address || old.identity == new.identity
         };
@@ -125,16 +132,23 @@ impl Founders {
 
 /// Returns the text to print.
 pub(crate) fn run(options: Options) -> Result<String> {
-    let Options { listen, datacenters, services, operator: name, dir, settings } = options;
-    check_address(listen, None).context("fix --listen")?;
+    let Options { listen, address, datacenters, services, operator: name, dir, recovery, settings } =
+        options;
+    let advice = if address.is_some() { "fix --address" } else { "fix --listen, or add --address" };
+    let address = address.unwrap_or(listen);
+    check_address(address, None).context(advice)?;
+    let listen = in_family_of(address, listen);
     check_name(&name).context("fix --operator")?;
+    ensure!(name != recovery::NAME, "fix --operator: that is the name of the recovery key");
     let names: Vec<String> = datacenters.iter().map(|(name, _)| name.clone()).collect();
     ensure!(BTreeSet::from_iter(&names).len() == names.len(), "name each datacenter once");
     prepare_folder(&dir)?;
     let key = dir.join(format!("{name}.key"));
     make_operator_key(&key)?;
     let operator = Secret::load(&key)?;
-    let mut genesis = settings.genesis(vec![(name, operator.operator())], 1, names);
+    let recovery = recovery.unwrap_or(dir.join(recovery::NAME));
+    let operators = vec![(name, operator.operator()), recovery::make_key(&recovery, &dir)?];
+    let mut genesis = settings.genesis(operators, 1, names);
     let hosts = datacenters.iter().map(|&(_, hosts)| hosts).sum();
     genesis.check(hosts)?;
     genesis.services = build_services(services, &dir)?;
@@ -142,13 +156,13 @@ pub(crate) fn run(options: Options) -> Result<String> {
 
     let trust = Trust::FoundingOperator(operator.signing().public(), founding_id(&genesis));
     let mut founders =
-        Founders { scope: trust.scope(), listen, tokens: BTreeMap::new(), hosts: Vec::new() };
+        Founders { scope: trust.scope(), address, tokens: BTreeMap::new(), hosts: Vec::new() };
     let token_file = |datacenter: &str| dir.join(format!("{datacenter}.token"));
     for (number, (datacenter, hosts)) in (0..=u8::MAX).zip(&datacenters) {
         let token = JoinToken {
             secret: rand::random(),
             trust,
-            addresses: vec![listen],
+            addresses: vec![address],
             seeds: Vec::new(),
             seen: LogIndex(0),
         };
@@ -174,7 +188,8 @@ pub(crate) fn run(options: Options) -> Result<String> {
     let roster = write_roster(genesis, founders.hosts.iter().map(host).collect(), &key, &dir)?;
     let missing = serve_files(&socket, &mut founders, &roster, &operator, &dir)?;
     datacenters.iter().for_each(|(datacenter, _)| drop(fs::remove_file(token_file(datacenter))));
-    let text = describe_roster(&roster)? + "Now start `cordon agent` on each host.\n";
+    let advice = recovery::complete(&recovery, &roster)?;
+    let text = describe_roster(&roster)? + &advice + "Now start `cordon agent` on each host.\n";
     if !missing.is_empty() {
         print(&text)?;
         bail!(

@@ -7,6 +7,7 @@
 pub mod init;
 pub mod inventory;
 pub mod keys;
+pub(crate) mod recovery;
 pub(crate) mod room;
 pub mod roster;
 pub mod settings;

@@ -56,18 +56,25 @@ pub(crate) fn write_roster(
         genesis.names.hosts = (0..).zip(names).map(name).collect();
     }
     let roster = sign_roster(genesis, &records, &Secret::load(key)?)?;
+    write_operator_files(&roster, std::path::absolute(key)?, out)?;
+    Ok(roster)
+}
+
+/// Writes what an operator needs beside the `key`: the roster and `operator.toml`.
+pub(crate) fn write_operator_files(roster: &Roster, key: PathBuf, out: &Path) -> Result<()> {
+    // A folder that holds its key can then be moved or restored anywhere.
+    let key = key.strip_prefix(std::path::absolute(out)?).map_or(key.clone(), Path::to_owned);
     let config = Config {
         fleet: roster.id().to_string(),
         roster: "roster".into(),
-        key: std::path::absolute(key)?,
+        key,
         cache: "cache".into(),
         modules: vec!["modules".into()],
         ..Config::default()
     };
     file::write(&out.join("operator.toml"), toml::to_string(&config)?.as_bytes(), 0o644, true)?;
     file::write(&out.join("roster"), &roster.to_bytes(), 0o644, true)?;
-    file::sync_parent(out)?;
-    Ok(roster)
+    file::sync_parent(out)
 }
 
 /// `cordon roster sign`: adds a seal to a roster that another operator made.

@@ -28,6 +28,7 @@ pub(super) struct JoinGrant {
 
 pub(super) struct Application {
     join: Box<Join>,
+    seeds: Vec<String>,
     deadline: Instant,
     /// The sources of the last grant, if the log did not confirm that grant.
     distrusted: BTreeSet<SocketAddr>,
@@ -53,8 +54,8 @@ impl Answers {
 }
 
 impl Application {
-    pub fn new(join: Join, deadline: Instant) -> Self {
-        Self { join: Box::new(join), deadline, distrusted: BTreeSet::new() }
+    pub fn new(join: Join, seeds: &[String], deadline: Instant) -> Self {
+        Self { join: Box::new(join), seeds: seeds.to_vec(), deadline, distrusted: BTreeSet::new() }
     }
 
     /// Has the next attempt ignore the sources of `grant`.
@@ -109,10 +110,12 @@ impl Application {
         }
         match (answers.0.is_empty(), is_founding) {
             (true, true) => bail!(
-                "`cordon init` does not answer; if it has ended, use a token from `cordon token create`"
+                "`cordon init` does not answer; if it has ended, use a token from `cordon token create`. {}",
+                peer.tried(&self.seeds)
             ),
             (true, false) => bail!(
-                "no current host answers; see that UDP gets from here to the fleet, or name a host with --seed"
+                "no current host answers; see that UDP gets from here to the fleet, or name a host with --seed. {}",
+                peer.tried(&self.seeds)
             ),
             (false, true) => bail!(Unknown(
                 "`cordon init` is still waiting for other founders; run this again".into()

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cordon_agent::setup::{Secret, module_path};
-use cordon_agent::{Config, KeyFolder, OwnRecord, peers};
+use cordon_agent::{Config, KeyFolder, OwnRecord, in_family_of, peers};
 use cordon_ledger::{
     Applicant, Digest, HostId, Join, LogIndex, PublicKey, Roster, check_address, check_host_name,
 };
@@ -82,6 +82,7 @@ pub(crate) fn run(mut options: Options) -> Result<String> {
     }
     let mut token = JoinToken::from_text(&options.token)?;
     token.seeds.append(&mut options.seeds);
+    options.listen = options.listen.map(|listen| in_family_of(options.address, listen));
     let (name, address) = (&options.name, options.address);
     check_host_name(name).context("fix --name")?;
     check_address(address, token.addresses.first().copied()).context("fix --address")?;
@@ -132,7 +133,8 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<(HostId, bo
         (config.fleet, config.host) = (fleet.to_string(), Some(host.0));
         return save(&config, &home.join("agent.toml")).map(|()| (host, false));
     }
-    let mut application = Application::new(options.request(token, &keys, None)?, deadline);
+    let mut application =
+        Application::new(options.request(token, &keys, None)?, &token.seeds, deadline);
     let is_founding = matches!(token.trust, Trust::FoundingOperator(..));
     loop {
         // This binds the agent's own port, since hosts will send there once this host is enrolled.
@@ -234,7 +236,7 @@ fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId
     let seen = known.height.max(token.seen);
     let supersedes = moves::begin(&config.keys, options.address, seen)?;
     let request = options.request(token, &keys, Some(Move { host, seen, supersedes }))?;
-    let mut application = Application::new(request, deadline);
+    let mut application = Application::new(request, &token.seeds, deadline);
     let has_moved = |record: &OwnRecord| {
         record.is_at(options.address) && supersedes.is_none_or(|it| it < record.record_changed_at)
     };
@@ -321,7 +323,7 @@ fn is_trusted(trust: Trust, roster: &Roster) -> bool {
         && match trust {
             Trust::Fleet(fleet, _) => roster.id() == fleet,
             Trust::FoundingOperator(key, id) => {
-                matches!(roster.genesis().operators[..], [only] if only.key == Some(key))
+                matches!(roster.genesis().operators[..], [first, ..] if first.key == Some(key))
                     && founding_id(roster.genesis()) == id
             }
         }

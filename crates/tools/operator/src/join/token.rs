@@ -43,8 +43,13 @@ pub(crate) enum Trust {
 
 /// Tells apart the fleets that one operator founds, before they have rosters. It hides the seed,
 /// since a founder who knew that could time its request so as to get an id that has a seat.
+///
+/// It covers every operator but the first, whom the token names. Any of them can seal a roster, so
+/// whoever knew the seed could otherwise add their own key.
 pub(crate) fn founding_id(genesis: &Genesis) -> Digest {
-    Digest::of("cordon founding", &genesis.seed)
+    let of_seed = Digest::of("cordon founding", &genesis.seed);
+    let others = genesis.operators.iter().skip(1);
+    others.fold(of_seed, |id, other| Digest::of("cordon founding operator", &(id, other)))
 }
 
 impl Trust {

@@ -1,0 +1,90 @@
+//! Where else to reach hosts that are not at the address which the log gives them.
+//!
+//! A host is known by its key, so its datagrams count from any address. If its address has changed, it must also be
+//! answered at the new one. Whoever relays a datagram can forge its source, so that address must first echo a challenge,
+//! as in QUIC (RFC 9000, section 8.2). The log's address is always sent to as well, so no relay can cut a host off.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use cordon_ledger::{Digest, Fleet, HostId, Time};
+
+use crate::limits::{ROAMING_AFTER, ROAMING_CHALLENGE_INTERVAL};
+
+/// Each map has at most one item for each enrolled host.
+pub(super) struct Roaming {
+    secret: [u8; 32],
+    /// Each host's other address, and the one that the log gave it at the time.
+    elsewhere: BTreeMap<HostId, (SocketAddr, SocketAddr)>,
+    /// The time before which each host is sent no challenge.
+    challenge_from: BTreeMap<HostId, Time>,
+}
+
+impl Roaming {
+    pub fn new() -> Self {
+        Self { secret: rand::random(), elsewhere: BTreeMap::new(), challenge_from: BTreeMap::new() }
+    }
+
+    pub fn other_address(&self, host: HostId) -> Option<SocketAddr> {
+        self.elsewhere.get(&host).map(|&(other, _)| other)
+    }
+
+    fn cookie(&self, host: HostId, address: SocketAddr) -> u64 {
+        Digest::of("cordon challenge", &(self.secret, host, address)).word(0)
+    }
+
+    /// Takes note of a fresh, authentic datagram. Returns the challenge to send to `source`, if one is due.
+    ///
+    /// A host that still sends from the log's address gets none, or a copy of its machine could act as that host too.
+    pub fn on_datagram(
+        &mut self,
+        now: Time,
+        fleet: &Fleet,
+        host: HostId,
+        source: SocketAddr,
+    ) -> Option<u64> {
+        let logged = fleet.get(host)?.address();
+        if is_former_address(fleet, host, source) {
+            // It may have been down when the log moved it, and could otherwise never learn of that.
+            self.elsewhere.insert(host, (source, logged));
+        } else if source.ip() == logged.ip() {
+            // NAT often changes the port of a host that is reachable at the log's.
+            self.elsewhere.remove(&host);
+            self.challenge_from.insert(host, now + ROAMING_AFTER);
+        } else if self.other_address(host) != Some(source)
+            && *self.challenge_from.get(&host).unwrap_or(&ROAMING_AFTER) <= now
+        {
+            self.challenge_from.insert(host, now + ROAMING_CHALLENGE_INTERVAL);
+            return Some(self.cookie(host, source));
+        }
+        None
+    }
+
+    pub fn on_echo(&mut self, fleet: &Fleet, host: HostId, source: SocketAddr, cookie: u64) {
+        if let Some(record) = fleet.get(host).filter(|_| cookie == self.cookie(host, source)) {
+            self.elsewhere.insert(host, (source, record.address()));
+        }
+    }
+
+    /// Forgets the hosts that the log has moved or removed.
+    pub fn follow(&mut self, fleet: &Fleet) {
+        self.elsewhere
+            .retain(|&host, (_, logged)| fleet.get(host).is_some_and(|it| it.address() == *logged));
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        self.challenge_from.retain(|_, from| now < *from);
+    }
+}
+
+/// Whether a host that sends from `source` may be unable to hear at the log's address.
+pub(super) fn may_be_away(fleet: &Fleet, host: HostId, source: SocketAddr) -> bool {
+    fleet.get(host).is_some_and(|host| host.address().ip() != source.ip())
+        || is_former_address(fleet, host, source)
+}
+
+/// Whether the log once gave `address` to `host`, and now gives it another.
+fn is_former_address(fleet: &Fleet, host: HostId, address: SocketAddr) -> bool {
+    fleet.get(host).is_some_and(|host| host.address() != address)
+        && fleet.former(host).any(|former| former.address() == address)
+}
