@@ -123,6 +123,16 @@ static void put_free(struct supply *supply, uint32_t index) {
     if (!supply->free_count++ || index / GROUP_SLOTS < supply->first_group) supply->first_group = index / GROUP_SLOTS;
 }
 
+/* An index that strays well past a watched block's padding must not pass because nothing has been there yet. So
+ * this marks the new slots, a page beyond them, and a page before the region's first. */
+static void mark_unused(const struct region *region, uint32_t first_new) {
+    const char *start = region->slots + first_new * region->slot_bytes;
+    const char *end = region->slots + region->used * region->slot_bytes;
+    if (first_new == 1) cordon_shadow_mark(start - PAGE_BYTES, PAGE_BYTES);
+    start += region->slot_bytes;
+    cordon_shadow_mark(start, end + PAGE_BYTES - start);
+}
+
 uint32_t cordon_heap_refill(unsigned number) {
     cordon_heap_start_once();
     cordon_thread_attach();
@@ -135,7 +145,9 @@ uint32_t cordon_heap_refill(unsigned number) {
     while (count < wanted && supply->free_count) taken[count++] = take_lowest_free(supply);
     size_t reused = smaller(count * region->slot_bytes, supply->idle_bytes);
     supply->idle_bytes -= reused;
+    uint32_t first_new = region->used ?: 1;
     while (count < wanted && (region->used < supply->usable || grow(region, supply))) taken[count++] = region->used++;
+    if (number >= WATCHED_REGIONS && region->used > first_new) mark_unused(region, first_new);
     unlock(&supply->lock);
 
     if (reused) __atomic_sub_fetch(&idle_since_trim, reused, __ATOMIC_RELAXED);

@@ -33,6 +33,10 @@ CASE(heap_one_before) { poke(malloc(32), -1); }
 /* Bounds poke . */
 CASE(heap_well_before_the_first) { poke(malloc(256), -64); }
 /* Bounds poke . */
+CASE(heap_far_before_the_first) { poke(malloc(256), -328); }
+/* Bounds poke . */
+CASE(heap_far_past_the_last) { poke(malloc(256), 1000); }
+/* Bounds poke . */
 CASE(heap_well_before_a_neighbour) {
     char *blocks[2];
     for (long at = 0; at < number(2); at++) blocks[at] = opaque(malloc(256));
