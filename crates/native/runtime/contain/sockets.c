@@ -5,6 +5,7 @@
 #include <stdarg.h>
 #include <unistd.h>
 
+#include "cordon_runtime.h"
 #include "next.h"
 #include "recorder.h"
 
@@ -94,6 +95,7 @@ static void closing(int descriptor) {
 }
 
 WRAPPER int close(int descriptor) {
+    if (cordon_live_keeps(descriptor)) return 0;
     closing(descriptor);
     return NEXT(close)(descriptor);
 }

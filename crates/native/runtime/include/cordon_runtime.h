@@ -71,6 +71,8 @@ enum cordon_decision { CORDON_PROCEED, CORDON_STOP };
 void cordon_live_start(void);
 /* Reads the agent's signatures, calls `cordon_arm`, and returns the generation that it read. */
 uint64_t cordon_live_refresh(void);
+/* Whether this is the table's or the mailbox's descriptor, which must not be closed. */
+bool cordon_live_keeps(int descriptor);
 /* Decides whether the faulting access goes ahead. It may wait briefly for the committee. */
 enum cordon_decision cordon_judge(const struct cordon_fault *fault);
 

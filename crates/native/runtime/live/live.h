@@ -21,6 +21,8 @@ void cordon_report(const struct cordon_fault *fault);
 bool cordon_hold(const struct cordon_fault *fault, uint64_t generation);
 /* Reports a fault of a recorded test run, and waits a moment. Returns false if the recorder has gone. */
 bool cordon_await_recorder(const struct cordon_fault *fault);
+/* Notes which files the two descriptors are, and has them closed when another program is executed. */
+void cordon_keep_descriptors(void);
 /* Tells the sidecar that this process belongs to the server. */
 void cordon_announce_process(void);
 

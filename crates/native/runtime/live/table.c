@@ -41,7 +41,6 @@ static void after_fork(void) {
     cordon_announce_process();
 }
 
-/* The descriptors stay open, so that a server that executes its next version stays protected. */
 void cordon_live_start(void) {
     if (cordon_replay_arm) {
         cordon_replay_arm();
@@ -62,6 +61,7 @@ void cordon_live_start(void) {
     }
     cordon_table = table;
     cordon_mailbox = mailbox;
+    cordon_keep_descriptors();
     pthread_atfork(NULL, NULL, after_fork);
     cordon_announce_process();
     cordon_live_refresh();

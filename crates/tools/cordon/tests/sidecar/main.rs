@@ -264,6 +264,33 @@ fn a_killed_sidecar_is_replaced_and_so_is_a_killed_standby() {
     host.wait_for_processes(BTreeMap::is_empty);
 }
 
+#[test]
+fn a_server_that_executes_itself_stays_protected_and_no_other_program_gets_its_mailbox() {
+    let host = Host::new();
+    let cordon = |line: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
+        command.env("PATH", format!("{}:{}", host.0.path().display(), env!("PATH")));
+        let output = command.args(line.split(' ')).current_dir(&host.0).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    fs::write(host.0.path().join("restarter.c"), include_str!("restarter.c")).unwrap();
+    cordon("cc -D_GNU_SOURCE restarter.c -o restarter");
+    let run = |rest: &str| cordon(&format!("run depot --api api.sock -- ./restarter {rest}"));
+    for closing in ["none", "close", "fcntl", "closefrom", "close_range"] {
+        let by_path = ["execv", "execve", "execle", "fexecve", "posix_spawn"];
+        let by_name = ["execvp restarter", "execlp restarter"].map(String::from);
+        for starting in by_path.map(|it| format!("{it} ./restarter")).into_iter().chain(by_name) {
+            assert_eq!(
+                run(&format!("{closing} {starting} -")),
+                "protected\n",
+                "{closing} {starting}"
+            );
+        }
+    }
+    assert!(!run("none execvp ls -l /proc/self/fd").contains("cordon-mailbox"));
+}
+
 mod known_bugs {
     use super::*;
 

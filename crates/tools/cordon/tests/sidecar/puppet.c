@@ -4,6 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -49,7 +50,7 @@ static void become_worker(bool parent_waits) {
         if (parent_waits) wait(NULL);
         _exit(0);
     }
-    closefrom(3);
+    syscall(SYS_close_range, 3, ~0U, 0);
     clearenv();
     if (getuid() == 0 && (chroot("empty") != 0 || setuid(65534) != 0)) abort();
 }

@@ -26,7 +26,8 @@ fn puppet() -> &'static Path {
         let mut compile = Command::new("cc");
         compile.args(["-O2", "-D_GNU_SOURCE", "-s", "-Wl,--gc-sections", "-I"]);
         compile.arg(runtime.join("include")).arg(root.join("tests/sidecar/puppet.c"));
-        compile.args(["judge.c", "mailbox.c", "table.c"].map(|it| runtime.join("live").join(it)));
+        let sources = ["inheritance.c", "judge.c", "mailbox.c", "table.c", "../contain/next.c"];
+        compile.args(sources.map(|it| runtime.join("live").join(it)));
         assert!(compile.arg("-o").arg(&built).status().unwrap().success());
         let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join("puppet");
         built.persist(&program).unwrap();
