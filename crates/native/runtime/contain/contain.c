@@ -116,7 +116,8 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     try_abandoning_attempt(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
     try_refusing_allocation(fault);
-    cordon_end_worker(fault);
+    /* The last signature may have been lifted since the fault was judged, and the checkpoint given up with it. */
+    if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }
 
 /* Whether the open checkpoint is as good as a new one for the work that is about to start. */

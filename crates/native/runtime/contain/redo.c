@@ -23,6 +23,7 @@ static void forget_redos(void) { redos = 0; }
 __attribute__((constructor(101))) static void start_redos(void) { pthread_atfork(NULL, NULL, forget_redos); }
 
 bool cordon_contain_wind_down(void) { return __sync_val_compare_and_swap(&redos, 0, CLOSED) <= 0; }
+bool cordon_is_wound_down(void) { return __atomic_load_n(&redos, __ATOMIC_SEQ_CST) == CLOSED; }
 void cordon_allow_redos(void) { __sync_bool_compare_and_swap(&redos, CLOSED, 0); }
 
 static bool enter_redo(void) {

@@ -232,6 +232,8 @@ _Noreturn void cordon_end_worker(const struct cordon_fault *fault);
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact);
 /* Comes first in a commit. It does not return if a repeated run has not yet given all the earlier replies. */
 void cordon_redo_committing(void);
+/* Whether `cordon_contain_wind_down` has succeeded since the last `cordon_allow_redos`. */
+bool cordon_is_wound_down(void);
 void cordon_allow_redos(void);
 
 /* ---- locks.c */

@@ -91,7 +91,8 @@ void cordon_live_contained(const struct cordon_fault *fault, enum cordon_contain
 /* Starts or stops recording input, and preparing to contain faults. live/ keeps both on while armed. */
 void cordon_contain_enable(bool enabled);
 /* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
- * that is still in quarantine. It returns only if it lets such an access go ahead. */
+ * that is still in quarantine. It returns only if it lets such an access go ahead, or if the program has
+ * been disarmed meanwhile. */
 void cordon_contain(const struct cordon_fault *fault, bool intact);
 /* Comes before a wild access is judged, and before the program gives up. If the cause may be an allocation that
  * containment made fail, it ends the process and reports that. */

@@ -79,6 +79,7 @@ static void run(int client, char *steps) {
         else if (IS("write-lock")) pthread_rwlock_wrlock(&rwlock);
         else if (IS("rw-unlock")) pthread_rwlock_unlock(&rwlock);
         else if (IS("overrun")) old_block[past_end] = 1;
+        else if (IS("wind-down")) cordon_contain_wind_down(), cordon_contain_enable(false);
         else if (IS("ok")) strcpy(text, "ok\n");
         else if (IS("direct")) strcpy(text, reads_directly() ? "ok\n" : "failed\n");
         else if (IS("get"))

@@ -46,6 +46,12 @@ fn disarming_waits_until_acknowledged_work_has_been_done_again() {
     );
 }
 
+/// Another thread may begin to disarm the program between a fault's judgement and its containment.
+#[test]
+fn a_revocation_that_overtakes_a_stopped_fault_does_not_end_the_worker() {
+    assert_eq!(Server::start(&NEIGHBOURS, &[]).connect().ask("wind-down overrun ok"), "ok");
+}
+
 #[test]
 fn a_direct_read_of_a_file_works_while_stores_are_logged() {
     assert_eq!(Server::start(&NEIGHBOURS, &[]).connect().ask("direct"), "ok");
