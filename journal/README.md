@@ -269,6 +269,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-27 | [One host could keep a member with a backlog busy saying how it is](bug-costly-presence.md) |
 | network-28 | [A detector sent a large input to every host that posed as a detector](bug-large-input-to-every-poser.md) |
 | network-32 | [The waiting lines let four liars use up a member's reserve](bug-waiting-lines-take-the-reserve.md) |
+| network-40, network-41 | [Liars could keep news from a host that no flood reaches](bug-withheld-news.md) |
 | network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](bug-upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](bug-leave-stops-committee.md) |

@@ -13,8 +13,8 @@ The first three tests are in `crates/protocol/host/tests/host/pulse_attacks.rs`.
 | Traitors send beats with an old clock while the committee restarts | The correct members followed them back by 24 s, so every recorded pulse became new again | The same |
 | Liars answer each poll with the next of many old pulses | The liar stayed the host's helper, and the host caught up in 8.7 s | Only a pulse that ends the wait makes a helper |
 | No attack: members are under a millisecond apart | Rounding let two clocks gain 1,000 ppm by pushing each other, ten times what hosts allow for | The time of arrival is rounded up |
-| Traitors and one member that is cut off | [network-40](bug-withheld-news.md) | Open |
-| Liars use up the budget | [network-41](bug-withheld-news.md) | Open |
+| Traitors and one member that is cut off | [network-40](bug-withheld-news.md) | Only a firm pulse stops the polls |
+| Liars use up the budget | [network-41](bug-withheld-news.md) | A host keeps its usual member |
 
 The first fix has a price. A member whose date is ahead now uses that date after a restart, until it has heard 2f+1 beats or read the others' clocks. That harms only together with f traitors.
 
@@ -22,7 +22,7 @@ The first two drafts of these attacks passed. A member among silent hosts takes 
 
 **These held, by reading.** A false height or a false seal takes no slot. A pulse of another epoch is refused, and term keys seal the beats. A paused process gains no lease from its socket's backlog, because the
 clock's bound dates each pulse. No claimed clock overflows. Polls stay within their budget whatever the answers are.
-One cost is new: a `WantPulse` of about 30 bytes draws about 800, from any enrolled host, with no limit on the rate.
+One cost is new: a `WantPulse` of about 30 bytes draws about 800, from any enrolled host, with no limit on the rate. Each peer now draws each pulse once.
 
 ## Half-aggregation
 

@@ -60,7 +60,7 @@ Such a pulse is now dropped, and no pulse counts from later than its arrival. Af
 - **A lone signature still costs a host far more than 12 datagrams.** Its certificate and its block are each flooded. Blocks of signatures should ride with the pulse instead, which needs the beat to cover the log's head and to vouch for the entries.
 - Above 40,000 hosts, polls of members should be thinned. A silent committee of 40,000 hosts gets 2,600 polls a second for each member, and that grows with the fleet.
 - A host whose budget is empty, after a long silence, polls a member only twice a second. Liars can bring that about. They can also feed it true pulses from a member that is cut off.
-  The sweep had neither case, and [both are open bugs](bug-withheld-news.md). [A second reader's attacks](attacking-the-new-protocol.md) found four other faults, which are fixed.
+  The sweep had neither case, and [both have since been fixed](bug-withheld-news.md). [A second reader's attacks](attacking-the-new-protocol.md) found four other faults, which are fixed.
 - A start still costs the committee a freshness certificate and f+1 polls. `host/src/recovery` and the operator's catch-up still have their own ways to ask whether they are current.
 - The agent's raised priorities are unchanged, because removing them needs timed runs. The overlay's tree is unchanged too, and its far neighbours now serve only state transfers.
 - The lease has no model, and `gossip/examples/spread.rs` has no pulses.

@@ -242,7 +242,8 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
     let (digest, signature) = (Digest([2; 32]), candidate(1).signature);
     let certificate = Certificate { confirmation: confirmation(&[1, 2]), quorum: quorum() };
     let (height, sequence) = (Height(0), Sequence::default());
-    let beat = gossip::Beat { clock: 1000, height, number: 0, seal: Default::default() };
+    let beat =
+        gossip::Beat { clock: 1000, height, number: 0, is_firm: true, seal: Default::default() };
     let pulse = gossip::Pulse { epoch: Epoch(0), beats: vec![(0, beat), (1, beat)] };
     let answer = gossip::Answer {
         nonce: 1,
@@ -254,7 +255,7 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
     let gossip = [
         gossip::Message::Beat(Epoch(0), beat),
         gossip::Message::Pulse(pulse),
-        gossip::Message::WantPulse { nonce: 1, height, sequence, slot: 0 },
+        gossip::Message::WantPulse { nonce: 1, height, sequence, rank: 0 },
         gossip::Message::Answer(answer),
         Have(Height(9), certificate.sequence()),
         gossip::Message::Certificate(certificate),

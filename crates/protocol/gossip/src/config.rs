@@ -62,6 +62,10 @@ pub const PULSE_NEIGHBOURS: usize = 8;
 /// A beat that is this old no longer counts towards a member's clock or its pulses.
 pub const BEATS_KEPT_FOR: Time = Time::from_secs(2);
 
+/// Another member's beat makes this one's firm for this many slots more. With fewer, one lost datagram would
+/// matter while f members are down. Traitors can use a member that was just cut off for as long.
+pub const FIRM_SLOTS: u64 = 2;
+
 /// Correct members' clocks may differ by this much, since they learn them from each other's datagrams. Every
 /// pulse counts as this much older, and one that is further in the future is not accepted.
 pub const CLOCK_TOLERANCE_MS: i128 = 500;
@@ -75,15 +79,15 @@ pub const CLOCK_SLACK_MS: Range<u64> = 500..1000;
 
 // Polls.
 
-/// A host may send this many polls at once. Half go to members, which is more than f+1 of 31.
+/// A host may send this many polls at once. The first f+1 go to members, and half of the rest.
 pub const POLL_BURST: u32 = 32;
 
 /// After that it sends one in this time. If the committee of 40,000 hosts falls silent, each member
-/// therefore gets 20,600 polls at first, and then 2,600 a second.
+/// therefore gets 28,000 polls at first, and then 2,600 a second.
 pub const POLL_COST: Time = Time::from_millis(250);
 
 /// The time between the polls of a burst. The first useful answer ends the burst.
-pub const POLL_SPACING: Time = Time::from_millis(10);
+pub const POLL_SPACING: Time = Time::from_millis(20);
 
 /// The time between polls that are only for the members' clocks, which are in no hurry.
 pub const CLOCK_POLL_SPACING: Time = Time::from_millis(40);

@@ -30,12 +30,12 @@ pub enum Message {
     /// One member's beat, for the other members of that epoch.
     Beat(Epoch, Beat),
     Pulse(Pulse),
-    /// As `Poll`, and asks for a pulse of this slot or a later one.
+    /// As `Poll`, and asks for a pulse of this [rank](Pulse::rank) or a higher one.
     WantPulse {
         nonce: u64,
         height: Height,
         sequence: Sequence,
-        slot: u64,
+        rank: u64,
     },
     Answer(Answer),
 }

@@ -1,8 +1,11 @@
 //! Polls, which a host sends only while it lacks a recent pulse or the members' clocks.
 //!
 //! Every poll comes out of one fixed budget, so no failure and no overload can make a host send more. A host
-//! first asks the member or peer whose answer last brought it a pulse. It then asks members and random peers
-//! in turn. It goes through the members in a private order, so f+1 polls reach a correct one, whoever else lies.
+//! first asks its *usual* member, and keeps that one until it fails. A correct member does not fail, so liars
+//! that make pulses late soon cost the host only one poll a slot, which is less than the budget brings in.
+//!
+//! It then goes through the members in a private order, so f+1 polls reach a correct one, whoever else lies.
+//! After those it asks members and random peers in turn.
 //! The random peers are the anti-entropy of Demers et al. (1987), and find the fleet if every member has gone.
 
 use std::collections::VecDeque;
@@ -15,28 +18,43 @@ use crate::config::{
     CLOCK_POLL_SPACING, CLOCK_SLACK_MS, HEDGE_AFTER, POLL_BURST, POLL_COST, POLL_PEERS,
     POLL_SPACING, REDRAW_EVERY, START_POLL_PERIOD,
 };
-use crate::message::Message;
+use crate::message::{Answer, Message};
 use crate::output::Output;
 use crate::pulse::Pulses;
 
-struct Poll {
+pub(crate) struct Poll {
     peer: HostId,
     nonce: u64,
-    sent: Time,
+    pub sent: Time,
+    /// A burst goes to many members, of whom any traitor can be the last to answer.
+    pub is_of_burst: bool,
+}
+
+/// How the usual member has dealt with its last poll.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// It has yet to answer the poll with this nonce.
+    Asked(u64),
+    Answered,
+    Failed,
 }
 
 pub(crate) struct Repair {
     budget: RateLimiter,
     /// No poll is sent before this time.
     resumes: Time,
-    /// The peer whose answer brought the newest pulse. A host that the flood misses costs it one poll a pulse.
+    /// The usual member's place in this host's order of the seats, counted backwards so that a burst begins with others.
+    usual: u32,
+    standing: Standing,
+    /// When the host began to poll for the pulse that is overdue, and how many polls it has sent for that.
+    wait: Option<(Time, usize)>,
+    /// The ordinary peer whose answer brought the newest pulse, when no member's did. It is asked before them.
     helper: Option<HostId>,
     /// The latest polls that have no answer, oldest first. A slow answer still counts.
     unanswered: VecDeque<Poll>,
     peers: [HostId; POLL_PEERS],
     peer_polls: usize,
     member_polls: u32,
-    is_members_turn: bool,
     /// Seeds this host's order of the seats.
     order: Digest,
     /// How far the bounds on the fleet's clock may drift apart. It is random, so hosts do not renew them together.
@@ -49,12 +67,14 @@ impl Repair {
         Self {
             budget: RateLimiter::new(POLL_COST * (POLL_BURST - 1)),
             resumes: cx.now + START_POLL_PERIOD.mul_f32(rng.random()),
+            usual: 0,
+            standing: Standing::Failed,
+            wait: None,
             helper: None,
             unanswered: VecDeque::new(),
             peers: [(); POLL_PEERS].map(|()| random_peer(cx, rng)),
             peer_polls: 0,
             member_polls: 0,
-            is_members_turn: false,
             order: Digest(rng.random()),
             slack: round_trip + Time::from_millis(rng.random_range(CLOCK_SLACK_MS)),
         }
@@ -65,15 +85,19 @@ impl Repair {
         self.peers.contains(&peer) || self.helper == Some(peer)
     }
 
-    /// When the poll with this nonce was sent, if this is the first answer to it.
-    pub fn on_answer(&mut self, from: HostId, nonce: u64) -> Option<Time> {
+    /// The poll, if this is the first answer to it.
+    pub fn on_answer(&mut self, from: HostId, answer: &Answer) -> Option<Poll> {
+        let nonce = answer.nonce;
         let at = self.unanswered.iter().position(|it| (it.peer, it.nonce) == (from, nonce))?;
-        self.unanswered.remove(at).map(|poll| poll.sent)
+        if self.standing == Standing::Asked(nonce) && answer.pulse.is_some() {
+            self.standing = Standing::Answered;
+        }
+        self.unanswered.remove(at)
     }
 
-    /// The host has accepted a recent pulse. `helper` is the peer whose answer brought it, if the flood did not.
-    pub fn on_pulse(&mut self, helper: Option<HostId>) {
-        (self.helper, self.is_members_turn) = (helper, false);
+    /// The host has accepted a recent, firm pulse. `helper` is the peer whose answer brought it, if the flood did not.
+    pub fn on_pulse(&mut self, cx: Context, helper: Option<HostId>) {
+        (self.helper, self.wait) = (helper.filter(|&it| !cx.chain.committee().has(it)), None);
     }
 
     pub fn on_caught_up(&mut self, now: Time) {
@@ -90,15 +114,12 @@ impl Repair {
         if cx.now < self.next_tick(cx.now, pulses) {
             return;
         }
+        let nonce = rng.random();
         let (peer, pause) = match pulses.overdue_at() {
             // Its recovery query is asking the members already.
             None => (self.next_peer(cx, rng), START_POLL_PERIOD),
             Some(overdue) if cx.now < overdue => (self.next_member(cx, pulses), CLOCK_POLL_SPACING),
-            Some(_) => match self.helper.take() {
-                Some(helper) => (helper, cx.chain.fleet().genesis().round_trip + HEDGE_AFTER),
-                None if self.takes_members_turn() => (self.next_member(cx, pulses), POLL_SPACING),
-                None => (self.next_peer(cx, rng), POLL_SPACING),
-            },
+            Some(_) => self.next_for_pulse(cx, nonce, pulses, rng),
         };
         self.budget.charge(cx.now, POLL_COST);
         self.resumes = cx.now + pause;
@@ -106,28 +127,60 @@ impl Repair {
         if !pulses.has_caught_up() {
             return out.push(Output::Send(vec![peer], Message::Poll(height, sequence)));
         }
-        let (nonce, slot) = (rng.random(), pulses.next_slot());
+        let rank = pulses.next_rank();
         if self.unanswered.len() >= 2 * POLL_BURST as usize {
             self.unanswered.pop_front();
         }
-        self.unanswered.push_back(Poll { peer, nonce, sent: cx.now });
-        out.push(Output::Send(vec![peer], Message::WantPulse { nonce, height, sequence, slot }));
+        let is_of_burst = self.wait.is_some_and(|(_, polls)| polls > 0);
+        self.unanswered.push_back(Poll { peer, nonce, sent: cx.now, is_of_burst });
+        out.push(Output::Send(vec![peer], Message::WantPulse { nonce, height, sequence, rank }));
     }
 
-    fn takes_members_turn(&mut self) -> bool {
-        self.is_members_turn = !self.is_members_turn;
-        !self.is_members_turn
+    /// Whom to ask for a pulse that is overdue, and how long to wait for that peer.
+    fn next_for_pulse(
+        &mut self,
+        cx: Context,
+        nonce: u64,
+        pulses: &mut Pulses,
+        rng: &mut StdRng,
+    ) -> (HostId, Time) {
+        let patience = cx.chain.fleet().genesis().round_trip + HEDGE_AFTER;
+        if let Some(helper) = self.helper.take() {
+            return (helper, patience);
+        }
+        let Some((began, polls)) = &mut self.wait else {
+            let has_helped = self.standing == Standing::Answered;
+            self.usual = self.usual.wrapping_add((!has_helped).into());
+            (self.standing, self.wait) = (Standing::Asked(nonce), Some((cx.now, 0)));
+            return (
+                self.member(cx, !self.usual),
+                if has_helped { patience } else { POLL_SPACING },
+            );
+        };
+        // This also undoes an answer whose pulse was of no use.
+        if cx.now >= *began + patience {
+            self.standing = Standing::Failed;
+        }
+        *polls += 1;
+        match *polls <= cx.chain.committee().weak_quorum() || polls.is_multiple_of(2) {
+            true => (self.next_member(cx, pulses), POLL_SPACING),
+            false => (self.next_peer(cx, rng), POLL_SPACING),
+        }
+    }
+
+    fn member(&self, cx: Context, place: u32) -> HostId {
+        let members = cx.chain.committee().members();
+        let seats = members.len() as u32;
+        members[Shuffle::new(self.order, seats).at(place % seats) as usize].host
     }
 
     fn next_member(&mut self, cx: Context, pulses: &mut Pulses) -> HostId {
-        let members = cx.chain.committee().members();
-        let seats = members.len() as u32;
-        if self.member_polls >= seats {
+        if self.member_polls as usize >= cx.chain.committee().size() {
             self.member_polls = 0;
             pulses.clock.begin_pass();
         }
         self.member_polls += 1;
-        members[Shuffle::new(self.order, seats).at(self.member_polls - 1) as usize].host
+        self.member(cx, self.member_polls - 1)
     }
 
     /// A silent peer is not replaced for that, because a group that was cut off would end up polling only itself.

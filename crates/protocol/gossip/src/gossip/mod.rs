@@ -91,8 +91,17 @@ impl Gossip {
                 self.on_pulse(cx, from, pulse, out)
             }
             Message::Beat(..) | Message::Pulse(_) => {}
-            Message::WantPulse { nonce, height, sequence, slot } => {
-                out.push(Output::Send(vec![from], self.answer(cx, nonce, slot)));
+            Message::WantPulse { nonce, height, sequence, rank } => {
+                // A host takes a member's certificate unasked, which saves it a round trip.
+                let mine = cx.sequence();
+                if sequence < mine
+                    && sequence.epoch == mine.epoch
+                    && cx.chain.committee().has(cx.me)
+                    && self.pulses.would_serve(from, rank)
+                {
+                    out.push(Output::ServeCertificate(from));
+                }
+                out.push(Output::Send(vec![from], self.answer(cx, from, nonce, rank)));
                 self.on_heard(cx, from, (height, sequence), out);
             }
             Message::Answer(answer) => self.on_poll_answered(cx, from, answer, out),

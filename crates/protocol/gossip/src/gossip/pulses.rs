@@ -37,14 +37,14 @@ impl Gossip {
     }
 
     /// Answers a poll. Only a member that has caught up tells its clock.
-    pub(super) fn answer(&self, cx: Context, nonce: u64, slot: u64) -> Message {
+    pub(super) fn answer(&mut self, cx: Context, from: HostId, nonce: u64, rank: u64) -> Message {
         let has_clock = self.pulses.has_caught_up() && cx.chain.committee().has(cx.me);
         Message::Answer(Answer {
             nonce,
             height: cx.chain.height(),
             sequence: cx.sequence(),
             clock: has_clock.then(|| self.pulses.clock.read(cx.now)),
-            pulse: self.pulses.newest().filter(|pulse| pulse.slot() >= slot).cloned(),
+            pulse: self.pulses.serve(from, rank),
         })
     }
 
@@ -55,15 +55,18 @@ impl Gossip {
         answer: Answer,
         out: &mut Vec<Output>,
     ) {
-        let Some(asked) = self.repair.on_answer(from, answer.nonce) else { return };
+        let Some(poll) = self.repair.on_answer(from, &answer) else { return };
         if let Some(clock) = answer.clock.filter(|_| cx.chain.committee().has(from)) {
-            self.pulses.on_clock(cx, from, asked, clock);
+            self.pulses.on_clock(cx, from, poll.sent, clock);
+            if !poll.is_of_burst {
+                self.pulses.clock.take_hint(cx.now, clock);
+            }
         }
         if is_long(cx, answer.height) {
             self.poll_near(cx, out);
         }
         self.on_heard(cx, from, (answer.height, answer.sequence), out);
-        if let Some(pulse) = answer.pulse.filter(|pulse| pulse.slot() >= self.pulses.next_slot()) {
+        if let Some(pulse) = answer.pulse.filter(|pulse| pulse.rank() >= self.pulses.next_rank()) {
             self.answered.retain(|&peer| self.pulses.has_waiting(peer));
             self.answered.insert(from);
             self.on_pulse(cx, from, pulse, out);
@@ -86,7 +89,7 @@ impl Gossip {
         if theirs.0 > cx.chain.height() || theirs.1 > cx.sequence() {
             self.on_heard(cx, from, theirs, out);
         }
-        let (after, mine) = (pulse.slot() + 1, self.pulses.next_slot());
+        let (after, mine) = (pulse.rank() + 1, self.pulses.next_rank());
         self.pulses.progress.record(&self.overlay, from, after, mine);
         if after > mine
             && self.pulses.has_caught_up()
@@ -103,7 +106,7 @@ impl Gossip {
         if !std::mem::take(&mut self.pulses.is_check_due) || !self.pulses.has_caught_up() {
             return;
         }
-        let first = self.pulses.next_slot();
+        let first = self.pulses.next_rank();
         if let Some((arrived, pulse)) = self.pulses.beats.gather(cx, first, &self.pulses.clock) {
             self.accept(cx, None, arrived, pulse, out);
         }
@@ -128,11 +131,11 @@ impl Gossip {
         self.pulses.accept(cx.now, arrived, pulse.clone());
         // A liar with a store of old pulses could otherwise stay the helper, and get all of this host's polls.
         if self.pulses.overdue_at().is_some_and(|overdue| cx.now < overdue) {
-            self.repair.on_pulse(from.filter(|from| self.answered.contains(from)));
+            self.repair.on_pulse(cx, from.filter(|from| self.answered.contains(from)));
         }
         self.answered.clear();
         let (overlay, after, senders) =
-            (&self.overlay, self.pulses.next_slot(), self.pulses.senders());
+            (&self.overlay, self.pulses.next_rank(), self.pulses.senders());
         let near = &overlay.near()[..overlay.near().len().min(PULSE_NEIGHBOURS)];
         let mut to = Vec::new();
         let neighbours = self.pulses.progress.tell(near, after);

@@ -7,6 +7,9 @@
 //!   makes a pulse look at least as old as it is, however long liars have held that back. The lease uses it.
 //! - The *lower* bound is the best that any pulse has shown. It says when the next pulse is to be expected,
 //!   and a member dates its own beats by it.
+//!
+//! Liars who bring every pulse late would teach a host to expect them late. So it also keeps a *hint*, which is one
+//! member's word, and can only make it poll sooner.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +28,7 @@ pub(crate) struct FleetClock {
     pub is_settled: bool,
     /// The upper bound as it was at time zero. It rises from there, to allow for drift.
     upper: Option<i128>,
+    hint: Option<i128>,
     /// The upper bound that each member has given, in the host's current pass over the committee.
     answers: BTreeMap<HostId, i128>,
 }
@@ -64,6 +68,14 @@ impl FleetClock {
     /// When a pulse with this clock would arrive by the fastest way so far.
     pub fn arrival_of(&self, clock: u64) -> Option<Time> {
         self.lower.map(|lower| time(i128::from(clock) - lower))
+    }
+
+    pub fn take_hint(&mut self, now: Time, clock: u64) {
+        self.hint = Some(i128::from(clock) - millis(now));
+    }
+
+    pub fn hinted_time_of(&self, clock: u64) -> Option<Time> {
+        self.hint.map(|hint| time(i128::from(clock) - hint))
     }
 
     /// How long ago, at most, a correct member's clock showed `clock`. It is `None` until f+1 have answered.

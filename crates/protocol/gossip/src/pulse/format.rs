@@ -15,21 +15,23 @@ pub struct Beat {
     pub height: Height,
     /// The number of its newest certificate of confirmation.
     pub number: u64,
+    /// Whether the member has all that 2f+1 members had in the last two slots. One that is cut off does not.
+    pub is_firm: bool,
     pub seal: Seal,
 }
 
 impl Beat {
     /// Seals this host's progress with its term key.
-    pub fn new(cx: Context, key: &SecretKey, clock: u64) -> Self {
+    pub fn new(cx: Context, key: &SecretKey, clock: u64, is_firm: bool) -> Self {
         let (height, number) = (cx.chain.height(), cx.sequence().number);
-        let unsealed = Self { clock, height, number, seal: Seal::default() };
+        let unsealed = Self { clock, height, number, is_firm, seal: Seal::default() };
         let statement = unsealed.statement(cx.chain.committee().epoch());
         Self { seal: key.seal(cx.chain.fleet().id(), &statement), ..unsealed }
     }
 
     pub fn statement(&self, epoch: Epoch) -> Statement<'static> {
-        let Self { clock, height, number, .. } = *self;
-        Statement::Beat { clock, height, sequence: Sequence { epoch, number } }
+        let Self { clock, height, number, is_firm, .. } = *self;
+        Statement::Beat { clock, height, sequence: Sequence { epoch, number }, is_firm }
     }
 
     pub(crate) fn slot(&self) -> u64 {
@@ -67,6 +69,16 @@ impl Pulse {
         self.clock() / SLOT_MS
     }
 
+    /// Whether all its beats are firm. Any other pulse may be the word of f traitors and a member that is cut off.
+    pub(crate) fn is_firm(&self) -> bool {
+        self.beats.iter().all(|(_, beat)| beat.is_firm)
+    }
+
+    /// A pulse replaces any of a lower rank. A firm one outranks the others of its slot, so they cannot hide it.
+    pub fn rank(&self) -> u64 {
+        rank(self.slot(), self.is_firm())
+    }
+
     /// The greatest height and certificate that it shows.
     pub(crate) fn highest(&self) -> (Height, Sequence) {
         let beats = || self.beats.iter().map(|(_, beat)| beat);
@@ -96,6 +108,10 @@ impl Pulse {
             && self.is_well_formed(cx)
             && cx.chain.verify(&Vec::from_iter(claims))
     }
+}
+
+pub(crate) fn rank(slot: u64, is_firm: bool) -> u64 {
+    2 * slot + u64::from(is_firm)
 }
 
 /// A duration in the unit of the fleet's clock. It is wide and signed, so that no claim can overflow.

@@ -3,7 +3,7 @@
 //! Twice a second each member seals its clock and its progress. Any f+1 such beats are a [`Pulse`], which
 //! spreads like a certificate. A host *accepts* a pulse once it has everything that the pulse shows. It is then
 //! current as of that pulse's time, and passes it on. A pulse that shows more is a claim by its sender, from
-//! whom the host pulls. Liars can therefore keep news from a host only by keeping pulses from it too, and the
+//! whom the host pulls. Liars can therefore keep news from a host only by keeping *firm* pulses from it too, and the
 //! host then [repairs](crate::repair) that by itself.
 
 mod clock;
@@ -11,11 +11,11 @@ mod format;
 mod member;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Context, HostId, Time};
 
-use crate::config::{LEASE, PULSE_GRACE, SLOT, SLOT_MS};
+use crate::config::{LEASE, POLL_COST, PULSE_GRACE, SLOT, SLOT_MS};
 use crate::progress::NeighbourProgress;
 pub(crate) use clock::FleetClock;
 pub use format::{Beat, Pulse};
@@ -32,11 +32,15 @@ struct Waiting {
 pub(crate) struct Pulses {
     pub clock: FleetClock,
     pub beats: Beats,
-    /// The slot after the last pulse that each neighbour has sent or been sent.
+    /// The rank after the last pulse that each neighbour has sent or been sent.
     pub progress: NeighbourProgress<u64>,
     newest: Option<Pulse>,
     /// When that arrived, or else when the host caught up. It is `None` until it has caught up.
     heard_at: Option<Time>,
+    /// The slot of the newest firm pulse, and when that arrived or else when the host caught up.
+    firm: (Option<u64>, Time),
+    /// The peers that have been given the newest pulse in an answer. The fleet's size bounds them.
+    served: BTreeSet<HostId>,
     /// There is one entry at most for each peer whose pushes are checked, and each recent poll.
     waiting: BTreeMap<HostId, Waiting>,
     /// Whether a waiting pulse may have become acceptable.
@@ -55,25 +59,34 @@ impl Pulses {
 
     /// `attested_at` is when the host asked for the freshness certificate that showed so, if that was recently.
     pub fn on_caught_up(&mut self, now: Time, attested_at: Option<Time>) {
-        self.heard_at = Some(now);
+        (self.heard_at, self.firm) = (Some(now), (None, now));
         self.current_until = attested_at.map_or(Time::ZERO, |at| at + LEASE);
     }
 
-    pub fn newest(&self) -> Option<&Pulse> {
-        self.newest.as_ref()
+    /// The pulse for a peer that wants this rank or a higher one. A pulse is far larger than a poll, so
+    /// each peer can draw it only once.
+    pub fn serve(&mut self, peer: HostId, rank: u64) -> Option<Pulse> {
+        (self.would_serve(peer, rank) && self.served.insert(peer)).then(|| self.newest.clone())?
     }
 
-    /// The first slot of which the host lacks a pulse.
-    pub fn next_slot(&self) -> u64 {
-        self.newest.as_ref().map_or(0, |pulse| pulse.slot() + 1)
+    pub fn would_serve(&self, peer: HostId, rank: u64) -> bool {
+        self.next_rank() > rank && !self.served.contains(&peer)
     }
 
-    /// When the host should stop waiting for the next pulse, and ask for it.
+    /// The least rank of a pulse that would be new to the host.
+    pub fn next_rank(&self) -> u64 {
+        self.newest.as_ref().map_or(0, |pulse| pulse.rank() + 1)
+    }
+
+    /// When the host should stop waiting for the next firm pulse, and ask for it.
     pub fn overdue_at(&self) -> Option<Time> {
-        let latest = self.heard_at? + SLOT;
-        let next = self.newest.as_ref().map(|_| self.next_slot().saturating_mul(SLOT_MS));
+        let (slot, arrived) = self.heard_at.and(Some(self.firm))?;
+        let (latest, next) = (arrived + SLOT, slot.map(|slot| (slot + 1).saturating_mul(SLOT_MS)));
         let expected = next.and_then(|clock| self.clock.arrival_of(clock));
-        Some(expected.map_or(latest, |at| at.min(latest)) + PULSE_GRACE)
+        let overdue = expected.map_or(latest, |at| at.min(latest)) + PULSE_GRACE;
+        // A false hint must not have the host poll faster than its budget fills.
+        let hinted = next.and_then(|clock| self.clock.hinted_time_of(clock));
+        Some(hinted.map_or(overdue, |at| overdue.min((at + PULSE_GRACE).max(arrived + POLL_COST))))
     }
 
     /// Keeps a well-formed pulse of the sitting committee until the host has read its socket.
@@ -88,11 +101,11 @@ impl Pulses {
     /// The newest waiting pulse that the host has reached, with its sender and its time of arrival.
     /// Only that one need be checked.
     pub fn best_waiting(&mut self, cx: Context) -> Option<(HostId, Time, Pulse)> {
-        let (first, epoch) = (self.next_slot(), cx.chain.committee().epoch());
+        let (first, epoch) = (self.next_rank(), cx.chain.committee().epoch());
         // A pulse that came from the future is dropped, since it would be old by the time that it looked new.
         let is_of_use = |(at, pulse): &(Time, Pulse)| {
             let is_timely = cx.now < *at + LEASE && !self.clock.is_in_future(*at, pulse.clock());
-            pulse.epoch == epoch && pulse.slot() >= first && is_timely
+            pulse.epoch == epoch && pulse.rank() >= first && is_timely
         };
         self.waiting.retain(|_, waiting| {
             waiting.latest.take_if(|latest| !is_of_use(latest));
@@ -103,14 +116,14 @@ impl Pulses {
             [&waiting.first].into_iter().chain(&waiting.latest).map(move |(at, it)| (from, *at, it))
         });
         let reached = all.filter(|(.., pulse)| pulse.is_reached(cx));
-        let (from, at, best) = reached.max_by_key(|&(_, at, it)| (it.slot(), Reverse(at)))?;
+        let (from, at, best) = reached.max_by_key(|&(_, at, it)| (it.rank(), Reverse(at)))?;
         Some((from, at, best.clone()))
     }
 
     /// The peers that have sent a pulse as new as the host's own, and so need not be sent that.
     pub fn senders(&self) -> Vec<HostId> {
         let has_it = |waiting: &Waiting| {
-            waiting.latest.as_ref().unwrap_or(&waiting.first).1.slot() + 1 >= self.next_slot()
+            waiting.latest.as_ref().unwrap_or(&waiting.first).1.rank() + 1 >= self.next_rank()
         };
         self.waiting.iter().filter(|(_, waiting)| has_it(waiting)).map(|(&from, _)| from).collect()
     }
@@ -126,6 +139,10 @@ impl Pulses {
     /// Takes a pulse that is checked, and that the host has reached.
     pub fn accept(&mut self, now: Time, arrived: Time, pulse: Pulse) {
         self.clock.has_passed(arrived, pulse.clock());
+        if pulse.is_firm() {
+            self.firm = (Some(pulse.slot()), arrived);
+        }
+        self.served.clear();
         (self.newest, self.heard_at) = (Some(pulse), Some(arrived));
         self.renew(now);
     }

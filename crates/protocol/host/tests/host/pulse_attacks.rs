@@ -69,8 +69,8 @@ fn a_recorded_pulse_does_not_set_back_the_clock_of_a_member_that_has_restarted()
         world.start_host(member);
         recorded.borrow_mut().clocks.clear();
         for nonce in 0..205 {
-            let (height, sequence, slot) = Default::default();
-            let poll = gossip::Message::WantPulse { nonce, height, sequence, slot };
+            let (height, sequence, rank) = Default::default();
+            let poll = gossip::Message::WantPulse { nonce, height, sequence, rank };
             for message in [gossip::Message::Pulse(old.clone()), poll] {
                 world.send(traitor, member, Time::ZERO, Gossip(message));
             }
@@ -94,7 +94,7 @@ fn traitors_cannot_set_back_the_clock_of_a_committee_that_has_restarted() {
     members.iter().for_each(|&member| world.start_host(member));
     for step in 0..100 {
         let (clock, height) = (5000 + 100 * step, Height(0));
-        let beat = Beat { clock, height, number: 0, seal: Seal::default() };
+        let beat = Beat { clock, height, number: 0, is_firm: true, seal: Seal::default() };
         for (&traitor, &member) in traitors.iter().flat_map(|it| [it; 21].into_iter().zip(&members))
         {
             world.send(traitor, member, Time::ZERO, Gossip(gossip::Message::Beat(Epoch(0), beat)));
@@ -115,10 +115,10 @@ fn liars_with_a_store_of_old_pulses_cannot_keep_a_host_from_the_members() {
     let victim = world.ordinary().into_iter().rfind(is_alone).unwrap();
     let mut polls = 0;
     record(&mut world, move |world, recorded, liar, from, message| {
-        let gossip::Message::WantPulse { nonce, height, sequence, slot } = message else { return };
+        let gossip::Message::WantPulse { nonce, height, sequence, rank } = message else { return };
         polls += u32::from(from == victim && !world.cut_off.is_empty());
         if from == victim && polls > 100 {
-            let pulse = recorded.pulses.range(slot..).next().map(|(_, it)| it.clone());
+            let pulse = recorded.pulses.range(rank / 2..).next().map(|(_, it)| it.clone());
             let answer = Answer { nonce, height, sequence, clock: None, pulse };
             world.send(liar, victim, Time::ZERO, Gossip(gossip::Message::Answer(answer)));
         }
@@ -137,4 +137,24 @@ fn liars_with_a_store_of_old_pulses_cannot_keep_a_host_from_the_members() {
     world.cut_off.clear();
     let took = world.wait(ms(30_000), |world| world.enforces(victim, 1));
     assert!(took <= ms(5000), "it caught up after {took:?}");
+}
+
+#[test]
+fn a_host_that_polls_without_end_draws_each_pulse_once() {
+    let (mut world, traitors) = surrounded(200, 11);
+    let (member, drawn) = (members(&world)[0], Rc::new(RefCell::new(Vec::new())));
+    let ranks = drawn.clone();
+    record(&mut world, move |_, _, _, _, message| {
+        if let gossip::Message::Answer(Answer { pulse: Some(pulse), .. }) = message {
+            ranks.borrow_mut().push(pulse.rank());
+        }
+    });
+    world.run(ms(3000));
+    for nonce in 0..2000 {
+        let (height, sequence, rank) = Default::default();
+        let poll = gossip::Message::WantPulse { nonce, height, sequence, rank };
+        world.send(traitors[0], member, Time::ZERO, Gossip(poll));
+        world.run(ms(1));
+    }
+    assert!((4..=5).contains(&drawn.borrow().len()), "{}", drawn.borrow().len());
 }

@@ -60,7 +60,7 @@ pub enum Statement<'a> {
     Presence { nonce: u64, epoch: Epoch, height: Height, head: Digest },
     /// A member's statement of its log's height and its newest certificate of confirmation, when the
     /// fleet's clock showed this many milliseconds.
-    Beat { clock: u64, height: Height, sequence: Sequence },
+    Beat { clock: u64, height: Height, sequence: Sequence, is_firm: bool },
     /// A member's part of a [`crate::Voucher`]: it has checked f+1 reports, and its own replay showed the bug.
     Replayed { epoch: Epoch, signature: Signature, last_ordered: Option<Height> },
 }

@@ -3,5 +3,4 @@
 
 mod kept_term_keys;
 mod lone_detector;
-mod withheld_news;
 pub mod world;

@@ -4,7 +4,7 @@ use cordon_host::Message::Gossip;
 use cordon_host::gossip::{self, Pulse};
 use cordon_ledger::*;
 
-use super::world::*;
+use crate::known_bugs::world::*;
 use crate::pulse_attacks::{record, surrounded};
 
 /// How long the last ordinary host takes after the first host, up to 20 s.
@@ -16,7 +16,6 @@ fn last_after_first(world: &mut World) -> Time {
 
 /// Each pulse comes just after the hosts have begun to poll for it, so they have few polls left when there is news.
 #[test]
-#[should_panic(expected = "network-41: a host is late")]
 fn liars_that_use_up_a_hosts_polls_do_not_make_it_late() {
     let took = |late_by: Time| {
         let (mut world, traitors) = surrounded(20_000, 200);
@@ -36,13 +35,15 @@ fn liars_that_use_up_a_hosts_polls_do_not_make_it_late() {
         last_after_first(&mut world)
     };
     assert!(took(Time::ZERO) <= ms(1000), "the control, in which no pulse is late");
-    let took = took(ms(300));
-    assert!(took <= ms(1000), "network-41: a host is late, at {took:?}");
+    for late_by in [300, 360, 440] {
+        let took = took(ms(late_by));
+        println!("with pulses {late_by} ms late, the last host came {took:?} after the first");
+        assert!(took <= ms(1000), "network-41: a host is late, at {took:?}");
+    }
 }
 
 /// Eight of the ten traitors also vote as correct members would, so the committee goes on confirming without the member that is cut off.
 #[test]
-#[should_panic(expected = "network-40: a ready host lacks the signature")]
 fn traitors_and_a_member_that_is_cut_off_keep_no_other_host_from_a_signature() {
     let took = |is_cut_off: bool| {
         let chain = genesis(2000, HOUR);
@@ -69,5 +70,6 @@ fn traitors_and_a_member_that_is_cut_off_keep_no_other_host_from_a_signature() {
     };
     assert!(took(false) <= ms(1000), "the control, in which no member is cut off");
     let took = took(true);
-    assert!(took <= ms(5000), "network-40: a ready host lacks the signature after {took:?}");
+    println!("the last host came {took:?} after the first");
+    assert!(took <= ms(2000), "network-40: a ready host lacks the signature after {took:?}");
 }
