@@ -29,3 +29,11 @@ It then has no `allow` to take back, and after the power cut it is like any host
 
 **The option that we rejected** is to answer `catching_up` in place of `block` after every unclean stop. One crash or power cut would then open every confirmed bug behind `--fail open`, for as long as the host is cut off
 or the committee has no quorum. It is also incomplete, because a disk that fails from the start cannot record that the agent ran.
+
+## The rules moved into the host
+
+They were spread over eleven of the agent's files, so the simulator never ran them. `Lifts`, in `host`, now says what to note, what is not synced, and what not to block by. The agent only writes the notes and waits. Its files are the same.
+The simulator checks at every step that no host blocks by a log older than a revocation that it has obeyed. It has three planted bugs for that: `revocation-forgotten`, `lift-before-sync` and `lost-note-not-rewritten`.
+
+The last was a real hole, which came to light in writing the checker. A power cut could keep a revocation's block and lose its note. The host then allowed the request, and blocked it again if its data was later restored.
+A start now notes each lift among the blocks that it reads, if the note is missing. It does not read the blocks before its snapshot.

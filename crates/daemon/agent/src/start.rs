@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use cordon_host::{Host, Input, Protocol, Setup};
-use cordon_ledger::{Chain, Epoch, Height, HostId, Time};
+use cordon_ledger::{Chain, Epoch, HostId, Time};
 use cordon_link::{FastClocks, Link};
 use cordon_native::link::socket_path;
 use cordon_store::Store;
@@ -109,12 +109,11 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     }
     let verifier = Arc::new(MemberKeyVerifier::default());
     let genesis_chain = Chain::new(Arc::new(roster), verifier.clone());
-    let (store, recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
+    let (store, mut recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
 
     let failures = save_coming_term_keys(&keys, recovery.chain().committee().epoch())?;
-    let lacks_lift = |lift: &Height| recovery.chain().height() < *lift;
-    let missing_lift = Some(keys.last_lift.get()).filter(lacks_lift).unwrap_or_default();
+    recovery.note_lifts(keys.lifts()?);
 
     let setup = Setup {
         me,
@@ -128,8 +127,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         .with_context(|| forged_log_advice(config))?;
     verifier.warm_up(host.chain());
     let guard = Guard::default();
-    guard.expect_revocations(keys.revocations()?);
-    guard.follow_log(host.context());
+    guard.follow_log(&host);
+    let lease = host.lease().into();
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));
     let name = host.chain().fleet().name(me).map_or(me.default_name(), Into::into);
@@ -173,9 +172,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         metrics,
         event_log: EventLog::new(),
         ready_at_us: 0.into(),
-        lease: cordon_host::Lease::AT_START.into(),
+        lease,
         started: Instant::now(),
-        missing_lift: missing_lift.0.into(),
         reloads: Lane::new(1),
         events: Mutex::new(failures),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,

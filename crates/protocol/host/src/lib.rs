@@ -14,7 +14,6 @@
 //! | `recovery` | Brings a host from a start to being ready, and to voting |
 //! | `detections` | Answers detectors, and keeps each accepted input until the log has its bugs |
 //! | `membership` | Holds the seat on the committee, the keys for it and the clock of its term |
-//! | `contact` | Finds out whether the host is still in touch with the committee, or with most of the fleet |
 //! | `health` | Tracks the signs of trouble that a host reports to operators |
 //! | `storage` | Decides what the disk keeps, copies and drops: checkpoints, old blocks, evidence and modules |
 //! | `lookahead` | Enforces the certificates of a later committee while the log is still catching up |

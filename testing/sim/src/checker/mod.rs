@@ -7,6 +7,7 @@ mod checkpoints;
 mod confirmations;
 mod crossings;
 mod leases;
+mod lifts;
 mod log;
 mod membership;
 mod revocations;
@@ -43,6 +44,8 @@ pub enum Promise {
     Consistent,
     /// A host that is ready has all that was saved before it started.
     CaughtUp,
+    /// A host that has allowed a request because of a revocation never blocks by an older log.
+    Lifted,
     /// A checkpoint is of the state that the log builds. A host that starts from one has checked
     /// the certificate of each signature that it enforces, and whoever can be seated keeps the whole log.
     Checkpoints,
@@ -123,6 +126,8 @@ struct HostState {
     has_lost_a_disk: bool,
     /// Whether the notes beside its keys have ever gone with a disk. It cannot then know what it lost.
     has_lost_its_notes: bool,
+    /// The revocations on whose strength it may have allowed a request, each with its height.
+    obeyed: BTreeMap<Signature, Height>,
     replayed: BTreeSet<Signature>,
     /// The identity keys that the log gave it before its latest block.
     identities: Vec<PublicKey>,
@@ -278,6 +283,7 @@ impl Checker {
         host_state.forgot_through =
             host_state.forgot_through.max(held).max(host_state.voter.forget_first_prevotes());
         if notes_too {
+            host_state.obeyed.clear();
             host_state.voter.forget_all();
         }
         let is_behind = |it: &HostState| it.synced < it.forgot_through;

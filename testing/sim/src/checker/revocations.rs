@@ -56,6 +56,12 @@ impl Decisions {
         changes.rfind(|change| change.0 <= height).map_or(SignatureState::Open, |change| change.1)
     }
 
+    /// The height of the last block up to `height` that revoked the signature.
+    pub(super) fn revoked_in(&self, signature: Signature, height: Height) -> Option<Height> {
+        let mut changes = self.changes.get(&signature)?.iter();
+        changes.rfind(|it| it.0 <= height && it.1 == SignatureState::Revoked).map(|it| it.0)
+    }
+
     /// The heights of the blocks that have ordered the signature.
     pub fn orderings(&self, signature: Signature) -> impl Iterator<Item = Height> {
         let changes = self.changes.get(&signature).into_iter().flatten();

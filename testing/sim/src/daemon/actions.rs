@@ -96,6 +96,11 @@ impl World {
             Action::MakeTermKey(epoch) => soon(self, Task::MakeTermKey(epoch)),
             Action::EraseTermKey(key) => soon(self, Task::EraseTermKey(key)),
             Action::HighWater(height) => soon(self, Task::HighWater(height)),
+            Action::NoteLift(lift) => {
+                note!(self, "h{host} notes a lift at #{}", lift.height);
+                self.machines[at].lifts.push((lift, false));
+                self.task(at, self.now + self.machines[at].sync_takes, Task::SyncLift(lift));
+            }
             Action::Warm(_) | Action::Reached(..) => {}
         }
         Ok(None)

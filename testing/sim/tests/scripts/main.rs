@@ -11,6 +11,7 @@ mod crossings;
 mod deadlines;
 mod disks;
 mod evidence;
+mod lifts;
 mod lookahead;
 mod lost_data;
 mod membership;

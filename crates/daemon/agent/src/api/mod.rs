@@ -19,7 +19,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use cordon_host::{NotReady, Reply};
+use cordon_host::Reply;
 use cordon_ledger::LogIndex;
 use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode};
@@ -144,7 +144,7 @@ async fn route(
             let give_way = crowding::keeps_others_out(agent, keep_alive);
             let outcome = agent.detect(service, &body, give_way).await;
             if matches!(outcome, DetectionOutcome::HostReply(Reply::Revoked)) {
-                agent.guard.unsynced_lifts.wait().await;
+                agent.guard.wait_for_lifts(agent.started).await;
             }
             detected(service, outcome)
         }
@@ -192,7 +192,7 @@ async fn view(
     let shared = agent.clone();
     let shown = async {
         let shown = agent.views.turn().await.run(move || show(&shared)).await;
-        agent.guard.unsynced_lifts.wait().await;
+        agent.guard.wait_for_lifts(agent.started).await;
         shown
     };
     tokio::select! {
@@ -223,7 +223,7 @@ fn log(agent: &Agent, query: &str) -> Response {
         let advice = "use /v1/log?from=INDEX; the first entry is 1";
         return refuse(StatusCode::BAD_REQUEST, "bad_request", advice);
     };
-    if matches!(agent.not_ready_because(), Some(NotReady::CatchingUp | NotReady::Removed)) {
+    if !agent.standing().has_log() {
         return catching_up();
     }
     match views::log(agent, LogIndex(from)) {

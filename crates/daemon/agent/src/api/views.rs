@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::committee::leaders;
-use cordon_host::{Host, LoggedBlock, NotReady, Status, Waiting};
+use cordon_host::{LoggedBlock, NotReady, Waiting};
 use cordon_ledger::{BuildId, Chain, Epoch, Height, HostId, LogIndex, Round, Signature};
 use serde::Serialize;
 
@@ -70,22 +70,11 @@ struct MemberStatus {
     paused_because: Option<Waiting>,
 }
 
-/// The host judges itself by the time of its last step, which may be long ago if its engine has stopped.
-/// It also counts the blocks that it is holding back, which the guard and the store do not have.
-fn status_now(agent: &Agent, host: &Host) -> Status {
-    let (mut status, chain) = (host.status(), host.installed_chain());
-    status.presence.height = chain.height();
-    status.presence.entries = chain.last().0;
-    status.presence.epoch = chain.committee().epoch();
-    status.unordered = host.confirmed().iter(chain).count();
-    Status { not_ready: agent.not_ready_because(), ..status }
-}
-
 pub(crate) fn status(agent: &Agent) -> StatusView {
     let protocol = lock_mutex(&agent.protocol);
     let (host, chain) = (protocol.host(), protocol.host().installed_chain());
     let committee: Vec<HostId> = chain.committee().hosts().collect();
-    let status = status_now(agent, host);
+    let status = host.local_status(agent.standing());
     let member = chain.committee().has(host.id()).then(|| {
         let round = status.round.unwrap_or_default();
         let leaders = leaders(chain, round).into_iter().map(|seat| committee[seat.index()]);
@@ -135,7 +124,11 @@ pub(crate) fn metrics(agent: &Agent) -> String {
         let blocks = tallies.into_iter().filter(|(_, tally)| tally.blocks > 0).filter_map(
             |(signature, tally)| Some((service_name(chain, signature)?, signature, tally.blocks)),
         );
-        (status_now(agent, host), chain.committee().has(host.id()), blocks.collect::<Vec<_>>())
+        (
+            host.local_status(agent.standing()),
+            chain.committee().has(host.id()),
+            blocks.collect::<Vec<_>>(),
+        )
     };
     agent.metrics.render(&status, member, &blocks)
 }

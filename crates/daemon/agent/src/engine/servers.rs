@@ -1,8 +1,6 @@
 //! Keeps the servers' side of the agent up to date, and carries the beacons by which hosts choose their
 //! detectors. The protocol itself never sees those.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use cordon_host::{Beacon, Host, Message};
 use cordon_ledger::HostId;
 use rand::seq::IteratorRandom;
@@ -10,7 +8,6 @@ use rand::seq::IteratorRandom;
 use crate::clock::wall_clock;
 use crate::engine::Engine;
 use crate::locks::lock_mutex;
-use crate::servers::Standing;
 use crate::servers::election::RECEIVERS;
 
 impl Engine {
@@ -24,10 +21,6 @@ impl Engine {
     }
 
     pub(super) fn follow_servers(&mut self, host: &Host) {
-        let has_caught_up = self.agent.ready_at_us.load(SeqCst) != 0;
-        self.agent
-            .servers
-            .set_standing(Standing { has_caught_up, may_block: self.agent.may_block() });
         let (now, fleet) = (self.now(), host.chain().fleet());
         let (has_changed, news) = lock_mutex(&self.agent.servers.election).tick(now, wall_clock());
         if has_changed {

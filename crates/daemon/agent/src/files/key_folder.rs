@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
+use cordon_host::Lift;
 use cordon_ledger::{Anchor, BuildId, Epoch, Height, HostId, PublicKey, SecretKey, Signature};
 
 use crate::files::peers::{self, PeersFile};
@@ -40,8 +41,8 @@ pub(crate) const ANCHORS: &str = "anchors";
 pub struct KeyFolder {
     path: PathBuf,
     pub(crate) high_water: HeightMark,
-    /// The last block that may have lifted many signatures at once.
-    pub(crate) last_lift: HeightMark,
+    /// Held while the note of a lift is raised, and never during a sync.
+    noting: Mutex<()>,
 }
 
 /// A height in a file. It never goes down, as it would while a wiped host reads the log again.
@@ -77,7 +78,7 @@ impl KeyFolder {
         Self {
             path: path.to_owned(),
             high_water: HeightMark::at(path.join(HIGH_WATER)),
-            last_lift: HeightMark::at(path.join(LAST_LIFT)),
+            noting: Mutex::default(),
         }
     }
 
@@ -200,21 +201,31 @@ impl KeyFolder {
         Ok(Secret::load(&self.path.join(DISK))?.0)
     }
 
-    /// The height of the block that revoked this signature, or one that was carried over from it.
-    pub(crate) fn revocation(&self, Signature { build, bug }: Signature) -> HeightMark {
-        HeightMark::at(self.path.join(format!("{REVOKED}{}-{}", build.0, hex::encode(bug))))
+    fn lift_mark(&self, signature: Option<Signature>) -> HeightMark {
+        let name = |Signature { build, bug }| format!("{REVOKED}{}-{}", build.0, hex::encode(bug));
+        HeightMark::at(self.path.join(signature.map_or(LAST_LIFT.into(), name)))
     }
 
-    /// Every revocation that this host has obeyed.
-    pub(crate) fn revocations(&self) -> io::Result<BTreeMap<Signature, Height>> {
+    pub(crate) fn note_lift_unsynced(&self, lift: Lift) -> io::Result<File> {
+        let _noting = lock_mutex(&self.noting);
+        self.lift_mark(lift.signature).raise_unsynced(lift.height)
+    }
+
+    pub(crate) fn note_lift(&self, lift: Lift) -> io::Result<()> {
+        self.lift_mark(lift.signature).note.sync(&self.note_lift_unsynced(lift)?)
+    }
+
+    /// Every lift that this host has obeyed.
+    pub(crate) fn lifts(&self) -> io::Result<Vec<Lift>> {
         let revocation = |entry: fs::DirEntry| {
             let name = entry.file_name();
             let (build, bug) = name.to_str()?.strip_prefix(REVOKED)?.split_once('-')?;
             let (build, bug) = (BuildId(build.parse().ok()?), hex::decode(bug).ok()?);
-            let signature = Signature { build, bug: bug.try_into().ok()? };
-            Some((signature, self.revocation(signature).get()))
+            Some(Signature { build, bug: bug.try_into().ok()? })
         };
-        Ok(fs::read_dir(&self.path)?.flatten().filter_map(revocation).collect())
+        let revoked = fs::read_dir(&self.path)?.flatten().filter_map(revocation).map(Some);
+        let lift = |signature| Lift { signature, height: self.lift_mark(signature).get() };
+        Ok(revoked.chain([None]).map(lift).collect())
     }
 
     fn term_files(&self) -> io::Result<Vec<(Epoch, SecretKey, PathBuf)>> {

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use cordon_host::Input;
-use cordon_ledger::{Epoch, Height, PublicKey, Signature, Time};
+use cordon_host::{Input, Lift};
+use cordon_ledger::{Epoch, Height, PublicKey, Time};
 
 use crate::files::key_folder::KeyFolder;
 use crate::limits::KEY_WRITE_RETRY;
@@ -14,8 +14,7 @@ pub(crate) enum KeyWrite {
     SaveTermKey(Epoch),
     EraseTermKey(PublicKey),
     HighWater(Height),
-    LastLift(Height),
-    Revocation(Signature, Height),
+    Lift(Lift),
 }
 
 impl KeyWrite {
@@ -30,8 +29,10 @@ impl KeyWrite {
             }
             Self::EraseTermKey(key) => keys.erase_term_key(key)?,
             Self::HighWater(height) => keys.high_water.raise(height)?,
-            Self::LastLift(height) => keys.last_lift.raise(height)?,
-            Self::Revocation(signature, height) => keys.revocation(signature).raise(height)?,
+            Self::Lift(lift) => {
+                keys.note_lift(lift)?;
+                return Ok(Some(Input::LiftSynced(lift)));
+            }
         }
         Ok(None)
     }
@@ -42,8 +43,8 @@ impl KeyWrite {
             Self::SaveTermKey(_) => "save a term key again",
             Self::EraseTermKey(_) => "erase a term key",
             Self::HighWater(_) => "save the high-water mark",
-            Self::LastLift(_) => "save the height of the last lift",
-            Self::Revocation(..) => "note a revocation",
+            Self::Lift(Lift { signature: None, .. }) => "save the height of the last lift",
+            Self::Lift(_) => "note a revocation",
         }
     }
 
@@ -51,11 +52,8 @@ impl KeyWrite {
     pub fn covers(self, other: Self) -> bool {
         match (self, other) {
             (Self::MakeTermKey(this), Self::MakeTermKey(other)) => this >= other,
-            (Self::HighWater(this), Self::HighWater(other))
-            | (Self::LastLift(this), Self::LastLift(other)) => this >= other,
-            (Self::Revocation(this, at), Self::Revocation(other, other_at)) => {
-                this == other && at >= other_at
-            }
+            (Self::HighWater(this), Self::HighWater(other)) => this >= other,
+            (Self::Lift(this), Self::Lift(other)) => this.covers(other),
             _ => self == other,
         }
     }

@@ -20,7 +20,7 @@ impl Guard {
             return Table::default();
         };
         let confirmed = table.confirmed.clone();
-        let revoked_ahead: BTreeSet<_> = table.revoked_ahead.keys().copied().collect();
+        let lifts = table.lifts.clone();
         drop(table);
 
         // A revocation, and a later `allow`, also apply to the signatures from which an upgrade carried
@@ -39,8 +39,7 @@ impl Guard {
             state.allowed.keys().for_each(|bug| _ = in_force.remove(bug));
             in_force.extend(confirmed.get(&build).into_iter().flatten().map(|&bug| (bug, true)));
             for (&bug, &at) in state.ordered.iter().filter(|(_, at)| !reopened.contains(at)) {
-                let is_lifted =
-                    lifted.contains(&at) || revoked_ahead.contains(&Signature { build, bug });
+                let is_lifted = lifted.contains(&at) || lifts.suspends(Signature { build, bug });
                 in_force.insert(bug, !is_lifted);
                 overridden.extend(is_overridden(at).then_some(bug));
             }

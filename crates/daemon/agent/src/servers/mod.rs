@@ -54,15 +54,6 @@ struct Group {
     futile_replays: Mutex<RateLimiter>,
 }
 
-/// How far the host's log can be trusted.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Standing {
-    /// The host has been ready since it started, so its log has all that any earlier table had.
-    pub has_caught_up: bool,
-    /// See [`Agent::may_block`].
-    pub may_block: bool,
-}
-
 pub(crate) struct Servers {
     /// The name for log lines. It is kept here so that no server waits for the protocol's lock.
     host_name: String,
@@ -74,7 +65,7 @@ pub(crate) struct Servers {
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
     /// Signalled when the tables may have changed for a reason that the guard does not know.
-    changed: watch::Sender<Standing>,
+    changed: watch::Sender<()>,
     replays: Lane,
 }
 
@@ -103,21 +94,13 @@ impl Servers {
         }
     }
 
-    /// Call this when a module is loaded, or an election has a new result.
+    /// Call this when a module is loaded, the host's standing changes, or an election has a new result.
     pub fn review(&self) {
         self.changed.send_modify(|_| {});
     }
 
-    pub fn set_standing(&self, new: Standing) {
-        self.changed.send_if_modified(|standing| std::mem::replace(standing, new) != new);
-    }
-
     pub fn has_detector(&self) -> bool {
         lock_mutex(&self.linked).values().any(|server| server.armed.is_some_and(|it| it.detector))
-    }
-
-    fn standing(&self) -> Standing {
-        *self.changed.borrow()
     }
 
     fn group(&self, now: Time, service: String, user: u32) -> Arc<Group> {

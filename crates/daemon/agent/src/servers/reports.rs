@@ -58,7 +58,7 @@ pub(super) async fn take(
     }
     // Every name has a group of its own, so a transcript for each invented one would fill the memory.
     while agent.guard.active_build(&group.service).is_none() {
-        if agent.servers.standing().has_caught_up || ask.is_closed() {
+        if agent.standing().has_log() || ask.is_closed() {
             counts::show_unreproduced(&agent, &group, fault, "the service is not enrolled");
             return answer(false);
         }

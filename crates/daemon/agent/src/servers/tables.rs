@@ -14,19 +14,19 @@ use crate::files::config::Config;
 use crate::files::replace::replace_file;
 use crate::guard::lanes::Lane;
 use crate::locks::{lock_mutex, read_lock};
+use crate::servers::Server;
 use crate::servers::limits::{TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
-use crate::servers::{Server, Standing};
 use crate::shared::Agent;
 
 /// The service's table, by what this host knows now.
 pub(super) fn current(agent: &Agent, service: &str) -> Table {
     // Readiness is read first, so that a table that is not provisional has all that the host caught up on.
-    let Standing { has_caught_up, may_block } = agent.servers.standing();
+    let standing = agent.standing();
     let mut table = agent.guard.arming_table(service);
     let lacks_module =
         agent.guard.active_build(service).is_some() && agent.program(service).is_none();
-    table.provisional = !has_caught_up || !may_block || lacks_module;
-    if !may_block {
+    table.provisional = !standing.has_log() || !standing.may_block || lacks_module;
+    if !standing.may_block {
         table.certified.clear();
     }
     table.tolerated = read_lock(&agent.programs.tolerance).of(&agent.guard.services(), service);

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use cordon_host::NotReady;
+use cordon_host::{NotReady, Standing};
 use cordon_ledger::Signature;
 use cordon_sandbox::Program;
 
@@ -80,9 +80,7 @@ impl Agent {
     fn check_with(&self, service: &str, run: RunInput) -> CheckOutcome {
         // Readiness is read before the replay. A host that becomes ready during the replay may have
         // gained signatures that the check did not use.
-        let not_ready = self.not_ready_because();
-        let has_log = !matches!(not_ready, Some(NotReady::CatchingUp | NotReady::Removed));
-        let may_block = self.may_block();
+        let standing = self.standing();
         let build = || self.guard.active_build(service).map(|active| active.build);
         let before = build();
         let replay = self.guard.replay(&self.programs, service, run);
@@ -90,7 +88,7 @@ impl Agent {
         // between, and the request must not end up neither blocked nor held.
         let has_bug_to_report = || {
             let bug = replay.as_ref().ok().and_then(|it| self.guard.bug_to_report(service, it));
-            has_log && bug.is_some()
+            standing.has_log() && bug.is_some()
         };
         let must_report = has_bug_to_report();
         let verdict = match &replay {
@@ -103,13 +101,7 @@ impl Agent {
             // so the request is checked again on the new build.
             return self.check_with(service, run);
         }
-        let verdict = match verdict {
-            Verdict::Block(_) | Verdict::Unchecked { block: true, .. } if !may_block => {
-                Verdict::CatchingUp
-            }
-            verdict => verdict,
-        };
-        let verdict = self.limit(service, verdict, not_ready);
+        let verdict = self.limit(service, verdict, standing);
         replay.iter().for_each(|replay| self.record_verdict(replay, verdict));
         let signatures = replay.as_ref().map(Replay::signatures).unwrap_or_default();
         let undecided = replay.ok().filter(|_| must_report);
@@ -118,11 +110,12 @@ impl Agent {
 
     /// Limits the guard's verdict to what the host can know. A host that is not ready blocks by the
     /// signatures that it has, but any other request may match one that it has missed.
-    pub fn limit(&self, service: &str, verdict: Verdict, not_ready: Option<NotReady>) -> Verdict {
+    pub fn limit(&self, service: &str, verdict: Verdict, standing: Standing) -> Verdict {
         use Verdict::{Allow, Block, CatchingUp, Observed, Unchecked, UnknownSession};
         // No log could change the answer of a host with a local override.
         let is_switched_off = self.guard.is_switched_off(service);
-        let verdict = match (verdict, not_ready) {
+        let verdict = match (verdict, standing.not_ready) {
+            (Block(_) | Unchecked { block: true, .. }, _) if !standing.may_block => CatchingUp,
             (Block(_) | Unchecked { block: true, .. } | UnknownSession, _) => verdict,
             (Allow | Observed(_), _) if is_switched_off => verdict,
             (Allow | Observed(_), Some(NotReady::Isolated)) => {
@@ -147,7 +140,7 @@ impl Agent {
         if !matches!(verdict, Verdict::Allow | Verdict::Observed(_)) || !may_be_undone() {
             return verdict;
         }
-        self.guard.unsynced_lifts.wait().await;
+        self.guard.wait_for_lifts(self.started).await;
         match may_be_undone() {
             true => Verdict::Unchecked { block: false, reason: Reason::DiskFailing },
             false => verdict,

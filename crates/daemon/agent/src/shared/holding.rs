@@ -51,8 +51,8 @@ impl Agent {
             return Some(replay.unchecked(Reason::Undecided));
         }
         self.metrics.on_hold("decided");
-        let not_ready = self.not_ready_because();
-        let verdict = self.limit(service, self.guard.verdict(service, replay), not_ready);
+        let standing = self.standing();
+        let verdict = self.limit(service, self.guard.verdict(service, replay), standing);
         self.record_verdict(replay, verdict);
         Some(verdict)
     }

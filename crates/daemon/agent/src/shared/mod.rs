@@ -11,12 +11,12 @@ mod holding;
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cordon_host::{CheckedPage, Detection, Input, Lease, NotReady, Protocol, Reply};
+use cordon_host::{CheckedPage, Detection, Input, Lease, Protocol, Reply, Standing};
 use cordon_ledger::TRIMMED_BYTES;
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
@@ -80,15 +80,12 @@ pub(crate) struct Agent {
     pub metrics: Metrics,
     pub event_log: EventLog,
     /// When the host caught up, in microseconds since 1970. Zero until then, and once it is
-    /// removed. This is only shown: [`Agent::not_ready_because`] says what the host may answer.
+    /// removed. This is only shown: [`Agent::standing`] says what the host may answer.
     pub ready_at_us: AtomicU64,
     /// The host's lease, as of the engine's last turn.
     pub lease: RwLock<Lease>,
     /// The protocol's time is measured from this instant.
     pub started: Instant,
-    /// The height of a block that may have lifted many signatures, if this host obeyed it before it
-    /// started and has yet to read it again. Otherwise zero.
-    pub missing_lift: AtomicU64,
     /// Where reloads of the override file run, one at a time, so that a slow one cannot undo a later one.
     pub reloads: Lane,
     /// Events that the engine has yet to handle.
@@ -124,14 +121,9 @@ impl Agent {
         reply
     }
 
-    /// Why this host is not ready at this moment, if it is not. Every answer of the API goes by this.
-    pub fn not_ready_because(&self) -> Option<NotReady> {
-        read_lock(&self.lease).not_ready_because(self.started.elapsed())
-    }
-
-    /// Whether the guard may block. It may not while its log lacks the block at `missing_lift`.
-    pub fn may_block(&self) -> bool {
-        self.missing_lift.load(SeqCst) == 0
+    /// What the host's lease says at this moment. Every answer of the API goes by this.
+    pub fn standing(&self) -> Standing {
+        read_lock(&self.lease).at(self.started.elapsed())
     }
 
     /// The active build of `service`, if this host has it.

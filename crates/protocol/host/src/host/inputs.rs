@@ -1,5 +1,7 @@
 //! Takes each input, and each message from a peer, to the part that it is for.
 
+use std::sync::Arc;
+
 use cordon_intake as intake;
 use cordon_ledger::{Entry, HostId, Signature};
 
@@ -59,6 +61,7 @@ impl Host {
                 out.send(cx.chain.committee().hosts().collect(), Message::Submit(Entry::Join(join)))
             }
             Input::PageChecked(checked) => self.on_page_checked(checked),
+            Input::LiftSynced(lift) => Arc::make_mut(&mut self.lifts).on_synced(lift),
             Input::Synced => self.on_synced(),
             Input::Served { to, message, .. } if to == cx.me => self.on_stored_blocks(message),
             Input::Served { to, message, took } => {

@@ -4,7 +4,7 @@ use cordon_committee::Member;
 
 use super::Host;
 use crate::health::is_removed;
-use crate::interface::{Lease, NotReady, Presence, Status, Waiting};
+use crate::interface::{Lease, NotReady, Presence, Standing, Status, Waiting};
 
 impl Host {
     pub fn status(&self) -> Status {
@@ -20,7 +20,7 @@ impl Host {
             paused: waiting.is_some(),
             overridden: self.health.overridden,
             fetching: !self.storage.modules.has_all(cx),
-            isolated: self.startup.is_ready() && self.now >= self.gossip.current_until(),
+            isolated: self.standing().is_isolated(),
             run: self.startup.query.run(),
             certificate: cx.sequence().number,
             stalled: self.health.is_stalled(self.now),
@@ -53,6 +53,21 @@ impl Host {
         }
     }
 
+    /// The status for the host's own clients. It leaves out the blocks that are held back, which the guard lacks,
+    /// and takes the `standing` of the present, since the last step may be long ago.
+    pub fn local_status(&self, standing: Standing) -> Status {
+        let (status, chain) = (self.status(), self.installed_chain());
+        let presence = Presence {
+            height: chain.height(),
+            entries: chain.last().0,
+            epoch: chain.committee().epoch(),
+            isolated: standing.is_isolated(),
+            ..status.presence
+        };
+        let unordered = self.confirmed.iter(chain).count();
+        Status { presence, not_ready: standing.not_ready, unordered, ..status }
+    }
+
     pub(super) fn candidates_missing(&self) -> usize {
         self.storage.evidence.missing() + self.membership.unordered_candidates_missing(cx!(self))
     }
@@ -71,7 +86,12 @@ impl Host {
     /// Why this host cannot be relied on to block what the fleet blocks, if it cannot. The API's
     /// `ready` is true only if there is no such reason, which is more than [`Host::is_ready`] asks.
     pub fn not_ready_because(&self) -> Option<NotReady> {
-        self.lease().not_ready_because(self.now)
+        self.standing().not_ready
+    }
+
+    /// What the lease says at the time of the last step.
+    pub fn standing(&self) -> Standing {
+        self.lease().at(self.now)
     }
 
     /// All that decides whether this host is ready.
@@ -88,6 +108,10 @@ impl Host {
         } else {
             None
         };
-        Lease { lack, current_until: self.gossip.current_until() }
+        Lease {
+            lack,
+            may_block: !self.lifts.suspends_all(),
+            current_until: self.gossip.current_until(),
+        }
     }
 }

@@ -11,6 +11,7 @@ use cordon_ledger::{
 };
 
 use super::checkpoint::{KeptCheckpoint, Prune};
+use super::lifts::Lift;
 use super::message::{Message, Stage};
 use super::page::{CheckedPage, Page};
 use super::record::{Detection, Record};
@@ -57,6 +58,8 @@ pub enum Input {
     PageChecked(CheckedPage),
     /// Answers the oldest unanswered [`Action::Sync`].
     Synced,
+    /// Answers [`Action::NoteLift`].
+    LiftSynced(Lift),
     /// Answers [`Action::Serve`]. `message` is `None` if the shell does not have the answer.
     Served {
         to: HostId,
@@ -154,6 +157,8 @@ pub enum Action {
     EraseTermKey(PublicKey),
     /// Note beside the host's identity that its log was once this long.
     HighWater(Height),
+    /// Write this beside the host's identity before the guard gets the step's log, and then sync it.
+    NoteLift(Lift),
     /// Load this module from `fetched`, and keep those bytes. Without `fetched`, load the copy that
     /// the host already has. With `vet`, also check the module's tolerated faults against its
     /// benign requests, and fail unless the module is synced to the disk.

@@ -1,9 +1,10 @@
 //! What a host says of itself to its operators.
 
 use cordon_intake as intake;
-use cordon_ledger::{Round, Time};
+use cordon_ledger::Round;
 use serde::Serialize;
 
+use super::lease::NotReady;
 use super::message::Presence;
 
 #[derive(Clone, Debug)]
@@ -53,50 +54,4 @@ pub enum Waiting {
     NoQuorum,
     /// It cannot write its store, and a vote must be saved before it is cast.
     DiskFailing,
-}
-
-/// Why a host does not call itself ready. In every case it still blocks what it knows to block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NotReady {
-    /// An operator has removed it from the fleet, so it will learn no further signature.
-    Removed,
-    /// It has started, and is not yet sure that it has the whole log.
-    CatchingUp,
-    /// It lacks the module of a service's active build.
-    NoModule,
-    /// Fewer than f+1 members have shown lately that this host has every signature.
-    Isolated,
-}
-
-/// Whether a host is ready, and until when that holds unless it hears more.
-///
-/// A shell that gives verdicts on other threads asks its copy of the lease, by its own clock. Those threads
-/// therefore stop vouching for requests when the host is cut off, and also when it has stopped running.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lease {
-    /// A reason for not being ready that does not depend on the time.
-    pub(crate) lack: Option<NotReady>,
-    /// The host has recent word from the committee until this time.
-    pub current_until: Time,
-}
-
-impl Lease {
-    /// The lease of a host that has just started.
-    pub const AT_START: Self = Self { lack: Some(NotReady::CatchingUp), current_until: Time::ZERO };
-
-    /// Why the host cannot be relied on at `now` to block what the fleet blocks, if it cannot.
-    pub fn not_ready_because(self, now: Time) -> Option<NotReady> {
-        match self.lack {
-            None | Some(NotReady::NoModule) if now >= self.current_until => {
-                Some(NotReady::Isolated)
-            }
-            lack => lack,
-        }
-    }
-
-    /// The same lease with no time left, for a host that is stopping.
-    pub fn ended(self) -> Self {
-        Self { current_until: Time::ZERO, ..self }
-    }
 }

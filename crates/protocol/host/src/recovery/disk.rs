@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 
 use cordon_committee::{UnsealedVote, WalRecord};
 use cordon_ledger::{
-    Anchor, Certificate, CertificateKind, Chain, Entry, Excerpt, Height, LogLoader, Snapshot, Time,
+    Anchor, Certificate, CertificateKind, Chain, Command, Entry, Excerpt, Height, LogLoader,
+    Snapshot, Time,
 };
 
 use super::unordered::Unordered;
-use crate::interface::{Candidates, LastVote, LoggedBlock, Record, TermAge};
+use crate::interface::{Candidates, LastVote, Lift, LoggedBlock, Record, TermAge};
 use crate::limits::WAL_HEIGHTS_MAX;
 
 /// What a host's disk holds. The shell adds each record, and passes the result to
@@ -55,6 +56,9 @@ pub struct Recovery {
     /// Whether an earlier start found that this loss was of a block or a vote.
     pub(crate) has_forgotten: bool,
     pub(crate) term_age: TermAge,
+    pub(crate) noted_lifts: Vec<Lift>,
+    /// The lifts in the blocks that have been read.
+    logged_lifts: Vec<Lift>,
 }
 
 impl Recovery {
@@ -79,6 +83,8 @@ impl Recovery {
             lost: false,
             has_forgotten: false,
             term_age: TermAge::default(),
+            noted_lifts: Vec::new(),
+            logged_lifts: Vec::new(),
         }
     }
 
@@ -91,6 +97,17 @@ impl Recovery {
     /// Takes the note of the last vote, which is kept beside the host's keys too.
     pub fn note_last_vote(&mut self, last_vote: LastVote) {
         self.last_vote = last_vote;
+    }
+
+    /// Takes the notes of every earlier [`crate::Action::NoteLift`].
+    pub fn note_lifts(&mut self, notes: Vec<Lift>) {
+        self.noted_lifts = notes;
+    }
+
+    /// A power cut can keep a lift's block and lose its note, which a later loss of the data would need.
+    pub(crate) fn unnoted_lifts(&self) -> Vec<Lift> {
+        let is_unnoted = |&lift: &Lift| !self.noted_lifts.iter().any(|note| note.covers(lift));
+        self.logged_lifts.iter().copied().filter(is_unnoted).collect()
     }
 
     /// Takes the record of a candidate that is beside the host's keys and not in its store.
@@ -192,12 +209,16 @@ impl Recovery {
         let unkept =
             checkpoint.and_then(|_| Some((self.chain().clone(), logged.clone().into_excerpt()?)));
         let previous = self.covered.first().unwrap_or(&logged).previous;
+        let command: Option<Command> = logged.block.batch.command().cloned();
         let run = self.covered.drain(..).map(|it| it.block).chain([logged.block]).collect();
         // A block at the right height that does not follow the log belongs to another fleet's log.
         if !self.log.add(run, previous) {
             self.lost = true;
             return;
         }
+        let lifts =
+            command.iter().flat_map(|it| Lift::all_of(self.log.unproved(), logged.height, it));
+        self.logged_lifts.extend(lifts);
         self.unkept = unkept.or(self.unkept.take());
         self.wal_records.retain(|&height, _| height > logged.height);
         self.unordered.on_installed(self.log.unproved());

@@ -1,0 +1,40 @@
+//! A revocation that a host has obeyed must outlast its power cuts and the loss of its data.
+
+use cordon_host::Host;
+use cordon_ledger::SignatureState;
+
+use super::{Checker, Promise, Verdict};
+use crate::sandbox;
+
+impl Checker {
+    /// Works out what a guard that follows `state` would say of each revoked signature's exploit.
+    pub fn check_lifts(&mut self, state: &Host) -> Verdict {
+        let (host, chain, lifts) = (state.id(), state.installed_chain(), state.lifts());
+        if self.decisions.ever_revoked.is_empty() || self.lies(host) {
+            return Ok(());
+        }
+        let (standing, height) = (state.standing(), chain.height());
+        let obeyed = &mut self.hosts[host.0 as usize].obeyed;
+        for &signature in &self.decisions.ever_revoked {
+            let logged = chain.signature_state(signature);
+            if logged == SignatureState::Revoked
+                && standing.has_log()
+                && !lifts.may_come_back(signature)
+            {
+                obeyed
+                    .extend(self.decisions.revoked_in(signature, height).map(|at| (signature, at)));
+            }
+            let is_enforced = matches!(logged, SignatureState::Ordered(_))
+                || state.confirmed().iter(chain).any(|it| it.0 == signature);
+            let blocks = is_enforced && standing.may_block && !lifts.suspends(signature);
+            let bug = sandbox::number(signature);
+            Promise::Lifted.holds(!blocks || obeyed.get(&signature) <= Some(&height), || {
+                format!("h{host} blocks bug {bug} again, at #{height}")
+            })?;
+            Promise::CaughtUp.holds(blocks || !is_enforced || !standing.has_log(), || {
+                format!("h{host} has caught up, and does not block bug {bug}")
+            })?;
+        }
+        Ok(())
+    }
+}
