@@ -14,10 +14,10 @@
 
 #include "checks.h"
 #include "copies.h"
+#include "harness.h"
 #include "library.h"
 #include "origins.h"
 #include "resume.h"
-#include "trace.h"
 #include "undo.h"
 
 using namespace llvm;
@@ -106,7 +106,10 @@ private:
 
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
-        if (isHarness()) addTrace(copy);
+        if (isHarness()) {
+            addTrace(copy);
+            nameRequest(copy, original, names.sites);
+        }
         cloned.push_back({&original, {&copy}, {}});
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());

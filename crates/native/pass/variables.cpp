@@ -7,7 +7,7 @@
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 
-#include "trace.h"
+#include "harness.h"
 
 using namespace llvm;
 

@@ -96,6 +96,9 @@ impl Outcome {
             known.iter().any(|(name, ..)| (name.class, name.site) == (far.class, far.site))
         };
         self.aliases.extend(self.far.iter().filter(is_at_named_site).map(|far| [far.id(); 4]));
+        let guessed: Vec<_> = self.guesses.iter().filter_map(|id| BugName::from_id(*id)).collect();
+        let covering = known.iter().filter(|(name, ..)| guessed.iter().any(|it| name.covers(*it)));
+        self.guesses = covering.map(|(_, id, _)| *id).collect();
         for names in self.aliases.iter_mut().chain(&mut self.depends_on_uptime) {
             let Some(fault) = BugName::from_id(names[0]) else { continue };
             let covering = known.iter().filter(|(name, ..)| name.covers(fault));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cordon_native::{Abstention, BugName, Class, SiteKey, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
 use cordon_replay::{Bundle, Sandbox};
 
 use crate::limits::REQUEST_BYTES_MAX;
@@ -173,6 +173,10 @@ impl Server {
         let variable = object.filter(|object| object.variable.is_some());
         let kind = match (name.class, variable) {
             (Class::Bounds, Some(it)) if it.function.is_empty() => "global-buffer-overflow",
+            // AddressSanitizer has a harness's request on the heap.
+            (Class::Bounds, Some(it)) if it.variable.as_deref() == Some("the request") => {
+                "heap-buffer-overflow"
+            }
             (Class::Bounds, Some(_)) => "stack-buffer-overflow",
             (Class::Bounds, None) => "heap-buffer-overflow",
             (Class::Freed, _) => "heap-use-after-free",
@@ -184,9 +188,6 @@ impl Server {
             (Class::StackOverflow, _) => "stack-overflow",
         };
         let block = || object.map(|origin| format!("a block from {origin}"));
-        // A harness's request is the only object that the table lacks.
-        let request = || (name.object != SiteKey::NONE).then(|| "the request".into());
-        let block = || block().or_else(|| self.bundle().harness().and_then(|_| request()));
         Fault {
             bug: name.id(),
             kind,
@@ -220,11 +221,13 @@ pub(crate) fn faults(
     faults.iter().filter(move |fault| fault.far == far)
 }
 
+/// Whether this is a read that a replay goes on after.
+pub(crate) fn is_read(fault: &cordon_native::Fault) -> bool {
+    !fault.write && matches!(fault.name.class, Class::Bounds | Class::Freed | Class::Stale)
+}
+
 /// A faulting read is reportable only if `short_read_bytes` is set, and it is not within that of its object.
 pub(crate) fn outcome(verdict: &Verdict, short_read_bytes: Option<u64>) -> Outcome {
-    let is_read = |fault: &cordon_native::Fault| {
-        !fault.write && matches!(fault.name.class, Class::Bounds | Class::Freed | Class::Stale)
-    };
     let is_reportable = |fault: &&cordon_native::Fault| {
         let is_long = |max| fault.name.class != Class::Bounds || fault.extent > max;
         !is_read(fault) || short_read_bytes.is_some_and(is_long)

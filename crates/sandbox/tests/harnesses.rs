@@ -140,11 +140,14 @@ fn a_benign_fault_is_tolerated_only_as_far_as_it_reached() {
 
 #[test]
 fn over_reads_of_the_request_are_one_bug_only_within_a_function() {
-    let before = "static int a(const uint8_t *p) { return *p == '1' ? p[1] : p[2]; }
-        static int b(const uint8_t *p) { return p[1]; }";
-    let (program, _cache) = load(harness(before, "*data == 'b' ? b(data) : a(data)", &[]).path());
+    let before = "static int helper(const uint8_t *p) { return p[2]; }
+        static int a(const uint8_t *p, size_t n) { return *p == '1' ? p[1] : *p == '2' ? helper(p) : helper(p + (1 << 30)); }
+        static int b(const uint8_t *p, size_t n) { return p[1]; }";
+    let (program, _cache) =
+        load(harness(before, "*data == 'b' ? b(data, size) : a(data, size)", &[]).path());
     let signatures = program.run(b"1").unwrap().bugs;
-    assert!(blocks(&program, &signatures, b"2") && !blocks(&program, &signatures, b"b"));
+    assert!(blocks(&program, &signatures, b"2") && blocks(&program, &signatures, b"3"));
+    assert!(!blocks(&program, &signatures, b"b"));
 }
 
 #[test]
@@ -234,6 +237,7 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
         block[9] = block[10] = 1;
         if (*data == 'd') return strlen(next);
         if (*data == 'h') block[48] = 1;
+        if (*data == 'n') block[32] = 1;
         if (*data == 'g') *row = 1;
         if (*data == 'c') block[next - block] = after[size]";
     let (program, _cache) = load(harness(before, body, &[]).path());
@@ -242,6 +246,9 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
             assert_eq!(program.run(request).unwrap().bugs.len(), bugs, "{request:?}");
         }
     }
+    let near = program.run(b"n").unwrap().bugs;
+    arm(&program, &near);
+    assert!(blocks(&program, &near, b"h"));
 }
 
 #[test]

@@ -3,15 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use cordon_native::{BugName, Class, Fault, SiteKey};
 use serde::{Deserialize, Serialize};
-
-use crate::SiteTable;
 
 /// The date at which a harness starts, unless a replay gives another, in seconds. Stored evidence relies on it.
 pub const FIXED_DATE: u64 = 1_700_000_000;
-/// The function in `runtime/harness/main.c` that allocates each request's block.
-const REQUEST_ORIGIN: &str = "cordon_take_request";
 /// The C library looks for these by itself, and without them behaves as on a plain server.
 const DEFAULTED: [&str; 8] = [
     "/etc/localtime",
@@ -49,21 +44,5 @@ impl Harness {
     pub(crate) fn knows(&self, path: &str) -> bool {
         let mut known = self.own_folders.iter().map(String::as_str).chain(DEFAULTED);
         known.any(|known| Path::new(path).starts_with(known))
-    }
-
-    /// Every part of a parser reads the request's block. If that were one object, a signature for one
-    /// over-read would block every other, harmless ones too. So it is another object in each function.
-    pub(crate) fn rename(fault: Fault, sites: &SiteTable) -> Fault {
-        let is_request =
-            sites.get(fault.name.object).is_some_and(|it| &*it.function == REQUEST_ORIGIN);
-        let site = sites.get(fault.name.site).filter(|_| is_request);
-        let Some(site) = site.filter(|_| fault.name.class == Class::Bounds) else { return fault };
-        let place = format!("{} {}", site.file, site.function);
-        let hash = blake3::derive_key("cordon request in function 1", place.as_bytes());
-        let key = u64::from_le_bytes(hash.as_chunks().0[0]) >> (64 - SiteKey::BITS);
-        Fault {
-            name: BugName { object: SiteKey::new(key).unwrap_or_default(), ..fault.name },
-            ..fault
-        }
     }
 }

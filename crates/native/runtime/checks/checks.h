@@ -225,8 +225,9 @@ bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);
 void cordon_globals_remove(const struct cordon_unit *unit);
 
-/* ---- guesses.c and poison.c */
+/* ---- guesses.c, poison.c and request.c */
 
+bool cordon_find_request(const char *address, struct object *found);
 /* Comes before a faulting read goes ahead in a harness. */
 void cordon_guess_bytes(const char *address, size_t bytes);
 

@@ -49,10 +49,16 @@ static uint64_t site_of_crash(const greg_t *registers) {
 void cordon_check_crash(const void *context, bool is_sent, bool is_fatal) {
     if (!cordon_mode) return;
     if (!is_sent) {
-        enum { PAGE_FAULT_WRITES = 2 };
+        enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2 };
         const greg_t *registers = ((const ucontext_t *)context)->uc_mcontext.gregs;
         bool write = registers[REG_ERR] & PAGE_FAULT_WRITES;
         pending = (struct cordon_fault){.kind = CORDON_WILD, .site = site_of_crash(registers), .write = write};
+        const char *address = (const char *)registers[REG_CR2];
+        struct object request;
+        if (registers[REG_TRAPNO] == PAGE_FAULT && cordon_find_request(address, &request)) {
+            pending.kind = CORDON_BOUNDS, pending.object = request.key;
+            pending.extent = address + 1 - (request.start + request.bytes);
+        }
     }
     if (!pending.site || !(is_fatal || roles_of(pending.site) & SITE_OF_WILD)) return;
     struct cordon_fault fault = pending;

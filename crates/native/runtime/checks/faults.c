@@ -13,6 +13,7 @@ enum { SCANNED_BYTES_MAX = 1024 };
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
     if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
+    if (cordon_find_request(address, found)) return true;
     /* There may be thousands of threads, so they are searched only with a reason. */
     return *shadow_of(address) && cordon_find_in_any_thread(address, found);
 }

@@ -36,7 +36,7 @@ static size_t abandoned_bytes;
 cordon_lock cordon_quarantine_lock;
 
 uint8_t cordon_harness;
-enum { FILL = 0xbe, FILLED_BYTES_MAX = 4096, SPACE_BYTES = 16 << 10 };
+enum { FILL = 0xbe, FILLED_BYTES_MAX = 4096, SPACE_BYTES = 16 << 10, SPACED_NAMED_MAX = 48 };
 
 static bool is_watched(uint32_t origin) {
     return cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
@@ -63,10 +63,16 @@ static void mark_surroundings(struct slot slot) {
     cordon_shadow_mark_after(end, end + smaller(start + slot.region->slot_bytes - end, PAGE_BYTES));
 }
 
-static __attribute__((cold)) void prepare_for_harness(struct slot slot) {
+static size_t space_for(uint32_t origin) {
+    static unsigned named_count;
+    bool is_named = cordon_harness & CORDON_SPACES_NAMED && *origin_roles(origin) & NAMED_FOR_BOUNDS;
+    return cordon_harness & CORDON_SPACES_BLOCKS || (is_named && named_count++ < SPACED_NAMED_MAX) ? SPACE_BYTES : 0;
+}
+
+static __attribute__((cold)) void prepare_for_harness(struct slot slot, size_t space) {
     char *start = slot_start(slot), *end = start + usable_bytes(slot);
     memset(start, FILL, smaller(block_bytes(slot), FILLED_BYTES_MAX));
-    if (!(cordon_harness & CORDON_SPACES_BLOCKS) || is_one_way(slot)) return;
+    if (!space) return;
     cordon_shadow_mark_after(end, end + smaller(start + slot.region->slot_bytes - end, MARKED_BYTES_MAX));
     if (slot.index == 1) cordon_shadow_mark(start - SPACE_BYTES, SPACE_BYTES);
 }
@@ -74,7 +80,7 @@ static __attribute__((cold)) void prepare_for_harness(struct slot slot) {
 static size_t with_padding(size_t bytes) { return bytes + padding_for(bytes); }
 
 static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
-    if (watched) bytes = with_padding(bytes) - 1 + (cordon_harness & CORDON_SPACES_BLOCKS ? SPACE_BYTES : 0);
+    if (watched) bytes = with_padding(bytes) - 1;
     if (bytes > BLOCK_BYTES_MAX) return REGION_COUNT;
     unsigned size_class = class_for(bytes);
     if (alignment > 16) {
@@ -104,7 +110,8 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     bool watched = cordon_mode && is_watched(origin);
     size_t added = cordon_mode && bytes <= BLOCK_BYTES_MAX ? cordon_undo_enlargement(origin_key(origin)) : 0;
     bytes += added;
-    struct slot slot = slot_for(bytes, alignment, origin, watched);
+    size_t space = UNLIKELY(cordon_harness) && bytes <= BLOCK_BYTES_MAX ? space_for(origin) : 0;
+    struct slot slot = slot_for(bytes + space, alignment, origin, watched);
     if (!slot.index) {
         errno = ENOMEM;
         return NULL;
@@ -113,7 +120,7 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     if (watched) {
         cordon_shadow_clear(slot_start(slot), bytes);
         mark_surroundings(slot);
-        if (UNLIKELY(cordon_harness)) prepare_for_harness(slot);
+        if (UNLIKELY(cordon_harness)) prepare_for_harness(slot, space);
     }
     if (added) memset(slot_start(slot) + bytes - added, 0, added);
     if (cordon_undo_open()) cordon_undo_allocated(slot_start(slot), bytes, take_back);

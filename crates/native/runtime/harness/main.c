@@ -1,9 +1,6 @@
 /* Makes a program of a libFuzzer harness. It runs only in the sandbox, whose library gives it its requests. */
-#include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size);
 __attribute__((weak)) int LLVMFuzzerInitialize(int *argument_count, char ***arguments);
@@ -25,18 +22,11 @@ static void initialize(void) {
     (void)setvbuf(stderr, buffers[1], _IOFBF, sizeof buffers[1]);
 }
 
-/* The supervisor knows the request's block by this function's name. */
-static void cordon_take_request(const uint8_t *bytes, size_t size) {
-    uint8_t *request = malloc(size);
-    if (!request) __builtin_trap();
-    memcpy(request, bytes, size);
-    LLVMFuzzerTestOneInput(request, size);
-    free(request);
-}
+static void handle(const uint8_t *bytes, size_t size) { LLVMFuzzerTestOneInput(bytes, size); }
 
 int first_main(int count, char **words, char **environment) {
     if (arguments) return own_main(count, words, environment);
     argument_count = count;
     arguments = words;
-    cordon_replay_serve(initialize, cordon_take_request);
+    cordon_replay_serve(initialize, handle);
 }

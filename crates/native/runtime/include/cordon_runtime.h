@@ -41,8 +41,12 @@ void cordon_stack_restore(const char *stack_pointer);
 enum cordon_harness_mode {
     CORDON_FILLS_BLOCKS = 1,  /* New blocks are not zero, as under AddressSanitizer. */
     CORDON_SPACES_BLOCKS = 2, /* New blocks lie far apart, so that an access which leaves one seldom lands in another. */
+    CORDON_SPACES_NAMED = 4,  /* The same, for the first few blocks whose origins a signature names. */
 };
 extern uint8_t cordon_harness;
+/* The second copies a harness's request into an object of its own. The first must have been called. */
+void cordon_request_prepare(void);
+const uint8_t *cordon_request_place(const uint8_t *bytes, size_t count);
 /* A hash of the numbers that have decided what a harness did. */
 extern uint64_t cordon_trace;
 /* What a harness's faulting reads return, and how many bytes they have read. Without a guess, that stops at 1. */

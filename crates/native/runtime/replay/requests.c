@@ -5,6 +5,8 @@
 
 #pragma weak cordon_guess
 #pragma weak cordon_harness
+#pragma weak cordon_request_place
+#pragma weak cordon_request_prepare
 #pragma weak cordon_trace
 
 bool serves_requests;
@@ -53,8 +55,9 @@ static void receive_request(void) {
 
 static void run_request(void) {
     if (world->mode == MODE_SPACED) cordon_harness |= CORDON_SPACES_BLOCKS;
+    if (world->mode == MODE_NAMED_SPACED) cordon_harness |= CORDON_SPACES_NAMED;
     cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
-    handle_request(world->request, request_bytes);
+    handle_request(cordon_request_place(world->request, request_bytes), request_bytes);
 }
 
 static _Noreturn void serve_many(void) {
@@ -74,6 +77,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     handle_request = handle;
     cordon_harness |= CORDON_FILLS_BLOCKS;
     sigaction(SIGABRT, &(struct sigaction){.sa_handler = on_abort}, NULL);
+    cordon_request_prepare();
     initialize();
     tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
     while (!replaying) RAW(ppoll, NULL, 0, NULL);

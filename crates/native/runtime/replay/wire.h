@@ -47,7 +47,7 @@ struct answer {
     uint16_t unknown_bytes;
 };
 
-enum request_mode { MODE_PLAIN, MODE_PAST_WRITES, MODE_SPACED };
+enum request_mode { MODE_PLAIN, MODE_PAST_WRITES, MODE_SPACED, MODE_NAMED_SPACED };
 
 struct message {
     uint32_t kind;

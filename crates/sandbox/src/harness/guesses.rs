@@ -9,12 +9,13 @@ use cordon_native::Verdict;
 use cordon_replay::{Called, Mode, Request};
 
 use super::Harness;
+use crate::outcome::distinct;
 use crate::program::present;
-use crate::server::{Role, faults};
-use crate::{BugId, Error};
+use crate::server::{Role, faults, is_read};
+use crate::{BugId, Error, Outcome};
 
-/// Each bit, and each pair of neighbouring bits, has all its values among these.
-const GUESSES: [u8; 4] = [0, 0x55, 0xaa, 0xff];
+/// Each bit, and each pair of neighbouring bits, has all its values among these. Tables of flags hold 1.
+const GUESSES: [u8; 5] = [0, 1, 0x55, 0xaa, 0xff];
 /// When every value of a byte is tried, each gets this fraction of the request's budget.
 const SHARE_OF_BUDGET: u32 = 32;
 
@@ -36,19 +37,24 @@ impl Harness {
         Ok(true)
     }
 
-    /// Takes from `reportable` the faults that follow a read outside, and that some guess avoids.
-    pub(super) fn withhold(
+    /// Completes the outcome of a request that faults after it has read outside. A fault that some guess
+    /// avoids is not reported, and one that some guess leads to is among the `guesses`.
+    pub(super) fn weigh_guesses(
         &self,
         request: Request,
         called: &Called,
-        reportable: &mut Vec<BugId>,
+        outcome: &mut Outcome,
     ) -> Result<(), Error> {
+        if !reads_outside(called) {
+            return Ok(());
+        }
+        let request = Request { processor: request.processor / GUESSES.len() as u32, ..request };
+        let tries: Vec<_> = self.guess(request)?.iter().map(bugs).collect();
         let first = faults(&called.verdict, false).next().filter(|_| called.tolerated.is_empty());
         let is_first = |bug: &BugId| first.is_some_and(|fault| fault.name.id() == *bug);
-        if !reportable.iter().all(is_first) {
-            let tries = self.guess(request)?;
-            reportable.retain(|bug| is_first(bug) || tries.iter().all(|it| bugs(it).contains(bug)));
-        }
+        outcome.reportable.retain(|bug| is_first(bug) || tries.iter().all(|it| it.contains(bug)));
+        outcome.guesses =
+            distinct(tries.into_iter().flatten().filter(|bug| !outcome.bugs.contains(bug)));
         Ok(())
     }
 
@@ -58,7 +64,7 @@ impl Harness {
             Request { mode: Mode::PastWrites, ..self.request(bytes, present(), Role::Witness) };
         let called = self.sandbox().call(request)?;
         let mut suspects = bugs(&called);
-        if faults(&called.verdict, false).chain(&called.tolerated).any(|fault| !fault.write) {
+        if reads_outside(&called) {
             let mut tries = self.guess(request)?;
             if !have_one_trace(&tries) {
                 tries.append(&mut self.try_every_value(request).collect::<Result<_, _>>()?);
@@ -78,6 +84,10 @@ impl Harness {
         (0..=u8::MAX)
             .map(move |it| Ok(self.sandbox().screen(Request { guess: Some(it), ..request })?))
     }
+}
+
+fn reads_outside(called: &Called) -> bool {
+    faults(&called.verdict, false).chain(&called.tolerated).any(is_read)
 }
 
 fn have_one_trace(tries: &[Called]) -> bool {

@@ -112,7 +112,8 @@ impl Harness {
 
     pub fn screen_at(&self, bytes: &[u8], date: u64) -> Result<Outcome, Error> {
         fits(bytes.len(), REQUEST_BYTES_MAX)?;
-        let request = self.request(bytes, date, Role::Witness);
+        let request =
+            Request { mode: Mode::NamedSpaced, ..self.request(bytes, date, Role::Witness) };
         let mut called = self.sandbox().screen(request)?;
         // Such a program sees years pass between its start-up and the request, which can hide a fault.
         let leaps = called.depends_on_date && called.start_up_depends_on_date;
@@ -125,17 +126,23 @@ impl Harness {
                 called.unknown_bytes > 0 && !self.is_clean_for_any_guess(request)?;
             return Ok(seen);
         }
-        self.withhold(request, &called, &mut seen.reportable)?;
-        if !called.depends_on_date {
+        self.weigh_guesses(request, &called, &mut seen)?;
+        if !called.depends_on_date && seen.reportable.is_empty() {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
-        let mut agreed = self.as_evidence(bytes, date)?;
-        // A fault that only the leap brings about may or may not occur on a server.
-        seen.aliases.retain(|names| leaps && !agreed.aliases.contains(names));
-        agreed.has_bug_names |= !seen.aliases.is_empty();
-        agreed.depends_on_uptime = seen.aliases;
-        agreed.reportable.retain(|bug| seen.reportable.contains(bug));
-        Ok(agreed)
+        // Other hosts would take this one for a liar, if it reported a fault that they do not find.
+        let agreed = self.as_evidence(bytes, date)?;
+        seen.reportable.retain(|bug| agreed.bugs.contains(bug));
+        if called.depends_on_date {
+            // A fault that only the leap brings about may or may not occur on a server.
+            let doubtful =
+                seen.aliases.iter().filter(|names| leaps && !agreed.aliases.contains(names));
+            seen.depends_on_uptime = doubtful.copied().collect();
+            (seen.bugs, seen.aliases) = (agreed.bugs, agreed.aliases);
+            seen.over_budget |= agreed.over_budget;
+            seen.has_bug_names = leaps || !seen.bugs.is_empty() || !seen.far.is_empty();
+        }
+        Ok(Outcome { date: agreed.date, ..seen })
     }
 
     pub fn explain(&self, input: &[u8]) -> Result<Vec<Fault>, Error> {

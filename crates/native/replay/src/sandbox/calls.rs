@@ -5,7 +5,7 @@ use cordon_native::{Abstention, Fault, Verdict};
 use super::{
     BENIGN_PROCESSOR, Mode, Outcome, Request, Sandbox, Snapshot, Stop, is_known, lesson, verdict,
 };
-use crate::{Bundle, Error, Harness, evidence};
+use crate::{Bundle, Error, evidence};
 
 /// What a harness did with one request.
 pub struct Called {
@@ -83,7 +83,6 @@ impl Sandbox {
 
 impl Called {
     fn new(bundle: &Bundle, snapshot: &Snapshot, outcome: &Outcome) -> Self {
-        let rename = |fault: &Fault| Harness::rename(*fault, bundle.sites());
         let is_tolerated = |fault: &&Fault| is_known(bundle, fault) && bundle.tolerates(fault);
         let verdict = verdict(bundle, outcome);
         Self {
@@ -93,11 +92,8 @@ impl Called {
                 (_, Some(Stop::OverBudget)) => Some(Abstention::OverBudget),
                 (_, Some(_)) => Some(Abstention::Inconclusive),
             },
-            verdict: match verdict {
-                Verdict::Faulted(faults) => Verdict::Faulted(faults.iter().map(rename).collect()),
-                other => other,
-            },
-            tolerated: outcome.heard.faults.iter().filter(is_tolerated).map(rename).collect(),
+            verdict,
+            tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,
             trace: outcome.heard.answer.map(|answer| answer.trace),
             unknown_bytes: outcome.heard.answer.map_or(0, |answer| answer.unknown_bytes),

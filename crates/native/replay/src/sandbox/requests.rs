@@ -35,6 +35,8 @@ pub enum Mode {
     PastWrites,
     /// Heap blocks lie far apart. That shows an access which would jump into another, but costs a page for each.
     Spaced,
+    /// The same, for a few blocks whose origins are armed. Hosts differ in those, so this is not for evidence.
+    NamedSpaced,
 }
 
 struct Reusable {

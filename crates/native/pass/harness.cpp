@@ -1,0 +1,79 @@
+#include "harness.h"
+
+#include "llvm/IR/InstIterator.h"
+
+#include "runtime.h"
+
+using namespace llvm;
+
+namespace cordon {
+namespace {
+
+SmallVector<Value *> decidingNumbers(Instruction &instruction) {
+    SmallVector<Value *> numbers;
+    if (isa<CmpInst, SwitchInst, GetElementPtrInst, CallBase>(instruction)) append_range(numbers, instruction.operands());
+    if (instruction.isIntDivRem() || instruction.isShift()) numbers.push_back(instruction.getOperand(1));
+    // Addresses differ between forks, so only the results of comparing them count.
+    for (Value *operand : instruction.operands()) {
+        auto *comparison = dyn_cast<CmpInst>(operand);
+        if (comparison && !comparison->getOperand(0)->getType()->isIntegerTy()) numbers.push_back(comparison);
+    }
+    erase_if(numbers, [](Value *number) { return isa<Constant>(number) || !number->getType()->isIntegerTy(); });
+    return numbers;
+}
+
+Constant *wordNamed(StringRef name, Function &user) {
+    Constant *word = user.getParent()->getOrInsertGlobal(name, Type::getInt64Ty(user.getContext()));
+    cast<GlobalVariable>(word)->setDSOLocal(true);
+    return word;
+}
+
+// A function such as `read_u16(p)` is given one place, and nothing that could tell it where the request ends.
+bool isHelper(const Function &function) {
+    auto loadsPointer = [](const Instruction &instruction) {
+        auto *load = dyn_cast<LoadInst>(&instruction);
+        return load && load->getType()->isPointerTy() && !isa<AllocaInst>(load->getPointerOperand());
+    };
+    return function.arg_size() == 1 && none_of(instructions(function), loadsPointer);
+}
+
+} // namespace
+
+bool isHarness() { return getenv("CORDON_HARNESS"); }
+
+// The sandbox cannot know what a read outside an object returns on a server. If a request has the same trace whatever
+// the read returns, the program has discarded those bytes.
+void addTrace(Function &copy) {
+    Type *word = Type::getInt64Ty(copy.getContext());
+    Constant *trace = wordNamed("cordon_trace", copy);
+    for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
+        if (isa<PHINode>(instruction)) continue;
+        IRBuilder<> builder(instruction);
+        for (Value *number : decidingNumbers(*instruction)) {
+            Value *old = bookkeeping(builder.CreateLoad(word, trace));
+            Value *mixed = builder.CreateMul(old, builder.getInt64(0x5bd1e995));
+            bookkeeping(builder.CreateStore(builder.CreateAdd(mixed, builder.CreateZExtOrTrunc(number, word)), trace));
+        }
+    }
+}
+
+// Every part of a parser reads the request. If that were one object, a signature for one over-read would block every
+// other, harmless ones too. So it is another object in each function that is responsible for its bounds.
+void nameRequest(Function &copy, const Function &original, Sites &sites) {
+    if (isHelper(original)) return;
+    Site site = Sites::ofFunction(original);
+    site.key ^= 1;
+    site.variable = "the request";
+    const uint64_t key = sites.publish(site);
+    SmallVector<Instruction *> places{&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca()};
+    for (Instruction &instruction : instructions(copy)) {
+        auto *call = dyn_cast<CallInst>(&instruction);
+        if (call && !call->getIntrinsicID() && !call->isMustTailCall()) places.push_back(call->getNextNode());
+    }
+    for (Instruction *place : places) {
+        IRBuilder<> builder(place);
+        bookkeeping(builder.CreateStore(builder.getInt64(key), wordNamed("cordon_request_key", copy)));
+    }
+}
+
+} // namespace cordon
