@@ -299,7 +299,7 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
                           storage->getAllocationSize(function.getDataLayout()).value_or(TypeSize::getZero())};
         Reach reach = reachOf(*storage);
         variable.escapes = reach == Reach::Elsewhere;
-        variable.isPublished = variable.escapes || (isResumable && reach == Reach::AnyOffset);
+        variable.isPublished = variable.escapes || ((isResumable || isHarness()) && reach == Reach::AnyOffset);
         variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();
         variables[storage] = std::move(variable);
     }

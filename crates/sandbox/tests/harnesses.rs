@@ -151,13 +151,14 @@ fn over_reads_of_the_request_are_one_bug_only_within_a_function() {
 }
 
 #[test]
-fn a_bug_behind_a_lifted_write_is_suspected() {
-    let body = "char few[4]; few[size] = 1; if (data[0] == '!') boom()";
+fn a_bug_is_found_behind_a_harmless_write_and_suspected_behind_any_other() {
+    let body = "char few[4]; for (size_t at = 0; at <= size; at++) few[at] = 1; if (data[0] == '!') boom()";
     let (program, _cache) = load(harness("", body, &[]).path());
     let hidden = program.run(b"!").unwrap().bugs[0];
-    assert!(!blocks(&program, &[hidden], b"!234"));
-    assert!(program.suspects(b"!234").unwrap().contains(&hidden));
-    assert!(!program.suspects(b"1234").unwrap().contains(&hidden));
+    assert!(program.proves(b"!234", hidden).unwrap());
+    assert!(!blocks(&program, &[hidden], b"!2345"));
+    assert!(program.suspects(b"!2345").unwrap().contains(&hidden));
+    assert!(!program.suspects(b"12345").unwrap().contains(&hidden));
 }
 
 #[test]

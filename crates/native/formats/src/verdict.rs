@@ -11,7 +11,8 @@ pub enum Verdict {
     /// The server took the whole transcript and fell idle. It tripped only tolerated faults, if any.
     Clean,
     /// These faults were not tolerated. There is at least one, and they are in the order in which they
-    /// happened. A replay goes on after a faulting read, and ends before any other fault takes effect.
+    /// happened. A replay goes on after a faulting read, and after a harness's write that changes no
+    /// other object. It ends before any other fault takes effect.
     Faulted(Vec<Fault>),
     /// This host cannot tell. It neither reports nor seals, and it does not blame the sender, who is
     /// only charged for the time.

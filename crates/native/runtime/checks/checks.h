@@ -228,6 +228,8 @@ void cordon_globals_remove(const struct cordon_unit *unit);
 /* ---- guesses.c, poison.c and request.c */
 
 bool cordon_find_request(const char *address, struct object *found);
+/* Sets `cordon_write_is_harmless`. */
+void cordon_weigh_write(const struct object *meant, const char *address, size_t bytes);
 /* Comes before a faulting read goes ahead in a harness. */
 void cordon_guess_bytes(const char *address, size_t bytes);
 

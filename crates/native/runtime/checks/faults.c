@@ -41,6 +41,7 @@ void cordon_raise_bounds(const struct cordon_site *site, const struct object *ob
     }
     struct cordon_fault fault = {
         .kind = CORDON_BOUNDS, .site = site->key, .object = object->key, .extent = extent, .write = write, .far = far};
+    if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_raise(fault, false);
     if (cordon_harness && !write && !far) cordon_guess_bytes(address, bytes);
 }
@@ -53,6 +54,7 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     }
     uint8_t kind = in_heap(object->start) ? CORDON_FREED : CORDON_STALE;
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
+    if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_raise(fault, object->state == BLOCK_HELD && contains(object, address, bytes));
     if (cordon_harness && !write) cordon_guess_bytes(address, bytes);
 }

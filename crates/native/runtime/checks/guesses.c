@@ -1,10 +1,19 @@
-/* Chooses what a harness finds when it reads outside its objects. Those bytes belong to nothing, so they can be set. */
+/* Lets a harness go on after it has accessed bytes that belong to nothing. It may write to those, and they can be set
+ * before it reads them. */
 #include "checks.h"
 
 enum { GUESSED_BYTES_MAX = 4096 };
 
 uint64_t cordon_trace;
 struct cordon_guess cordon_guess;
+bool cordon_write_is_harmless;
+
+void cordon_weigh_write(const struct object *meant, const char *address, size_t bytes) {
+    struct object first, last;
+    cordon_write_is_harmless = bytes - 1 < GUESSED_BYTES_MAX && cordon_find_object(address, &first) &&
+                               cordon_find_object(address + bytes - 1, &last) && first.start == last.start &&
+                               (first.start == meant->start || address >= first.start + first.bytes);
+}
 
 void cordon_guess_bytes(const char *address, size_t bytes) {
     if (!cordon_guess.is_set) {

@@ -47,6 +47,8 @@ extern uint8_t cordon_harness;
 /* The second copies a harness's request into an object of its own. The first must have been called. */
 void cordon_request_prepare(void);
 const uint8_t *cordon_request_place(const uint8_t *bytes, size_t count);
+/* Whether the write that a harness is about to raise would change no other object. Whoever judges it clears this. */
+extern bool cordon_write_is_harmless;
 /* A hash of the numbers that have decided what a harness did. */
 extern uint64_t cordon_trace;
 /* What a harness's faulting reads return, and how many bytes they have read. Without a guess, that stops at 1. */

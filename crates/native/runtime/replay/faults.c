@@ -4,6 +4,7 @@
 #include "cordon_runtime.h"
 
 #pragma weak cordon_arm
+#pragma weak cordon_write_is_harmless
 
 enum { REMEMBERED_MAX = 256 };
 
@@ -25,27 +26,32 @@ static bool is_tolerated(const struct cordon_fault *fault) {
 }
 
 /* A loop can trip one fault millions of times. The supervisor needs only the farthest. */
-static bool is_news(const struct cordon_fault *fault) {
+static enum novelty { KNOWN, FARTHER, NEW } remember(const struct cordon_fault *fault) {
     static struct cordon_fault reported[2][REMEMBERED_MAX];
     struct cordon_fault *last = &reported[replaying][(fault->site ^ fault->object ^ fault->far) % REMEMBERED_MAX];
     const bool same = same_kind(last, fault) && last->object == fault->object && last->far == fault->far;
-    if (same && fault->extent <= last->extent) return false;
+    if (same && fault->extent <= last->extent) return KNOWN;
     *last = *fault;
-    return true;
+    return same ? FARTHER : NEW;
 }
 
 EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     start();
+    const bool changes_nothing = cordon_write_is_harmless;
+    cordon_write_is_harmless = false;
     const bool tolerated = replaying && is_tolerated(fault);
     /* The owner of a harness is shown its tolerated faults too. */
     if (tolerated && (is_undoable() || !serves_requests)) return;
     if (is_undoable()) abandon_request();
     const bool possible = fault->kind == CORDON_BOUNDS || fault->kind == CORDON_FREED ||
                           fault->kind == CORDON_STALE || fault->kind == CORDON_OVERLAP;
-    /* A harmless read or a far access may come before the real bug, and must not hide it. */
-    const bool harmless = fault->far || (!fault->write && fault->kind != CORDON_OVERLAP);
+    /* A harmless access may come before the real bug, and must not hide it. But a write that keeps getting farther
+     * would soon be in the next object, where no check would stop it. */
+    const enum novelty novelty = remember(fault);
+    const bool harmless =
+        fault->far || (!fault->write && fault->kind != CORDON_OVERLAP) || (changes_nothing && novelty != FARTHER);
     const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->mode == MODE_PAST_WRITES || !replaying);
-    if (goes_ahead && !is_news(fault)) return;
+    if (goes_ahead && novelty == KNOWN) return;
     const struct message message = {.kind = MESSAGE_FAULT, .number = !goes_ahead, .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
     if (!goes_ahead) RAW(exit_group, 0);

@@ -66,7 +66,8 @@ impl Harness {
 
     pub fn finds(&self, input: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
         self.check_size(input)?;
-        let called = self.seek(input, role, |name| name.id() == bug)?;
+        let Some(name) = BugName::from_id(bug) else { return Ok(false) };
+        let called = self.seek(input, role, Some(name))?;
         let found = faults(&called.verdict, false).any(|fault| fault.name.id() == bug);
         let doubt = called.unfinished.or(called.may_hide_more.then_some(Abstention::OverBudget));
         match doubt.filter(|_| !found) {
@@ -153,7 +154,7 @@ impl Harness {
 
     pub fn fault(&self, input: &[u8], bug: BugId) -> Option<Fault> {
         let name = BugName::from_id(bug)?;
-        let verdict = self.seek(input, Role::Member, |it| name.covers(it)).ok()?.verdict;
+        let verdict = self.seek(input, Role::Member, Some(name)).ok()?.verdict;
         let mut faults = faults(&verdict, false).chain(faults(&verdict, true));
         Some(Fault { bug, ..self.for_people(faults.find(|fault| name.covers(fault.name))?) })
     }
@@ -165,7 +166,7 @@ impl Harness {
 
     fn request<'a>(&self, bytes: &'a [u8], date: u64, role: Role) -> Request<'a> {
         let processor = role.budget(self.settings.budget_for(bytes.len()));
-        Request { bytes, date, processor, mode: Mode::Plain, guess: None }
+        Request::new(bytes, date, processor, Mode::Plain)
     }
 
     fn outcome(&self, called: &Called) -> Outcome {
@@ -174,19 +175,16 @@ impl Harness {
     }
 
     fn replay(&self, input: &[u8], role: Role) -> Result<Called, Error> {
-        self.seek(input, role, |_| true)
+        self.seek(input, role, None)
     }
 
-    /// Replays some evidence. If that shows no fault that `is_wanted`, it tries again with the heap spaced out.
-    fn seek(
-        &self,
-        input: &[u8],
-        role: Role,
-        is_wanted: impl Fn(BugName) -> bool,
-    ) -> Result<Called, Error> {
+    /// Replays some evidence. If that shows no fault, or not the one `wanted`, it tries again with the heap spaced out.
+    fn seek(&self, input: &[u8], role: Role, wanted: Option<BugName>) -> Result<Called, Error> {
         let (bytes, date) = evidence::split(input);
-        let has_one = |called: &Called| faults(&called.verdict, false).any(|it| is_wanted(it.name));
-        let request = self.request(bytes, date, role);
+        let has_one = |called: &Called| {
+            faults(&called.verdict, false).any(|it| wanted.is_none_or(|name| name == it.name))
+        };
+        let request = Request { wanted, ..self.request(bytes, date, role) };
         let plain = self.call(request)?;
         if has_one(&plain) || plain.unfinished == Some(Abstention::OverBudget) {
             return Ok(plain);

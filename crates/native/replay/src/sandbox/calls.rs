@@ -27,7 +27,10 @@ pub struct Called {
 
 impl Sandbox {
     /// Replays a request in a fresh fork.
-    pub fn call(&self, request: Request) -> Result<Called, Error> {
+    pub fn call(&self, mut request: Request) -> Result<Called, Error> {
+        request
+            .wanted
+            .take_if(|name| self.bundle().tolerated().iter().any(|it| it.0.name.site == name.site));
         self.0.with_snapshot(|snapshot| {
             Ok(Called::new(self.bundle(), snapshot, &snapshot.request(request)?))
         })
@@ -71,8 +74,7 @@ impl Sandbox {
             bundle.benign().into_iter().filter(|_| !names.is_empty()).map(evidence::split)
         {
             for mode in [Mode::Plain, Mode::Spaced] {
-                let request =
-                    Request { bytes, date, processor: BENIGN_PROCESSOR, mode, guess: None };
+                let request = Request::new(bytes, date, BENIGN_PROCESSOR, mode);
                 tripped.extend(snapshot.request(request)?.heard.faults);
             }
         }

@@ -4,6 +4,8 @@ use std::io;
 use std::sync::PoisonError;
 use std::time::Duration;
 
+use cordon_native::BugName;
+
 use super::snapshot::{Fork, Outcome, Snapshot, begin, budget};
 use super::watch::{Heard, Stop, TIME_MAX_NS, Watch};
 use super::wire::{Answer, Kind, RequestEnd, Word};
@@ -26,6 +28,14 @@ pub struct Request<'a> {
     pub mode: Mode,
     /// What each byte that it reads outside its objects is to hold.
     pub guess: Option<u8>,
+    /// The replay may stop at a fault with this name.
+    pub wanted: Option<BugName>,
+}
+
+impl<'a> Request<'a> {
+    pub fn new(bytes: &'a [u8], date: u64, processor: Duration, mode: Mode) -> Self {
+        Self { bytes, date, processor, mode, guess: None, wanted: None }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -120,6 +130,7 @@ impl Snapshot {
 }
 
 fn play(watch: &mut Watch, request: Request) -> Result<(), Stop> {
+    watch.wanted = request.wanted;
     watch.world.set_request(request.bytes)?;
     watch.world.set_date(request.date)?;
     let (has_guess, guess) = (request.guess.is_some().into(), request.guess.unwrap_or(0));

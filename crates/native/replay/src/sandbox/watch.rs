@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cordon_native::Fault;
+use cordon_native::{BugName, Fault};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::consent::Consent;
@@ -106,6 +106,8 @@ pub struct Watch {
     pub output: Option<PipeReader>,
     /// Whether the server has yet to be given any input.
     pub trusted: bool,
+    /// A fault with this name ends the replay.
+    pub wanted: Option<BugName>,
     pub harness: Option<Arc<Harness>>,
     /// The ends of pipes and pairs that only a process outside the snapshot had.
     loose_ends: Vec<OwnedFd>,
@@ -128,6 +130,7 @@ impl Watch {
             heard,
             output: None,
             trusted: true,
+            wanted: None,
             harness: None,
             loose_ends: Vec::new(),
             consent: None,
@@ -342,6 +345,7 @@ impl Watch {
             self.heard.garbled = true;
             return Err(Stop::Ended);
         };
+        let last = last || (self.wanted == Some(fault.name) && !fault.far);
         let faults = &mut self.heard.faults;
         let kind = |fault: &Fault| (fault.name, fault.write, fault.far);
         match faults.iter().position(|known| kind(known) == kind(&fault)) {

@@ -31,13 +31,7 @@ impl Lessons {
             let sample = read_sample(path, bundle.max_request_bytes())?;
             let (bytes, date) = evidence::split(&sample);
             let outcome = loop {
-                let outcome = snapshot.request(Request {
-                    bytes,
-                    date,
-                    processor: slowest,
-                    mode: Mode::Plain,
-                    guess: None,
-                })?;
+                let outcome = snapshot.request(Request::new(bytes, date, slowest, Mode::Plain))?;
                 if !matches!(outcome.stop, Some(Stop::OverBudget)) || slowest >= BENIGN_PROCESSOR {
                     break outcome;
                 }
@@ -45,13 +39,7 @@ impl Lessons {
             };
             any_returns |= outcome.has_returned();
             lessons.learn_from_benign(bundle, path, outcome)?;
-            let spaced = Request {
-                bytes,
-                date,
-                processor: BENIGN_PROCESSOR,
-                mode: Mode::Spaced,
-                guess: None,
-            };
+            let spaced = Request::new(bytes, date, BENIGN_PROCESSOR, Mode::Spaced);
             lessons.learn(&teacher(path), &snapshot.request(spaced)?.heard.faults);
             samples.push(sample);
         }
