@@ -21,7 +21,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [A host's own work](own-work.md): no queue limit may drop work that a host has already accepted.
 - [Certificates](certificates.md): 21 Ed25519 seals beat one aggregate BLS seal, because they are faster to check.
 - [Half-aggregation](half-aggregation.md): a certificate of confirmation keeps one scalar for all its seals, so that it fits one datagram.
-- [Abstention](abstention.md): a native signature needs 2f+1 replays before any member commits to it, and the rest vote on that voucher.
+- [Abstention](abstention.md): a signature needs 2f+1 replays before any member commits to it. The rest seal on that voucher, and hosts check it.
 - [View changes](view-changes.md): the first rounds of consensus have no leader. *Superseded in part.*
 - [Spacing](spacing.md): gaps between blocks keep a stream of true bugs from overloading the fleet. *Superseded in part.*
 - [Electing leaders at random](leaders.md): a secret election against traitors who lead in a row. *Superseded.*
@@ -146,11 +146,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | checks-3, checks-6 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
-| committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
-| committee-25, committee-26 | [A block does not carry its vouchers, and a voucher does not keep its evidence](abstention.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
@@ -239,6 +237,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-21 | [A seal from before a lost disk could complete a certificate after the member had recovered](bug-forgotten-seal.md) |
 | committee-23 | [Traitors turned one member's past pause into a late confirmation](bug-feigned-lateness.md) |
 | committee-24 | [A traitor's repeated answers kept a restarted member busy](bug-repeated-recovery-answers.md) |
+| committee-25, committee-26 | [A block did not carry its vouchers, and a voucher did not keep its evidence](abstention.md) |
+| committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |
 | ledger-3 | [A lying nominee got the correct nominees voted out](bug-many-acceptances.md) |

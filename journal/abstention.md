@@ -1,9 +1,9 @@
 # Abstention
 
-Ids: committee-25, committee-26. Open.
+Ids: committee-25, committee-26. Fixed.
 
-A native signature enters a member's pool only with a voucher, which is the seals of 2f+1 members that have replayed it. A member that cannot reproduce the bug votes on that voucher, but seals no certificate of confirmation.
-This ends a permanent stall, at the price of one more trip between members and of two open bugs.
+A signature of either engine enters a member's pool only with a voucher, which is the seals of 2f+1 members that have replayed it and synced its candidate. A member that has not replayed it says so in its seals on lists and blocks,
+and a certificate with such a seal carries the voucher. This keeps the first promise to the letter and lets no abstainer stall anything, at the price of one more trip between members.
 
 ## The problem
 
@@ -25,38 +25,36 @@ We first planned only that votes on order would accept a certificate of confirma
 | Blame nobody, and replay until it works | It keeps every promise of safety. But the attacker chooses the odds, and an input that depends on the processor never works |
 | Accept the word of f+1 members | It needs no seals, but a false signature would then take only f+1 traitors |
 | Keep a synced candidate back until 2f+1 hold it, as for large inputs | A restart and a handover cannot tell such a candidate from one that was sealed, so they commit to it anyway |
-| Stage in memory until there is a voucher (chosen) | Everything on the disk or handed over has a voucher, so the later steps keep their arguments |
-| The same, and each block carries its vouchers | It keeps the first promise to the letter, and is the goal. See below |
+| Stage in memory until there is a voucher (the first version) | Everything on the disk or handed over has a voucher, so the later steps keep their arguments |
+| Each block carries all its vouchers | It adds 740 bytes and a check to every signature on every host, and hosts must know which blocks to demand them of |
+| The voucher is the certificate of confirmation | It saves the trip, and was our plan. But traitors can complete one in secret and show it only to the detector, whose 202 then rests on a signature that no correct member can order. The model's `ONE_TRIP` shows it |
+| Vouchers as entries of the batch | A member that is locked on the batch without them can never be followed by abstainers |
+| A seal names what its signer has not replayed (chosen) | The usual certificate and every stored one are unchanged, and one mechanism serves lists and blocks |
 
 The simulator found three mistakes in the first version. Staging had a limit of its own, so members that were full of different candidates never agreed on one. A reporter's new key left a voucher without a candidate, which was
 ordered at once and lost its evidence; such a signature now waits 2 s for fresh reports. A member that fetched such a voucher did not wait either.
 
 A reader found two more. Members forgot a candidate at different times, and so fetched it back from each other for ever. And a seal from a member that was one handover behind looked like a forgery.
 
-WebAssembly builds skip all of this, since their replays are deterministic. The mark `Unrepeatable` goes when they do.
+That version left two bugs. A block did not carry its vouchers, so a host could install a signature on the seals of abstainers alone (committee-25). And a voucher's signers had the input only in memory, so a signature could be ordered without evidence (committee-26).
 
-## What is open
+## What the second version changed
 
-**committee-25: a block does not carry its vouchers.** The first promise says that each correct signer has replayed the signature. That holds for certificates of confirmation and cumulative certificates. An ordinary block's signers
-may include abstainers. Its test is `every_correct_signer_of_a_block_has_replayed_its_signatures`.
+- A member syncs a candidate before it vouches. The store finds that record by epoch and signature, and serves it if it has no other evidence.
+- Reports stand once there is a voucher, whatever happens to their hosts. That deleted the wait for fresh reports, and the rule that reports stand across a handover.
+- A quorum's unused bit 127 says that vouchers follow its seals, so blocks, certificates, handovers and excerpts all carry them, and no stored byte changes.
+- `Custody` alone keeps unordered signatures outside a pool. It replaced five collections in the host and one in the pool.
+- The rules for large inputs went, which [fixed two more bugs](bug-padded-bugs.md).
 
-**committee-26: a voucher does not keep its evidence.** Its signers have the input in memory only, for 10 s. A traitor can keep their seals until they have forgotten it, and then show the voucher alone. A reporter's removal has the same effect if no
-fresh reports come within 2 s. A later detection restores the evidence. Its test is `a_signature_that_is_ordered_on_a_voucher_has_evidence`.
+The simulator found three mistakes in it. Staged candidates expired during a long partition, just before the other side could fetch them. Evidence was asked of a block's signers, who may all have abstained. And a handover dropped candidates that were one trip from their vouchers.
 
-Members that cannot reproduce an ordered signature also never finish copying its evidence. They show as `copying`, and if more than f do, no block gets a cumulative certificate and a removal needs `--force`.
-Under a split with silent traitors, other signatures come by the log, so [traitors who lead in a row](bug-split-rounds.md) can make them late.
+## What it costs
 
-## The end state
+A member writes each candidate once more, and sends one more message to each other member for a lone bug. A burst shares those messages.
 
-The voucher should be the certificate of confirmation, so that hosts enforce on it and the extra trip goes.
+Members that cannot reproduce an ordered signature still never finish copying its evidence. They show as `copying`, and if more than f do, no block gets a cumulative certificate and a removal needs `--force`.
 
-1. A member syncs a candidate before it seals it, and keeps it until the log has the signature. That closes committee-26. Evidence must then be found by signature and not by height, and its reports must outlast a change of keys.
-2. A member seals each signature, or the Merkle root of its own list. [An aggregate](half-aggregation.md) allows a different statement for each signer.
-3. No list is then required to include the earlier ones, so no member is ever committed to a signature. But a voucher that traitors keep secret can be shown to hosts after a handover or an upgrade, and "the newest certificate" no longer
-   tells a host that it has everything. The pulse would have to name the unordered signatures, and hosts would have to refuse a voucher of a past epoch.
-4. A new kind of block carries or names the vouchers of its signatures, unless it is cumulative. Hosts must demand that kind, or a relay strips it, so the ledger has to know which builds are native. 256 separate vouchers do not fit a page, hence the Merkle roots.
-
-## Changed tests
+## Tests that the first version changed
 
 | Test | Change |
 |---|---|

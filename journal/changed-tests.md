@@ -613,3 +613,13 @@ That refuses members' reports where it accepted any.
 | Change | Why |
 |---|---|
 | The simulator holds a member that has been told to leave to its answer, and not to its sync | In seed 8000000009 such a member detected a bug, was removed 0.26 s later, and rightly answered `Busy` without `kept`. 388460d0 held every host only to its answer |
+| `forgotten_rival`, `forgotten_seal`, `forgotten_list`, `rival_start`, `two_polkas`, `lost_data` and `full_batches` give members vouchers | They need a member that seals or votes by itself, which now takes a voucher. No assertion changed. Traitors who feed a bug now also vouch for it |
+| The simulator's checks of lists, precommits and `Holds` | A seal needs a voucher on the disk, and a replay for each signature that it does not name. New checks: a part of a voucher needs a synced candidate, and each installed signature needs 2f+1 signers that replayed it. The excuse for committee-26 is gone |
+| The test of committee-25 asks who signed the entry | Abstainers must sign that block, so it checks the voucher that the block carries |
+| `padded_proofs` reads the bytes that a member holds | It multiplied the number of signatures by the input's size, and a signature can now be held without its input |
+| The race of a confirmation with an upgrade has 40 more runs, with a slow activation | None of the first 80 is confirmed before the upgrade any more |
+| A signature that is ordered twice must have evidence under the present keys, at members and replicas | Reports under a former key now back the log, and a past member may serve those |
+| `waiting_requests_take_no_more_of_a_members_time` counts reads, not pages sent | One read now answers all who wait for that page. Without that, the test of a hundred liars lost its lottery and took over 5 s |
+| Three planted bugs are gone, two are new, and six are rewritten | `committed-without-voucher`, `recalled-through-the-queue` and `reports-lapse-at-handover` have no line left to change |
+| The lab's traitors send their candidates on `WantCandidates`, and a test of old evidence no longer expects a new committee to admit an inherited candidate | The requests and the rule have changed |
+| The audit's traitor vouches, and its decoders read abstentions | A correct member's part of a voucher counts as a vote in `members_verify_first` |

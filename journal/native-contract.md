@@ -50,4 +50,4 @@ A race faulted in 104 of 200 replays. Liars can therefore split correct members 
 - Only a fault is a vote. A host that abstains neither reports nor seals.
 - An abstention blames nobody. The sender is charged for the time, as for any replay.
 - A member's budget is 2.5 times a witness's, so what f+1 witnesses finish, the members finish too.
-- Only a certificate of confirmation needs a member's own replay. Votes on order, attestations and pulses accept that certificate in its place.
+- Only [a voucher](abstention.md) needs a member's own replay. Every later seal accepts that in its place.

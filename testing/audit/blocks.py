@@ -4,6 +4,7 @@ import socket
 from collections import namedtuple
 
 from codec import H, Invalid, Reader, digest, mix, number
+from quorums import read_quorum
 
 MAGIC = b"cordon roster 1\n"
 KINDS = ["signature", "accept", "replace", "draw", "checkpoint", "expire", "join", "lapse"]
@@ -13,7 +14,7 @@ RECORD_BYTES = 116
 
 Host = namedtuple("Host", "identity link first_term address datacenter eligible")
 Applicant = namedtuple("Applicant", "token moving name identity link first_term address seen supersedes")
-Block = namedtuple("Block", "kind batch round signers seals")
+Block = namedtuple("Block", "kind batch round signers seals abstentions", defaults=[b""])
 
 
 class Roster:
@@ -129,9 +130,16 @@ def read_entry(r):
     }[KINDS[kind]]()
 
 
+def read_vote(r, batches):
+    """The round, the phase and the batch of a ballot's vote."""
+    vote = r.number(), r.number(), batches[r.byte()] if r.byte() else []
+    r.take(64), r.take(64 * r.byte()), r.listed(lambda: (r.number(), r.take(16)))
+    return vote
+
+
 def read_block(r):
     kind, batch = r.number(), r.listed(lambda: r.spanned(lambda: read_entry(r)))
-    return Block(kind, batch, r.number(), r.number(), r.listed(lambda: r.take(64)))
+    return Block(kind, batch, r.number(), *read_quorum(r))
 
 
 def read_run(data):

@@ -3,10 +3,11 @@
 from collections import namedtuple
 
 import aggregates
+import quorums
 from codec import H, Invalid, Reader, listed, number, sealed_by
 
 MESSAGE = b"\0\4"
-Certificate = namedtuple("Certificate", "epoch number height signatures signers seals")
+Certificate = namedtuple("Certificate", "epoch number height signatures signers seals abstentions", defaults=[b""])
 
 
 def read_confirmation(r):
@@ -15,7 +16,8 @@ def read_confirmation(r):
 
 
 def read_certificate(r):
-    return Certificate(*read_confirmation(r), r.number(), tuple(r.listed(lambda: r.take(64))))
+    fields, (bitmap, seals, abstentions) = read_confirmation(r), quorums.read_quorum(r)
+    return Certificate(*fields, bitmap, tuple(seals), abstentions)
 
 
 def confirmation(c):
@@ -23,7 +25,7 @@ def confirmation(c):
 
 
 def encoded(c):
-    return confirmation(c) + number(c.signers) + listed(c.seals)
+    return confirmation(c) + quorums.encoded(c.signers, c.seals, c.abstentions)
 
 
 def statement(c):
@@ -41,16 +43,17 @@ def verify(c, chain):
         raise Invalid("its list is empty, too long or out of order")
     if c.epoch > chain.epoch or c.height > chain.height:
         raise Invalid("it names a committee or a height that the log never reached")
-    committee, sealed = chain.committees[c.epoch], statement(c)
+    committee = chain.committees[c.epoch]
     keys = [committee[member] for member in signers(c, committee)]
     f, fleet = chain.roster.f, chain.roster.fleet
     if not len(keys) == c.signers.bit_count() == 2 * f + 1 or len(c.seals) not in (f + 1, 2 * f + 1):
         raise Invalid("it has not exactly 2f+1 signers")
+    sealed = quorums.statements(fleet, chain.committees[: c.epoch + 1], c.signers, c.abstentions, statement(c))
     if len(c.seals) == len(keys):
-        is_sealed = all(sealed_by(key, seal, fleet, sealed) for key, seal in zip(keys, c.seals))
+        is_sealed = all(sealed_by(key, seal, fleet, each) for key, seal, each in zip(keys, c.seals, sealed))
     else:
         *commitments, total = (half for seal in c.seals for half in (seal[:32], seal[32:]))
-        digest = H("cordon statement", fleet, sealed)
-        is_sealed = aggregates.is_valid([(key, digest, r) for key, r in zip(keys, commitments)], total)
+        digests = [H("cordon statement", fleet, each) for each in sealed]
+        is_sealed = aggregates.is_valid(list(zip(keys, digests, commitments)), total)
     if not is_sealed:
         raise Invalid("a seal is not its member's")

@@ -4,6 +4,7 @@ from collections import namedtuple
 from copy import copy
 
 import vrf
+import quorums
 from blocks import COMMAND, COMMANDS, COVERED, CUMULATIVE, KINDS, ORDINARY, SIGNATURE, Block
 from codec import H, Invalid, cumulative_precommit, listed, number, sealed_by, vote
 from registry import Registry
@@ -84,7 +85,9 @@ class Chain:
             raise Invalid("no cumulative certificate covers it")
         else:
             statement = vote(self.epoch, self.height + 1, block.round, self.head(block))
-        if not all(sealed_by(key, seal, self.roster.fleet, statement) for key, seal in zip(keys, block.seals)):
+        fleet = self.roster.fleet
+        sealed = quorums.statements(fleet, self.committees, block.signers, block.abstentions, statement)
+        if not all(sealed_by(key, seal, fleet, each) for key, seal, each in zip(keys, block.seals, sealed)):
             raise Invalid("a seal is not its member's")
 
     def take(self, block):

@@ -7,7 +7,7 @@ from enum import IntEnum
 from functools import cache
 
 import certificates
-from blocks import ACCEPT, ACTIVATE, COMMAND, read_entry
+from blocks import ACCEPT, ACTIVATE, COMMAND, read_entry, read_vote
 from codec import Invalid, Reader
 from link import OPERATOR, SHARD_MAX, Link, shard_count
 
@@ -106,9 +106,7 @@ class Tap:
         r = Reader(message[2:])
         r.number()
         batches = r.listed(lambda: r.listed(lambda: read_entry(r)))
-        votes = r.listed(
-            lambda: (r.number(), r.number(), batches[r.byte()] if r.byte() else [], r.take(64), r.take(64 * r.byte()))
-        )
+        votes = r.listed(lambda: read_vote(r, batches))
         return any(self.holds_up(rule, batch, precommit) for _, precommit, batch, *_ in votes)
 
     def holds_up(self, rule, batch, precommit):

@@ -9,13 +9,15 @@ from functools import cache
 
 import certificates
 import inputs
-from blocks import read_entry
+import quorums
+from blocks import read_entry, read_vote
 from certificates import Certificate
 from codec import H, Invalid, Reader, listed, number, report, sized
 from link import Link
 
 CANDIDATE = b"\1\6"
-BALLOT, WANT_PROOFS, PROOF, CONFIRM, COUNTERSIGN = b"\2\0", b"\2\2", b"\2\3", b"\2\6", b"\2\7"
+REPLAYED, WANT_CANDIDATES = b"\2\x09", b"\2\x0a"
+BALLOT, PROOF, CONFIRM, COUNTERSIGN = b"\2\0", b"\2\3", b"\2\6", b"\2\7"
 
 
 class Member:
@@ -60,17 +62,26 @@ class Member:
             self.seals[confirmation][peer] = r.take(64)
         elif kind == COUNTERSIGN and (confirmation := self.asked.get(r.take(32))):
             self.seals[confirmation][peer] = r.take(64)
-        elif kind == WANT_PROOFS:
-            for _, entry in r.listed(lambda: r.spanned(lambda: read_entry(r))):
-                if candidate := self.candidates.get(entry[1:]):
-                    self.send([peer], PROOF + entry + b"\0" + candidate)
+        elif kind == WANT_CANDIDATES:
+            for _, signature in r.listed(lambda: r.spanned(lambda: (r.number(), r.take(16)))):
+                if candidate := self.candidates.get(signature):
+                    self.send([peer], PROOF + b"\0" + signature + b"\0" + candidate)
+        elif kind == REPLAYED:
+            # It vouches for whatever a correct member does.
+            epoch = r.number()
+            for _ in range(r.number()):
+                _, signature = r.spanned(lambda: (r.number(), r.take(16)))
+                _, last_ordered = r.spanned(lambda: r.byte() and r.number())
+                r.take(64)
+                self.voted_for.add(signature)
+                seal = self.seal(quorums.replayed(epoch, signature, last_ordered))
+                self.send([peer], REPLAYED + number(epoch) + listed([signature + last_ordered + seal]))
         elif kind == BALLOT:
             height = r.number()
             batches = r.listed(lambda: r.listed(lambda: r.spanned(lambda: read_entry(r))[1]))
             self.voted_for.update(entry[1:] for batch in batches for entry in batch)
             for _ in range(r.number()):
-                round, phase, batch = r.number(), r.number(), batches[r.byte()] if r.byte() else None
-                r.take(64), r.take(64 * r.byte())
+                round, phase, batch = read_vote(r, batches)
                 if self.on_vote and batch:
                     self.on_vote(peer, height, round, phase, batch)
 
@@ -94,7 +105,7 @@ class Member:
         """Asks these members to seal it."""
         statement = b"\7" + (encoded := certificates.confirmation(Certificate(*confirmation, 0, ())))
         self.asked[self.hash(statement)], self.seals[confirmation][self.host] = confirmation, self.seal(statement)
-        self.send(peers, CONFIRM + encoded + self.seal(statement))
+        self.send(peers, CONFIRM + encoded + self.seal(statement) + listed([]))
 
     def certificate(self, confirmation):
         """The message that holds its certificate, if a quorum has sealed it."""
@@ -109,4 +120,4 @@ class Member:
     def vote(self, peers, height, round, phase, batch, head, cumulative=None):
         seal = self.seal(b"\0" + number(0) + number(height) + number(round) + number(phase) + b"\1" + head)
         vote = number(round) + number(phase) + b"\1\0" + seal + (b"\1" + cumulative if cumulative else b"\0")
-        self.send(peers, BALLOT + number(height) + listed([listed(batch)]) + listed([vote]))
+        self.send(peers, BALLOT + number(height) + listed([listed(batch)]) + listed([vote + listed([])]))

@@ -29,8 +29,14 @@ fn candidate(bug: u8) -> Candidate {
     }
 }
 
+fn voucher(bug: u8) -> cordon_ledger::Voucher {
+    let (signature, epoch) = (candidate(bug).signature, Epoch(0));
+    let seals = cordon_ledger::Aggregate { commitments: vec![SEAL.0[0]; 3], sum: SEAL.0[1] };
+    cordon_ledger::Voucher { signature, epoch, last_ordered: None, signers: 0b1110, seals }
+}
+
 fn quorum() -> Quorum {
-    Quorum { signers: 0b1110, seals: vec![SEAL; 3] }
+    Quorum::new(0b1110, vec![SEAL; 3])
 }
 
 pub fn join() -> Join {
@@ -116,6 +122,7 @@ fn ballot(round: u32, phase: Phase, bug: Option<u8>) -> Message {
         batch: bug.map(|_| 0),
         seal: SEAL,
         cumulative: None,
+        unreplayed: Default::default(),
     }];
     let ballot = Ballot { height: Height(1), batches: batches.into_iter().collect(), votes };
     Message::Committee(committee::Message::Ballot(ballot))
@@ -132,7 +139,10 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
     };
     let all = |message: Message| members.iter().map(|&m| (m, message.clone())).collect::<Vec<_>>();
     let says = |message| vec![(members[0], Message::Committee(message))];
-    let admit = vec![(HostId(9), Message::Intake(intake::Message::Candidate(candidate(1))))];
+    let submit = vec![(HostId(9), Message::Intake(intake::Message::Candidate(candidate(1))))];
+    let parts = vec![(candidate(1).signature, None, SEAL)];
+    let admit =
+        [submit, all(Message::Committee(committee::Message::Replayed(Epoch(0), parts)))].concat();
     let other = Entry::Signature(candidate(2).signature);
     let polka = Polka { round: Round(0), batch: Batch([other.clone()].into()), prevotes: quorum() };
     let (seat, height, round, phase) = (Seat(2), Height(1), Round(0), Phase::Prevote);
@@ -140,7 +150,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
     let draw = Entry::Draw { epoch: Epoch(0), draw: 0 };
     let confirming = [
         admit.clone(),
-        says(Confirm { list: confirmation(&[1, 2]), seal: SEAL }),
+        says(Confirm { list: confirmation(&[1, 2]), seal: SEAL, unreplayed: Default::default() }),
         says(committee::Message::Holds(committee::Holds {
             height: Height(0),
             signatures: confirmation(&[1, 2]).signatures.to_vec(),
@@ -149,8 +159,13 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         all(Message::Committee(Countersign {
             digest: confirmation(&[1]).digest(&chain()),
             seal: SEAL,
+            unreplayed: Default::default(),
         })),
-        all(Message::Committee(Confirm { list: confirmation(&[1]), seal: SEAL })),
+        all(Message::Committee(Confirm {
+            list: confirmation(&[1]),
+            seal: SEAL,
+            unreplayed: Default::default(),
+        })),
     ];
     let step = |round, phase, bug| all(ballot(round, phase, bug));
     let calm = [admit.clone(), step(0, phase, Some(1)), step(0, Phase::Precommit, Some(1))];
@@ -163,23 +178,21 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
             Epoch(0),
             vec![(candidate(2).signature, None, Seal::default())],
         )),
-        says(Prove(
-            other.clone(),
-            Proof::Vouched(
-                cordon_ledger::Voucher {
-                    signature: candidate(2).signature,
-                    epoch: Epoch(0),
-                    quorum: quorum(),
-                },
-                Some(candidate(2)),
-            ),
-        )),
+        says(Prove(other.clone(), Proof::Vouched(voucher(2), None))),
+        says(committee::Message::WantCandidates(vec![candidate(1).signature])),
         says(Prove(other, Proof::Candidate(candidate(2)))),
         step(1, Phase::Precommit, None),
         step(3, phase, Some(2)),
     ];
     let reconfiguration_votes = [
-        says(Accuse(Equivocation { seat, height, round, phase, votes })),
+        says(Accuse(Equivocation {
+            seat,
+            height,
+            round,
+            phase,
+            votes,
+            unreplayed: Default::default(),
+        })),
         says(Prove(draw.clone(), Proof::ReconfigurationVote(quorum()))),
         all(Message::Committee(Heartbeat {
             height,

@@ -116,7 +116,7 @@ impl BlockPosition {
         seals.truncate(self.committee.quorum());
         seals.sort();
         let signers = seals.iter().fold(0, |signers, (seat, _)| signers | 1 << seat.0);
-        let certificate = Quorum { signers, seals: seals.iter().map(|(_, seal)| *seal).collect() };
+        let certificate = Quorum::new(signers, seals.iter().map(|(_, seal)| *seal).collect());
         let blocks = vec![Block::new(batch, round, certificate)];
         Message::Gossip(gossip::Message::Blocks { first: height, blocks, more: false })
     }
@@ -124,7 +124,7 @@ impl BlockPosition {
 
 /// Corrupts a valid block in one of the ways that a careless check would miss.
 pub(crate) fn corrupt(chain: &Chain, block: &mut Block, rng: &mut StdRng) {
-    let Quorum { signers, seals } = &mut block.certificate;
+    let Quorum { signers, seals, .. } = &mut block.certificate;
     match rng.random_range(0..6) {
         0 => block.batch = Batch([invented(chain, rng.random())].into()),
         1 => block.batch = Batch([].into()),

@@ -26,7 +26,7 @@ pub struct Plan {
     pub retention: Retention,
     /// Whether modules are files that a host can lack, and that take time to load.
     pub has_module_files: bool,
-    /// Whether replays can differ between hosts, so that signatures need vouchers.
+    /// Whether replays can differ between hosts.
     pub is_native: bool,
 }
 

@@ -78,6 +78,10 @@ pub(crate) fn message(message: &Message) -> String {
         Message::Committee(WantProofs(all)) => {
             format!("WantProofs {}", list(all.iter().map(entry)))
         }
+        Message::Committee(WantCandidates(all)) => format!("WantCandidates {}", signatures(all)),
+        Message::Committee(Proof(proved, committee::Proof::Candidate(_))) => {
+            format!("Candidate of {}", entry(proved))
+        }
         Message::Committee(Proof(proved, _)) => format!("Proof {}", entry(proved)),
         Message::Committee(Heartbeat { height, reconfiguration_votes, .. }) => {
             format!(
@@ -139,6 +143,7 @@ pub(crate) fn record(record: &Record) -> String {
         Record::Candidate(height, candidate) => {
             format!("#{height} candidate of bug {}", sandbox::number(candidate.signature))
         }
+        Record::Staged(_, it) => format!("staged bug {}", sandbox::number(it.signature)),
         Record::Certificate(it) => format!("certificate {}", confirmation(&it.confirmation)),
         Record::Block(logged) => format!("block #{}", logged.height),
         Record::Detection(..) => "its detection".to_owned(),

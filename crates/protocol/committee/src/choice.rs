@@ -16,8 +16,7 @@
 //!   height. A silent leader costs a timeout, after which the round goes on without it. A leader that
 //!   leaves out what a quorum has just prevoted is not followed.
 //!
-//! No rule takes a large candidate before 2f+1 members hold it (`Pool::may_propose`). If a rule yields more
-//! signatures than a batch can hold, `precedence` says which it takes.
+//! If a rule yields more signatures than a batch can hold, `precedence` says which it takes.
 //!
 //! This file holds the rules, and `agreement/propose.rs` picks the one that applies.
 
@@ -66,7 +65,11 @@ impl NamedEntries {
     ) -> Choice {
         let earlier = || self.0.iter().filter(|&(_, &first)| first < round).map(|(entry, _)| entry);
         let latest_start = entered + cx.chain.fleet().genesis().round_trip / 2;
-        if let Some(until) = pool.fetcher.awaited_until(cx, earlier(), latest_start) {
+        // Round 1 ends most heights, so it also waits for the replays that spare the block its vouchers.
+        let is_awaited = |it: &&Entry| it.signature().is_some_and(|it| pool.awaits_candidate(it));
+        let unreplayed = earlier().filter(|_| round == Round(1)).filter(is_awaited);
+        let replays = pool.candidates.awaited_until(cx, unreplayed, entered);
+        if let Some(until) = pool.fetcher.awaited_until(cx, earlier(), latest_start).max(replays) {
             return Choice::Wait(until);
         }
         precedence
@@ -96,25 +99,19 @@ pub(crate) fn common<'a>(
 /// A leader's rule: the entries that are in f+1 of `batches`, and as many others as a member can fetch
 /// in one request. Without that limit, traitors could give a correct leader more candidates than the
 /// other members can check in time.
-///
-/// They could do the same with a few large candidates. So in a late round the leader takes one of those
-/// only if it has nothing else.
 pub(crate) fn lead<'a>(
     cx: Context,
     pool: &Pool,
     batches: impl Iterator<Item = &'a Batch>,
     entered: Time,
-    is_late_round: bool,
 ) -> Choice {
     let mut known = named_by(cx.chain.committee().weak_quorum(), batches);
     if let Some(until) = pool.fetcher.awaited_until(cx, known.iter().copied(), entered) {
         return Choice::Wait(until);
     }
-    let fits = |entry: &Entry| !(is_late_round && pool.has_large(entry));
-    known.retain(|entry| pool.may_propose(entry) && fits(entry));
-    let more = pool.due(cx).filter(|entry| fits(entry) && known.binary_search(entry).is_err());
+    known.retain(|entry| pool.may_propose(entry));
+    let more = pool.due(cx).filter(|entry| known.binary_search(entry).is_err());
     pool.select_oldest(more.take(PROOFS_PER_ASK_MAX).chain(known.iter().copied()))
-        .or_else(|| Batch::select(pool.oldest(pool.due(cx))))
         .map_or(Choice::Nothing, Choice::Propose)
 }
 
@@ -139,8 +136,7 @@ pub(crate) fn own(cx: Context, pool: &Pool) -> Choice {
 pub(crate) fn without_early_activation(cx: Context, pool: &Pool, batch: Batch) -> Choice {
     let (staged, services) = (batch.activation(), cx.chain.services());
     let is_retired = |signature: Signature| services.staged_after(signature.build) == staged;
-    let pooled = pool.entries().filter_map(Entry::signature);
-    if !pooled.chain(pool.inherited.iter().copied()).any(is_retired) {
+    if !pool.entries().filter_map(Entry::signature).any(is_retired) {
         return Choice::Propose(batch);
     }
     let rest = batch.entries().iter().filter(|entry| entry.command().is_none());

@@ -5,11 +5,11 @@
 //! calls [`Member::advance`], and carries out its [`Output`]s.
 //!
 //! Everything starts in the member's *pool*, which holds only entries that the member has checked for
-//! itself. A signature enters the pool once `cordon-intake` has checked its candidate's f+1 reports
-//! and replayed its input. The member then runs three protocols side by side.
+//! itself. A signature enters the pool on a *voucher*, which shows that 2f+1 members have checked its
+//! f+1 reports and replayed an input. The member then runs three protocols side by side.
 //!
-//! 1. **Confirmation** protects the fleet. Members seal lists of the signatures that they have
-//!    replayed, and 2f+1 seals on one list make a certificate that every host enforces at once. Two
+//! 1. **Confirmation** protects the fleet. Members seal lists of the signatures in their
+//!    pools, and 2f+1 seals on one list make a certificate that every host enforces at once. Two
 //!    true signatures never conflict, so this needs no leader, no lock and no timeout.
 //! 2. **Agreement** puts those signatures, and all other entries, into one log, a block at a time. It
 //!    is Tendermint, a successor of PBFT in which a view change is just the next round. Unlike in
@@ -25,9 +25,9 @@
 //! | | `pacing` | How soon the next certificate or block may begin |
 //! | | `config` | Every timing and limit, with its reason |
 //! | Confirmation | `confirm`, `lists` | The protocol, and the lists that members have proposed |
-//! | | `vouching` | The wait for 2f+1 replays, before a member commits to a bug that others may not reproduce |
+//! | | `vouching` | The wait for 2f+1 replays, before a member commits to a signature |
 //! | | `crossing` | How a confirmed signature survives a handover or an activation |
-//! | | `nominee` | The copies of unordered candidates that the next committee keeps |
+//! | | `custody` | The unordered signatures that a host keeps across a restart or a handover |
 //! | Agreement | `agreement` | The agreement on one block, built from the modules below |
 //! | | `rules`, `malachite` | Tendermint's votes and locks, on which alone the log's safety rests |
 //! | | `choice`, `leaders` | What to propose, and who leads once leaderless rounds have failed |
@@ -51,12 +51,12 @@ mod choice;
 mod config;
 mod confirm;
 mod crossing;
+mod custody;
 mod leaders;
 mod lists;
 mod malachite;
 mod member;
 mod message;
-mod nominee;
 mod output;
 mod own_votes;
 mod pacemaker;
@@ -70,10 +70,9 @@ mod vouching;
 mod wal;
 
 pub use config::{Limits, SMALL_INPUT_BYTES_MAX, timeout};
+pub use custody::Custody;
 pub use leaders::leaders;
 pub use member::{Member, TermSetup};
 pub use message::{Ballot, Equivocation, Holds, Message, Polka, Proof, Vote};
-pub use nominee::Copies;
 pub use output::Output;
-pub use vouching::Unrepeatable;
 pub use wal::{UnsealedVote, WalRecord};

@@ -2,16 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{Confirmation, Context, Digest, Seal, Seat, Signature};
+use cordon_ledger::{BATCH_ENTRIES_MAX, Confirmation, Context, Digest, Seal, Seat, Signature};
 
 use crate::config::TOP_UPS_MAX;
+use crate::message::{Message, are_among};
+
+/// A member's seal on a list, with the signatures in it that the member has not replayed.
+#[derive(Clone)]
+pub(crate) struct ListSeal {
+    pub seal: Seal,
+    pub unreplayed: Vec<Signature>,
+}
+
+impl ListSeal {
+    pub fn countersign(self, digest: Digest) -> Message {
+        Message::Countersign { digest, seal: self.seal, unreplayed: self.unreplayed }
+    }
+}
 
 pub(crate) struct List {
     pub confirmation: Confirmation,
     /// The seats that have proposed exactly this list.
     pub authors: BTreeSet<Seat>,
     /// These seals are not checked yet, but the encrypted link has shown that each came from its seat.
-    pub seals: BTreeMap<Seat, Seal>,
+    pub seals: BTreeMap<Seat, ListSeal>,
     /// How many of the list's signatures, from the first, this member is known to have durable.
     durable_prefix: usize,
     /// Whether the list lacks a signature that this member had durable when it began.
@@ -21,6 +35,14 @@ pub(crate) struct List {
 }
 
 impl List {
+    /// Keeps a seal, unless no certificate could carry the vouchers that it needs. Returns whether it was kept.
+    pub fn add_seal(&mut self, seat: Seat, seal: ListSeal) -> bool {
+        let is_usable = seal.unreplayed.len() <= BATCH_ENTRIES_MAX
+            && are_among(&seal.unreplayed, |it| self.confirmation.contains(it));
+        self.seals.extend(is_usable.then_some((seat, seal)));
+        is_usable
+    }
+
     /// Whether `durable` has the whole list. The search resumes where it last stopped.
     fn is_durable(&mut self, durable: &BTreeSet<Signature>) -> bool {
         let rest = &self.confirmation.signatures[self.durable_prefix..];
@@ -67,8 +89,8 @@ impl Lists {
         me: Seat,
         author: Seat,
         confirmation: Confirmation,
-        seal: Seal,
-    ) -> Option<(Digest, Seal)> {
+        seal: ListSeal,
+    ) -> Option<Message> {
         let digest = self.digest(cx, &confirmation);
         let is_repeat =
             self.by_digest.get(&digest).is_some_and(|list| list.authors.contains(&author));
@@ -81,23 +103,23 @@ impl Lists {
         let list = self.entry(digest, confirmation);
         list.is_first |= is_first;
         list.authors.insert(author);
-        list.seals.insert(author, seal);
+        list.add_seal(author, seal);
         // If this member proposed the same list, then its seal has already gone to every member. A repeat
         // from the author suggests that the seal was lost.
         let own = list.seals.get(&me).filter(|_| is_repeat || !list.authors.contains(&me));
-        own.map(|&own| (digest, own))
+        own.map(|own| own.clone().countersign(digest))
     }
 
-    pub fn add_own(&mut self, cx: Context, me: Seat, confirmation: Confirmation, seal: Seal) {
+    pub fn add_own(&mut self, cx: Context, me: Seat, confirmation: Confirmation, seal: ListSeal) {
         let list = self.entry(self.digest(cx, &confirmation), confirmation);
         list.authors.insert(me);
-        list.seals.insert(me, seal);
+        list.add_seal(me, seal);
     }
 
     /// Adds a countersignature. Returns whether the list is known and had no seal from that seat.
-    pub fn add_seal(&mut self, seat: Seat, digest: Digest, seal: Seal) -> bool {
+    pub fn add_seal(&mut self, seat: Seat, digest: Digest, seal: ListSeal) -> bool {
         let list = self.by_digest.get_mut(&digest).filter(|_| !self.ignored.contains(&seat));
-        list.is_some_and(|list| list.seals.insert(seat, seal).is_none())
+        list.is_some_and(|list| !list.seals.contains_key(&seat) && list.add_seal(seat, seal))
     }
 
     /// Whether `durable` has the whole of some list.
@@ -134,10 +156,9 @@ impl Lists {
         })
     }
 
-    /// Some list that has at least `count` seals.
-    pub fn with_seals(&self, count: usize) -> Option<(Digest, &List)> {
-        let mut lists = self.by_digest.iter();
-        lists.find(|(_, list)| list.seals.len() >= count).map(|(&digest, list)| (digest, list))
+    /// The lists that have at least `count` seals.
+    pub fn with_seals(&self, count: usize) -> impl Iterator<Item = &List> {
+        self.by_digest.values().filter(move |list| list.seals.len() >= count)
     }
 
     /// Drops these seats' seals, and ignores any that they send later.

@@ -18,7 +18,7 @@ pub enum Message {
     },
     /// Asks for the proofs of entries that the receiver has proposed and the sender has not checked.
     WantProofs(Vec<Entry>),
-    /// Answers `WantProofs`, for one entry.
+    /// Answers `WantProofs` or `WantCandidates`, for one entry.
     Proof(Entry, Proof),
     /// Shows that the sender is alive. It gives the height of the sender's log, the number of its newest
     /// certificate of confirmation, and all the reconfiguration votes that it now casts.
@@ -33,20 +33,25 @@ pub enum Message {
     Confirm {
         list: Confirmation,
         seal: Seal,
+        /// See [`Vote::unreplayed`].
+        unreplayed: Vec<Signature>,
     },
     /// Gives the sender's seal on a list that the receiver proposed, which is named by its hash.
     Countersign {
         digest: Digest,
         seal: Seal,
+        unreplayed: Vec<Signature>,
     },
     Holds(Holds),
     /// The sender's parts of the vouchers for these signatures, whose candidates it has staged. Each comes with
     /// the rest of its statement, so that a member whose log is behind or ahead is not taken for a forger.
     Replayed(Epoch, Vec<(Signature, Option<Height>, Seal)>),
+    /// Asks for the candidates of signatures that the receiver has named and the sender has not replayed.
+    WantCandidates(Vec<Signature>),
 }
 
-/// Says that the sender, a member or a nominee, has on its disk, for each of these signatures, a candidate
-/// that it has replayed or a voucher. It keeps each until a block above `height` has the signature.
+/// Says that the sender, a member or a nominee, has the voucher of each of these signatures on its disk.
+/// It keeps each until a block above `height` has the signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holds {
     pub height: Height,
@@ -67,16 +72,19 @@ pub struct Ballot {
     pub votes: Vec<Vote>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub round: Round,
     pub phase: Phase,
     /// A place in the ballot's `batches`, or `None` for a nil vote.
     pub batch: Option<u8>,
     pub seal: Seal,
-    /// The member's seal on the cumulative precommit (see `agreement/cumulative.rs`). It is given with a
+    /// The member's seal on the cumulative precommit (see `agreement/decision.rs`). It is given with a
     /// precommit for a batch of signatures alone, by a member that has replayed every signature in the log.
     pub cumulative: Option<Seal>,
+    /// The signatures in a precommit's batch that the member has not replayed, in ascending order. The seal
+    /// covers them: see [`Statement::except`].
+    pub unreplayed: Vec<Signature>,
 }
 
 /// 2f+1 prevotes for one batch in one round (Tendermint, line 36). PBFT calls this a prepared certificate.
@@ -90,14 +98,14 @@ pub struct Polka {
 /// The evidence with which any member can check an entry for itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Proof {
-    /// For a signature.
+    /// Lets a member replay a signature, but not vote for it. Version 0.1.0 had no vouchers, and stored only these.
     Candidate(Candidate),
     /// For a draw, a replacement or an expiry: 2f+1 members' reconfiguration votes.
     ReconfigurationVote(Quorum),
     /// The entry is its own proof. A command, an acceptance or a join carries its seals, and a
     /// checkpoint is compared with the member's own state.
     SelfContained,
-    /// For a signature whose replays are unrepeatable. The candidate is absent if the member has abstained.
+    /// For a signature. On the disk it has the candidate too, if the host has replayed one.
     Vouched(Voucher, Option<Candidate>),
 }
 
@@ -109,12 +117,14 @@ pub struct Equivocation {
     pub round: Round,
     pub phase: Phase,
     pub votes: [(Option<Digest>, Seal); 2],
+    /// The [`Vote::unreplayed`] of each.
+    pub unreplayed: [Vec<Signature>; 2],
 }
 
 impl Message {
-    pub(crate) fn replayed(cx: Context, seals: Vec<(Signature, Seal)>) -> Self {
-        let part = |(signature, seal)| (signature, cx.chain.ordered_in(signature), seal);
-        Self::Replayed(cx.chain.committee().epoch(), seals.into_iter().map(part).collect())
+    pub(crate) fn replayed(cx: Context, seals: &[(Signature, Seal)]) -> Self {
+        let part = |&(signature, seal): &(_, _)| (signature, cx.chain.ordered_in(signature), seal);
+        Self::Replayed(cx.chain.committee().epoch(), seals.iter().map(part).collect())
     }
 }
 
@@ -126,12 +136,22 @@ impl Ballot {
             && self.batches.len() <= BALLOT_VOTES_MAX
             && self.batches.iter().all(Batch::is_well_formed)
             && places.all(|place| usize::from(place) < self.batches.len())
+            && self.votes.iter().all(|vote| {
+                let batch = vote.batch.filter(|_| vote.phase == Phase::Precommit);
+                let batch = batch.map(|place| &self.batches[usize::from(place)]);
+                are_among(&vote.unreplayed, |it| batch.is_some_and(|batch| batch.has_signature(it)))
+            })
     }
 
     /// The height and the latest step at which the ballot votes. A newer ballot has a greater value.
     pub(crate) fn progress(&self) -> (Height, Option<(Round, Phase)>) {
         (self.height, self.votes.iter().map(|vote| (vote.round, vote.phase)).max())
     }
+}
+
+/// Whether a seal's `unreplayed` signatures are in order, and what it seals `has` them all.
+pub(crate) fn are_among(unreplayed: &[Signature], has: impl Fn(Signature) -> bool) -> bool {
+    unreplayed.is_sorted_by(|a, b| a < b) && unreplayed.iter().all(|&it| has(it))
 }
 
 impl Holds {
@@ -153,26 +173,25 @@ impl Proof {
         if let Self::Vouched(voucher, _) = self { Some(voucher) } else { None }
     }
 
-    /// Whether each part of this proof is about the signature that `entry` holds.
-    pub(crate) fn is_for_signature(&self, entry: &Entry) -> bool {
-        let mut named =
-            [self.candidate().map(|it| it.signature), self.voucher().map(|it| it.signature)]
-                .into_iter()
-                .flatten()
-                .peekable();
-        named.peek().is_some() && named.all(|it| Some(it) == entry.signature())
+    pub fn signature(&self) -> Option<Signature> {
+        self.voucher().map(|it| it.signature).or(self.candidate().map(|it| it.signature))
+    }
+
+    /// What is sent to a member that wants the proof. An input is sent only on request, so no vote waits for one.
+    pub(crate) fn without_candidate(&self) -> Self {
+        self.voucher().map_or_else(|| self.clone(), |it| Self::Vouched(it.clone(), None))
     }
 }
 
 impl Equivocation {
     /// Whether the two votes differ, and the accused seat sealed both. The seat must exist.
     pub(crate) fn is_proved(&self, cx: Context) -> bool {
-        let Self { seat, height, round, phase, votes } = *self;
+        let Self { seat, height, round, phase, votes, ref unreplayed } = *self;
         let committee = cx.chain.committee();
-        let sealed = |(head, seal)| {
+        let sealed = |((head, seal), unreplayed): (_, &Vec<_>)| {
             let vote = Statement::Vote { epoch: committee.epoch(), height, round, phase, head };
-            cx.chain.verify_seal(committee.key_of(seat), &vote, seal)
+            cx.chain.verify_seal(committee.key_of(seat), &vote.except(cx.chain, unreplayed), seal)
         };
-        votes[0].0 != votes[1].0 && votes.into_iter().all(sealed)
+        votes[0].0 != votes[1].0 && votes.into_iter().zip(unreplayed).all(sealed)
     }
 }

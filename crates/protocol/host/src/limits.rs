@@ -9,9 +9,9 @@ use cordon_ledger::Time;
 
 // Messages and the disk.
 
-/// The size of a message that carries no captured input. It leaves room for a page of blocks, or
-/// for a ballot of four full batches.
-pub const LISTS_BYTES_MAX: usize = 320 << 10;
+/// The size of a message that carries no captured input. It leaves room for the largest committee's longest
+/// certificate of confirmation, with all the vouchers that one can carry.
+pub const LISTS_BYTES_MAX: usize = 896 << 10;
 /// A module or the roster travels in chunks of this size.
 pub const CHUNK_BYTES: usize = cordon_ledger::MODULE_CHUNK_BYTES;
 /// With this many syncs unanswered the disk is stuck, and detectors are told that the host is busy.
@@ -247,6 +247,8 @@ pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
 pub const WAITING_REQUEST_LASTS: Time = Time::from_secs(3);
 /// Requests for pages that come this close together are one window of a catch-up.
 pub const PULLS_TOGETHER_WITHIN: Time = Time::from_millis(100);
+/// A page that has been read for one host in a line also goes to others that want it, among this many places.
+pub const SHARED_READ_LOOKS_AT: usize = 256;
 /// The least time between two answers from one line, however little they cost.
 pub const TURN_GAP_MIN: Time = Time::from_micros(500);
 /// A page that reaches the end of the log within this many blocks is usually quick to read.

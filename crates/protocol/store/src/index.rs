@@ -38,6 +38,7 @@ pub(crate) struct Index {
     pub originals: BTreeMap<Digest, (Digest, FileSpan)>,
     /// The digest of the capture that is kept for each signature that this host has detected.
     pub captured: BTreeMap<Signature, Digest>,
+    pub staged: BTreeMap<(Epoch, Signature), FileSpan>,
 }
 
 impl Index {
@@ -56,6 +57,7 @@ impl Index {
                 Record::Captured(signatures, digest) => {
                     self.captured.extend(signatures.into_iter().map(|it| (it, digest)));
                 }
+                Record::Staged(epoch, it) => _ = self.staged.insert((epoch, it.signature), span),
                 record => self.candidates.add(&record, span),
             },
         }

@@ -3,7 +3,7 @@
 use cordon_host::transfer::{self, PER_ANSWER_MAX};
 use cordon_host::{Input, Message, Query, Record, gossip};
 use cordon_ledger::{
-    Block, CertificateKind, Epoch, Excerpt, Handover, Height, Signature, fill_page,
+    Block, CertificateKind, Entry, Epoch, Excerpt, Handover, Height, Signature, fill_page,
 };
 
 use crate::disk::Disk;
@@ -131,7 +131,9 @@ impl<D: Disk> Store<D> {
         let handover = block.as_ref().and_then(|block| handover(block.epoch));
         Input::Signers {
             signature,
-            signers: block.map(|block| block.signers).unwrap_or_default(),
+            signers: block
+                .map(|it| it.signers_of(&Entry::Signature(signature)).1)
+                .unwrap_or_default(),
             outgoing: handover.map(|it| it.seats.committee.hosts().collect()),
         }
     }

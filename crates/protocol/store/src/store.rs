@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cordon_host::{Detection, KeptCheckpoint, LastVote, LoggedBlock, Prune, Record, Recovery};
 use cordon_ledger::{
-    Anchor, Candidate, CertificateKind, Chain, Digest, Height, LogIndex, Signature, decode_start,
-    encode,
+    Anchor, Candidate, CertificateKind, Chain, Digest, Epoch, Height, LogIndex, Signature,
+    decode_start, encode,
 };
 
 use crate::disk::{Disk, SideFile};
@@ -90,10 +90,10 @@ impl<D: Disk> Store<D> {
             recovery.add(record)
         })?;
         for record in copies.candidates() {
-            if let Some((height, candidate)) = record.candidate()
-                && store.index.candidates.get(height, candidate.signature).is_none()
+            if let Some((height, signature)) = record.proved()
+                && store.index.candidates.get(height, signature).is_none()
             {
-                recovery.note_lost_candidate(record);
+                recovery.note_copy(record);
             }
         }
         copies.certificate().into_iter().for_each(|it| recovery.note_last_certificate(it));
@@ -206,12 +206,8 @@ impl<D: Disk> Store<D> {
 
     /// Whether the record is a member's candidate that is saved only as evidence for a stored block.
     fn is_ordered(&self, record: &Record) -> bool {
-        let (Record::WalRecord(..), Some((height, candidate))) = (record, record.candidate())
-        else {
-            return false;
-        };
-        self.block(height)
-            .is_some_and(|it| it.block.batch.signatures().any(|it| it == candidate.signature))
+        let Some((height, signature)) = record.proved() else { return false };
+        self.block(height).is_some_and(|it| it.block.batch.has_signature(signature))
     }
 
     /// Adds a record's frame to the buffer and to the index.
@@ -351,9 +347,21 @@ impl<D: Disk> Store<D> {
         Some(self.index.blocks.get(&first)?.previous.next())
     }
 
-    /// The candidate with which the block at `height` ordered `signature`.
+    /// The candidate with which the block at `height` ordered `signature`, or else the one for which this host
+    /// vouched. A voucher stands in its own epoch and the next.
     pub fn evidence(&self, height: Height, signature: Signature) -> Option<Candidate> {
-        Some(self.read(*self.index.candidates.get(height, signature)?).ok()?.candidate()?.1.clone())
+        let Some(&span) = self.index.candidates.get(height, signature) else {
+            let epoch = self.index.blocks.get(&height)?.epoch;
+            let epochs = [epoch, Epoch(epoch.0.saturating_sub(1))];
+            return epochs.into_iter().find_map(|epoch| self.staged(epoch, signature));
+        };
+        Some(self.read(span).ok()?.candidate()?.1.clone())
+    }
+
+    /// The candidate for which this host sealed its part of a voucher in `epoch`.
+    pub fn staged(&self, epoch: Epoch, signature: Signature) -> Option<Candidate> {
+        let record = self.read(*self.index.staged.get(&(epoch, signature))?).ok()?;
+        if let Record::Staged(_, candidate) = record { Some(candidate) } else { None }
     }
 }
 

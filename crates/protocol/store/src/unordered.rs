@@ -1,7 +1,7 @@
 //! A second copy, beside the keys, of what a member's seals on lists of signatures commit it to.
 //!
 //! A seal stays valid after the loss of the data folder, and no other member need know of it. So the
-//! member must itself remember the candidates that it may have sealed, which every later list must have,
+//! member must itself remember the signatures that it may have sealed, which every later list must have,
 //! and the certificate that it has gone past. With these, a lost disk is no worse for confirmation than
 //! a restart. The copies are written after the store's sync, and before that sync is answered.
 
@@ -78,14 +78,14 @@ impl UnorderedCopies {
         self.certificate.as_ref().map(|(certificate, _)| certificate)
     }
 
-    /// Takes a record that is a member's candidate or a newer certificate, and ignores any other.
+    /// Takes a record that is a signature's proof or a newer certificate, and ignores any other.
     pub fn add(&mut self, record: &Record) {
         let change = self.changes + 1;
-        match (record, record.candidate()) {
-            (Record::WalRecord(..), Some((saved_for, candidate))) => {
+        match (record, record.proved()) {
+            (_, Some((saved_for, signature))) => {
                 let copy =
                     CandidateCopy { record: record.clone(), saved_for, settled_at: None, change };
-                self.candidates.insert(candidate.signature, copy);
+                self.candidates.insert(signature, copy);
             }
             (Record::Certificate(newer), _)
                 if self.certificate().is_none_or(|it| it.sequence() < newer.sequence()) =>

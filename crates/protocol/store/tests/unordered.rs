@@ -38,7 +38,7 @@ fn certificate(number: u64) -> Record {
     let sequence = Sequence { epoch: Epoch(0), number };
     let confirmation =
         Confirmation { sequence, height: Height(0), signatures: [signature(1)].into() };
-    Record::Certificate(Certificate { confirmation, quorum: Quorum { signers: 0, seals: vec![] } })
+    Record::Certificate(Certificate { confirmation, quorum: Quorum::new(0, vec![]) })
 }
 
 fn new_store() -> (Arc<MemoryDisk>, Store<MemoryDisk>) {

@@ -110,12 +110,17 @@ impl Traitor {
 
     fn send_to_members(&mut self, cx: &mut Context, to: Vec<HostId>, message: committee::Message) {
         use committee::Message::{
-            Accuse, Ballot, Confirm, Countersign, Heartbeat, Holds, Polka, Proof, WantProofs,
+            Accuse, Ballot, Confirm, Countersign, Heartbeat, Holds, Polka, Proof, WantCandidates,
+            WantProofs,
         };
         let newest =
             || cx.state.env.outbreak_signature(cx.chain(), Outbreak::Newest).map(Entry::Signature);
         let message = match message {
-            Heartbeat { .. } | WantProofs(_) | Proof(..) if self.straddle.is_some() => message,
+            Heartbeat { .. } | WantProofs(_) | WantCandidates(_) | Proof(..)
+                if self.straddle.is_some() =>
+            {
+                message
+            }
             // A straddler withholds every vote and confirmation of the wrapped host.
             _ if self.straddle.is_some() => return,
             Ballot(ballot) => return self.on_own_ballot(cx, &ballot),
@@ -168,13 +173,12 @@ impl Behaviour for Traitor {
                     self.tally.add(*from, ballot);
                     self.straddle.iter_mut().for_each(|it| it.on_ballot(cx, ballot));
                 }
-                committee::Message::WantProofs(entries)
-                    if self.traitor_kind == TraitorKind::Fake =>
-                {
-                    self.prove(cx, *from, entries);
-                }
-                committee::Message::WantProofs(entries) => {
-                    self.straddle.iter().for_each(|it| it.prove(cx, *from, entries));
+                committee::Message::WantCandidates(signatures) => {
+                    let entries = Vec::from_iter(signatures.iter().copied().map(Entry::Signature));
+                    if self.traitor_kind == TraitorKind::Fake {
+                        self.prove(cx, *from, &entries);
+                    }
+                    self.straddle.iter().for_each(|it| it.prove(cx, *from, &entries));
                 }
                 _ => {}
             }

@@ -162,7 +162,14 @@ pub(super) fn seal(cx: &Context, (round, phase): Step, batch: Option<Batch>) -> 
     let chain = cx.chain();
     let head = batch.as_ref().map(|batch| chain.head(batch));
     let seal = cx.voting_key()?.seal(chain.fleet().id(), &chain.vote(round, phase, head));
-    let votes = vec![Vote { round, phase, batch: head.map(|_| 0), seal, cumulative: None }];
+    let votes = vec![Vote {
+        round,
+        phase,
+        batch: head.map(|_| 0),
+        seal,
+        cumulative: None,
+        unreplayed: Default::default(),
+    }];
     Some(Ballot { height: chain.height().next(), batches: batch.into_iter().collect(), votes })
 }
 

@@ -42,7 +42,11 @@ impl World {
         signatures.sort();
         let list = Confirmation { signatures: signatures.into(), ..like.clone() };
         let seal = self.seal_list(traitor, &list);
-        self.say(traitor, to, &Message::Committee(committee::Message::Confirm { list, seal }));
+        self.say(
+            traitor,
+            to,
+            &Message::Committee(committee::Message::Confirm { list, seal, unreplayed: Vec::new() }),
+        );
     }
 
     fn seal_list(&self, traitor: HostId, list: &Confirmation) -> Seal {
@@ -103,6 +107,7 @@ impl World {
         let quorum = Quorum {
             signers: seals.iter().map(|(seat, _)| 1 << seat.0).sum(),
             seals: seals.iter().map(|(_, seal)| seal.unwrap_or_default()).collect(),
+            abstentions: None,
         };
         let message = gossip::Message::Certificate(Certificate { confirmation, quorum });
         if let Some(&traitor) = traitors.choose(&mut self.rng) {

@@ -15,7 +15,8 @@ fn name(world: &mut World, traitor: HostId, bug: u32) {
     let sequence = Sequence { number: u64::MAX, ..Sequence::default() };
     let signatures = [sandbox::signature(bug)].into();
     let list = Confirmation { sequence, height: world.chain().height(), signatures };
-    let message = committee::Message::Confirm { list, seal: Default::default() };
+    let message =
+        committee::Message::Confirm { list, seal: Default::default(), unreplayed: Vec::new() };
     world.say(traitor, &world.members(), &Message::Committee(message));
 }
 

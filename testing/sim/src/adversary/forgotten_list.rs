@@ -1,8 +1,8 @@
 //! A member that has lost its disk is given a new bug before it has copied a confirmed one again.
 
-use cordon_ledger::{Height, Time};
+use cordon_ledger::Height;
 
-use crate::adversary::padded_leaders::feed;
+use crate::adversary::padded_leaders::pool;
 use crate::{Loss, Plan, Verdict, World, ms, sandbox};
 
 /// Its seal on a shorter list would outlast its recovery. The seals of members that lost their disks
@@ -24,7 +24,7 @@ fn a_wiped_member_seals_no_list_that_lacks_a_confirmed_signature() -> Verdict {
         world.enforces(wiped, 1) && world.host(wiped).is_some_and(|it| it.status().round.is_some())
     })?;
     world.isolate(&[wiped]);
-    feed(&mut world, wiped, Time::ZERO, 2, 8);
+    pool(&mut world, wiped, 2);
     world.run_for(ms(500))?;
     assert!(world.has_a_candidate(wiped, 2) && !world.has_a_candidate(wiped, 1), "the set-up");
 

@@ -4,7 +4,7 @@
 use cordon_host::{Input, Message, committee, gossip};
 use cordon_ledger::{Certificate, Confirmation, Height, HostId, Sequence, Time};
 
-use crate::adversary::padded_leaders::feed;
+use crate::adversary::padded_leaders::pool;
 use crate::{Broken, Loss, NetworkConditions, Plan, Verdict, World, ms, sandbox};
 
 fn first_list(bugs: &[u32]) -> Confirmation {
@@ -23,7 +23,12 @@ fn deliver(world: &mut World, from: HostId, to: &[HostId], message: Message) -> 
 fn deliver_list(world: &mut World, from: HostId, to: &[HostId], bugs: &[u32]) -> Verdict {
     let list = first_list(bugs);
     let seal = world.checker.confirmations.proposed[&list.digest(world.chain())].seals[&from];
-    deliver(world, from, to, Message::Committee(committee::Message::Confirm { list, seal }))
+    deliver(
+        world,
+        from,
+        to,
+        Message::Committee(committee::Message::Confirm { list, seal, unreplayed: Vec::new() }),
+    )
 }
 
 /// Delivers the certificate that `from` makes if it gets the seals that members have sent for this list.
@@ -51,7 +56,7 @@ fn wipe_and_then_corrupt(taken: &[u32]) -> Verdict {
     world.hosts().into_iter().for_each(|host| world.isolate(&[host]));
     for bugs in [[2, 1, 1, 1], [1, 2, 2, 1]] {
         for (member, bug) in [a, b, c, d].into_iter().zip(bugs) {
-            feed(&mut world, member, Time::ZERO, bug, 8);
+            pool(&mut world, member, bug);
         }
         world.run_for(ms(200))?;
     }
@@ -79,7 +84,7 @@ fn wipe_and_then_corrupt(taken: &[u32]) -> Verdict {
 
     assert_eq!(world.faults_to_spare(), 1, "no member counts among the f");
     world.corrupt(c);
-    [a, b, d].into_iter().for_each(|member| _ = feed(&mut world, member, Time::ZERO, 3, 8));
+    [a, b, d].into_iter().for_each(|member| pool(&mut world, member, 3));
     world.run_for(ms(5000))
 }
 
@@ -101,7 +106,7 @@ pub(super) fn wipe_two_signers(is_sealed_in_time: bool) -> Result<bool, Broken> 
     let seal_apart = |world: &mut World, signers: &[HostId]| {
         world.stop_ordering();
         world.hosts().into_iter().for_each(|host| world.isolate(&[host]));
-        signers.iter().for_each(|&member| _ = feed(world, member, Time::ZERO, 1, 8));
+        signers.iter().for_each(|&member| pool(world, member, 1));
         world.run_for(ms(200))
     };
     let wipe = |world: &mut World, member, away| {
@@ -122,7 +127,7 @@ pub(super) fn wipe_two_signers(is_sealed_in_time: bool) -> Result<bool, Broken> 
     assert!(world.checker.confirmations.certifiable.contains_key(&sandbox::signature(1)));
     wipe(&mut world, c, a)?;
     for bug in [2, 3] {
-        [b, c, d].into_iter().for_each(|member| _ = feed(&mut world, member, Time::ZERO, bug, 8));
+        [b, c, d].into_iter().for_each(|member| pool(&mut world, member, bug));
         world.expect("confirmed", ms(2000), |world| world.confirmed_at(bug).is_some())?;
     }
     let proposed = world.checker.confirmations.proposed.values();

@@ -1,10 +1,10 @@
 //! A member seals a list that no other member has sealed, and loses its disk. Others seal that list only
 //! after it has recovered, and then lose their disks too.
 
-use cordon_ledger::{Height, HostId, Time};
+use cordon_ledger::{Height, HostId};
 
 use crate::adversary::forgotten_rival::{deliver_certificate, wipe_two_signers};
-use crate::adversary::padded_leaders::feed;
+use crate::adversary::padded_leaders::pool;
 use crate::{Broken, Loss, NetworkConditions, Plan, Verdict, World, ms, sandbox};
 
 #[test]
@@ -36,7 +36,7 @@ fn may_seal(world: &World, member: HostId) -> bool {
 fn seal_apart(world: &mut World, signers: &[HostId], bug: u32) -> Verdict {
     world.stop_ordering();
     world.hosts().into_iter().for_each(|host| world.isolate(&[host]));
-    signers.iter().for_each(|&member| _ = feed(world, member, Time::ZERO, bug, 8));
+    signers.iter().for_each(|&member| pool(world, member, bug));
     world.run_for(ms(200))
 }
 
@@ -59,7 +59,7 @@ fn three_signers_that_are_wiped_in_turn_keep_the_signature() -> Verdict {
 
         world.stop_ordering();
         for bug in [2, 3] {
-            [a, b, c, d].into_iter().for_each(|it| _ = feed(&mut world, it, Time::ZERO, bug, 8));
+            [a, b, c, d].into_iter().for_each(|it| pool(&mut world, it, bug));
             world.expect("enforced", ms(5000), |world| world.all_enforce(bug))?;
         }
         assert!(world.all_enforce(1), "seed {seed}: hosts lack a confirmed signature");

@@ -55,3 +55,16 @@ fn nor_one_of_about_their_own_size() {
     assert!(outbreak(5, 20, 8, 300 << 10).unwrap() < ms(1000), "the control");
     assert!(outbreak(5, 20, 1 << 20, 300 << 10).unwrap() < ms(1000));
 }
+
+#[test]
+fn large_bugs_that_few_members_hold_do_not_delay_another_signature() {
+    assert!(outbreak(3, 20, 8, 0).unwrap() < ms(1000), "the control");
+    let took = outbreak(3, 20, 4 << 20, 0).unwrap();
+    assert!(took < ms(1000), "committee-5: another signature waits for {took:?}");
+}
+
+#[test]
+fn nor_do_hundreds_of_the_largest_inputs_that_a_service_takes_by_default() {
+    let took = outbreak(3, 300, 64 << 10, 0).unwrap();
+    assert!(took < ms(1000), "committee-5: another signature waits for {took:?}");
+}

@@ -53,7 +53,14 @@ impl World {
             let seal = self.seal_vote(host, height, step);
             // A cumulative seal that is false must not spoil the block's certificate.
             let cumulative = height.0.is_multiple_of(4).then_some(seal);
-            ballot.votes.push(Vote { round: step.0, phase: step.1, batch, seal, cumulative });
+            ballot.votes.push(Vote {
+                round: step.0,
+                phase: step.1,
+                batch,
+                seal,
+                cumulative,
+                unreplayed: Default::default(),
+            });
         }
         Message::Committee(committee::Message::Ballot(ballot))
     }
@@ -110,7 +117,7 @@ impl World {
         let (Some(batch), Some(traitor)) = (batch, traitor) else { return };
         seals.sort();
         let signers = seals.iter().fold(0, |signers, (seat, _)| signers | 1 << seat.0);
-        let quorum = Quorum { signers, seals: seals.into_iter().map(|(_, seal)| seal).collect() };
+        let quorum = Quorum::new(signers, seals.into_iter().map(|(_, seal)| seal).collect());
         let (audience, message) = if phase == Phase::Prevote {
             let polka = Polka { round, batch, prevotes: quorum };
             (self.members(), Message::Committee(committee::Message::Polka { height, polka }))

@@ -19,7 +19,11 @@ impl Checker {
             known.filter(|it| it.block.batch == copy.block.batch && it.previous == copy.previous);
         let known = known
             .ok_or_else(|| Promise::OneLog.broken(format!("h{host} copied a false #{height}")))?;
-        let installed = Installed { block: copy.block.clone(), ..known.clone() };
+        let installed = Installed {
+            block: copy.block.clone(),
+            signers: copy.block.certificate.signers,
+            ..known.clone()
+        };
         self.check_certificate(host, &installed, copy.signers.clone())?;
         self.host_state(host).checked.insert(height);
         Ok(())

@@ -114,6 +114,19 @@ impl Checker {
                 batch()
             )
         })?;
+        for entry in block.batch.entries().iter().filter(|_| !block.is_covered()) {
+            let Some(signature) = entry.signature() else { continue };
+            let mut signers = BTreeSet::from_iter(new.signers_of(entry));
+            signers.retain(|&it| {
+                self.lies(it) || self.hosts[it.0 as usize].replayed.contains(&signature)
+            });
+            Promise::Verified.holds(signers.len() > 2 * self.f(), || {
+                let bug = sandbox::number(signature);
+                format!(
+                    "h{host} installed bug {bug}, which of its signers only {signers:?} replayed"
+                )
+            })?;
+        }
         self.covered += u32::from(block.is_covered() && !self.lies(host));
         self.host_state(host).awaits_cover = block.is_covered().then_some(named);
         Ok(())
@@ -149,7 +162,6 @@ impl Checker {
         }
         let before = self.chain.fleet().clone();
         self.chain.install(run?.remove(0));
-        self.note_evidence_of(new);
         self.decisions.on_block(new);
         self.membership.on_block(new, self.chain.fleet())?;
         self.check_draws(new, self.chain.draws() - draws)?;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cordon_host::committee::{self, Ballot, WalRecord};
 use cordon_host::{Message, Record};
 use cordon_ledger::{
-    Batch, Candidate, Committee, Digest, Entry, Height, HostId, Installed, Phase, Round, Seal,
+    Batch, Candidate, Committee, Digest, Entry, Epoch, Height, HostId, Phase, Round, Seal,
     Signature, Statement, encode,
 };
 
@@ -62,6 +62,13 @@ impl Checker {
             let (host_state, key) = (self.host_state(host), (height, candidate.signature));
             host_state.voter.candidates.entry(key).or_default().insert(encode(candidate));
         }
+        if let Record::Staged(epoch, candidate) = record
+            && let Some(height) = self.first_height_of(*epoch)
+            && self.is_backed(height, candidate)
+        {
+            let staged = self.host_state(host).evidence.staged.entry((*epoch, candidate.signature));
+            staged.or_default().insert(encode(record));
+        }
         let Record::WalRecord(height, wal_record) = record else { return };
         let step = match wal_record {
             WalRecord::Vote(vote) => (vote.round, vote.phase, vote.batch.clone()),
@@ -77,6 +84,11 @@ impl Checker {
             }
         };
         self.host_state(host).voter.written.insert((*height, step), encode(record));
+    }
+
+    fn first_height_of(&self, epoch: Epoch) -> Option<Height> {
+        let mut heights = (1..=self.chain.height().next().0).map(Height);
+        heights.find(|&height| self.committee(height).epoch() == epoch)
     }
 
     /// Whether f+1 hosts reported the candidate that are ordinary at `height`, or f+1 that were before the last
@@ -111,15 +123,6 @@ impl Checker {
         let host_state = &self.hosts[host.0 as usize];
         host_state.evidence.has_voucher(signature)
             && !host_state.voter.backed.contains(&(height, signature))
-    }
-
-    /// A block whose correct signers all relied on vouchers may have no evidence. That is the open bug committee-26.
-    pub(super) fn note_evidence_of(&mut self, block: &Installed) {
-        let is_unproved = |signature| {
-            let mut correct = block.signers().filter(|&it| !self.lies(it));
-            correct.all(|it| self.needed_no_candidate(it, block.height, signature))
-        };
-        self.has_risked_evidence |= block.block.batch.signatures().any(is_unproved);
     }
 
     /// Returns whether the message holds a vote or a confirmation that had not been seen before.
@@ -162,10 +165,12 @@ impl Checker {
                 continue;
             }
             let step = (vote.round, vote.phase, batch.cloned());
-            self.check_vote(host, height, &step, disk).map_err(|Broken { promise, how }| {
-                let vote = trace::vote(vote.round, vote.phase, batch);
-                promise.broken(format!("h{host} sealed #{height} {vote} {how}"))
-            })?;
+            self.check_vote(host, height, (&step, &vote.unreplayed), disk).map_err(
+                |Broken { promise, how }| {
+                    let vote = trace::vote(vote.round, vote.phase, batch);
+                    promise.broken(format!("h{host} sealed #{height} {vote} {how}"))
+                },
+            )?;
             self.host_state(host).voter.sealed.insert(place, batch.cloned());
             self.count(host, height, step, vote.seal)?;
             news = true;
@@ -219,7 +224,13 @@ impl Checker {
         Ok(())
     }
 
-    fn check_vote(&self, host: HostId, height: Height, step: &Step, disk: &FakeDisk) -> Verdict {
+    fn check_vote(
+        &self,
+        host: HostId,
+        height: Height,
+        (step, unreplayed): (&Step, &[Signature]),
+        disk: &FakeDisk,
+    ) -> Verdict {
         let host_state = &self.hosts[host.0 as usize];
         let (voter, &(round, phase, ref batch)) = (&host_state.voter, step);
         let caught_up = height > host_state.must_reach || self.must_finish(host, height);
@@ -230,7 +241,11 @@ impl Checker {
         let again = voter.sealed.contains_key(&(height, round, phase));
         Promise::Consistent.holds(!again, || "and also another vote for that step".into())?;
         let Some(batch) = batch else { return Ok(()) };
-        for signature in batch.signatures().filter(|&it| !host_state.evidence.has_voucher(it)) {
+        let is_excused = |it| {
+            host_state.evidence.has_voucher(it)
+                && (phase == Phase::Prevote || unreplayed.contains(&it))
+        };
+        for signature in batch.signatures().filter(|&it| !is_excused(it)) {
             let bug = sandbox::number(signature);
             let replayed = host_state.replayed.contains(&signature);
             Promise::Verified.holds(replayed, || format!("without a replay of bug {bug}"))?;

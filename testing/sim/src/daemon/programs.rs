@@ -76,18 +76,11 @@ impl World {
         fetched: Option<Bytes>,
     ) -> Option<Input> {
         if !self.plan.has_module_files {
-            return Some(self.on_loaded(digest, true));
+            return Some(Input::Module { digest, loaded: true });
         }
         let takes = up_to(self.machines[at].programs.conditions.load_takes, &mut self.rng);
         self.task(at, self.now + takes, Task::Load { digest, fetched });
         None
-    }
-
-    fn on_loaded(&self, digest: Digest, loaded: bool) -> Input {
-        match loaded && self.plan.is_native {
-            true => Input::UnrepeatableModule(digest),
-            false => Input::Module { digest, loaded },
-        }
     }
 
     /// From now on the host abstains on every input for this bug.
@@ -110,7 +103,7 @@ impl World {
         let loaded = !fails && programs.files.contains(&digest);
         programs.loaded.extend(loaded.then_some(digest));
         note!(self, "h{host} loads build {build}: {loaded}");
-        self.step(at, self.on_loaded(digest, loaded))
+        self.step(at, Input::Module { digest, loaded })
     }
 
     pub(super) fn module_chunk(&self, at: usize, digest: Digest) -> Option<Message> {

@@ -31,7 +31,7 @@ pub const FIRST_CHECKPOINT_SEED: u64 = 2_000_000_000;
 pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 /// Seeds from here on repeat all those below, with the hardships and the further checks of `hardships.rs`.
 pub const FIRST_HARSH_SEED: u64 = 6_000_000_000;
-/// Seeds from here on repeat all those below, with replays that can differ, so that each signature needs a voucher.
+/// Seeds from here on repeat all those below, with replays that can differ.
 pub const FIRST_NATIVE_SEED: u64 = 12_000_000_000;
 /// How long the fleet may take to recover. Rounds that have failed for a long time have long timeouts.
 const RECOVERY: Time = Time::from_secs(60);

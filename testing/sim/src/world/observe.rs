@@ -120,8 +120,11 @@ impl World {
 
     /// Whether the host has saved a candidate for the bug, certified or not.
     pub fn has_a_candidate(&self, host: HostId, bug: u32) -> bool {
-        (1..=self.chain().height().next().0)
-            .any(|at| self.candidate_for(host, Height(at), sandbox::signature(bug)).is_some())
+        let (signature, process) = (sandbox::signature(bug), self.machine(host).process.as_ref());
+        let staged = |epoch| process?.store.staged(cordon_ledger::Epoch(epoch), signature);
+        (0..=self.chain().committee().epoch().0).any(|epoch| staged(epoch).is_some())
+            || (1..=self.chain().height().next().0)
+                .any(|at| self.candidate_for(host, Height(at), signature).is_some())
     }
 
     fn candidate_for(

@@ -1,7 +1,7 @@
 //! Inputs that trip their bug on some correct members only, and traitors that help at first and then fall silent.
 
 use cordon_ledger::{Command, Epoch};
-use cordon_sim::{Loss, NetworkConditions};
+use cordon_sim::{Loss, NetworkConditions, sandbox};
 use rayon::prelude::*;
 
 use super::*;
@@ -165,45 +165,76 @@ fn a_voucher_outlasts_the_removal_of_a_reporter() -> Verdict {
     })
 }
 
-/// Open bugs: see `testing/known-bugs/README.md`.
-mod known_bugs {
-    use super::*;
+#[test]
+fn a_block_that_abstainers_sealed_carries_the_seals_of_members_that_replayed() {
+    let (mut world, abstainers) = confirmed_and_abandoned(7, 0).unwrap();
+    world.set_network_conditions(NetworkConditions::default());
+    world.expect("the control", ms(1000), |world| world.is_certified(RACY)).unwrap();
+    let entry = cordon_ledger::Entry::Signature(sandbox::signature(RACY));
+    let block = &world.log()[0].installed;
+    assert!(block.signers().any(|signer| abstainers.contains(&signer)), "the set-up");
+    let mut signers = block.signers_of(&entry).into_iter();
+    assert_eq!(signers.len(), 5);
+    assert!(
+        !signers.any(|signer| abstainers.contains(&signer)),
+        "committee-25: a correct signer has not replayed the signature"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "committee-25: a correct signer of the block has not replayed")]
-    fn every_correct_signer_of_a_block_has_replayed_its_signatures() {
-        let (mut world, abstainers) = confirmed_and_abandoned(7, 0).unwrap();
-        world.set_network_conditions(NetworkConditions::default());
-        world.expect("the control", ms(1000), |world| world.is_certified(RACY)).unwrap();
-        let mut signers = world.log()[0].installed.signers();
-        assert!(
-            !signers.any(|signer| abstainers.contains(&signer)),
-            "committee-25: a correct signer of the block has not replayed its signature"
-        );
-    }
+/// A reporter's removal spoils every candidate, and no witness is left to report again.
+#[test]
+fn a_signature_that_is_ordered_on_a_voucher_has_evidence() {
+    let (mut world, _) = split(7, 0, 0).unwrap();
+    let reporter = detector(&world);
+    let stuck = NetworkConditions { loses_precommits: true, ..NetworkConditions::default() };
+    world.set_network_conditions(stuck);
+    world.command(Command::Leave(reporter));
+    world.run_for(ms(300)).unwrap();
+    world.detect(reporter, RACY);
+    world.expect("enforced", ms(1000), |world| world.all_enforce(RACY)).unwrap();
+    assert!(world.members().into_iter().all(|it| world.has_a_candidate(it, RACY)), "the control");
+    world.ordinary().into_iter().for_each(|host| world.crash(host));
+    world.set_network_conditions(NetworkConditions::default());
+    world.expect("ordered", ms(5000), |world| world.is_certified(RACY)).unwrap();
+    world.start_all().unwrap();
+    world.run_for(PATIENCE).unwrap();
+    let has_evidence = world.members().into_iter().any(|it| world.evidence(it, RACY).is_some());
+    assert!(has_evidence, "committee-26: no member has the evidence");
+}
 
-    /// A reporter's removal spoils every candidate, and no witness is left to report again.
-    #[test]
-    #[should_panic(expected = "committee-26: no member has the evidence")]
-    fn a_signature_that_is_ordered_on_a_voucher_has_evidence() {
-        let (mut world, _) = split(7, 0, 0).unwrap();
-        let reporter = detector(&world);
-        let stuck = NetworkConditions { loses_precommits: true, ..NetworkConditions::default() };
-        world.set_network_conditions(stuck);
-        world.command(Command::Leave(reporter));
-        world.run_for(ms(300)).unwrap();
+/// Just f+1 correct members reproduce the bug. The traitors complete the voucher only when those have long
+/// dropped the candidate and restarted, and the detector is gone.
+#[test]
+fn a_voucher_that_traitors_have_kept_secret_has_evidence() -> Verdict {
+    for rotates in [false, true] {
+        let (mut world, abstainers) = split(7, 2, 0)?;
+        silence_traitors(&mut world);
+        let (reporter, witnesses) = (detector(&world), world.members()[4..].to_vec());
         world.detect(reporter, RACY);
-        world.expect("enforced", ms(1000), |world| world.all_enforce(RACY)).unwrap();
-        assert!(
-            world.members().into_iter().all(|it| world.has_a_candidate(it, RACY)),
-            "the control"
-        );
-        world.ordinary().into_iter().for_each(|host| world.crash(host));
-        world.set_network_conditions(NetworkConditions::default());
-        world.expect("ordered", ms(5000), |world| world.is_certified(RACY)).unwrap();
-        world.start_all().unwrap();
-        world.run_for(PATIENCE).unwrap();
-        let has_evidence = world.members().into_iter().any(|it| world.evidence(it, RACY).is_some());
-        assert!(has_evidence, "committee-26: no member has the evidence");
+        world.run_for(ms(1000))?;
+        world.ordinary().into_iter().for_each(|host| world.lose_disk(host, Loss::Empty, false));
+        world.members()[..2].iter().for_each(|&traitor| world.crash(traitor));
+        world.run_for(ms(11_000))?;
+        world.members().into_iter().for_each(|member| world.cut_power(member));
+        world.set_tactics(Tactics::default());
+        world.start_all()?;
+        world.run_for(ms(2000))?;
+        assert!(world.confirmed_at(RACY).is_none(), "the set-up");
+        if rotates {
+            world.command_rotation();
+        }
+        assert!(world.reveal_voucher(abstainers[0], sandbox::signature(RACY)));
+        world.expect("ordered", ms(5000), |world| world.is_certified(RACY))?;
+        world.expect("copied", PATIENCE, |world| {
+            witnesses.iter().all(|&host| world.evidence(host, RACY).is_some())
+        })?;
     }
+    Ok(())
+}
+
+#[test]
+fn abstainers_go_on_confirming_while_the_log_is_held_up() -> Verdict {
+    let (mut world, _) = confirmed_and_abandoned(31, 0)?;
+    world.detect(detector(&world), 2);
+    world.expect("enforced", ms(1000), |world| world.all_enforce(2))
 }

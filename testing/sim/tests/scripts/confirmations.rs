@@ -195,9 +195,19 @@ fn a_detection_or_a_confirmation_that_races_an_upgrade_is_carried_to_the_new_bui
         let mut world = fleet(Plan::new(7, seed))?;
         stage_a_build(&mut world)?;
         let detector = detector(&world);
+        // In the last runs the activation is slow to be decided, or a confirmation would seldom overtake it.
+        let loses_precommits = seed >= 80;
+        world.set_network_conditions(NetworkConditions {
+            loses_precommits,
+            ..NetworkConditions::default()
+        });
         world.command(activation(&world));
-        world.run_for(ms(2 * seed))?;
+        world.run_for(ms(2 * (seed % 80)))?;
         world.detect(detector, 1);
+        if loses_precommits {
+            world.expect("confirmed", ms(1000), |world| world.confirmed_at(1).is_some())?;
+            world.set_network_conditions(NetworkConditions::default());
+        }
         world.run_until(ms(1000), |world| is_upgraded(world) || world.is_certified(1))?;
         if !is_upgraded(&world) {
             // The signature came first, so the activation is refused and the operator starts again.
@@ -215,7 +225,7 @@ fn a_detection_or_a_confirmation_that_races_an_upgrade_is_carried_to_the_new_bui
         assert!(world.owes_nothing() && (world.all_enforce(1) || !was_confirmed), "seed {seed}");
         Ok(usize::from(was_confirmed))
     };
-    let confirmed: Result<usize, Broken> = (0..80).into_par_iter().map(run).sum();
+    let confirmed: Result<usize, Broken> = (0..120).into_par_iter().map(run).sum();
     assert!(confirmed? >= 5, "too few runs had an upgrade between confirming and ordering");
     Ok(())
 }

@@ -121,7 +121,7 @@ fn certified_twice(seed: u64) -> Result<World, Broken> {
     world.expect("it is confirmed again", PATIENCE, |world| {
         matches!(world.chain().signature_state(sandbox::signature(1)), SignatureState::Ordered(_))
     })?;
-    assert!(!candidate.backs_the_log(world.chain()));
+    assert!(!candidate.is_sealed(world.chain()));
     world.run_for(ms(10_000))?;
     Ok(world)
 }
@@ -132,7 +132,8 @@ fn assert_only_the_new_candidate_is_kept(world: &World) {
         assert!(world.evidence(host, 1).unwrap().backs_the_log(world.chain()), "h{host}");
     }
     let evidence_replicas = world.chain().evidence_replicas(sandbox::signature(1));
-    assert!(world.members().iter().chain(&evidence_replicas).all(|host| holders.contains(host)));
+    let has_new = |&host| world.evidence(host, 1).is_some_and(|it| it.is_sealed(world.chain()));
+    assert!(world.members().iter().chain(&evidence_replicas).all(has_new));
 }
 
 #[test]

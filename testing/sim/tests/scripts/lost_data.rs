@@ -60,6 +60,7 @@ fn a_member_that_has_forgotten_a_precommit_says_so_and_sits_out_that_height() ->
         // Only b gets bug 2. Its prevote reaches a and c.
         connect_only(world, &[(&ordinary, &[b]), (&[b], &ordinary), (&[b], &[a, c])]);
         world.detect(ordinary[0], 2);
+        world.lend_voucher(b, 2);
         world.run_for(ms(2000))?;
         world.crash(ordinary[0]);
         assert!(restart_among(world, b, &[a, c], loses_disks)?, "that prevote was not binding");
@@ -67,6 +68,7 @@ fn a_member_that_has_forgotten_a_precommit_says_so_and_sits_out_that_height() ->
         // a and c get the bug, and precommit it.
         connect_only(world, &[(&ordinary, &[a, c]), (&[a, c], &ordinary), (&[a, c], &[a, c])]);
         world.detect(ordinary[1], 2);
+        [a, c].into_iter().for_each(|member| world.lend_voucher(member, 2));
         world.run_for(ms(2000))?;
         ordinary.iter().for_each(|&host| world.lose_disk(host, Loss::Empty, false));
         ordinary.iter().try_for_each(|&host| world.start(host))?;

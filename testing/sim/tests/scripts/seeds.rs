@@ -63,7 +63,7 @@ fn no_seed_breaks_a_promise_under_hardships() {
 }
 
 #[test]
-fn no_seed_breaks_a_promise_where_signatures_need_vouchers() {
+fn no_seed_breaks_a_promise_where_replays_differ() {
     for range in (0..FIRST_NATIVE_SEED).step_by(FIRST_CROWDED_SEED as usize) {
         let first = FIRST_NATIVE_SEED + range;
         let totals = sweep(4, first..first + 20);

@@ -221,13 +221,14 @@ fn add_block(
                 timeline: lock_mutex(&agent.stage_times).of(signature, index),
             }
         });
+        let (epoch, signers) = logged.signers_of(entry);
         entries.push(EntryView {
             index,
             hash: hash.to_string(),
             kind: entry.kind(),
-            signers: logged.signers.clone(),
+            signers,
             certificate: logged.height,
-            epoch: logged.epoch,
+            epoch,
             round: logged.block.round,
             enforced_at_us: logged.enforced_at_us(index),
             logged_at_us: logged.logged_at_us,

@@ -8,24 +8,24 @@
 //! for a batch only once it has been handed that batch as a proposal. This file feeds it the other members' votes, and takes each of
 //! its own through three steps in order: write it to the disk, seal it after the sync, and send it.
 
-mod cumulative;
+mod decision;
 mod precommit;
 mod propose;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{
-    Batch, Block, BuildId, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Time,
+    Batch, BuildId, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Signature, Time,
 };
 
-use self::cumulative::CumulativeSeals;
+use self::decision::Decision;
 use crate::batches::Batches;
 use crate::choice::NamedEntries;
 use crate::config::{CONTESTED_SENDS_WITHOUT_POLKA, SENDS_WITHOUT_POLKA};
 use crate::leaders::leader;
 use crate::message::{Ballot, Equivocation, Message, Polka, Vote};
 use crate::output::Output;
-use crate::own_votes::OwnVotes;
+use crate::own_votes::{OwnVotes, Replays};
 use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
 use crate::pool::Pool;
@@ -46,10 +46,8 @@ pub(crate) struct Agreement {
     batches: Batches,
     /// The heads of the batches handed to the driver in this round.
     proposed: Vec<Digest>,
-    /// Rounds with a new precommit, which may have completed a certificate.
-    to_tally: BTreeSet<Round>,
     own_votes: OwnVotes,
-    cumulative_seals: CumulativeSeals,
+    decision: Decision,
     /// Whether this member has replayed every signature in the log, and has written each candidate down.
     pub has_all_evidence: bool,
     /// Whether this height has seen a nil vote, a second batch or another member's polka.
@@ -85,9 +83,8 @@ impl Agreement {
             fetched_for: None,
             batches: Batches::default(),
             proposed: Vec::new(),
-            to_tally: BTreeSet::new(),
             own_votes: OwnVotes::default(),
-            cumulative_seals: CumulativeSeals::default(),
+            decision: Decision::default(),
             has_all_evidence: false,
             contested: false,
             wake: None,
@@ -109,6 +106,7 @@ impl Agreement {
         cx: Context,
         votes: Vec<UnsealedVote>,
         lock: Option<Polka>,
+        pool: &Pool,
         out: &mut Vec<Output>,
     ) {
         if let Some(polka) = &lock {
@@ -130,7 +128,8 @@ impl Agreement {
 
         for vote in votes {
             self.activations.extend(vote.batch.as_ref().and_then(Batch::activation));
-            self.own_votes.unsynced.push_back((vote, false));
+            let replays = Replays::of(&vote, pool, false);
+            self.own_votes.unsynced.push_back((vote, replays));
             out.push(Output::Sync);
         }
     }
@@ -171,27 +170,34 @@ impl Agreement {
         for vote in &ballot.votes {
             self.pacemaker.on_vote(cx.now, seat, (vote.round, vote.phase));
         }
-        for &Vote { round, phase, batch, seal, cumulative } in &ballot.votes {
+        for vote @ &Vote { round, phase, batch, seal, .. } in &ballot.votes {
+            let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             let earlier = self.rules.vote_of(seat, round, phase);
+            // A correct member's seal is the same whenever it repeats a vote, except that a restart can change
+            // what it has replayed, and so its seal on a precommit.
+            let is_repeat = |(head, known): (Option<Digest>, Seal)| {
+                let is_same = |head| self.batches.get(head).is_none_or(|it| Some(it) == batch);
+                known == seal || (phase == Phase::Precommit && head.is_some_and(is_same))
+            };
             // Votes beyond the next round are not stored, which bounds memory. The `Member` keeps the ballot
             // and offers it again in each new round.
             if round > self.round().next()
-                || earlier.is_some_and(|(_, known)| known == seal || peers.lies(seat))
+                || earlier.is_some_and(|earlier| is_repeat(earlier) || peers.lies(seat))
             {
                 continue;
             }
             // A head is costly during a handover, so each one must yield a new vote or expose its sender.
-            // A correct member's seal is the same whenever it repeats a vote.
-            let batch = batch.map(|at| &ballot.batches[usize::from(at)]);
             let cast = CastVote { round, phase, head: batch.map(|it| self.batches.head(cx, it)) };
             let key = cx.chain.committee().key_of(seat);
+            let statement =
+                cx.chain.vote(round, phase, cast.head).except(cx.chain, &vote.unreplayed);
             if earlier.is_some_and(|(head, _)| head == cast.head)
-                || !cx.chain.verify_seal(key, &cx.chain.vote(round, phase, cast.head), seal)
+                || !cx.chain.verify_seal(key, &statement, seal)
             {
                 return self.forgers.push(seat);
             }
             if earlier.is_some() {
-                return self.check_equivocation(cx, seat, cast, seal);
+                return self.check_equivocation(cx, seat, cast, (seal, &vote.unreplayed));
             }
             if let Some(batch) = batch.filter(|_| !peers.lies(seat)) {
                 pool.want(cx, seat, batch);
@@ -201,7 +207,7 @@ impl Agreement {
                     self.named.add(round, batch, |entry| pool.has_or_wants(entry));
                 }
             }
-            self.count(cx, seat, cast, batch, (seal, cumulative));
+            self.count(cx, seat, cast, batch, vote);
         }
     }
 
@@ -212,20 +218,19 @@ impl Agreement {
         seat: Seat,
         cast: CastVote,
         batch: Option<&Batch>,
-        (seal, cumulative): (Seal, Option<Seal>),
+        vote: &Vote,
     ) {
-        if let (Phase::Precommit, Some(head), Some(seal)) = (cast.phase, cast.head, cumulative) {
-            self.cumulative_seals.add(cast.round, head, seat, seal);
+        if cast.phase == Phase::Precommit {
+            self.decision.add(seat, cast.head, vote.clone());
         }
         if let Some(batch) = batch {
             self.batches.remember(cx, cast.round, batch);
             if (cast.round, cast.phase) == (Round(0), Phase::Prevote) {
                 self.precedence.on_first_prevote(cx.chain, seat, batch);
             }
-            self.to_tally.extend((cast.phase == Phase::Precommit).then_some(cast.round));
         }
         self.contested |= batch.is_none() || self.batches.len() > 1;
-        self.rules.add_vote(seat, cast, seal);
+        self.rules.add_vote(seat, cast, vote.seal);
     }
 
     /// Records a proof of equivocation if the seat has already cast a different vote in this step.
@@ -234,12 +239,14 @@ impl Agreement {
         cx: Context,
         seat: Seat,
         CastVote { round, phase, head }: CastVote,
-        seal: Seal,
+        (seal, unreplayed): (Seal, &[Signature]),
     ) {
         if let Some(earlier) = self.rules.vote_of(seat, round, phase).filter(|vote| vote.0 != head)
         {
             let (height, votes) = (cx.chain.height().next(), [earlier, (head, seal)]);
-            self.equivocations.push(Equivocation { seat, height, round, phase, votes });
+            let first = (phase == Phase::Precommit).then(|| self.decision.unreplayed(round, seat));
+            let unreplayed = [first.unwrap_or_default(), unreplayed.to_vec()];
+            self.equivocations.push(Equivocation { seat, height, round, phase, votes, unreplayed });
         }
     }
 
@@ -256,7 +263,12 @@ impl Agreement {
         }
         pool.want(cx, seat, &polka.batch);
         for (signer, seal) in polka.prevotes.iter() {
-            self.check_equivocation(cx, signer, CastVote { round, phase, head: Some(head) }, seal);
+            self.check_equivocation(
+                cx,
+                signer,
+                CastVote { round, phase, head: Some(head) },
+                (seal, &[]),
+            );
             self.pacemaker.observe(signer, (round, phase));
             pool.want(cx, signer, &polka.batch);
         }
@@ -289,26 +301,30 @@ impl Agreement {
 
     /// Seals and sends the oldest unsealed vote, which is on the disk. No vote is sealed anywhere else.
     fn seal_oldest(&mut self, cx: Context, key: &SecretKey, out: &mut Vec<Output>) {
-        let Some((unsealed_vote, is_cumulative)) = self.own_votes.unsynced.pop_front() else {
+        let Some((unsealed_vote, Replays { unreplayed, is_cumulative })) =
+            self.own_votes.unsynced.pop_front()
+        else {
             return;
         };
         let (round, phase) = (unsealed_vote.round, unsealed_vote.phase);
         let head = unsealed_vote.batch.as_ref().map(|batch| self.batches.head(cx, batch));
-        let seal = key.seal(cx.chain.fleet().id(), &cx.chain.vote(round, phase, head));
+        let statement = cx.chain.vote(round, phase, head).except(cx.chain, &unreplayed);
+        let seal = key.seal(cx.chain.fleet().id(), &statement);
         let cumulative = head.filter(|_| is_cumulative).map(|head| {
             key.seal(cx.chain.fleet().id(), &cx.chain.cumulative_precommit(round, head))
         });
         self.pacemaker.observe(self.me, (round, phase));
         unsealed_vote.batch.iter().for_each(|batch| self.named.add(round, batch, |_| true));
+        let vote = Vote { round, phase, batch: None, seal, cumulative, unreplayed };
         self.count(
             cx,
             self.me,
             CastVote { round, phase, head },
             unsealed_vote.batch.as_ref(),
-            (seal, cumulative),
+            &vote,
         );
         out.extend(unsealed_vote.batch.clone().map(|batch| Output::Voted(phase, batch)));
-        self.own_votes.on_sealed(unsealed_vote, seal, cumulative);
+        self.own_votes.on_sealed(vote, unsealed_vote.batch);
         self.broadcast(cx, head.is_some() && self.contested, out);
     }
 
@@ -345,10 +361,7 @@ impl Agreement {
         }
         // The driver's pending votes are written first, because a new round may drop their batches.
         self.write_votes(cx, pool, out);
-        if let Some((block, head)) = self.certificate(cx) {
-            self.cumulative_seals.on_certified(cx.now, block, head);
-        }
-        if let Some(block) = self.cumulative_seals.decide(cx, &self.rules, peers) {
+        if let Some(block) = self.decision.block(cx, &self.batches, pool, peers) {
             self.decided = true;
             self.own_votes.stop_resending();
             out.push(Output::Certified(block));
@@ -372,7 +385,7 @@ impl Agreement {
         if self.began.is_none() && (self.has_voted() || self.pacemaker.has_begun(cx)) {
             self.began = Some(cx.now);
         }
-        if self.cumulative_seals.next_tick().is_none() && self.round_is_over(cx, peers) {
+        if self.decision.next_tick().is_none() && self.round_is_over(cx, peers) {
             self.rules.advance_to(self.round().next());
             return true;
         }
@@ -382,18 +395,6 @@ impl Agreement {
             self.broadcast(cx, self.own_votes.times_sent() > limit, out);
         }
         false
-    }
-
-    /// The block and its head, if some round now has 2f+1 precommits for one batch.
-    fn certificate(&mut self, cx: Context) -> Option<(Block, Digest)> {
-        std::mem::take(&mut self.to_tally).into_iter().rev().find_map(|round| {
-            let head = self.most_voted(round, Phase::Precommit)?.1;
-            let votes =
-                self.rules.votes(round, Phase::Precommit).filter(|vote| vote.1 == Some(head));
-            let certificate =
-                cx.chain.committee().gather(votes.map(|(seat, _, seal)| (seat, seal)))?;
-            Some((Block::new(self.batches.get(head)?.clone(), round, certificate), head))
-        })
     }
 
     /// The number of votes for the most popular batch in a step, and that batch's head.
@@ -416,14 +417,8 @@ impl Agreement {
                 .map(|head| self.batches.get(head).expect("it was proposed in this round").clone());
             batch.iter().for_each(|batch| pool.save_proofs(cx.chain.height().next(), batch, out));
             self.activations.extend(batch.as_ref().and_then(Batch::activation));
-            // This is decided before the sync, so the sync makes every candidate durable that the seal attests to.
-            let is_cumulative = self.has_all_evidence
-                && phase == Phase::Precommit
-                && batch.as_ref().is_some_and(|it| {
-                    it.has_only_signatures()
-                        && it.signatures().all(|it| pool.candidate(it).is_some())
-                });
             let unsealed_vote = UnsealedVote { round, phase, batch };
+            let replays = Replays::of(&unsealed_vote, pool, self.has_all_evidence);
             let wal_record = match (phase, head) {
                 (Phase::Precommit, Some(head)) => WalRecord::Lock(
                     self.polka(cx, round, head).expect("the driver precommits only on a polka"),
@@ -431,12 +426,12 @@ impl Agreement {
                 _ => WalRecord::Vote(unsealed_vote.clone()),
             };
             out.extend([Output::Save(cx.chain.height().next(), wal_record), Output::Sync]);
-            self.own_votes.unsynced.push_back((unsealed_vote, is_cumulative));
+            self.own_votes.unsynced.push_back((unsealed_vote, replays));
         }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        let others = [self.own_votes.next_tick(), self.cumulative_seals.next_tick()];
+        let others = [self.own_votes.next_tick(), self.decision.next_tick()];
         others.into_iter().flatten().chain(self.wake).min()
     }
 }

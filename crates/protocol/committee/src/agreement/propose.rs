@@ -122,8 +122,7 @@ impl Agreement {
             }
             None if round == Round(0) => choice::own(cx, pool),
             None if leader == Some(self.me) => {
-                let is_late = self.pacemaker.is_late_round();
-                choice::lead(cx, pool, self.prevoted(Round(round.0 - 1)), entered, is_late)
+                choice::lead(cx, pool, self.prevoted(Round(round.0 - 1)), entered)
             }
             None if round == Round(2)
                 && let Some(choice) = choice::common(

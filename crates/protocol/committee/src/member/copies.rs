@@ -1,12 +1,6 @@
-//! Holds a signature back from confirmation until enough other hosts have copies of its candidate.
+//! Holds a signature back from confirmation, or a precommit from the other members, as [`crate::crossing`] demands.
 //!
-//! Most signatures may be sealed as soon as their candidates are synced. There are two exceptions:
-//!
-//! - A large candidate waits until 2f+1 members have it. A member seals no list that lacks a signature
-//!   which it may have sealed before, so every other signature would wait while the rest fetched it.
-//! - While a handover or an activation is being decided, the rules of [`crate::crossing`] apply.
-//!
-//! Members and nominees tell each other what they have with [`Message::Holds`].
+//! Members and nominees tell each other which vouchers they have with [`Message::Holds`].
 
 use std::collections::BTreeSet;
 
@@ -14,17 +8,11 @@ use cordon_ledger::{BugId, BuildId, Context, HostId, Signature};
 
 use super::Member;
 use crate::config::{HOLDS_SIGNATURES_MAX, list_resend_wait};
+use crate::crossing;
 use crate::message::{Holds, Message};
 use crate::output::Output;
 
 impl Member {
-    /// The host has taken over this signature from an earlier run, term or pool, and submits it until
-    /// the log has it. Some host may be enforcing it.
-    pub fn inherit(&mut self, signature: Signature) {
-        self.pool.inherited.insert(signature);
-        self.should_review = true;
-    }
-
     /// Answers [`Output::ReplayOnStaged`]: `input` trips `bugs` on `build`.
     pub fn on_replayed_on(&mut self, cx: Context, build: BuildId, input: &[u8], bugs: &[BugId]) {
         for signature in self.confirmer.withheld().iter().copied() {
@@ -50,21 +38,16 @@ impl Member {
         self.should_review = true;
     }
 
-    /// These candidates have just been synced. Tells those who may be waiting to hear of them.
-    pub(super) fn announce(
-        &mut self,
-        cx: Context,
-        mut synced: Vec<Signature>,
-        out: &mut Vec<Output>,
-    ) {
-        synced.iter().for_each(|&signature| self.pool.add_holder(cx, signature, cx.me));
+    /// These signatures have just been synced. Tells those who may be waiting to hear of them.
+    pub(super) fn announce(&mut self, cx: Context, synced: &[Signature], out: &mut Vec<Output>) {
+        synced.iter().for_each(|&signature| self.pool.holders.add(signature, cx.me));
         self.should_review = true;
-        let nominees = cx.chain.nominees().iter().map(|nominee| nominee.host);
-        let mut to = BTreeSet::from_iter(nominees);
-        synced.retain(|&signature| !to.is_empty() || self.pool.is_large(signature));
-        to.extend(cx.chain.committee().hosts());
-        to.remove(&cx.me);
-        out.extend(Holds::announce(cx, Vec::from_iter(to), &synced));
+        if !cx.chain.nominees().is_empty() {
+            let nominees = cx.chain.nominees().iter().map(|nominee| nominee.host);
+            let mut to = BTreeSet::from_iter(nominees.chain(cx.chain.committee().hosts()));
+            to.remove(&cx.me);
+            out.extend(Holds::announce(cx, Vec::from_iter(to), synced));
+        }
     }
 
     /// Lets the confirmer have the signatures that need wait no longer, seals the votes that are
@@ -73,11 +56,14 @@ impl Member {
         if self.crossing.follow(cx, &self.agreement) {
             (self.should_review, self.ask_holders_at) = (true, None);
         }
+        self.should_review |= !self.pool.stop_awaiting(cx.now).is_empty();
         if std::mem::take(&mut self.should_review) {
             self.release(cx);
             let is_all_copied = self.uncopied().next().is_none();
             self.may_hand_over = is_all_copied;
-            if self.may_hand_over && self.confirmer.withheld().is_empty() {
+            if self.crossing.handover().is_none()
+                || (self.may_hand_over && self.confirmer.withheld().is_empty())
+            {
                 self.ask_holders_at = None;
             } else {
                 self.ask_holders_at.get_or_insert(cx.now);
@@ -97,8 +83,8 @@ impl Member {
         let withheld = Vec::from_iter(self.confirmer.withheld().iter().rev().copied());
         for signature in withheld {
             let counterparts = crossing.counterparts.get(&signature).map_or(&[][..], Vec::as_slice);
-            if pool.candidate(signature).is_some()
-                && pool.is_spread(signature)
+            if !pool.awaits_candidate(signature)
+                && !crossing::may_lapse(cx, pool, signature)
                 && !crossing.needs_copies(pool, signature)
                 && !crossing.needs_replay(cx, signature)
             {
@@ -109,7 +95,7 @@ impl Member {
 
     /// The signatures that this member may have sealed, and that its handover could still lose.
     fn uncopied(&self) -> impl Iterator<Item = Signature> {
-        let sealed = self.confirmer.durable().iter().chain(&self.pool.inherited).copied();
+        let sealed = self.confirmer.may_have_sealed();
         let sealed = self.crossing.handover().map(|_| sealed).into_iter().flatten();
         sealed.filter(|&signature| self.crossing.needs_copies(&self.pool, signature))
     }
@@ -125,12 +111,12 @@ impl Member {
         }
     }
 
-    /// Asks the hosts that are not known to have the candidates which something waits for.
+    /// Asks the hosts that are not known to have the vouchers which something waits for.
     fn ask_holders(&mut self, cx: Context, out: &mut Vec<Output>) {
         let round_trip = cx.chain.fleet().genesis().round_trip;
         self.ask_holders_at = Some(cx.now + list_resend_wait(round_trip, 0));
         let (crossing, pool) = (&self.crossing, &self.pool);
-        let is_awaited = |&it: &Signature| !pool.is_spread(it) || crossing.needs_copies(pool, it);
+        let is_awaited = |&it: &Signature| crossing.needs_copies(pool, it);
         let withheld = self.confirmer.withheld().iter().copied().filter(is_awaited);
         let awaited = self.uncopied().chain(withheld).filter(|&it| self.has_synced(it));
         let signatures = Vec::from_iter(awaited.take(HOLDS_SIGNATURES_MAX));

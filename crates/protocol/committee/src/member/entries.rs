@@ -1,36 +1,13 @@
-//! How entries get into a member's pool, with the check that each kind must pass, and how candidates leave it.
+//! How entries get into a member's pool, with the check that each kind must pass. Signatures enter through `vouchers`.
 
-use cordon_ledger::{
-    Candidate, Command, Context, Digest, Entry, HostId, Installed, ReplayedCandidate, Statement,
-};
+use cordon_ledger::{Command, Context, Digest, Entry, HostId, Statement};
 
 use super::Member;
 use crate::config::AWAITING_MODULE_MAX;
 use crate::message::Proof;
 use crate::output::Output;
-use crate::wal::WalRecord;
 
 impl Member {
-    /// Takes a candidate that this host has just checked and replayed.
-    pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
-        let signature = replayed.candidate().signature;
-        let is_usable = replayed.is_still_backed(cx.chain) && cx.chain.is_open(signature);
-        if self.unrepeatable.has(cx, signature) && !self.pool.has_candidate(signature) {
-            // Without a voucher it is not resubmitted, since the host would then be committed to it.
-            if is_usable {
-                self.stage(cx, replayed, out);
-            }
-        } else if !is_usable {
-            out.push(Output::Resubmit(replayed.into_candidate()));
-        } else if self.pool.admit(cx, replayed) {
-            self.confirmer.on_pooled(signature);
-            // The candidate has come back with fresh reports, and its signature is already in every list.
-            if self.confirmer.durable().contains(&signature) {
-                self.pool.set_spread(signature);
-            }
-        }
-    }
-
     /// Takes an operator's command, a nominee's acceptance, a request to join, or a checkpoint that is due.
     pub fn submit(&mut self, cx: Context, from: HostId, entry: Entry, out: &mut Vec<Output>) {
         if self.pool.has_room_for(&entry) {
@@ -47,8 +24,7 @@ impl Member {
         self.awaiting_module.retain(|waiting| waiting.0 != digest);
     }
 
-    /// Adds `entry` to the pool if `proof` is valid. A signature must first be replayed by the host, and
-    /// comes back through [`Member::admit`].
+    /// Adds `entry` to the pool if `proof` is valid.
     pub(super) fn check(
         &mut self,
         cx: Context,
@@ -61,17 +37,11 @@ impl Member {
             return;
         }
         let is_valid = match (&entry, &proof) {
-            (_, Proof::Candidate(candidate)) if proof.is_for_signature(&entry) => {
-                if self.vouching.candidate(candidate.signature).is_none() {
-                    out.push(Output::Replay { from, candidate: candidate.clone() });
+            (&Entry::Signature(signature), Proof::Vouched(voucher, _)) => {
+                match voucher.clone().verify(cx.chain) {
+                    Ok(it) if it.signature() == signature => return self.take_voucher(cx, it),
+                    _ => false,
                 }
-                return;
-            }
-            (_, Proof::Vouched(voucher, candidate)) if proof.is_for_signature(&entry) => {
-                if let Ok(verified) = voucher.clone().verify(cx.chain) {
-                    return self.take_vouched(cx, from, verified, candidate.as_ref(), out);
-                }
-                false
             }
             (_, Proof::ReconfigurationVote(quorum)) => {
                 entry.reconfiguration_vote_epoch().is_some_and(|epoch| {
@@ -105,27 +75,5 @@ impl Member {
         } else if let Some(seat) = cx.chain.committee().seat_of(from) {
             self.pool.fetcher.drop_source(&entry, seat);
         }
-    }
-
-    /// Removes and returns the candidates that this member can no longer propose after the block.
-    pub fn give_up_candidates(
-        &mut self,
-        cx: Context,
-        installed: &Installed,
-        out: &mut Vec<Output>,
-    ) -> Vec<Candidate> {
-        for candidate in self.vouching.on_installed(cx, installed) {
-            let entry = Entry::Signature(candidate.signature);
-            out.push(Output::Save(
-                installed.height,
-                WalRecord::Proof(entry, Proof::Candidate(candidate)),
-            ));
-        }
-        self.pool.give_up(cx, installed, out)
-    }
-
-    /// The host has skipped to a checkpoint. Returns every candidate that this member held.
-    pub fn into_candidates(mut self) -> Vec<Candidate> {
-        self.pool.take_candidates(|_| true)
     }
 }

@@ -6,18 +6,15 @@
 use cordon_ledger::{Committee, Context, Entry, HostId, Seal, Seat};
 
 use super::Member;
-use crate::config::{DISK_STUCK_AFTER, HEARTBEAT_EVERY, reconfiguration_votes_max};
+use crate::config::{DISK_STUCK_AFTER, HEARTBEAT_EVERY, STAGED_FOR, reconfiguration_votes_max};
 use crate::message::{Equivocation, Message, Proof};
 use crate::output::Output;
 
 impl Member {
     pub(super) fn send_heartbeat(&mut self, cx: Context, out: &mut Vec<Output>) {
         self.heartbeat_at = cx.now + HEARTBEAT_EVERY;
-        self.pool.stop_awaiting_candidates(cx.now);
-        let seals = self.vouching.on_heartbeat(cx.now);
-        out.extend(
-            (!seals.is_empty()).then(|| Output::to_others(cx, Message::replayed(cx, seals))),
-        );
+        self.vouching.expire(cx.now, self.sees_quorum(cx));
+        self.pool.candidates.forget(|_, since| since + STAGED_FOR <= cx.now);
         if self.syncs.front().is_some_and(|&(asked, _)| cx.now > asked + DISK_STUCK_AFTER) {
             return;
         }

@@ -1,11 +1,8 @@
 //! Resumes a height from the write-ahead log, so that a restarted member keeps its votes and its lock.
 
-use cordon_ledger::{
-    BackedCandidate, Candidate, Command, Context, Entry, HostId, Phase, Signature,
-};
+use cordon_ledger::{Command, Context, Entry, HostId, Phase, Signature};
 
 use super::Member;
-use crate::message::Proof;
 use crate::output::Output;
 use crate::wal::{UnsealedVote, WalRecord};
 
@@ -33,13 +30,7 @@ impl Member {
             // The member checked each proof before writing it. Proofs therefore skip the queue of replays
             // and every limit, which might otherwise keep it from finishing a height that it has voted on.
             match wal_record {
-                WalRecord::Proof(_, Proof::Candidate(candidate)) => {
-                    self.restore_candidate(cx, candidate, out)
-                }
-                WalRecord::Proof(_, Proof::Vouched(voucher, candidate)) => {
-                    self.restore_voucher(cx, voucher, out);
-                    candidate.into_iter().for_each(|it| self.restore_candidate(cx, it, out))
-                }
+                WalRecord::Proof(Entry::Signature(_), proof) => self.inherit(cx, proof),
                 WalRecord::Proof(entry, proof) => {
                     if let Entry::Command(signed) = &entry
                         && let Command::Enrol(module) = &signed.command
@@ -57,11 +48,11 @@ impl Member {
             }
         }
         self.tracking_vote_syncs(cx, out, |member, out| {
-            member.agreement.restore(cx, votes, lock, out)
+            member.agreement.restore(cx, votes, lock, &member.pool, out)
         });
     }
 
-    /// Fetches the candidates that this member lacks, of those that the member `from` says it has.
+    /// Fetches the signatures that this member lacks, of those that the member `from` says it has.
     pub fn fetch(&mut self, cx: Context, from: HostId, signatures: &[Signature]) {
         if let Some(seat) = cx.chain.committee().seat_of(from) {
             self.pool.want_signatures(cx, seat, signatures);
@@ -72,22 +63,5 @@ impl Member {
     /// It seals no list until then, because that seal would stay valid after its recovery.
     pub fn set_has_recalled(&mut self, has_recalled: bool) {
         self.confirmer.has_recalled = has_recalled;
-    }
-
-    /// Puts a candidate from this member's own disk back in the pool, without a replay. The member may
-    /// have confirmed its signature, so the candidate is resubmitted if its reports no longer count.
-    pub fn restore_candidate(&mut self, cx: Context, candidate: Candidate, out: &mut Vec<Output>) {
-        let signature = candidate.signature;
-        if self.pool.candidate(signature).is_none() {
-            match BackedCandidate::verify(candidate.clone(), cx.chain) {
-                Ok(backed) => self.admit(cx, backed.replayed_before_restart(), out),
-                Err(_) => out.push(Output::Resubmit(candidate)),
-            }
-        }
-        if cx.chain.is_open(signature) {
-            self.inherit(signature);
-            self.confirmer.on_restored(signature);
-            self.pool.set_spread(signature);
-        }
     }
 }

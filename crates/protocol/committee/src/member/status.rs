@@ -5,21 +5,24 @@ use cordon_ledger::{Candidate, Context, Round, Signature};
 use super::Member;
 
 impl Member {
-    /// Whether the pool has room for a candidate with an input of this size. It always has for an
-    /// inherited signature, for which a handover may be waiting.
+    /// Whether the pool has room for a candidate with an input of this size, or has its signature already.
     pub fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool {
-        (self.pool.has_room_for_a_candidate(input_bytes) && self.vouching.has_room(input_bytes))
-            || self.pool.inherited.contains(&signature)
+        self.pool.has_room_for_a_candidate(input_bytes) || self.pool.has_signature(signature)
     }
 
     /// Whether this member has replayed a candidate for the signature, and has it pooled or staged.
     pub fn has_pooled(&self, signature: Signature) -> bool {
-        self.pool.candidate(signature).or(self.vouching.candidate(signature)).is_some()
+        self.pool.has_replayed(signature) || self.vouching.replayed(signature).is_some()
     }
 
-    /// Whether the pool has a candidate for the signature, and that candidate is synced to the disk.
+    /// Whether the pool has the signature, and its voucher is synced to the disk.
     pub fn has_synced(&self, signature: Signature) -> bool {
         self.confirmer.has_synced(signature)
+    }
+
+    /// The total size of the inputs that this member has in its memory.
+    pub fn input_bytes(&self) -> usize {
+        self.pool.input_bytes() + self.vouching.input_bytes()
     }
 
     /// Whether every list that this member begins from now on will have the signature.
@@ -39,6 +42,11 @@ impl Member {
     /// How many entries in the pool are waiting for a block.
     pub fn pending(&self) -> usize {
         self.pool.len() - self.pool.expired()
+    }
+
+    /// How many candidates are waiting for a voucher.
+    pub fn staged(&self) -> usize {
+        self.vouching.waiting()
     }
 
     pub fn round(&self) -> Round {

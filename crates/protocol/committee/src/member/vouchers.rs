@@ -1,28 +1,29 @@
-//! How a member makes, takes and restores vouchers. [`crate::vouching`] says why they are needed.
+//! How a signature gets into a member's pool, which is always on a voucher. [`crate::vouching`] says why.
 
 use cordon_ledger::{
-    Candidate, Context, Entry, Height, HostId, ReplayedCandidate, Seal, Seat, Signature,
-    VerifiedVoucher, Voucher,
+    Context, Entry, Height, HostId, ReplayedCandidate, Seal, Seat, Signature, VerifiedVoucher,
 };
 
 use super::Member;
-use crate::config::REPLAYED_SEALS_MAX;
-use crate::message::Message;
+use crate::config::{PROOFS_PER_ASK_MAX, REPLAYED_SEALS_MAX};
+use crate::message::{Message, Proof};
 use crate::output::Output;
 
 impl Member {
-    /// Stages a candidate that may not enter the pool without a voucher, and tells the other members.
-    pub(super) fn stage(
-        &mut self,
-        cx: Context,
-        replayed: ReplayedCandidate,
-        out: &mut Vec<Output>,
-    ) {
+    /// Takes a candidate that this host has just checked and replayed.
+    pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
         let signature = replayed.candidate().signature;
-        if let Some(seal) = self.vouching.stage(cx, &self.key, replayed) {
-            self.pool.fetcher.on_checked(&Entry::Signature(signature));
-            out.push(Output::to_others(cx, Message::replayed(cx, vec![(signature, seal)])));
-            self.count_seals(cx, signature, out);
+        if !cx.chain.is_open(signature) {
+            return out.push(Output::Resubmit(vec![replayed.into_candidate()]));
+        }
+        if !replayed.is_still_backed(cx.chain) {
+            return;
+        }
+        self.pool.candidates.on_checked(&Entry::Signature(signature));
+        if !self.pool.has_signature(signature) {
+            self.vouching.stage(cx, replayed, out);
+        } else if self.pool.admit_candidate(cx, replayed, out) {
+            self.confirmer.on_pooled(signature);
         }
     }
 
@@ -31,75 +32,70 @@ impl Member {
         cx: Context,
         seat: Seat,
         seals: Vec<(Signature, Option<Height>, Seal)>,
-        out: &mut Vec<Output>,
     ) {
         for (signature, last_ordered, seal) in seals.into_iter().take(REPLAYED_SEALS_MAX) {
-            if cx.chain.is_open(signature)
-                && cx.chain.ordered_in(signature) == last_ordered
-                && !self.pool.has_candidate(signature)
-            {
-                self.vouching.add_seal(cx, seat, signature, seal);
-                self.count_seals(cx, signature, out);
-                // The proof that comes back has the voucher too, if there is one by then.
-                if self.vouching.lacks(signature) {
-                    self.pool.want_signatures(cx, seat, &[signature]);
+            if cx.chain.is_open(signature) && cx.chain.ordered_in(signature) == last_ordered {
+                if !self.vouching.has_staged(signature) {
+                    self.pool.want_candidate(cx, seat, signature);
+                }
+                if !self.pool.has_signature(signature) {
+                    self.vouching.add_seal(cx, seat, signature, seal);
+                    self.count_seals(cx, signature);
                 }
             }
         }
     }
 
-    /// Makes the voucher, if this member has staged the signature and has enough seals.
-    fn count_seals(&mut self, cx: Context, signature: Signature, out: &mut Vec<Output>) {
-        if self.vouching.candidate(signature).is_some()
+    /// Makes the voucher, if this member has enough seals.
+    pub(super) fn count_seals(&mut self, cx: Context, signature: Signature) {
+        if self.vouching.sealers(signature).count() >= cx.chain.committee().quorum()
             && let Some(voucher) = self.vouching.voucher(cx, signature)
         {
-            self.take_voucher(cx, voucher, out);
+            self.take_voucher(cx, voucher);
         }
     }
 
-    /// Takes another member's proof. This member can then vote for the signature, and can seal lists with it too
-    /// if its one replay of `candidate` shows the bug.
-    pub(super) fn take_vouched(
-        &mut self,
-        cx: Context,
-        from: HostId,
-        voucher: VerifiedVoucher,
-        candidate: Option<&Candidate>,
-        out: &mut Vec<Output>,
-    ) {
-        let signature = voucher.signature();
-        self.take_voucher(cx, voucher, out);
-        match candidate.filter(|it| it.check_reporters(cx.chain).is_ok()).cloned() {
-            _ if self.has_pooled(signature) => {}
-            Some(candidate) => out.push(Output::Replay { from, candidate }),
-            None => self.pool.await_candidate(cx, signature),
-        }
-    }
-
-    /// Puts the signature in the pool, so that this member can vote for it. It seals no list with that
-    /// signature unless it has replayed a candidate too.
-    fn take_voucher(&mut self, cx: Context, voucher: VerifiedVoucher, out: &mut Vec<Output>) {
+    /// Puts the signature in the pool, with its candidate if this member has staged one.
+    pub(super) fn take_voucher(&mut self, cx: Context, voucher: VerifiedVoucher) {
         let signature = voucher.signature();
         if self.pool.admit_voucher(cx, voucher) {
-            match self.vouching.take(signature) {
-                Some(replayed) => self.admit(cx, replayed, out),
-                None => self.confirmer.on_pooled(signature),
+            if let Some(replayed) = self.vouching.take(signature) {
+                self.pool.attach(replayed.into_candidate());
+            }
+            self.vouching.on_progress(cx);
+            self.confirmer.on_pooled(signature);
+        }
+    }
+
+    /// Takes a signature from this host's disk or its [`crate::Custody`], unless the log has moved past it.
+    /// The host replayed the candidate before it kept it, and only it has the key to its records.
+    pub(super) fn inherit(&mut self, cx: Context, proof: Proof) {
+        if let Proof::Vouched(voucher, candidate) = proof
+            && let Ok(voucher) = voucher.verify(cx.chain)
+        {
+            let signature = voucher.signature();
+            self.take_voucher(cx, voucher);
+            candidate.into_iter().for_each(|it| _ = self.pool.attach(it));
+            self.confirmer.on_restored(signature);
+        }
+    }
+
+    /// Asks for the vouchers and the candidates that are due.
+    pub(super) fn fetch_due(&mut self, cx: Context, out: &mut Vec<Output>) {
+        if self.pool.candidates.next_tick().is_some_and(|at| at <= cx.now) {
+            let is_staged = |signature| self.vouching.replayed(signature).is_some();
+            self.pool.candidates.forget(|entry, _| entry.signature().is_some_and(is_staged));
+        }
+        self.pool.ask(cx, out);
+    }
+
+    pub(super) fn serve_candidates(&self, to: HostId, wanted: &[Signature], out: &mut Vec<Output>) {
+        for &signature in wanted.iter().take(PROOFS_PER_ASK_MAX) {
+            let staged = || Some(self.vouching.replayed(signature)?.candidate());
+            if let Some(candidate) = self.pool.candidate(signature).or_else(staged) {
+                let proof = Proof::Candidate(candidate.clone());
+                out.push(Output::Answer(to, Message::Proof(Entry::Signature(signature), proof)));
             }
         }
-    }
-
-    /// Takes a voucher from this host's disk, its last term or its copies, unless the log has moved past it.
-    pub fn restore_voucher(&mut self, cx: Context, voucher: Voucher, out: &mut Vec<Output>) {
-        if let Ok(voucher) = voucher.verify(cx.chain) {
-            let signature = voucher.signature();
-            self.inherit(signature);
-            self.take_voucher(cx, voucher, out);
-            self.pool.await_candidate(cx, signature);
-        }
-    }
-
-    /// The vouchers of the signatures in the pool, which the host must keep for its next term.
-    pub fn vouchers(&self) -> impl Iterator<Item = &Voucher> {
-        self.pool.vouchers()
     }
 }

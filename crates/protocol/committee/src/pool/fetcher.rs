@@ -1,4 +1,4 @@
-//! Fetches the proofs of entries that other members have proposed and this member has not checked.
+//! Fetches the proofs, or the candidates, of entries that other members have proposed and this member has not checked.
 
 use std::collections::BTreeMap;
 
@@ -6,8 +6,7 @@ use cordon_ledger::{Batch, Context, Entry, Seat, Time};
 
 use super::lateness::Lateness;
 use crate::config::{
-    ASK_AFTER, LATENESS_FACTOR, PROOFS_PER_ASK_MAX, REPLAY_SLACK, SOURCE_DOUBLINGS,
-    proof_resend_wait,
+    ASK_AFTER, LATENESS_FACTOR, PROOFS_PER_ASK_MAX, SOURCE_DOUBLINGS, proof_resend_wait,
 };
 use crate::message::Message;
 use crate::output::Output;
@@ -65,12 +64,18 @@ pub(crate) struct Fetcher {
     /// When the next request for any entry is due.
     ask_at: Option<Time>,
     lateness: Lateness,
+    /// The time allowed for checking what is fetched, on top of the network's delay.
+    slack: Time,
 }
 
 impl Fetcher {
+    pub(super) fn new(slack: Time) -> Self {
+        Self { slack, ..Self::default() }
+    }
+
     /// Stops fetching everything, because the log has grown.
     pub(super) fn clear(&mut self) {
-        *self = Self { lateness: std::mem::take(&mut self.lateness), ..Self::default() };
+        *self = Self { lateness: std::mem::take(&mut self.lateness), ..Self::new(self.slack) };
     }
 
     pub fn wants(&self, entry: &Entry) -> bool {
@@ -117,6 +122,13 @@ impl Fetcher {
         true
     }
 
+    /// Stops fetching the entries that pass `test`, which is also told since when each has been wanted.
+    pub fn forget(&mut self, test: impl Fn(&Entry, Time) -> bool) {
+        for (_, wanted) in self.wanted.extract_if(.., |entry, wanted| test(entry, wanted.since)) {
+            self.wanted_by.entry(wanted.first).and_modify(|count| *count -= 1);
+        }
+    }
+
     /// The round's leader has proposed `batch`. Asks the leader first, and restarts the wait for the
     /// proofs, adding `grace`. Traitors could otherwise use up that wait beforehand, by proposing an
     /// entry early and never proving it.
@@ -156,7 +168,7 @@ impl Fetcher {
     }
 
     /// Until when the proof of any of `entries` is worth waiting for, if that time is still to come.
-    /// The wait is one round trip and a replay. It starts when the entry was first proposed, or at
+    /// The wait is one round trip and a check. It starts when the entry was first proposed, or at
     /// `latest_start` if that is earlier.
     pub fn awaited_until<'a>(
         &self,
@@ -169,12 +181,17 @@ impl Fetcher {
             .filter_map(|entry| self.wanted.get(entry))
             .map(|wanted| wanted.since.min(latest_start))
             .max()?;
-        Some(since + ASK_AFTER + cx.chain.fleet().genesis().round_trip + REPLAY_SLACK)
+        Some(since + ASK_AFTER + cx.chain.fleet().genesis().round_trip + self.slack)
             .filter(|&at| cx.now < at)
     }
 
     /// Sends the requests that are due, in one message for each source.
-    pub fn ask(&mut self, cx: Context, out: &mut Vec<Output>) {
+    pub(super) fn ask(
+        &mut self,
+        cx: Context,
+        request: fn(Vec<Entry>) -> Message,
+        out: &mut Vec<Output>,
+    ) {
         if self.ask_at.is_none_or(|at| cx.now < at) {
             return;
         }
@@ -217,7 +234,7 @@ impl Fetcher {
         for (seat, entries) in asks {
             self.lateness.on_asked(cx, seat, &entries);
             let to = vec![cx.chain.committee().host_of(seat)];
-            out.push(Output::Send(to, Message::WantProofs(entries)));
+            out.push(Output::Send(to, request(entries)));
         }
     }
 }

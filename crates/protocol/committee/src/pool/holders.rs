@@ -1,4 +1,4 @@
-//! Which members and nominees have said that they have each candidate on their disks.
+//! Which members and nominees have said that they have each voucher on their disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use cordon_ledger::{Committee, HostId, Signature};
 pub(crate) struct Holders(BTreeMap<Signature, BTreeSet<HostId>>);
 
 impl Holders {
-    pub(super) fn add(&mut self, signature: Signature, host: HostId) {
+    pub fn add(&mut self, signature: Signature, host: HostId) {
         self.0.entry(signature).or_default().insert(host);
     }
 
@@ -21,7 +21,7 @@ impl Holders {
         self.0.get(&signature).is_some_and(|hosts| hosts.contains(&host))
     }
 
-    /// Whether 2f+1 of `committee` hold the candidate, and so f+1 correct hosts do.
+    /// Whether 2f+1 of `committee` hold the voucher, and so f+1 correct hosts do.
     pub fn are_quorum(&self, signature: Signature, committee: &Committee) -> bool {
         self.0.get(&signature).is_some_and(|hosts| {
             committee.hosts().filter(|host| hosts.contains(host)).count() >= committee.quorum()

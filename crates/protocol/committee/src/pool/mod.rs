@@ -2,23 +2,25 @@
 //!
 //! The pool keeps each entry's proof, which any other member can fetch and check. Whatever one correct
 //! member proposes can therefore reach all of them, which is why a height can always be finished.
+//! A signature's proof is its voucher. The pool has its candidate too, if this member has replayed one and has room.
 
 mod fetcher;
 mod holders;
 mod lateness;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use cordon_ledger::{
-    BATCH_ENTRIES_MAX, Batch, Candidate, Command, Context, Entry, Height, HostId, Installed,
-    ReplayedCandidate, Seat, Signature, Time, VerifiedVoucher, Voucher,
+    BATCH_ENTRIES_MAX, Batch, Candidate, Context, Entry, Height, HostId, ReplayedCandidate, Seat,
+    Signature, Time, VerifiedVoucher, Voucher,
 };
 
 use crate::config::{
-    ACCEPTS_WAIT, CANDIDATE_AWAITED_FOR, JOIN_SHARE, Limits, ORDER_AFTER, SMALL_INPUT_BYTES_MAX,
+    ABSTAIN_AFTER, ACCEPTS_WAIT, JOIN_SHARE, Limits, ORDER_AFTER, POOLED_BYTES_FACTOR, PROOF_SLACK,
+    REPLAY_SLACK, size_class,
 };
-use crate::message::{Holds, Proof};
+use crate::message::{Holds, Message, Proof};
 use crate::output::Output;
 use crate::wal::WalRecord;
 use fetcher::Fetcher;
@@ -32,19 +34,13 @@ struct PoolEntry {
     since: Height,
     /// Whether the proof has been written to the disk for the current height.
     saved: bool,
-    /// Whether the other members can soon have the proof, because it is small or 2f+1 of them hold it.
-    is_spread: bool,
-    /// Until when a signature that has only a voucher waits for a candidate, before this member proposes it.
-    awaits_candidate: Option<Time>,
+    /// Whether this host has replayed the signature, even if it had no room to keep the candidate.
+    is_replayed: bool,
     /// See [`cordon_ledger::Chain::expiry`].
     expires: Option<Time>,
 }
 
 impl PoolEntry {
-    fn may_be_proposed(&self, date: Time) -> bool {
-        self.is_spread && self.awaits_candidate.is_none() && !self.has_expired(date)
-    }
-
     fn has_expired(&self, date: Time) -> bool {
         self.expires.is_some_and(|expires| expires <= date)
     }
@@ -61,14 +57,17 @@ pub(crate) struct Pool {
     /// The time since 1970, by this host's wall clock.
     pub date: Time,
     pub fetcher: Fetcher,
+    /// Candidates have a fetcher of their own, so that no proof waits behind an input.
+    pub candidates: Fetcher,
+    /// Until when each signature that came without a candidate waits for one.
+    awaited: BTreeMap<Signature, Time>,
     pub holders: Holders,
-    /// See [`crate::Member::inherit`]. The pool may not have these signatures' candidates yet.
-    pub inherited: BTreeSet<Signature>,
 }
 
 impl Pool {
     pub fn new(limits: Limits) -> Self {
-        Self { limits, ..Self::default() }
+        let (fetcher, candidates) = (Fetcher::new(PROOF_SLACK), Fetcher::new(REPLAY_SLACK));
+        Self { limits, fetcher, candidates, ..Self::default() }
     }
 
     pub fn has(&self, entry: &Entry) -> bool {
@@ -93,7 +92,7 @@ impl Pool {
     }
 
     /// Whether the pool has the signature, with a candidate or on a voucher alone.
-    pub fn has_candidate(&self, signature: Signature) -> bool {
+    pub fn has_signature(&self, signature: Signature) -> bool {
         self.has(&Entry::Signature(signature))
     }
 
@@ -125,29 +124,21 @@ impl Pool {
         self.proof(&Entry::Signature(signature))?.candidate()
     }
 
-    pub fn is_large(&self, signature: Signature) -> bool {
-        self.has_large(&Entry::Signature(signature))
+    pub fn voucher(&self, signature: Signature) -> Option<&Voucher> {
+        self.proof(&Entry::Signature(signature))?.voucher()
     }
 
-    pub fn has_large(&self, entry: &Entry) -> bool {
-        self.proof(entry).is_some_and(|proof| size(proof) > SMALL_INPUT_BYTES_MAX)
+    pub fn input_bytes(&self) -> usize {
+        self.bytes.iter().sum()
     }
 
-    pub fn is_spread(&self, signature: Signature) -> bool {
-        self.may_propose(&Entry::Signature(signature))
-    }
-
-    /// Whether this member may be the first to put the entry in a batch or a list. It may follow
+    /// Whether this member may be the first to put the entry in a batch. It may follow
     /// another member's batch with any entry that it has.
     pub fn may_propose(&self, entry: &Entry) -> bool {
-        self.checked.get(entry).is_some_and(|pooled| pooled.may_be_proposed(self.date))
+        self.checked.get(entry).is_some_and(|pooled| !pooled.has_expired(self.date))
     }
 
-    pub fn set_spread(&mut self, signature: Signature) {
-        self.checked.entry(Entry::Signature(signature)).and_modify(|it| it.is_spread = true);
-    }
-
-    /// Fetches the candidates that a member holds, and notes who holds those that this pool has or wants.
+    /// Fetches the signatures that a member holds, and notes who holds those that this pool has or wants.
     pub fn on_holds(&mut self, cx: Context, from: HostId, holds: &Holds) {
         if let Some(seat) = cx.chain.committee().seat_of(from) {
             self.want_signatures(cx, seat, &holds.signatures);
@@ -157,21 +148,9 @@ impl Pool {
             if self.has_or_wants(&Entry::Signature(signature))
                 && cx.chain.ordered_in(signature) <= Some(holds.height)
             {
-                self.add_holder(cx, signature, from);
+                self.holders.add(signature, from);
             }
         }
-    }
-
-    pub fn add_holder(&mut self, cx: Context, signature: Signature, host: HostId) {
-        self.holders.add(signature, host);
-        if !self.is_spread(signature) && self.holders.are_quorum(signature, cx.chain.committee()) {
-            self.set_spread(signature);
-        }
-    }
-
-    /// The entry among `entries` that has been in the pool for longest.
-    pub fn oldest<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Option<&'a Entry> {
-        entries.min_by_key(|&entry| self.checked.get(entry).map(|pooled| pooled.due))
     }
 
     /// Makes a batch of as many of `entries` as fit, taking first the signatures that most blocks have left
@@ -186,38 +165,58 @@ impl Pool {
         self.checked.keys()
     }
 
-    /// Adds a signature, or gives a candidate to one that has only a voucher. Returns whether the candidate is new.
-    pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate) -> bool {
-        let (candidate, before) = (replayed.into_candidate(), self.checked.len());
-        let entry = Entry::Signature(candidate.signature);
-        if let Some(pooled) = self.checked.get_mut(&entry)
-            && let Proof::Vouched(_, place @ None) = &mut pooled.proof
-        {
-            self.bytes[size_class(candidate.input.len())] += candidate.input.len();
-            (*place, pooled.saved, pooled.awaits_candidate) = (Some(candidate), false, None);
-            return true;
-        }
-        self.insert(cx, entry, Proof::Candidate(candidate));
-        self.checked.len() > before
-    }
-
-    /// Adds a signature on a voucher, which is the only other way for one to enter. Returns whether it is new.
+    /// Adds a signature, which only a voucher can do. Returns whether it is new.
     pub fn admit_voucher(&mut self, cx: Context, voucher: VerifiedVoucher) -> bool {
-        let (entry, before) = (Entry::Signature(voucher.signature()), self.checked.len());
-        self.insert(cx, entry, Proof::Vouched(voucher.into_voucher(), None));
-        self.checked.len() > before
+        let (signature, before) = (voucher.signature(), self.checked.len());
+        self.insert(cx, Entry::Signature(signature), Proof::Vouched(voucher.into_voucher(), None));
+        let is_new = self.checked.len() > before;
+        self.awaited.extend(is_new.then_some((signature, cx.now + ABSTAIN_AFTER)));
+        is_new
     }
 
-    /// Holds the signature back for a while, if it has only a voucher. Its candidate is probably being resubmitted.
-    pub fn await_candidate(&mut self, cx: Context, signature: Signature) {
-        let pooled = self.checked.get_mut(&Entry::Signature(signature));
-        if let Some(pooled) = pooled.filter(|it| it.proof.candidate().is_none()) {
-            pooled.awaits_candidate = Some(cx.now + CANDIDATE_AWAITED_FOR);
+    /// Keeps a candidate that this host has replayed beside its voucher, if there is room. Returns whether it had none.
+    pub fn attach(&mut self, candidate: Candidate) -> bool {
+        let (entry, bytes) = (Entry::Signature(candidate.signature), candidate.input.len());
+        let Some(pooled) = self.checked.get_mut(&entry) else { return false };
+        let Proof::Vouched(_, place @ None) = &mut pooled.proof else { return false };
+        self.candidates.on_checked(&entry);
+        self.awaited.remove(&candidate.signature);
+        let total = &mut self.bytes[size_class(bytes)];
+        pooled.is_replayed = true;
+        if *total < self.limits.bytes.saturating_mul(POOLED_BYTES_FACTOR) {
+            (*total, *place, pooled.saved) = (*total + bytes, Some(candidate), false);
         }
+        true
     }
 
-    pub fn stop_awaiting_candidates(&mut self, now: Time) {
-        self.checked.values_mut().for_each(|it| _ = it.awaits_candidate.take_if(|at| *at <= now));
+    /// As [`Pool::attach`], for a candidate that is not on the disk yet. Without room, it is kept only there.
+    pub fn admit_candidate(
+        &mut self,
+        cx: Context,
+        replayed: ReplayedCandidate,
+        out: &mut Vec<Output>,
+    ) -> bool {
+        let candidate = replayed.into_candidate();
+        let is_new = self.attach(candidate.clone());
+        if is_new && self.candidate(candidate.signature).is_none() {
+            out.push(Output::Stage(cx.chain.committee().epoch(), candidate));
+        }
+        is_new
+    }
+
+    /// Whether the pool has the signature, and has no use for another replay of it.
+    pub fn has_replayed(&self, signature: Signature) -> bool {
+        self.checked.get(&Entry::Signature(signature)).is_some_and(|it| it.is_replayed)
+    }
+
+    /// Whether this member still waits for its own replay of `signature`, before it abstains.
+    pub fn awaits_candidate(&self, signature: Signature) -> bool {
+        self.awaited.contains_key(&signature)
+    }
+
+    /// Ends the waits for candidates that have run out, and returns their signatures.
+    pub fn stop_awaiting(&mut self, now: Time) -> Vec<Signature> {
+        self.awaited.extract_if(.., |_, until| *until <= now).map(|it| it.0).collect()
     }
 
     pub fn vouchers(&self) -> impl Iterator<Item = &Voucher> {
@@ -226,7 +225,7 @@ impl Pool {
 
     /// Adds an entry that is not a signature. The caller has checked its proof.
     pub fn admit_non_signature(&mut self, cx: Context, entry: Entry, proof: Proof) {
-        assert!(entry.signature().is_none(), "a signature needs a replay");
+        assert!(entry.signature().is_none(), "a signature needs a voucher");
         let is_join = entry.is_join();
         self.insert(cx, entry, proof);
         // Once every nominee has accepted, the acceptances have nothing more to wait for.
@@ -250,13 +249,8 @@ impl Pool {
             self.signatures_due.get_or_insert(due);
         }
         let expires = cx.chain.expiry(&entry, cx.me);
-        self.bytes[size_class(size(&proof))] += size(&proof);
-        let is_spread = size(&proof) <= SMALL_INPUT_BYTES_MAX;
-        let (since, saved) = (cx.chain.height(), false);
-        self.checked.insert(
-            entry,
-            PoolEntry { proof, due, since, saved, is_spread, awaits_candidate: None, expires },
-        );
+        let (since, saved, is_replayed) = (cx.chain.height(), false, false);
+        self.checked.insert(entry, PoolEntry { proof, due, since, saved, is_replayed, expires });
     }
 
     /// The entries that this member would propose now. Acceptances and joins are left out until one of
@@ -264,8 +258,11 @@ impl Pool {
     pub fn due(&self, cx: Context) -> impl Iterator<Item = &Entry> {
         let all =
             self.checked.iter().any(|(entry, pooled)| can_wait(entry) && pooled.due <= cx.now);
-        let spread = self.checked.iter().filter(|(_, pooled)| pooled.may_be_proposed(self.date));
-        spread.map(|(entry, _)| entry).filter(move |entry| all || !can_wait(entry))
+        let live = self.checked.iter().filter(|(_, pooled)| !pooled.has_expired(self.date));
+        live.map(|(entry, _)| entry).filter(move |entry| match entry.signature() {
+            Some(signature) => !self.awaits_candidate(signature),
+            None => all || !can_wait(entry),
+        })
     }
 
     /// Until when round 0 should wait, if it should. It waits only while the pool does not fill a block
@@ -289,18 +286,65 @@ impl Pool {
         batch.entries().iter().for_each(|entry| self.want_entry(cx, seat, entry));
     }
 
-    /// `seat` has sealed a list with these signatures, so it must have the candidate for each.
+    /// `seat` has sealed a list with these signatures, so it must have the voucher for each.
     pub fn want_signatures(&mut self, cx: Context, seat: Seat, signatures: &[Signature]) {
         signatures.iter().for_each(|&each| self.want_entry(cx, seat, &Entry::Signature(each)));
     }
 
     fn want_entry(&mut self, cx: Context, seat: Seat, entry: &Entry) {
+        entry.signature().into_iter().for_each(|it| self.want_candidate(cx, seat, it));
         match self.checked.get_mut(entry) {
             // Another member has started a height for this entry, so waiting longer would gain nothing.
             Some(pooled) if entry.signature().is_none() => pooled.due = pooled.due.min(cx.now),
             Some(_) => {}
             None => self.fetcher.want(cx, seat, entry, self.limits.wanted_per_seat),
         }
+    }
+
+    /// `seat` has named the signature, and so probably has a candidate for it.
+    pub fn want_candidate(&mut self, cx: Context, seat: Seat, signature: Signature) {
+        if !self.has_replayed(signature) {
+            self.candidates.want(
+                cx,
+                seat,
+                &Entry::Signature(signature),
+                self.limits.wanted_per_seat,
+            );
+        }
+    }
+
+    /// Takes a message with a proof, if that was wanted from `seat`. A candidate goes to the host for a replay, and
+    /// any other proof is returned to be checked.
+    pub fn on_proof(
+        &mut self,
+        cx: Context,
+        seat: Seat,
+        entry: &Entry,
+        proof: Proof,
+        out: &mut Vec<Output>,
+    ) -> Option<Proof> {
+        match proof {
+            _ if proof.signature() != entry.signature() => self.fetcher.drop_source(entry, seat),
+            Proof::Candidate(candidate) => {
+                if self.candidates.on_proof(cx, entry, seat) {
+                    out.push(Output::Replay {
+                        from: cx.chain.committee().host_of(seat),
+                        candidate,
+                    });
+                }
+            }
+            proof => return self.fetcher.on_proof(cx, entry, seat).then_some(proof),
+        }
+        None
+    }
+
+    /// Sends the requests that are due.
+    pub fn ask(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.fetcher.ask(cx, Message::WantProofs, out);
+        let request = |entries: Vec<Entry>| {
+            Message::WantCandidates(entries.iter().filter_map(Entry::signature).collect())
+        };
+        self.candidates.ask(cx, request, out);
     }
 
     /// Writes the proofs of the batch's entries for the block at `height`, unless they are written already.
@@ -330,6 +374,11 @@ impl Pool {
         self.save_proofs(cx.chain.height(), batch, out);
         // A command may have changed a nominee's key, and then no other member would take its acceptance.
         let has_command = batch.command().is_some();
+        if has_command {
+            let candidates = self.checked.values().filter_map(|pooled| pooled.proof.candidate());
+            let closed = candidates.filter(|it| !cx.chain.is_open(it.signature));
+            out.push(Output::Resubmit(closed.cloned().collect()));
+        }
         self.checked.retain(|entry, pooled| match entry {
             _ if pooled.has_expired(self.date) => false,
             Entry::Accept(accept) if has_command && !accept.is_sealed(cx.chain) => false,
@@ -341,57 +390,22 @@ impl Pool {
         let sizes = self.checked.values().map(|pooled| size(&pooled.proof));
         sizes.for_each(|bytes| self.bytes[size_class(bytes)] += bytes);
         self.holders.retain(|signature| self.checked.contains_key(&Entry::Signature(signature)));
-        self.inherited.retain(|&signature| cx.chain.is_open(signature));
+        self.awaited.retain(|&signature, _| cx.chain.is_open(signature));
         let signatures = self.checked.iter().filter(|(entry, _)| entry.signature().is_some());
         self.signatures_due = signatures.map(|(_, pooled)| pooled.due).min();
         self.fetcher.clear();
+        self.candidates.forget(|entry, _| cx.chain.admits(entry).is_err());
     }
 
-    /// Removes the candidates that cannot be proposed after the block. Those are the ones that are no
-    /// longer open or whose reports no longer count, and all of them at a handover.
-    pub fn give_up(
-        &mut self,
-        cx: Context,
-        installed: &Installed,
-        out: &mut Vec<Output>,
-    ) -> Vec<Candidate> {
-        self.save_proofs(installed.height, &installed.block.batch, out);
-        let has_lost_a_report = |candidate: &Candidate| match installed.block.batch.command() {
-            Some(&Command::Update { host, .. }) => candidate.reporters().any(|it| it == host),
-            Some(_) => candidate.check_reporters(cx.chain).is_err(),
-            None => false,
-        };
-        let taken = self.take_candidates(|it| {
-            installed.successor.is_some()
-                || !cx.chain.is_open(it.signature)
-                || has_lost_a_report(it)
-        });
-        taken.iter().for_each(|it| self.await_candidate(cx, it.signature));
-        taken
-    }
-
-    /// Removes the candidates that pass `test`. This leaves the pool's totals stale, so call
-    /// [`Pool::on_installed`] afterwards if the pool is still to be used.
-    pub fn take_candidates(&mut self, test: impl Fn(&Candidate) -> bool) -> Vec<Candidate> {
-        let mut taken = Vec::new();
-        self.checked.retain(|_, pooled| match &mut pooled.proof {
-            Proof::Candidate(candidate) if test(candidate) => {
-                taken.push(candidate.clone());
-                false
-            }
-            // A voucher does not depend on the candidate's reports, and there may never be another.
-            Proof::Vouched(_, candidate) => {
-                taken.extend(candidate.take_if(|it| test(it)));
-                true
-            }
-            _ => true,
-        });
-        taken
+    /// The proofs of the signatures, which must outlast the pool.
+    pub fn into_proofs(self) -> Vec<Proof> {
+        self.checked.into_values().map(|it| it.proof).filter(|it| it.voucher().is_some()).collect()
     }
 
     pub fn next_tick(&self, now: Time) -> Option<Time> {
         let due = self.others().map(|pooled| pooled.due);
-        due.filter(|&due| now < due).chain(self.fetcher.next_tick()).min()
+        let asks = [self.fetcher.next_tick(), self.candidates.next_tick()].into_iter().flatten();
+        due.filter(|&due| now < due).chain(asks).chain(self.awaited.values().copied()).min()
     }
 }
 
@@ -411,10 +425,6 @@ fn has_acceptance<'a>(mut entries: impl Iterator<Item = &'a Entry>, host: HostId
 /// Whether the entry is of a kind that waits for others of its kind. See [`ACCEPTS_WAIT`].
 fn can_wait(entry: &Entry) -> bool {
     matches!(entry, Entry::Accept(_) | Entry::Join(_))
-}
-
-pub(crate) fn size_class(input_bytes: usize) -> usize {
-    usize::from(input_bytes > SMALL_INPUT_BYTES_MAX)
 }
 
 fn size(proof: &Proof) -> usize {

@@ -81,10 +81,6 @@ impl Host {
                 self.membership.keys_mut().set_saved(epoch, saved)
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
-            Input::UnrepeatableModule(digest) => {
-                self.membership.on_unrepeatable(digest);
-                self.on_input(Input::Module { digest, loaded: true })
-            }
             Input::Module { digest, loaded } => {
                 self.storage.modules.on_loaded(cx.now, digest, loaded, &mut out.actions);
                 if self.storage.modules.is_vetted(digest)

@@ -90,9 +90,6 @@ pub enum Input {
         digest: Digest,
         loaded: bool,
     },
-    /// Answers [`Action::LoadModule`] in place of `Module`, if it is loaded and two correct hosts' replays on it can
-    /// differ. A replay that shows no fault must then be answered with no `bugs`, so that it blames nobody.
-    UnrepeatableModule(Digest),
     /// Whether the shell's guard has a local override, which operators should see.
     Overridden(bool),
     /// Writes of the store have begun to fail, or work again. This changes only what the host reports.

@@ -35,6 +35,9 @@ pub enum Record {
     Forgotten,
     /// The first exploit that this host detected for each of these signatures is the `Original` with this digest.
     Captured(Vec<Signature>, Digest),
+    /// A candidate for which this member has sealed its part of a voucher, in this epoch. It is the evidence if that
+    /// voucher orders the signature and the host has no other, but it commits the host to nothing.
+    Staged(Epoch, Candidate),
 }
 
 impl Record {
@@ -47,6 +50,12 @@ impl Record {
             }
             _ => None,
         }
+    }
+
+    /// The signature whose proof a member or a nominee has saved in this record, with the height for which it did.
+    pub fn proved(&self) -> Option<(Height, Signature)> {
+        let Self::WalRecord(height, WalRecord::Proof(entry, _)) = self else { return None };
+        Some((*height, entry.signature()?))
     }
 
     /// Reads only the start of an encoded record. For a block, returns its height, its epoch, the
@@ -108,6 +117,14 @@ impl LoggedBlock {
             logged_at_us,
             enforced_before_us: Vec::new(),
         }
+    }
+
+    /// The members whose seals stand behind `entry`, and their epoch. For a signature, each correct one of them has replayed it.
+    pub fn signers_of(&self, entry: &Entry) -> (Epoch, Vec<HostId>) {
+        let vouched = self.seats.as_ref().zip(entry.signature()).and_then(|(seats, signature)| {
+            self.block.certificate.vouchers_signers(&seats.committee, signature)
+        });
+        vouched.unwrap_or_else(|| (self.epoch, self.signers.clone()))
     }
 
     /// When this host first enforced the block's entry at `index`. Signatures come first in a block.

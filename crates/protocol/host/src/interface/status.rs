@@ -19,6 +19,8 @@ pub struct Status {
     pub leads: bool,
     /// Entries that this member has checked and that are not in the log yet.
     pub pending: usize,
+    /// The total size of the inputs that this member keeps in its memory for those.
+    pub input_bytes: usize,
     pub queued: usize,
     pub submitting: usize,
     /// Candidates that this host should keep, and has yet to copy. For a member, that includes the

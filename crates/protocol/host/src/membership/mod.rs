@@ -3,20 +3,19 @@
 //!
 //! A [`Member`] does the voting, and lives for one term. This module keeps what outlasts a member:
 //! the keys ([`term_keys`]), the age of the term ([`term_clock`]), the unordered signatures
-//! ([`inheritance`]), and what a restart found on the disk for a member that does not exist yet.
+//! ([`Custody`]), and what a restart found on the disk for a member that does not exist yet.
 
-mod inheritance;
 mod term_clock;
 mod term_keys;
 mod witness_count;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use cordon_committee::{Copies, Limits, Member, Output, TermSetup, Unrepeatable, WalRecord};
+use cordon_committee::{Custody, Limits, Member, Message, Output, TermSetup, WalRecord};
 use cordon_intake::Seated;
 use cordon_ledger::{
-    Candidate, Context, Digest, Entry, Epoch, Height, HostId, Installed, RateLimiter, SecretKey,
-    Signature, Time, Voucher,
+    Context, Entry, Epoch, Height, HostId, Installed, RateLimiter, ReplayedCandidate, SecretKey,
+    Signature, Time,
 };
 
 use crate::interface::{Action, TermAge};
@@ -31,30 +30,21 @@ use witness_count::WitnessCount;
 pub(crate) struct SavedWork {
     /// The proofs, votes and locks for each height that the log has not reached.
     pub wal_records: BTreeMap<Height, Vec<WalRecord>>,
-    /// Each candidate comes with the height of the block for which it was last saved.
-    pub candidates: Vec<(Height, Candidate)>,
-    /// Those of the candidates that were found only beside the keys.
-    pub only_copied: BTreeSet<Signature>,
-    /// The vouchers of open signatures. Those of a member or of copies that have ended are added here.
-    pub vouchers: BTreeMap<Signature, Voucher>,
+    pub custody: Custody,
 }
 
 pub(crate) struct Membership {
     /// Present while this host holds a seat, has the key for it and is sure of its log.
     member: Option<Member>,
-    /// Present from when this host is a nominee without a member, until the handover.
-    copies: Option<Copies>,
-    /// The open signatures whose candidates came from the disk, from copies or from a member that gave
-    /// them up. It is bounded as those are.
-    inherited: BTreeSet<Signature>,
+    custody: Custody,
     /// The epoch of the last term that this host has begun, with or without a seat.
     begun: Option<Epoch>,
     keys: TermKeys,
     witnesses: WitnessCount,
     clock: TermClock,
     limits: Limits,
-    unrepeatable: Unrepeatable,
-    saved: SavedWork,
+    /// See [`SavedWork::wal_records`].
+    wal_records: BTreeMap<Height, Vec<WalRecord>>,
     /// Members that were caught lying in this host's last term, until it begins the next.
     known_traitors: Vec<HostId>,
     /// The time since 1970 at which the host's own clock read zero.
@@ -73,15 +63,13 @@ impl Membership {
     ) -> Self {
         Self {
             member: None,
-            copies: None,
-            inherited: BTreeSet::new(),
+            custody: saved.custody,
             begun: None,
             keys,
             witnesses: WitnessCount::default(),
             clock: TermClock::new(cx, term_age),
             limits,
-            unrepeatable: Unrepeatable::default(),
-            saved,
+            wal_records: saved.wal_records,
             known_traitors: Vec::new(),
             date_at_zero: Time::ZERO,
             joins: RateLimiter::new(JOINS_BURST),
@@ -121,19 +109,47 @@ impl Membership {
 
     /// The key with which to attest this host's height. There is none if the host may have helped to
     /// certify a handover, because the next committee may have saved more since. Nor is there
-    /// while it [awaits a confirmation](Membership::awaits_confirmation).
+    /// while it [awaits a confirmation](Custody::awaits_confirmation).
     pub fn attestation_key(&self, cx: Context) -> Option<SecretKey> {
         let still_in_office = cx.chain.nominees().is_empty()
             || self.member().is_some_and(|member| !member.may_have_handed_over(cx));
-        (still_in_office && !self.awaits_confirmation(cx))
+        (still_in_office && !self.custody.awaits_confirmation(cx))
             .then(|| self.keys.seat(cx))?
             .map(|(_, key)| key)
     }
 
-    /// The module with this digest is loaded, and its signatures need vouchers.
-    pub fn on_unrepeatable(&mut self, digest: Digest) {
-        self.unrepeatable.0.insert(digest);
-        self.member.iter_mut().for_each(|member| member.unrepeatable = self.unrepeatable.clone());
+    /// The signatures that this host may have sealed from its present seat, and that its log lacks.
+    pub fn may_have_sealed(&self, cx: Context) -> Vec<Signature> {
+        match &self.member {
+            Some(member) => member.may_have_sealed().collect(),
+            None if cx.chain.committee().has(cx.me) => self.custody.signatures(cx).collect(),
+            None => Vec::new(),
+        }
+    }
+
+    pub fn on_message(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        message: Message,
+        out: &mut Vec<Output>,
+    ) {
+        match &mut self.member {
+            Some(member) => member.on_message(cx, from, message, out),
+            None => self.custody.on_message(cx, self.limits, (from, message), out),
+        }
+    }
+
+    /// Takes a candidate that this host has checked and replayed.
+    pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
+        match &mut self.member {
+            Some(member) => member.admit(cx, replayed, out),
+            None => self.custody.admit(cx, replayed, out),
+        }
+    }
+
+    pub fn on_copies_synced(&mut self, cx: Context, synced: Vec<Signature>, out: &mut Vec<Output>) {
+        self.custody.on_synced(cx, synced, out);
     }
 
     pub fn set_date(&mut self, now: Time, date: Time) {
@@ -182,55 +198,27 @@ impl Membership {
 
     /// Takes this host's seat, if it has one and the key for it. With a key from before its start,
     /// the host may have forgotten prevotes up to the height `may_have_voted_through`.
-    ///
-    /// Returns the saved or copied candidates that the host must submit itself.
     pub fn begin_term(
         &mut self,
         cx: Context,
         may_have_voted_through: Height,
         out: &mut Vec<Output>,
-    ) -> Vec<Candidate> {
+    ) {
         self.begun = Some(cx.chain.committee().epoch());
-        let wal_records = self.saved.take_wal_records(cx.chain.height().next());
+        let wal_records = self.wal_records.remove(&cx.chain.height().next()).unwrap_or_default();
         let known_traitors = std::mem::take(&mut self.known_traitors);
-        self.member = self.keys.seat(cx).map(|(seat, key)| {
+        let seat = self.keys.seat(cx);
+        let inherited = self.custody.begin_term(cx, seat.is_some(), out);
+        self.member = seat.map(|(seat, key)| {
             let may_have_voted_through =
                 if self.keys.is_old(&key) { may_have_voted_through } else { Height(0) };
-            let (limits, unrepeatable) = (self.limits, self.unrepeatable.clone());
-            let term = TermSetup { seat, key, may_have_voted_through, limits, unrepeatable };
+            let term =
+                TermSetup { seat, key, may_have_voted_through, limits: self.limits, inherited };
             let mut member = Member::new(cx, term, wal_records, out);
             // Otherwise a traitor would be forgotten whenever another seat changed hands first.
             member.inherit_convicts(cx, known_traitors);
-            self.inherited.iter().for_each(|&signature| member.inherit(signature));
             member
         });
-        let copies = if self.member.is_some() { self.take_copies() } else { Vec::new() };
-        self.restore_vouchers(cx, out);
-        [self.restore_candidates(cx, out), copies].concat()
-    }
-
-    /// Gives the member the saved candidates that the log has not ordered since. Without a member,
-    /// returns them.
-    fn restore_candidates(&mut self, cx: Context, out: &mut Vec<Output>) -> Vec<Candidate> {
-        let mut to_resubmit = Vec::new();
-        for (saved_for, candidate) in std::mem::take(&mut self.saved.candidates) {
-            let ordered =
-                cx.chain.ordered_in(candidate.signature).is_some_and(|at| at >= saved_for);
-            if !ordered && cx.chain.is_open(candidate.signature) {
-                self.inherited.insert(candidate.signature);
-            }
-            // A copy can outlast an upgrade, and cannot show that it has been replayed on the new build.
-            // Another replay could bring back a signature that has been revoked and allowed since.
-            let is_stale = self.saved.only_copied.remove(&candidate.signature)
-                && cx.chain.services().overtaken_by(candidate.signature).is_some();
-            match &mut self.member {
-                _ if ordered => {}
-                _ if is_stale => {}
-                Some(member) => member.restore_candidate(cx, candidate, out),
-                None => to_resubmit.push(candidate),
-            }
-        }
-        to_resubmit
     }
 
     /// Erases the keys of past terms after a sync. Until the handover is durable on this disk, a
@@ -242,47 +230,31 @@ impl Membership {
         }
     }
 
-    /// Moves the member on to the next height, or ends it at a handover. Returns the candidates
-    /// that it can no longer propose, which the host must submit itself.
-    pub fn on_installed(
-        &mut self,
-        cx: Context,
-        installed: &Installed,
-        out: &mut Vec<Output>,
-    ) -> Vec<Candidate> {
+    /// Moves the member on to the next height, or ends it at a handover.
+    pub fn on_installed(&mut self, cx: Context, installed: &Installed, out: &mut Vec<Output>) {
         self.clock.follow_log(cx);
-        self.saved.wal_records.remove(&installed.height);
-        self.inherited.retain(|&signature| cx.chain.is_open(signature));
-        self.saved.vouchers.retain(|&signature, _| cx.chain.is_open(signature));
-        let Some(member) = &mut self.member else {
-            return match &mut self.copies {
-                Some(copies) if installed.successor.is_none() => {
-                    copies.on_installed(cx, installed, out)
-                }
-                _ => self.take_copies(),
-            };
-        };
-        let candidates = member.give_up_candidates(cx, installed, out);
-        if installed.committee.epoch() != cx.chain.committee().epoch() {
+        self.wal_records.remove(&installed.height);
+        self.custody.on_installed(cx, installed, out);
+        if let Some(member) = self.member.take_if(|_| installed.successor.is_some()) {
             self.known_traitors = member.convicts(&installed.committee);
-            self.saved.keep_vouchers(member.vouchers());
-            self.member = None;
-        } else {
-            let wal_records = self.saved.take_wal_records(installed.height.next());
+            let unordered = member.retire(cx, Some(installed), out);
+            self.custody.keep(cx, unordered, out);
+        } else if let Some(member) = &mut self.member {
+            let wal_records = self.wal_records.remove(&installed.height.next()).unwrap_or_default();
             member.on_installed(cx, installed, wal_records, out);
         }
-        candidates
     }
 
-    /// The log has skipped to a checkpoint, so the term must be begun again. Returns the member's
-    /// candidates, which the host must submit itself.
-    pub fn on_skipped(&mut self, cx: Context, out: &mut Outbox) -> Vec<Candidate> {
+    /// The log has skipped to a checkpoint, so the term must be begun again.
+    pub fn on_skipped(&mut self, cx: Context, out: &mut Outbox) {
         self.begun = None;
         out.cancel_vote_syncs();
-        self.saved.wal_records.retain(|&height, _| height > cx.chain.height());
-        self.inherited.retain(|&signature| cx.chain.is_open(signature));
-        self.saved.keep_vouchers(self.member.iter().flat_map(Member::vouchers));
-        self.member.take().map_or_else(|| self.take_copies(), Member::into_candidates)
+        self.wal_records.retain(|&height, _| height > cx.chain.height());
+        self.custody.on_skipped(cx, &mut out.committee);
+        if let Some(member) = self.member.take() {
+            let unordered = member.retire(cx, None, &mut out.committee);
+            self.custody.keep(cx, unordered, &mut out.committee);
+        }
     }
 
     /// Has the member propose a checkpoint, if the log is due for one.
@@ -303,14 +275,12 @@ impl Membership {
             member.set_has_all_evidence(has_all_evidence);
             member.advance(cx, &mut out.committee);
         }
-        if let Some(copies) = &mut self.copies {
-            copies.advance(cx, &mut out.committee);
-        }
+        self.custody.advance(cx, &mut out.committee);
     }
 
     pub fn next_tick(&self) -> Option<Time> {
         let member = self.member().map(Member::next_tick);
-        let copies = self.copies.as_ref().and_then(Copies::next_tick);
+        let copies = self.custody.next_tick();
         let (keys, witnesses) = (self.keys.next_tick(), self.witnesses.next_tick());
         [member, copies, keys, witnesses, self.clock.next_tick()].into_iter().flatten().min()
     }
@@ -323,15 +293,5 @@ impl Seated for Membership {
 
     fn has_pooled(&self, signature: Signature) -> bool {
         self.member().is_some_and(|member| member.has_pooled(signature))
-    }
-}
-
-impl SavedWork {
-    fn keep_vouchers<'a>(&mut self, vouchers: impl Iterator<Item = &'a Voucher>) {
-        self.vouchers.extend(vouchers.map(|it| (it.signature, it.clone())));
-    }
-
-    fn take_wal_records(&mut self, height: Height) -> Vec<WalRecord> {
-        self.wal_records.remove(&height).unwrap_or_default()
     }
 }

@@ -110,14 +110,11 @@ impl Recovery {
         self.logged_lifts.iter().copied().filter(is_unnoted).collect()
     }
 
-    /// Takes the record of a candidate that is beside the host's keys and not in its store.
+    /// Takes the copy of an unordered signature's record, from beside the host's keys.
     /// Call this after the last record has been added.
-    pub fn note_lost_candidate(&mut self, record: &Record) {
-        let Some((height, candidate)) = record.candidate() else { return };
-        let saved = self.unordered.candidates.get(&candidate.signature);
-        if self.chain().ordered_in(candidate.signature).max(saved.map(|it| it.0)) < Some(height) {
-            self.unordered.add(self.log.unproved(), record);
-            self.unordered.only_copied.insert(candidate.signature);
+    pub fn note_copy(&mut self, record: &Record) {
+        if let Record::WalRecord(height, WalRecord::Proof(_, proof)) = record {
+            self.unordered.custody.on_copied(self.log.unproved(), *height, proof);
         }
     }
 
@@ -176,7 +173,7 @@ impl Recovery {
             Record::Forgotten => (self.lost, self.has_forgotten) = (true, true),
             Record::TermAge(age) => self.term_age = age,
             Record::Candidate(..) | Record::Detection(..) | Record::Certificate(_) => {}
-            Record::Original(..) | Record::Captured(..) => {}
+            Record::Original(..) | Record::Captured(..) | Record::Staged(..) => {}
         }
     }
 

@@ -1,13 +1,11 @@
 //! What a restart finds on the disk that was still on its way to the log: the detections that the
-//! host accepted, the candidates that it may have confirmed, and the certificates that it enforced.
+//! host accepted, the signatures that it may have confirmed, and the certificates that it enforced.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cordon_committee::WalRecord;
-use cordon_ledger::{
-    Candidate, Certificate, Chain, ConfirmedSignatures, Height, Sequence, Signature, Voucher,
-};
+use cordon_committee::{Custody, WalRecord};
+use cordon_ledger::{Certificate, Chain, ConfirmedSignatures, Height, Sequence, Signature};
 
 use crate::interface::{Detection, Record};
 
@@ -15,12 +13,7 @@ use crate::interface::{Detection, Record};
 pub(crate) struct Unordered {
     /// Each detection comes with the height of the log when it was saved.
     pub detections: Vec<(Height, Detection)>,
-    /// Each candidate comes with the height of the block for which it was last saved.
-    pub candidates: BTreeMap<Signature, (Height, Candidate)>,
-    /// Those of the candidates that were found only beside the keys.
-    pub only_copied: BTreeSet<Signature>,
-    /// The last voucher that was saved for each signature. Their seals are checked when they are used.
-    pub vouchers: BTreeMap<Signature, Voucher>,
+    pub custody: Custody,
     /// For each signature, the newest certificate that names it.
     certificates: BTreeMap<Signature, Arc<Certificate>>,
     newest: Option<Arc<Certificate>>,
@@ -40,19 +33,14 @@ impl Unordered {
                 };
                 self.detections
                     .retain(|(_, old)| !old.signatures().any(|it| is_replaced(it, &old.input)));
-                self.candidates.retain(|&signature, (_, old)| !is_replaced(signature, &old.input));
+                self.custody.forget(|old| is_replaced(old.signature, &old.input));
                 // The blocks before a snapshot are not read, so they cannot remove it later.
                 if !detection.is_ordered(*height, chain) {
                     self.detections.push((*height, detection.clone()));
                 }
             }
-            Record::WalRecord(height, WalRecord::Proof(entry, proof))
-                if let Some(signature) = entry.signature()
-                    && chain.ordered_in(signature) < Some(*height) =>
-            {
-                self.candidates
-                    .extend(proof.candidate().map(|it| (signature, (*height, it.clone()))));
-                self.vouchers.extend(proof.voucher().map(|it| (signature, it.clone())));
+            Record::WalRecord(height, WalRecord::Proof(_, proof)) => {
+                self.custody.on_saved(chain, *height, proof)
             }
             Record::Certificate(certificate) => {
                 let certificate = Arc::new(certificate.clone());
@@ -67,11 +55,7 @@ impl Unordered {
             // Even a block that follows a gap in the log shows that its signatures are ordered.
             Record::Block(logged) => {
                 for signature in logged.block.batch.signatures() {
-                    if self.candidates.get(&signature).is_some_and(|(at, _)| *at <= logged.height) {
-                        self.candidates.remove(&signature);
-                    }
-                    self.vouchers
-                        .retain(|it, _| *it != signature || self.candidates.contains_key(it));
+                    self.custody.on_ordered(signature, logged.height);
                     let confirmed = self.certificates.get(&signature);
                     if confirmed.is_some_and(|it| it.confirmation.height < logged.height) {
                         self.certificates.remove(&signature);

@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use crate::interface::{Action, Message, Query};
 use crate::limits::{
     PRESENCE_COST_PER_SIGNATURE, PRESENCE_FREE_SIGNATURES_MAX, SHORT_PAGE_BLOCKS_MAX,
-    SMALL_CERTIFICATE_SIGNATURES_MAX,
+    SMALL_CERTIFICATE_SIGNATURES_MAX, TURN_GAP_MIN,
 };
 use crate::outbox::Outbox;
 use reply_limiter::{ReplyRateLimiter, shares_account};
@@ -29,8 +29,10 @@ pub(crate) struct Server {
     limiter: ReplyRateLimiter,
     /// What a host says of itself has accounts of its own, so that a catch-up does not make it seem down.
     presence: ReplyRateLimiter,
-    /// Small proofs have accounts of their own, so that they never wait behind large ones.
-    small_proofs: ReplyRateLimiter,
+    /// Small candidates have accounts of their own, so that they never wait behind large ones.
+    small_candidates: ReplyRateLimiter,
+    /// So have proofs, for which votes wait.
+    proofs: ReplyRateLimiter,
     /// So have the answers to members' recovery queries.
     unordered: ReplyRateLimiter,
     /// The first is for certificates and short pages, which would otherwise wait behind slow reads. The
@@ -100,9 +102,13 @@ impl Server {
         message: committee::Message,
         out: &mut Outbox,
     ) {
-        let is_large = matches!(&message, committee::Message::Proof(_, proof)
-            if proof.candidate().is_some_and(|it| it.input.len() > committee::SMALL_INPUT_BYTES_MAX));
-        let limiter = if is_large { &mut self.limiter } else { &mut self.small_proofs };
+        let limiter = match &message {
+            committee::Message::Proof(_, committee::Proof::Candidate(it)) => {
+                let is_large = it.input.len() > committee::SMALL_INPUT_BYTES_MAX;
+                if is_large { &mut self.limiter } else { &mut self.small_candidates }
+            }
+            _ => &mut self.proofs,
+        };
         if limiter.allows(cx, to) {
             let message = Message::Committee(message);
             limiter.charge(cx, to, charged_bytes(&message), Time::ZERO);
@@ -157,8 +163,15 @@ impl Server {
         out: &mut Outbox,
     ) {
         let bytes = message.as_ref().map_or(0, charged_bytes);
+        let mut readers = vec![to];
         if let Some(at) = self.lines.iter_mut().position(|line| line.take_drawn(to)) {
             let cost = self.limiter.cost(cx, None, bytes, took);
+            // A read that cost more than its bytes has paid for more copies, which others in the line may want.
+            if let Some(Message::Gossip(gossip::Message::Blocks { first, .. })) = message {
+                let each = self.limiter.cost(cx, None, bytes, Time::ZERO).max(TURN_GAP_MIN);
+                let spare = (cost.div_duration_f32(each) as usize).saturating_sub(1);
+                readers.extend(self.lines[at].take_waiting_for(first, spare));
+            }
             let busy_lines = 1 + u32::from(self.lines[1 - at].is_busy(cx.now));
             self.lines[at].pause_until(cx.now + cost * 2 * busy_lines);
         } else if shares_account(cx, to) && self.lines.iter().any(|line| line.is_paused(cx.now)) {
@@ -167,7 +180,9 @@ impl Server {
         } else {
             self.limiter.charge(cx, to, bytes, took);
         }
-        message.into_iter().for_each(|message| out.send(vec![to], message));
+        if let Some(message) = message {
+            out.send(readers, message);
+        }
     }
 }
 
@@ -180,8 +195,8 @@ fn charged_bytes(message: &Message) -> usize {
         }
         Message::Evidence(candidate) => candidate_bytes(candidate),
         Message::Committee(committee::Message::Proof(_, proof)) => {
-            let seals = proof.voucher().map_or(0, |it| it.quorum.seals.len());
-            proof.candidate().map_or(0, candidate_bytes) + 64 * seals
+            let voucher = proof.voucher().map_or(0, |it| it.bytes());
+            proof.candidate().map_or(0, candidate_bytes) + voucher
         }
         Message::Gossip(gossip::Message::Certificate(certificate)) => certificate.bytes(),
         Message::Module { bytes, .. } | Message::Original(bytes) => bytes.len(),

@@ -12,7 +12,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::limits::{
-    PULLS_TOGETHER_WITHIN, TURN_GAP_MIN, WAITING_REQUEST_LASTS, WAITING_REQUESTS_MAX,
+    PULLS_TOGETHER_WITHIN, SHARED_READ_LOOKS_AT, TURN_GAP_MIN, WAITING_REQUEST_LASTS,
+    WAITING_REQUESTS_MAX,
 };
 
 /// What a host needs in order to catch up.
@@ -72,6 +73,15 @@ impl WaitingLine {
     /// Whether an answer to `host` is the one that was drawn. It says so only once.
     pub fn take_drawn(&mut self, host: HostId) -> bool {
         self.drawn.take_if(|drawn| *drawn == host).is_some()
+    }
+
+    /// Takes up to `count` of the hosts that wait for the page which begins at `first`.
+    pub fn take_waiting_for(&mut self, first: Height, count: usize) -> Vec<HostId> {
+        let wants_it = |place: &mut Place| self.requests[place].0 == Wanted::Page(first);
+        let newest = self.places.len().saturating_sub(SHARED_READ_LOOKS_AT)..;
+        let taken = Vec::from_iter(self.places.extract_if(newest, wants_it).take(count));
+        taken.iter().for_each(|place| _ = self.requests.remove(place));
+        taken.into_iter().map(|(host, _)| host).collect()
     }
 
     pub fn pause_until(&mut self, until: Time) {

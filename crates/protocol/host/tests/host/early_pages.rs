@@ -25,7 +25,7 @@ fn catch_up(false_blocks: Option<usize>) -> Time {
     let block = |height: u64| {
         let bug = |k: u64| u128::from(height << 8 | k).to_be_bytes();
         let entry = |k| Entry::Signature(Signature { build: BuildId(0), bug: bug(k) });
-        let certificate = Quorum { signers: 0b111, seals: vec![Seal::default(); 3] };
+        let certificate = Quorum::new(0b111, vec![Seal::default(); 3]);
         Block::new(Batch((0..62).map(entry).collect()), Round(0), certificate)
     };
     let (log, chain) =

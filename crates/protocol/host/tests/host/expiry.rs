@@ -50,8 +50,14 @@ pub fn prevote(from: HostId, round: u32, entry: Option<&Entry>) -> (HostId, Mess
     let (round, phase, head) =
         (Round(round), Phase::Prevote, batch.as_ref().map(|it| chain.head(it)));
     let seal = term_key(Epoch(0), from).seal(chain.fleet().id(), &chain.vote(round, phase, head));
-    let votes =
-        vec![committee::Vote { round, phase, batch: head.map(|_| 0), seal, cumulative: None }];
+    let votes = vec![committee::Vote {
+        round,
+        phase,
+        batch: head.map(|_| 0),
+        seal,
+        cumulative: None,
+        unreplayed: Default::default(),
+    }];
     let ballot = committee::Ballot { height: Height(1), batches: Vec::from_iter(batch), votes };
     (from, Message::Committee(committee::Message::Ballot(ballot)))
 }

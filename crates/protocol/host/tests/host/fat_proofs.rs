@@ -22,7 +22,7 @@ fn held_bytes(candidate: Candidate) -> usize {
     let list = Confirmation { sequence, height: Height(0), signatures };
     let seal =
         term_key(Epoch(0), traitor).seal(chain.fleet().id(), &Statement::Confirmation(&list));
-    send(Message::Committee(committee::Message::Confirm { list, seal }));
+    send(Message::Committee(committee::Message::Confirm { list, seal, unreplayed: Vec::new() }));
 
     let input = Bytes::from("slow");
     let statement = Statement::Report { signature, input: Digest::of_bytes(&input) };

@@ -34,13 +34,30 @@ fn prevotes(votes: &[(usize, u32, Option<Batch>)]) -> BTreeMap<u32, Option<Batch
         let head = batch.as_ref().map(|batch| chain.head(batch));
         let seal =
             term_key(Epoch(0), from).seal(chain.fleet().id(), &chain.vote(round, phase, head));
-        let vote = committee::Vote { round, phase, batch: head.map(|_| 0), seal, cumulative: None };
+        let vote = committee::Vote {
+            round,
+            phase,
+            batch: head.map(|_| 0),
+            seal,
+            cumulative: None,
+            unreplayed: Default::default(),
+        };
         let batches = Vec::from_iter(batch.clone());
         let ballot = committee::Ballot { height: Height(1), batches, votes: vec![vote] };
         Input::Message { from, message: Message::Committee(committee::Message::Ballot(ballot)) }
     };
     let (mut host, now) = seated(chain.clone(), hosts[3]);
     let mut inputs = VecDeque::from_iter((0..600).map(|bug| candidate(&chain, bug)));
+    for (bug, from) in (0..600).flat_map(|bug| chain.committee().hosts().map(move |it| (bug, it))) {
+        let statement = Voucher::statement(&chain, numbered(bug));
+        let parts = vec![(
+            numbered(bug),
+            None,
+            term_key(Epoch(0), from).seal(chain.fleet().id(), &statement),
+        )];
+        let message = Message::Committee(committee::Message::Replayed(Epoch(0), parts));
+        inputs.push_back(Input::Message { from, message });
+    }
     inputs.extend(votes.iter().map(prevote));
     let mut own = BTreeMap::new();
     while let Some(input) = inputs.pop_front() {

@@ -1,11 +1,9 @@
 //! Liars keep asking the members for the log, while a host that has no correct neighbour catches up.
 
-use std::cell::Cell;
 use std::ops::RangeInclusive;
-use std::rc::Rc;
 
 use cordon_host::Message::{Gossip, WantModule};
-use cordon_host::gossip::Message::{Blocks, Pull};
+use cordon_host::gossip::Message::Pull;
 use cordon_ledger::*;
 
 use crate::admission::candidate;
@@ -101,13 +99,11 @@ fn nor_does_a_large_certificate() {
 
 #[test]
 fn waiting_requests_take_no_more_of_a_members_time() {
-    let (mut siege, pages) = (Siege::new(400), Rc::new(Cell::new(0)));
+    let mut siege = Siege::new(400);
     siege.submit(1..=70);
-    let (member, seen) = (siege.members[0], pages.clone());
+    let member = siege.members[0];
     let Siege { mut world, others, .. } = siege;
-    world.liars = Some(Box::new(move |_, _, from, message| {
-        seen.set(seen.get() + u32::from(from == member && matches!(message, Gossip(Blocks { .. }))))
-    }));
+    world.page_reads = 0;
     world.page_takes = SLOWEST_PAGE;
     for (at, &liar) in (0..20_000).zip(others.iter().cycle()) {
         let first = Height([1, 60][at as usize % 2]);
@@ -115,7 +111,7 @@ fn waiting_requests_take_no_more_of_a_members_time() {
     }
     world.run(ms(20_000));
     // An eighth of 20 s is 2.5 s, and the bursts come on top.
-    let reading = SLOWEST_PAGE * pages.get();
+    let reading = SLOWEST_PAGE * world.page_reads;
     assert!((ms(2400)..ms(2650)).contains(&reading), "it spent {reading:?} on reading");
 }
 

@@ -64,10 +64,16 @@ fn a_traitor_gets_one_try_at_proving_a_reconfiguration_vote() {
     let (batch, round, phase) = (Batch::select([&entry]).unwrap(), Round(0), Phase::Prevote);
     let vote = chain.vote(round, phase, Some(chain.head(&batch)));
     let seal = term_key(Epoch(0), traitor).seal(chain.fleet().id(), &vote);
-    let votes = vec![committee::Vote { round, phase, batch: Some(0), seal, cumulative: None }];
+    let votes = vec![committee::Vote {
+        round,
+        phase,
+        batch: Some(0),
+        seal,
+        cumulative: None,
+        unreplayed: Default::default(),
+    }];
     let ballot = committee::Ballot { height: Height(1), batches: vec![batch], votes };
-    let forged =
-        committee::Proof::ReconfigurationVote(Quorum { signers: 0b111, seals: vec![seal; 3] });
+    let forged = committee::Proof::ReconfigurationVote(Quorum::new(0b111, vec![seal; 3]));
     let said = [committee::Message::Ballot(ballot), committee::Message::Proof(entry, forged)];
     for message in said.into_iter().cycle().take(200).map(Message::Committee) {
         step(&mut host, now, Input::Message { from: traitor, message });
@@ -230,14 +236,21 @@ fn a_traitors_ballots_cost_one_head_for_each_new_vote_and_one_more() {
     let (round, phase) = (Round(0), Phase::Prevote);
     let statement = chain.vote(round, phase, Some(chain.head(&batch(0))));
     let seal = term_key(Epoch(0), traitor).seal(chain.fleet().id(), &statement);
-    let vote = committee::Vote { round, phase, batch: Some(0), seal, cumulative: None };
-    let forged = committee::Vote { phase: Phase::Precommit, ..vote };
+    let vote = committee::Vote {
+        round,
+        phase,
+        batch: Some(0),
+        seal,
+        cumulative: None,
+        unreplayed: Default::default(),
+    };
+    let forged = committee::Vote { phase: Phase::Precommit, ..vote.clone() };
 
     assert_eq!(cost(4, &[]), 0, "a ballot with no vote");
-    assert!(cost(0, &[vote]) > 0, "the control, a new vote");
-    assert_eq!(cost(8, &[vote]), 0, "the same seal beside other batches");
-    assert_eq!(cost(12, &[forged; 4]), 2, "one head, and the false seal");
-    assert_eq!(cost(16, &[forged; 4]), 0, "a forger is not heard again");
+    assert!(cost(0, std::slice::from_ref(&vote)) > 0, "the control, a new vote");
+    assert_eq!(cost(8, std::slice::from_ref(&vote)), 0, "the same seal beside other batches");
+    assert_eq!(cost(12, &vec![forged.clone(); 4]), 2, "one head, and the false seal");
+    assert_eq!(cost(16, &vec![forged.clone(); 4]), 0, "a forger is not heard again");
 }
 
 #[test]

@@ -22,7 +22,14 @@ fn follows_a_leader_who_leaves_out_an_entry_of(holders: usize) -> bool {
         let (phase, head) = (Phase::Prevote, batch.as_ref().map(|batch| chain.head(batch)));
         let seal =
             term_key(Epoch(0), from).seal(chain.fleet().id(), &chain.vote(round, phase, head));
-        let vote = committee::Vote { round, phase, batch: head.map(|_| 0), seal, cumulative: None };
+        let vote = committee::Vote {
+            round,
+            phase,
+            batch: head.map(|_| 0),
+            seal,
+            cumulative: None,
+            unreplayed: Default::default(),
+        };
         let batches = Vec::from_iter(batch);
         let ballot = committee::Ballot { height: Height(2), batches, votes: vec![vote] };
         (from, Message::Committee(committee::Message::Ballot(ballot)))

@@ -22,7 +22,7 @@ fn log() -> Vec<Block> {
     let block = |height: u128| {
         let bug = |k: u128| (height << 8 | k).to_be_bytes();
         let entry = |k| Entry::Signature(Signature { build: BuildId(0), bug: bug(k) });
-        let certificate = Quorum { signers: 0b111, seals: vec![Seal::default(); 3] };
+        let certificate = Quorum::new(0b111, vec![Seal::default(); 3]);
         Block::new(Batch((0..62).map(entry).collect()), Round(0), certificate)
     };
     (0..BLOCKS as u128).map(block).collect()

@@ -73,7 +73,7 @@ fn a_copy_beside_the_keys_is_not_replayed_again_after_an_upgrade() {
         if is_in_store {
             disk.add(Record::WalRecord(Height(1), saved));
         } else {
-            disk.note_lost_candidate(&Record::WalRecord(Height(1), saved));
+            disk.note_copy(&Record::WalRecord(Height(1), saved));
         }
         let (log, mut now) = (upgrade(&mut chain, 1), Time::ZERO);
         let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();

@@ -113,7 +113,7 @@ impl Chain {
                 certified.push(CertifiedBlock { block, previous, hash: last.1, signers });
             }
             let seats = self.seats(&cover.batch);
-            claims.extend(seats.block_claims(self.fleet.id(), height, last.1, cover)?);
+            claims.extend(seats.block_claims(self, height, last.1, cover)?);
             let keeps_seats =
                 |entry: &Entry| matches!(entry, Entry::Signature(_) | Entry::Checkpoint(_));
             if !cover.batch.entries().iter().all(keeps_seats) {

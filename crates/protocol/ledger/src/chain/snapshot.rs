@@ -51,7 +51,7 @@ impl Manifest {
                 && self.excerpt.seats.committee.digest() == committee
         });
         checkpoint.ok_or(Rejection::FalseCheckpoint)?;
-        let (_, claims) = self.excerpt.unpack(chain.fleet().id())?;
+        let (_, claims) = self.excerpt.unpack(chain)?;
         if chain.verify(&claims) { Ok(()) } else { Err(Rejection::BadSeal) }
     }
 }

@@ -55,7 +55,7 @@ impl UnprovedCheckpoint {
             if !is_new || !self.owed.contains_key(&excerpt.height) {
                 continue;
             }
-            let (blocks, seals) = excerpt.unpack(self.chain.fleet().id())?;
+            let (blocks, seals) = excerpt.unpack(&self.chain)?;
             let committee = excerpt.seats.committee.digest();
             let is_logged = blocks.last().is_some_and(|cover| self.is_in_the_log(cover));
             if !is_logged || !blocks.iter().all(|block| self.agrees_with(block, committee)) {

@@ -23,7 +23,7 @@ pub struct Handover {
 impl Handover {
     /// The approximate size of the encoded handover.
     pub fn bytes(&self) -> usize {
-        64 * self.certificate.seals.len() + 36 * self.seats.committee.size()
+        self.certificate.bytes() + 36 * self.seats.committee.size()
     }
 }
 
@@ -89,7 +89,7 @@ impl TrustedCommittees {
         {
             let follows = proved.last() == Some(&seats.committee.digest());
             proved.push(seats.successor.filter(|_| follows).ok_or(Rejection::FalseCheckpoint)?);
-            claims.extend(seats.claims(chain.fleet().id(), *height, *round, *hash, certificate)?);
+            claims.extend(seats.claims(chain, *height, *round, *hash, certificate)?);
         }
         if !chain.verify(&claims) {
             return Err(Rejection::BadSeal);

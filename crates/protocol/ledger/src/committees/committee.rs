@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SEATS_MAX;
-use crate::{Aggregate, Digest, Epoch, HostId, PublicKey, Rejection, Seal, SealClaim, Seat};
+use crate::{Digest, Epoch, HostId, PublicKey, Quorum, Rejection, Seal, SealClaim, Seat};
 
 /// A member, and the key that it votes with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +93,10 @@ impl Committee {
     /// Checks that `quorum` names exactly 2f+1 members, and returns the seals that the caller must
     /// verify to know that those members sealed `digest`.
     pub fn claims(&self, quorum: &Quorum, digest: Digest) -> Result<Vec<SealClaim>, Rejection> {
-        if !self.is_quorum(quorum.signers) || quorum.seals.len() != self.quorum() {
+        if !self.is_quorum(quorum.signers)
+            || quorum.seals.len() != self.quorum()
+            || quorum.abstentions.is_some()
+        {
             return Err(Rejection::NoQuorum);
         }
         let claim = |(seat, seal): (Seat, Seal)| SealClaim {
@@ -113,41 +116,5 @@ impl Committee {
             quorum.seals.push(seal);
         }
         (quorum.seals.len() == self.quorum()).then_some(quorum)
-    }
-}
-
-/// Members' seals over one statement. The signers are a bitmap of seats, so no member can count
-/// twice.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quorum {
-    pub signers: u128,
-    pub seals: Vec<Seal>,
-}
-
-impl Quorum {
-    pub fn seats(&self) -> impl Iterator<Item = Seat> {
-        (0..128).filter(|seat| self.signers >> seat & 1 == 1).map(Seat)
-    }
-
-    /// Each signer with its seal. The quorum must not be aggregated, as only a [`crate::Certificate`]'s may be.
-    pub fn iter(&self) -> impl Iterator<Item = (Seat, Seal)> {
-        self.seats().zip(self.seals.iter().copied())
-    }
-
-    /// Stores the aggregate of 2f+1 seals in the room of f+1, as the signers' Rs followed by the sum. A
-    /// certificate thus has one encoding, whether or not it is aggregated, and old stores need no migration.
-    pub(crate) fn aggregated(signers: u128, Aggregate { mut commitments, sum }: Aggregate) -> Self {
-        commitments.push(sum);
-        Self { signers, seals: commitments.as_chunks().0.iter().copied().map(Seal).collect() }
-    }
-
-    /// Undoes [`Quorum::aggregated`]. It is `None` unless the quorum has that form. A lone seal is never aggregated.
-    pub(crate) fn aggregate(&self) -> Option<Aggregate> {
-        let signers = self.signers.count_ones() as usize;
-        (signers > 1 && 2 * self.seals.len() == signers + 1).then(|| {
-            let mut commitments = Vec::from_iter(self.seals.iter().flat_map(|seal| seal.0));
-            let sum = commitments.pop().expect("there are several");
-            Aggregate { commitments, sum }
-        })
     }
 }

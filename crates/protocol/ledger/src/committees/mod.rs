@@ -3,4 +3,5 @@
 pub(crate) mod certifiers;
 pub(crate) mod committee;
 pub(crate) mod draw;
+pub(crate) mod quorum;
 pub(crate) mod rotation;

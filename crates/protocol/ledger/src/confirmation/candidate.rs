@@ -8,8 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BugId, Chain, Committee, Digest, HostId, LogIndex, Rejection, Seal, SealClaim, Signature,
-    Statement,
+    BugId, Chain, Digest, HostId, LogIndex, Rejection, Seal, SealClaim, Signature, Statement,
 };
 
 impl Statement<'_> {
@@ -45,16 +44,10 @@ impl Candidate {
         self.reports.iter().map(|report| report.host)
     }
 
-    /// Checks that the reports name f+1 distinct enrolled hosts, all outside the sitting committee or all
-    /// outside the outgoing one. It checks no seal.
-    ///
-    /// Reports thus stand across a handover that seats their authors. The new committee must confirm and order
-    /// what it has inherited, and that must not depend on how many witnesses are still running.
+    /// Checks that the reports name f+1 distinct enrolled hosts outside the committee. It checks no seal.
     pub fn check_reporters(&self, chain: &Chain) -> Result<(), Rejection> {
-        let is_outside = |committee: &Committee| !self.reporters().any(|host| committee.has(host));
-        let sound = self.has_reports(chain)
-            && self.reporters().all(|host| chain.fleet().get(host).is_some())
-            && (is_outside(chain.committee()) || is_outside(chain.outgoing()));
+        let may_report = |host| chain.fleet().get(host).is_some() && !chain.committee().has(host);
+        let sound = self.has_reports(chain) && self.reporters().all(may_report);
         if sound { Ok(()) } else { Err(Rejection::TooFewReports) }
     }
 
@@ -80,7 +73,26 @@ impl Candidate {
         self.has_reports(chain)
             && (is_outside(chain.certifiers(index))
                 || chain.outgoing_at(index).or(outgoing).is_some_and(is_outside))
-            && self.was_sealed_at(chain, index)
+            && (self.was_sealed_at(chain, index) || self.was_sealed_before(chain, index))
+    }
+
+    /// Whether each report is by some key that its host had until `index`. A voucher stands if a reporter leaves or
+    /// changes its key afterwards, so the reports that its signers checked must stand too.
+    fn was_sealed_before(&self, chain: &Chain, index: LogIndex) -> bool {
+        let keys_of = |host| chain.fleet().identities_until(host, index);
+        self.reporters()
+            .any(|host| keys_of(host).next_back() != chain.fleet().identity_at(host, index))
+            && self.statements().iter().any(|statement| {
+                self.reports.iter().all(|report| {
+                    keys_of(report.host).any(|key| chain.verify_seal(key, statement, report.seal))
+                })
+            })
+    }
+
+    /// The two statements of which all the reports must seal one.
+    fn statements(&self) -> [Statement<'static>; 2] {
+        let (signature, input) = (self.signature, Digest::of_bytes(&self.input));
+        [Statement::Report { signature, input }, Statement::detection(signature)]
     }
 
     /// Whether each report was sealed by the enrolled host that it names.
@@ -96,9 +108,7 @@ impl Candidate {
     }
 
     fn was_sealed_at(&self, chain: &Chain, index: LogIndex) -> bool {
-        let (signature, input) = (self.signature, Digest::of_bytes(&self.input));
-        let statements = [Statement::Report { signature, input }, Statement::detection(signature)];
-        statements.iter().any(|statement| Self::seal(chain, index, &self.reports, statement))
+        self.statements().iter().any(|statement| Self::seal(chain, index, &self.reports, statement))
     }
 
     /// Whether all the `reports` seal `statement`, with the keys that their hosts had at `index`.
@@ -135,13 +145,6 @@ impl BackedCandidate {
         &self.candidate
     }
 
-    /// Marks a candidate from this host's own disk as replayed. The host stored the candidate only
-    /// after replaying it, and each stored record is authenticated with a key that no other host
-    /// has.
-    pub fn replayed_before_restart(self) -> ReplayedCandidate {
-        ReplayedCandidate(self)
-    }
-
     /// Marks the candidate as replayed if its bug is among `bugs`, which this host's own sandbox
     /// found in the input.
     pub fn replayed(self, bugs: &[BugId]) -> Result<ReplayedCandidate, Self> {
@@ -153,7 +156,7 @@ impl BackedCandidate {
     }
 }
 
-/// A backed candidate that this host has replayed itself: the only thing a member will vote for.
+/// A backed candidate that this host has replayed itself: the only thing a member will vouch for.
 #[derive(Clone, Debug)]
 pub struct ReplayedCandidate(BackedCandidate);
 

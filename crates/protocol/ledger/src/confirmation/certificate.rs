@@ -1,12 +1,13 @@
 //! A certificate of confirmation, and the check of its seals.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregate, Chain, Committee, Confirmation, Digest, HostId, Quorum, Rejection, Sequence,
-    Statement,
+    Aggregate, Chain, Committee, Confirmation, Digest, Epoch, HostId, Quorum, Rejection, Sequence,
+    Signature, Statement,
 };
 
 /// A certificate of confirmation: the seals of 2f+1 members over one [`Confirmation`]. The
@@ -22,10 +23,10 @@ impl Certificate {
     /// Aggregates the sitting committee's seals on `confirmation`, without checking them. It is `None` if
     /// they are no quorum, or one is malformed.
     pub fn aggregate(confirmation: Confirmation, plain: Quorum, chain: &Chain) -> Option<Self> {
-        let quorum = match &chain.committee().claims(&plain, confirmation.digest(chain)).ok()?[..] {
-            [_] => plain,
-            claims => Quorum::aggregated(plain.signers, Aggregate::of(claims)?),
-        };
+        let digest = confirmation.digest(chain);
+        let claims = plain.claims_on_vouchers(chain, chain.committee(), digest).ok()?;
+        let quorum =
+            if claims.len() == 1 { plain } else { plain.aggregated(Aggregate::of(&claims)?) };
         Some(Self { confirmation, quorum })
     }
 
@@ -35,7 +36,7 @@ impl Certificate {
 
     /// The approximate size of the encoded certificate.
     pub fn bytes(&self) -> usize {
-        self.confirmation.bytes() + 64 * self.quorum.seals.len()
+        self.confirmation.bytes() + self.quorum.bytes()
     }
 
     /// Checks that 2f+1 sitting members sealed the confirmation. A committee that has handed over
@@ -60,7 +61,9 @@ impl Certificate {
     ) -> Result<VerifiedCertificate, Rejection> {
         // The rejections are those of blocks: a list is like a batch, and the seals of another epoch
         // are no quorum of this committee.
-        if !self.confirmation.is_well_formed() {
+        if !self.confirmation.is_well_formed()
+            || !self.quorum.unreplayed().all(|it| self.confirmation.contains(it))
+        {
             return Err(Rejection::MalformedBatch);
         }
         if self.sequence().epoch != committee.epoch() {
@@ -68,17 +71,19 @@ impl Certificate {
         }
         let digest = self.confirmation.digest(chain);
         let is_sealed = match self.quorum.aggregate() {
-            Some(aggregate) if committee.is_quorum(self.quorum.signers) => {
-                let sealed = self.quorum.seats().map(|seat| (committee.key_of(seat), digest));
-                chain.verify_aggregate(&aggregate, &Vec::from_iter(sealed))
-            }
-            _ => chain.verify(&committee.claims(&self.quorum, digest)?),
+            Some(it) => chain.verify_aggregate(&it, &self.quorum.sealed(chain, committee, digest)?),
+            None => chain.verify(&self.quorum.claims_on_vouchers(chain, committee, digest)?),
         };
         if !is_sealed {
             return Err(Rejection::BadSeal);
         }
         let signers = self.quorum.seats().map(|seat| committee.host_of(seat)).collect();
-        Ok(VerifiedCertificate { certificate: self, signers })
+        let vouched = self.quorum.unreplayed().filter_map(|signature| {
+            let (epoch, signers) = self.quorum.vouchers_signers(committee, signature)?;
+            Some((signature, (epoch, signers.into())))
+        });
+        let vouched = vouched.collect();
+        Ok(VerifiedCertificate { certificate: self, signers, vouched })
     }
 }
 
@@ -87,6 +92,8 @@ impl Certificate {
 pub struct VerifiedCertificate {
     pub(super) certificate: Certificate,
     pub(super) signers: Arc<[HostId]>,
+    /// The epoch and the signers of each voucher that it carries.
+    pub(super) vouched: BTreeMap<Signature, (Epoch, Arc<[HostId]>)>,
 }
 
 impl VerifiedCertificate {

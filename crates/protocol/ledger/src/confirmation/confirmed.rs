@@ -13,7 +13,7 @@ use crate::{
 struct ConfirmationBasis {
     /// The greatest height at which the signature was confirmed.
     height: Height,
-    /// The epoch and the members of the first certificate that brought the signature.
+    /// The members that replayed it, by the first certificate that brought it, and their epoch.
     epoch: Epoch,
     signers: Arc<[HostId]>,
 }
@@ -70,13 +70,15 @@ impl ConfirmedSignatures {
     /// Adds a certificate. Returns the signatures that the host must now begin to enforce. The
     /// certificate of a committee that the log has not reached does not become the newest.
     pub fn add(&mut self, chain: &Chain, verified: VerifiedCertificate) -> Vec<Signature> {
-        let VerifiedCertificate { certificate, signers } = verified;
+        let VerifiedCertificate { certificate, signers, mut vouched } = verified;
         let Confirmation { sequence, height, ref signatures } = certificate.confirmation;
         let mut new = Vec::new();
         for &signature in signatures.iter().filter(|&&it| !log_supersedes(chain, it, height)) {
             let basis = self.unordered.entry(signature).or_insert_with(|| {
                 new.extend(chain.is_open(signature).then_some(signature));
-                ConfirmationBasis { height, epoch: sequence.epoch, signers: signers.clone() }
+                let (epoch, signers) =
+                    vouched.remove(&signature).unwrap_or_else(|| (sequence.epoch, signers.clone()));
+                ConfirmationBasis { height, epoch, signers }
             });
             basis.height = basis.height.max(height);
         }

@@ -6,6 +6,7 @@
 //! all of those are real bugs, and the next certificate includes both lists.
 //! `docs/safety.md` has the argument.
 
+pub(crate) mod abstentions;
 pub(crate) mod candidate;
 pub(crate) mod certificate;
 pub(crate) mod confirmed;

@@ -129,7 +129,8 @@ fn are_from_one_nominee(a: &Entry, b: &Entry) -> bool {
 /// Which statement the seals of a [`Block`] are over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CertificateKind {
-    /// The seals are precommits, so their signers have replayed the signatures of this block.
+    /// The seals are precommits, so their signers have replayed the signatures of this block, apart from
+    /// those whose vouchers it carries.
     Ordinary,
     /// The seals are cumulative precommits, so their signers have also replayed every earlier
     /// signature.
@@ -169,6 +170,6 @@ impl Block {
 
     /// The approximate size of the encoded block.
     pub fn bytes(&self) -> usize {
-        64 * self.certificate.seals.len() + self.batch.bytes()
+        self.certificate.bytes() + self.batch.bytes()
     }
 }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::PAGE_BYTES_MAX;
 use crate::{
-    Batch, Block, CertificateKind, Committee, Digest, Height, Installed, LogIndex, Phase, Quorum,
-    Rejection, Round, SealClaim, Statement,
+    Batch, Block, CertificateKind, Chain, Committee, Digest, Height, Installed, LogIndex, Phase,
+    Quorum, Rejection, Round, SealClaim, Statement,
 };
 
 /// A block, the blocks that it covers, and the committee that certified it. That committee is only
@@ -34,8 +34,8 @@ pub struct BlockCommittee {
 
 impl Excerpt {
     /// Checks everything except the seals. Returns the blocks with their positions, and the seals
-    /// that the caller must verify to know that the committee certified those blocks.
-    pub fn unpack(&self, fleet: Digest) -> Result<(Vec<Installed>, Vec<SealClaim>), Rejection> {
+    /// that the caller must verify to know that the committee certified those blocks. `chain` may be at any height.
+    pub fn unpack(&self, chain: &Chain) -> Result<(Vec<Installed>, Vec<SealClaim>), Rejection> {
         let mut blocks = Vec::from_iter(self.covered.iter().cloned().map(Block::covered));
         blocks.push(self.block.clone());
         check_run(&blocks)?;
@@ -49,7 +49,7 @@ impl Excerpt {
             height = height.next();
         }
         let top = placed[placed.len() - 1].height;
-        Ok((placed, self.seats.block_claims(fleet, top, last.1, &self.block)?))
+        Ok((placed, self.seats.block_claims(chain, top, last.1, &self.block)?))
     }
 
     /// The approximate size of the encoded excerpt.
@@ -69,7 +69,10 @@ pub(crate) fn check_run(run: &[Block]) -> Result<(), Rejection> {
         }
         Some(CertificateKind::Covered) | None => false,
     };
-    if !run.iter().all(|block| block.batch.is_well_formed()) {
+    let is_well_formed = |Block { batch, certificate, .. }: &Block| {
+        batch.is_well_formed() && certificate.unreplayed().all(|it| batch.has_signature(it))
+    };
+    if !run.iter().all(is_well_formed) {
         return Err(Rejection::MalformedBatch);
     }
     if is_sound { Ok(()) } else { Err(Rejection::NoQuorum) }
@@ -86,23 +89,23 @@ impl BlockCommittee {
     /// the block's last entry.
     pub(crate) fn block_claims(
         &self,
-        fleet: Digest,
+        chain: &Chain,
         height: Height,
         hash: Digest,
         block: &Block,
     ) -> Result<Vec<SealClaim>, Rejection> {
         if block.kind != CertificateKind::Cumulative {
-            return self.claims(fleet, height, block.round, hash, &block.certificate);
+            return self.claims(chain, height, block.round, hash, &block.certificate);
         }
         let (epoch, round, head) = (self.committee.epoch(), block.round, self.head(hash));
         let statement = Statement::CumulativePrecommit { epoch, height, round, head };
-        self.committee.claims(&block.certificate, statement.digest(fleet))
+        self.committee.claims(&block.certificate, statement.digest(chain.fleet().id()))
     }
 
     /// As [`BlockCommittee::block_claims`], for an ordinary certificate without its block.
     pub(crate) fn claims(
         &self,
-        fleet: Digest,
+        chain: &Chain,
         height: Height,
         round: Round,
         hash: Digest,
@@ -110,7 +113,7 @@ impl BlockCommittee {
     ) -> Result<Vec<SealClaim>, Rejection> {
         let (epoch, head) = (self.committee.epoch(), Some(self.head(hash)));
         let vote = Statement::Vote { epoch, height, round, phase: Phase::Precommit, head };
-        self.committee.claims(certificate, vote.digest(fleet))
+        certificate.claims_on_vouchers(chain, &self.committee, vote.digest(chain.fleet().id()))
     }
 }
 

@@ -25,6 +25,12 @@ impl Installed {
         self.block.batch.hashed(self.previous)
     }
 
+    /// The members whose seals stand behind `entry`. For a signature, each correct one of them has replayed it.
+    pub fn signers_of(&self, entry: &Entry) -> Vec<HostId> {
+        let vouched = |it| self.block.certificate.vouchers_signers(&self.committee, it);
+        entry.signature().and_then(vouched).map_or_else(|| self.signers().collect(), |it| it.1)
+    }
+
     pub fn signers(&self) -> impl Iterator<Item = HostId> {
         let seats = self.committee.seats().filter(|seat| self.signers >> seat.0 & 1 == 1);
         seats.map(|seat| self.committee.host_of(seat))

@@ -212,6 +212,15 @@ impl Fleet {
         given_up.or_else(|| self.get(host).map(HostRecord::identity))
     }
 
+    /// That identity, and all that `host` had before it.
+    pub(crate) fn identities_until(
+        &self,
+        host: HostId,
+        index: LogIndex,
+    ) -> impl DoubleEndedIterator<Item = PublicKey> {
+        self.identity_at(host, index).into_iter().chain(self.state.retired.before(index, host))
+    }
+
     /// Whether a host has had this identity, and has been removed or has renewed its keys.
     pub(crate) fn has_retired(&self, identity: PublicKey) -> bool {
         self.state.retired.has(identity)

@@ -48,6 +48,17 @@ impl Retired {
         prefixes.contains(&prefix(&identity.0)) && all().any(|it| it.identity == identity.0)
     }
 
+    /// The identities that `host` gave up before `index`, latest first.
+    pub fn before(
+        &self,
+        index: LogIndex,
+        host: HostId,
+    ) -> impl DoubleEndedIterator<Item = PublicKey> {
+        let all = self.segments.iter().flat_map(|segment| records(segment)).rev();
+        let earlier = all.filter(move |it| it.host.get() == host.0 && it.at.get() < index.0);
+        earlier.map(|it| PublicKey(it.identity))
+    }
+
     /// The first identity that `host` gave up at `index` or later.
     pub fn since(&self, index: LogIndex, host: HostId) -> Option<PublicKey> {
         let is_earlier = |record: &Record| record.at.get() < index.0;

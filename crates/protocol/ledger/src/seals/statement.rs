@@ -61,8 +61,11 @@ pub enum Statement<'a> {
     /// A member's statement of its log's height and its newest certificate of confirmation, when the
     /// fleet's clock showed this many milliseconds.
     Beat { clock: u64, height: Height, sequence: Sequence, is_firm: bool },
-    /// A member's part of a [`crate::Voucher`]: it has checked f+1 reports, and its own replay showed the bug.
+    /// A member's part of a [`crate::Voucher`]: it has checked f+1 reports, replayed the input and synced the candidate.
     Replayed { epoch: Epoch, signature: Signature, last_ordered: Option<Height> },
+    /// Stands for the confirmation or the precommit whose digest is `statement`, from a member that has not replayed
+    /// these of its signatures. See [`crate::Abstentions`].
+    OnVouchers { statement: Digest, outgoing: Digest, unreplayed: &'a [Signature] },
 }
 
 impl Statement<'_> {

@@ -138,7 +138,7 @@ fn an_aggregated_certificate_needs_its_own_list_and_its_own_quorum() {
     // This aggregate is valid, but has only f+1 signers.
     let claims = chain.committee().claims(&plain, confirmation(1).digest(&chain)).unwrap();
     let Aggregate { commitments: r, sum } = Aggregate::of(&claims[..3]).unwrap();
-    let quorum = Quorum { signers: 0b111, seals: vec![Seal([r[0], r[1]]), Seal([r[2], sum])] };
+    let quorum = Quorum::new(0b111, vec![Seal([r[0], r[1]]), Seal([r[2], sum])]);
     assert_eq!(Certificate { quorum, ..good }.verify(&chain).err(), Some(Rejection::NoQuorum));
 }
 

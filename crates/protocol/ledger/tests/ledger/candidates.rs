@@ -96,15 +96,16 @@ fn old_evidence_is_judged_by_the_seats_and_keys_of_its_day() {
 
 #[test]
 fn a_voucher_needs_a_quorum_for_its_own_signature_and_does_not_outlast_an_entry() {
-    let (mut chain, epoch) = (chain(4, 1, 20, 0), Epoch(0));
-    let seals = quorum(&chain, &Voucher::statement(&chain, epoch, signature(1)));
-    let good = Voucher { signature: signature(1), epoch, quorum: seals.clone() };
+    let mut chain = chain(4, 1, 20, 0);
+    let seals = quorum(&chain, &Voucher::statement(&chain, signature(1)));
+    let good = Voucher::aggregate(&chain, signature(1), &seals).unwrap();
     assert!(good.clone().verify(&chain).is_ok());
-    let few = Quorum { signers: 0b11, seals: seals.seals[..2].to_vec() };
+    let digest = Voucher::statement(&chain, signature(1)).digest(chain.fleet().id());
+    let few = Aggregate::of(&chain.committee().claims(&seals, digest).unwrap()[..2]).unwrap();
     for bad in [
         Voucher { signature: signature(2), ..good.clone() },
         Voucher { epoch: Epoch(1), ..good.clone() },
-        Voucher { quorum: few, ..good.clone() },
+        Voucher { signers: 0b11, seals: few, ..good.clone() },
     ] {
         assert!(bad.verify(&chain).is_err());
     }
@@ -114,7 +115,9 @@ fn a_voucher_needs_a_quorum_for_its_own_signature_and_does_not_outlast_an_entry(
         let entry = command(&chain, OPERATOR, next);
         append(&mut chain, &[entry]);
     }
-    assert_eq!(good.verify(&chain).err(), Some(Rejection::BadSeal));
+    assert!(good.clone().verify(&chain).is_err());
+    let renewed = Voucher { last_ordered: chain.ordered_in(signature(1)), ..good };
+    assert_eq!(renewed.verify(&chain).err(), Some(Rejection::BadSeal));
 }
 
 /// The first committee orders `ordered_by_first`, and the second orders a signature. Returns the state, and
@@ -143,7 +146,7 @@ fn old_evidence_needs_ordinary_reporters_even_after_a_term_with_no_signature() {
         let reported_with =
             |other: HostId| candidate(&chain, &[seated.min(other).0, seated.max(other).0]);
         let (bad, inherited) = (reported_with(outgoing[0]), reported_with(ordinary.unwrap()));
-        assert!(bad.check_reporters(&chain).is_err() && inherited.check_reporters(&chain).is_ok());
+        assert!(bad.check_reporters(&chain).is_err());
         assert!(!bad.backs_the_log(&chain) && !bad.backs_the_log_after(&chain, Some(&outgoing)));
         assert!(inherited.backs_the_log_after(&chain, Some(&outgoing)));
         assert_eq!(inherited.backs_the_log(&chain), !ordered_by_first.is_empty());

@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public interface, and the helpers that they share.
 
+mod abstentions;
 mod aggregates;
 mod candidates;
 mod certificates;

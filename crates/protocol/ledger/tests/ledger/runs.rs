@@ -100,7 +100,7 @@ fn an_excerpt_cannot_leave_out_the_start_of_its_block() {
     let installed = behind.install(certified);
     let (mut excerpt, (index, hash, _)) =
         (installed.excerpt(), installed.entries().next().unwrap());
-    let is_sealed = |it: &Excerpt| ahead.verify(&it.unpack(ahead.fleet().id()).unwrap().1);
+    let is_sealed = |it: &Excerpt| ahead.verify(&it.unpack(&ahead).unwrap().1);
     assert!(is_sealed(&excerpt));
     excerpt.previous = (index, hash);
     excerpt.block.batch = Batch(installed.block.batch.entries()[1..].into());

@@ -77,7 +77,7 @@ pub(crate) fn entry_row(session: &Session, index: LogIndex) -> Option<EntryRow> 
     };
     let effect = if session.history().void.contains(&index) { "NO EFFECT: " } else { "" };
     let summary = format!("{effect}{summary}");
-    let (hash, kind, signers) = (hash.to_string(), entry.kind(), block.signers().collect());
+    let (hash, kind, signers) = (hash.to_string(), entry.kind(), block.signers_of(entry));
     Some(EntryRow { index, time: None, hash, kind, summary, signers, operators, service, state })
 }
 

@@ -3,7 +3,5 @@
 
 mod leaving_member;
 mod long_backlog;
-mod padded_few;
-mod padded_proofs;
 mod slow_counterparts;
 mod split_rounds;

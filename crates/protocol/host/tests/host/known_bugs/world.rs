@@ -96,6 +96,8 @@ pub struct World {
     pub proofs: usize,
     /// The processor time that a host is said to have spent on reading each page that it serves.
     pub page_takes: Time,
+    /// How many pages hosts have read.
+    pub page_reads: u32,
     /// How many requests for a part of a module have been granted.
     pub module_reads: usize,
     /// These members get no candidate but as a proof.
@@ -146,6 +148,7 @@ impl World {
             proof_takes: Time::ZERO,
             proofs: 0,
             page_takes: Time::ZERO,
+            page_reads: 0,
             module_reads: 0,
             miss_candidates: BTreeSet::new(),
             loses_ballots: false,
@@ -306,6 +309,7 @@ impl World {
                 }
                 Action::Install(it) => self.logs.entry(me).or_default().push(it.block),
                 Action::Serve { to, query: Query::Blocks { first, last } } => {
+                    self.page_reads += 1;
                     let log = &self.logs[&me][first.0 as usize - 1..last.0 as usize];
                     let blocks = fill_page(log.iter().cloned());
                     let page =

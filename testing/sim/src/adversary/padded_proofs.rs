@@ -1,4 +1,4 @@
-//! No limit of the pool applies to a proof, so traitors can spend true bugs to fill a member's memory.
+//! Traitors spend true bugs to fill a member's memory, by a way that the limits on submitters do not cover.
 
 use cordon_host::committee::Limits;
 use cordon_ledger::{Height, Time};
@@ -22,12 +22,14 @@ fn held(bugs: u32) -> Result<usize, Broken> {
         feed(&mut world, members[1], Time::ZERO, 1000 + bug, INPUT_BYTES);
         world.run_for(ms(10))?;
     }
-    Ok(world.host(members[1]).unwrap().status().pending * INPUT_BYTES)
+    world.run_for(ms(100))?;
+    Ok(world.host(members[1]).unwrap().status().input_bytes)
 }
 
 #[test]
-#[should_panic(expected = "committee-3: the pool has no bound")]
 fn proofs_take_bounded_room_in_the_pool() {
     assert_eq!(held(2).unwrap(), 2 * INPUT_BYTES, "the control");
-    assert!(held(40).unwrap() <= 4 * LIMIT, "committee-3: the pool has no bound");
+    for bugs in [40, 400] {
+        assert!(held(bugs).unwrap() <= 4 * LIMIT, "committee-3: the pool has no bound");
+    }
 }
