@@ -82,9 +82,13 @@ ConstantRange offsetsFrom(const Value *storage, const Value *address, const Data
     return offsets;
 }
 
+bool isRealCall(const Instruction &instruction) {
+    return isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction);
+}
+
 // Whether an object may be freed, or the program armed anew, during this instruction.
 bool changesWhatIsValid(const Instruction &instruction) {
-    return isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction);
+    return isRealCall(instruction) && instruction.mayWriteToMemory();
 }
 
 } // namespace
@@ -157,10 +161,8 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
                 accesses.push_back(access);
             }
             if (isa<CallBase>(instruction) || instruction.isIntDivRem()) others.push_back(&instruction);
-            if (changesWhatIsValid(instruction)) {
-                checked.clear();
-                stretch++;
-            }
+            if (isRealCall(instruction)) stretch++;
+            if (changesWhatIsValid(instruction)) checked.clear();
         }
         checkedAfter[block] = std::move(checked);
     }
@@ -194,7 +196,7 @@ void Checker::run() {
             checkDivision(*instruction);
         }
     }
-    if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return changesWhatIsValid(*each); }))
+    if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return isRealCall(*each); }))
         checkDepth();
 }
 
@@ -286,7 +288,7 @@ void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool
     labelForCrashes(access);
 }
 
-// `neighbours` have the same anchor and stretch. Those that lie close together share one test, before the first.
+// `neighbours` have the same anchor and stretch. All are tested before the first, and close ones share a test.
 void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
     struct Test {
         Granules granules;
@@ -307,12 +309,12 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
     Value *masked = builder.CreateAnd(builder.CreatePtrToInt(anchor, builder.getInt64Ty()), mask);
     Value *shadow = builder.CreateIntToPtr(builder.CreateLShr(masked, Log2_64(CORDON_GRANULE)), builder.getPtrTy());
     for (const auto &[granules, accesses] : tests) {
-        builder.SetInsertPoint(accesses.front()->instruction);
+        builder.SetInsertPoint(neighbours.front()->instruction);
         Value *first = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadow, CORDON_SHADOW_OFFSET + granules.first);
         Type *type = builder.getIntNTy(8 * PowerOf2Ceil(granules.count()));
         Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
         if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
-        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), accesses.front()->instruction));
+        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), neighbours.front()->instruction));
         for (const Access *access : accesses) {
             // Calculating the address again here lets the access itself keep its addressing mode.
             Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, access->offset);

@@ -1,9 +1,14 @@
 #include "copies.h"
 
+#include "llvm/ADT/StringExtras.h"
+#include "llvm/Analysis/TargetLibraryInfo.h"
 #include "llvm/IR/InstIterator.h"
+#include "llvm/IR/MDBuilder.h"
+#include "llvm/Transforms/Utils/CallPromotionUtils.h"
 #include "llvm/Transforms/Utils/Cloning.h"
 
 #include "runtime.h"
+#include "undo_effects.h"
 
 using namespace llvm;
 
@@ -83,12 +88,58 @@ void divertEntry(Function &original, Function &checked) {
     original.setPrologueData(ConstantStruct::getAnon(code, /*Packed=*/true));
 }
 
+static std::string exportedName(const Function &original) { return ("cordon_copy." + original.getName()).str(); }
+
+// An assembler reads more into a name with other characters.
+static bool hasPlainName(const Function &function) {
+    return all_of(function.getName(), [](char each) { return isAlnum(each) || each == '_'; });
+}
+
+void exportCopy(Function &copy, Function &original) {
+    if (!original.hasExternalLinkage() || original.hasComdat() || !hasPlainName(original)) return;
+    GlobalAlias::create(GlobalValue::WeakAnyLinkage, exportedName(original), &copy)
+        ->setVisibility(GlobalValue::HiddenVisibility);
+}
+
+// The linker or the loader may bind the callee's name to something else. So the call goes straight to the copy only
+// once the runtime has seen that the callee jumps there, and has set a flag.
+static void callExportedCopy(CallBase &call, Function &callee) {
+    Module &module = *callee.getParent();
+    const Runtime runtime(module);
+    auto *copy = cast<Function>(module.getOrInsertFunction(exportedName(callee), callee.getFunctionType()).getCallee());
+    copy->setLinkage(GlobalValue::ExternalWeakLinkage);
+    copy->setVisibility(GlobalValue::HiddenVisibility);
+    GlobalVariable *isLinked = runtime.flag(("cordon_linked." + callee.getName()).str());
+
+    CallBase &direct = versionCallSite(call, copy, MDBuilder(module.getContext()).createLikelyBranchWeights());
+    direct.setCalledOperand(copy);
+    auto *choice = cast<BranchInst>(direct.getParent()->getSinglePredecessor()->getTerminator());
+    IRBuilder<> builder(choice);
+    auto load = [&](Value *flag) { return bookkeeping(builder.CreateLoad(builder.getInt8Ty(), flag)); };
+    choice->setCondition(builder.CreateIsNotNull(builder.CreateAnd({load(isLinked), load(runtime.armed())})));
+    builder.SetInsertPoint(&call);
+    runtime.callSparingly(builder, "cordon_check_link", {&callee, copy, isLinked});
+}
+
 void callCheckedCopies(Function &copy, const MapVector<Function *, Function *> &checked) {
-    for (Instruction &instruction : instructions(copy)) {
-        auto *call = dyn_cast<CallBase>(&instruction);
+    static const TargetLibraryInfoImpl library(Triple(copy.getParent()->getTargetTriple()));
+    for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
+        auto *call = dyn_cast<CallBase>(instruction);
         Function *callee = call ? call->getCalledFunction() : nullptr;
+        if (!callee) continue;
+        if (callee->isDeclaration()) {
+            LibFunc known;
+            StringRef name = callee->getName();
+            bool isLibrary = library.getLibFunc(name, known) || undo::effectsOf(name) || name.starts_with("cordon_") ||
+                             name.starts_with("__") || !hasPlainName(*callee);
+            bool isOrdinary = !call->doesNotReturn() && !call->hasFnAttr(Attribute::ReturnsTwice);
+            // Unoptimised code would keep both calls' values in its frame.
+            if (!isLibrary && isOrdinary && !call->isMustTailCall() && !copy.hasOptNone())
+                callExportedCopy(*call, *callee);
+            continue;
+        }
         // The linker may discard or replace any other definition.
-        if (!callee || !callee->isDSOLocal() || !callee->hasExactDefinition() || callee->hasComdat()) continue;
+        if (!callee->isDSOLocal() || !callee->hasExactDefinition() || callee->hasComdat()) continue;
         if (Function *target = checked.lookup(callee)) call->setCalledFunction(target);
     }
 }

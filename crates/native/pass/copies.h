@@ -17,7 +17,10 @@ void settleCopy(llvm::Function &copy, llvm::Function &original);
 // Makes `original` jump to `checked` while the program is armed.
 void divertEntry(llvm::Function &original, llvm::Function &checked);
 
-// Makes a copy call the checked copies of this file's functions directly.
+// Gives the copy a name by which other files' copies can call it.
+void exportCopy(llvm::Function &copy, llvm::Function &original);
+
+// Makes a copy call other checked copies directly, and not by way of their dormant functions.
 void callCheckedCopies(llvm::Function &copy, const llvm::MapVector<llvm::Function *, llvm::Function *> &checked);
 
 } // namespace cordon

@@ -132,6 +132,7 @@ private:
         if (!ownFrame.empty()) joinFrame(original, ownFrame);
         quietenPoolHooks(original);
         divertEntry(original, copy);
+        exportCopy(copy, original);
     }
 
     void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start) {

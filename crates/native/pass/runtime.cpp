@@ -49,13 +49,13 @@ Instruction *Runtime::ifPresent(Instruction *before) const {
                                      MDBuilder(module.getContext()).createLikelyBranchWeights());
 }
 
-GlobalVariable *Runtime::armed() const {
-    if (GlobalVariable *known = module.getGlobalVariable("cordon_armed")) return known;
+GlobalVariable *Runtime::flag(StringRef name) const {
+    if (GlobalVariable *known = module.getGlobalVariable(name)) return known;
     Constant *zero = ConstantInt::get(Type::getInt8Ty(module.getContext()), 0);
-    auto *armed = new GlobalVariable(module, zero->getType(), false, GlobalValue::WeakAnyLinkage, zero, "cordon_armed");
-    armed->setVisibility(GlobalValue::HiddenVisibility);
-    armed->setComdat(module.getOrInsertComdat(armed->getName()));
-    return armed;
+    auto *flag = new GlobalVariable(module, zero->getType(), false, GlobalValue::WeakAnyLinkage, zero, name);
+    flag->setVisibility(GlobalValue::HiddenVisibility);
+    flag->setComdat(module.getOrInsertComdat(name));
+    return flag;
 }
 
 Instruction *afterCall(CallBase &call) {
@@ -152,6 +152,7 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
         builder.getInt32(sites.size()),
         builder.getInt32(groupCount),
         builder.getInt32(globals.size()),
+        builder.getInt32(0),
         null,
         originKeys,
         table(bytesOf(context, ArrayRef(sites)), true, sitesPlaceholder),

@@ -24,8 +24,10 @@ public:
     void callSparingly(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments) const;
     // Returns a place just ahead of `before` that is reached only if the program has the runtime.
     llvm::Instruction *ifPresent(llvm::Instruction *before) const;
-    // The byte that is nonzero while functions must run their checked copies.
-    llvm::GlobalVariable *armed() const;
+    // A byte that starts as zero, and that all units of an ELF file share.
+    llvm::GlobalVariable *flag(llvm::StringRef name) const;
+    // The flag that is 1 while functions must run their checked copies.
+    llvm::GlobalVariable *armed() const { return flag("cordon_armed"); }
 
 private:
     bool mayBeAbsent() const;

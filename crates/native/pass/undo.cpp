@@ -17,6 +17,7 @@
 
 #include "runtime.h"
 #include "undo_effects.h"
+#include "undo_runs.h"
 
 using namespace llvm;
 
@@ -28,7 +29,6 @@ constexpr StringLiteral ClonesSection = "cordon_clones";
 
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
 enum LogField { Cursor, End, InvertedTop };
-constexpr uint64_t InlineBytesMax = 64;
 constexpr uint64_t ArgumentListBytes = 24;
 constexpr unsigned SizeShift = 48;
 constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
@@ -74,7 +74,14 @@ public:
 
     void logEverything() {
         noteVariables();
+        SmallPtrSet<const Instruction *, 32> saved;
+        for (const Run &run : findRuns(function, [&](const Value *pointer) { return needsEntry(pointer); })) {
+            before(run.stores.front());
+            saveInline(run.extents);
+            saved.insert(run.stores.begin(), run.stores.end());
+        }
         for (Instruction *instruction : original) {
+            if (saved.contains(instruction)) continue;
             if (instruction->hasMetadata(LLVMContext::MD_nosanitize) || !instruction->mayWriteToMemory()) continue;
             before(instruction);
             logEffects(*instruction);
@@ -145,16 +152,21 @@ private:
         if (needsEntry(pointer)) callRuntime(builder, "save", {pointer, asSize(size)});
     }
 
-    void saveInline(Value *pointer, uint64_t size) {
-        if (size > InlineBytesMax) return save(pointer, builder.getInt64(size));
-        if (!size || !needsEntry(pointer)) return;
+    void saveInline(ArrayRef<Extent> extents) {
         Value *cursor = load(Cursor);
         onlyIf(builder.CreateICmpULT(cursor, load(End)), false);
-        uint64_t padded = alignTo(size, 8);
-        builder.CreateMemCpyInline(cursor, Align(8), pointer, Align(1), builder.getInt64(size));
-        builder.CreateStore(builder.CreateOr(asNumber(pointer), size << SizeShift),
-                            builder.CreateConstGEP1_64(builder.getInt8Ty(), cursor, padded));
-        builder.CreateStore(builder.CreateConstGEP1_64(builder.getInt8Ty(), cursor, padded + 8), field(Cursor));
+        auto at = [&](Value *pointer, uint64_t offset) { return builder.CreateConstGEP1_64(builder.getInt8Ty(), pointer, offset); };
+        uint64_t used = 0;
+        for (const Extent &extent : extents) {
+            Value *pointer = at(extent.anchor, extent.offset);
+            builder.CreateMemCpyInline(at(cursor, used), Align(8), pointer, Align(1), builder.getInt64(extent.bytes));
+            used += alignTo(extent.bytes, 8);
+            // Storing the size over the pointer's top bytes takes no register.
+            builder.CreateStore(pointer, at(cursor, used), /*isVolatile=*/true);
+            builder.CreateStore(builder.getInt16(extent.bytes), at(cursor, used + SizeShift / 8), /*isVolatile=*/true);
+            used += 8;
+        }
+        builder.CreateStore(at(cursor, used), field(Cursor));
     }
 
     void logEffects(Instruction &instruction) {
@@ -162,11 +174,10 @@ private:
         if (auto *store = dyn_cast<StoreInst>(&instruction)) {
             if (isStrongerThanMonotonic(store->getOrdering())) return commit();
             if (store->isAtomic()) return logAtomicStore(*store);
-            saveInline(store->getPointerOperand(), layout.getTypeStoreSize(store->getValueOperand()->getType()));
+            save(store->getPointerOperand(), builder.getInt64(layout.getTypeStoreSize(store->getValueOperand()->getType())));
         } else if (auto *update = dyn_cast<AtomicRMWInst>(&instruction)) {
             logAtomicUpdate(*update);
         } else if (auto *fill = dyn_cast<MemIntrinsic>(&instruction)) {
-            if (auto *size = dyn_cast<ConstantInt>(fill->getLength())) return saveInline(fill->getRawDest(), size->getZExtValue());
             save(fill->getRawDest(), fill->getLength());
         } else if (auto *intrinsic = dyn_cast<IntrinsicInst>(&instruction)) {
             if (!isHarmless(*intrinsic)) commit();

@@ -19,7 +19,7 @@ static bool has_names;
 static bool older_blocks_need_marks;
 
 /* Returns the mode that the names in this unit call for. */
-static unsigned needs_of(const struct cordon_unit *unit) {
+static unsigned needs_of(struct cordon_unit *unit) {
     unsigned mode = 0;
     for (const struct cordon_site *site = unit->sites; site < unit->sites + unit->site_count; site++) {
         unsigned roles = roles_of(site->key);
@@ -29,6 +29,7 @@ static unsigned needs_of(const struct cordon_unit *unit) {
         if (roles & SITE_OF_FREED) mode |= HOLDS_EVERYTHING;
         if (roles & SITE_OF_STALE) mode |= SCOPES_EVERYTHING;
     }
+    unit->has_named_site = mode != 0;
     for (uint32_t at = 0; at < unit->origin_count; at++) mode |= roles_of(unit->origins[at]) ? ARMED : 0;
     for (uint32_t at = 0; at < unit->global_count; at++) mode |= roles_of(unit->globals[at].key) ? ARMED : 0;
     return mode;
@@ -36,7 +37,7 @@ static unsigned needs_of(const struct cordon_unit *unit) {
 
 /* A unit lists its sites group by group. Each mask is written only once, because its checks may be running. */
 static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
-    const struct cordon_site *site = unit->sites, *end = site + unit->site_count;
+    const struct cordon_site *site = unit->sites, *end = site + (unit->has_named_site ? unit->site_count : 0);
     for (uint32_t number = 0; number < unit->group_count; number++) {
         uint64_t mask = round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
         bool watches = mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING);
@@ -100,10 +101,20 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
     if (has_names || everything || cordon_mode) {
         cordon_names_replace(names, count);
         unsigned mode = everything ? ARMED | WATCHES_EVERYTHING : 0;
-        for (const struct cordon_unit *unit = cordon_units; unit && has_names; unit = unit->next) mode |= needs_of(unit);
+        for (struct cordon_unit *unit = cordon_units; unit && has_names; unit = unit->next) mode |= needs_of(unit);
         enter_mode(mode);
     }
     unlock(&cordon_units_lock);
+}
+
+/* Checked code calls this before it first calls another file's function. pass/copies.cpp writes these bytes. */
+COLD_ENTRY void cordon_check_link(const uint8_t *callee, const uint8_t *copy, volatile uint8_t *is_linked) {
+    if (!copy || !callee) return;
+    if (!__builtin_memcmp(callee, "\xf3\x0f\x1e\xfa", 4)) callee += 4;
+    if (callee[0] != 0x80 || callee[1] != 0x3d || callee[7] != 0x0f || callee[8] != 0x85) return;
+    int32_t distance;
+    __builtin_memcpy(&distance, callee + 9, sizeof distance);
+    if (callee + 9 + sizeof distance + distance == copy) *is_linked = true;
 }
 
 /* Once the numbers run out, all further units share the last ones, whose keys stay unknown. */

@@ -95,6 +95,8 @@ void cordon_shadow_mark(const char *start, size_t bytes);
 void cordon_shadow_clear(const char *start, size_t bytes);
 /* Marks from the end of an object, which may be inside a granule, to `limit`. */
 void cordon_shadow_mark_after(const char *end, const char *limit);
+/* Clears an object's own bytes, and marks the rest of `padded_bytes`, which is more. */
+void cordon_shadow_fit(const char *start, size_t bytes, size_t padded_bytes);
 
 /* ---- names.c */
 
@@ -204,6 +206,7 @@ void cordon_pools_release(const char *start, size_t bytes);
 /* ---- ledgers.c. A parent is the heap block that a pool carves up. */
 
 void cordon_ledger_add(struct slot parent, const char *block, size_t bytes, uint32_t origin, bool has_stand_in);
+bool cordon_has_ledger(struct slot slot);
 /* Forgets the pieces. If a signature names one's origin in a use after free, it returns that origin. */
 uint32_t cordon_ledger_close(struct slot parent);
 /* Marks where the overrun of each watched piece would show. */

@@ -113,23 +113,42 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     }
 }
 
+/* Whether the access lies in the same plain heap block as its base. A named site may run for every request, and this
+ * spares it from `look_closely`. */
+static inline __attribute__((always_inline)) bool stays_in_block(const char *address, size_t bytes, const char *base) {
+    if (!in_heap(address)) return false;
+    struct slot slot = slot_at(address);
+    if (!slot.index || !is_live(slot_state(slot))) return false;
+    struct object block = {slot_start(slot), block_bytes(slot), 0, BLOCK_LIVE};
+    return contains(&block, address, bytes) && contains(&block, base, 0) && !cordon_has_ledger(slot);
+}
+
+static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, const char *address, size_t bytes,
+                                                const char *base, bool write) {
+    if (stays_in_block(address, bytes, base)) {
+        bool is_held = *origin_roles(*slot_tag(slot_at(address))) & (NAMED_FOR_FREED | HELD_FOR_SITE);
+        if (is_held || !(roles_of(named_site(site)->key) & SITE_OF_FREED)) return;
+    }
+    look_closely(site, address, bytes, base, write);
+}
+
 static inline __attribute__((always_inline)) bool is_clear(const struct cordon_site *site, const char *address,
                                                            size_t bytes) {
     return !bytes || (!may_be_named(site) && bytes <= SCANNED_BYTES_MAX && shadow_allows(address, bytes));
 }
 
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
-    if (UNLIKELY(!is_clear(site, address, bytes))) look_closely(site, address, bytes, base, false);
+    if (UNLIKELY(!is_clear(site, address, bytes))) look(site, address, bytes, base, false);
 }
 
 void cordon_check_write(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
-    if (UNLIKELY(!is_clear(site, address, bytes))) look_closely(site, address, bytes, base, true);
+    if (UNLIKELY(!is_clear(site, address, bytes))) look(site, address, bytes, base, true);
 }
 
 /* This is apart so that its caller saves only the few registers that it uses itself. */
 static COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cordon_site *site, const char *address,
                                                                 const char *base) {
-    look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+    look(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
 }
 
 /* Checked code calls this when a load or a store finds a mark in or beside its shadow. */

@@ -22,7 +22,7 @@ enum {
     ONE_WAY_COUNT = 18,
     ONE_WAY_SLOT_MIN = 32,
     REGION_COUNT = ONE_WAY_REGIONS + ONE_WAY_COUNT,
-    BIN_SLOTS = 31,
+    BIN_SLOTS = 63,
 };
 #define BLOCK_BYTES_MAX ((1UL << 34) - 1)
 
@@ -60,9 +60,9 @@ extern bool cordon_is_mapped_ahead;
 extern __thread struct bin *cordon_bins;
 
 /* Returns a slot of `region`, or 0 if there is no memory. */
-uint32_t cordon_heap_refill(unsigned region);
-void cordon_heap_spill(struct slot slot);
-void cordon_heap_start_once(void);
+__attribute__((noinline)) uint32_t cordon_heap_refill(unsigned region);
+__attribute__((noinline)) void cordon_heap_spill(struct slot slot);
+__attribute__((noinline)) void cordon_heap_start_once(void);
 void cordon_heap_lock_all(void);
 void cordon_heap_unlock_all(void);
 
@@ -90,6 +90,7 @@ static inline uint32_t *slot_tag(struct slot slot) {
     return (uint32_t *)slot.region->slots - ((uint64_t)slot.index + 1) * slot.region->tag_words;
 }
 
+static inline bool is_live(enum block_state state) { return state == BLOCK_LIVE || state == BLOCK_MARKED; }
 static inline enum block_state slot_state(struct slot slot) { return *slot_tag(slot) & STATE_MASK; }
 static inline uint32_t slot_origin(struct slot slot) { return round_down(*slot_tag(slot), 1 << CORDON_ORIGIN_SHIFT); }
 
@@ -118,6 +119,20 @@ static inline struct slot take_slot(unsigned region) {
     bool cached = bins && bins[region].count;
     uint32_t index = LIKELY(cached) ? bins[region].slots[--bins[region].count] : cordon_heap_refill(region);
     return (struct slot){&cordon_regions[region], index};
+}
+
+static inline bool has_cached_slot(size_t bytes) {
+    return bytes < SMALL_SLOT_MAX && cordon_bins && cordon_bins[PLAIN_REGIONS + bytes / 16].count;
+}
+
+/* This is `take_slot` and `set_tag`, with what is known of a small plain slot worked in. */
+static inline void *take_cached_block(size_t bytes, uint32_t origin) {
+    size_t size_class = bytes / 16;
+    struct bin *bin = &cordon_bins[PLAIN_REGIONS + size_class];
+    size_t index = bin->slots[--bin->count];
+    char *slots = cordon_regions[PLAIN_REGIONS + size_class].slots;
+    ((uint32_t *)slots)[~index] = origin | (~bytes & 15) << SLACK_SHIFT | BLOCK_LIVE;
+    return slots + index * (size_class + 1) * 16;
 }
 
 static inline void recycle_slot(struct slot slot) {

@@ -82,10 +82,12 @@ void cordon_ledger_watch(struct slot parent) {
     }
 }
 
+bool cordon_has_ledger(struct slot slot) { return slot_state(slot) == BLOCK_MARKED && used_ledger(slot); }
+
 bool cordon_ledger_overrun(const char *base, const char *end, struct object *overrun) {
     struct slot parent = slot_at(base);
-    struct ledger *ledger = parent.index && slot_state(parent) == BLOCK_MARKED ? used_ledger(parent) : NULL;
-    if (!ledger) return false;
+    if (!parent.index || !cordon_has_ledger(parent)) return false;
+    const struct ledger *ledger = ledger_at(slot_start(parent));
     const char *start = slot_start(parent);
     const struct piece *piece = ledger->pieces, *last = piece + ledger->count - 1;
     for (size_t left = last - piece + 1; left > 1; left -= left / 2)

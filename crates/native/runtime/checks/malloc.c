@@ -11,21 +11,12 @@ enum { MALLOC_ALIGNMENT = 16, ZERO_BY_KERNEL_BYTES = 1 << 20 };
 __thread uint32_t cordon_origin;
 
 static inline void *allocate(size_t bytes) {
-    struct bin *bins = cordon_bins;
-    size_t size_class = bytes / 16;
-    if (UNLIKELY(bytes >= SMALL_SLOT_MAX || cordon_mode || !bins || !bins[size_class].count)) {
-        return cordon_allocate(bytes, MALLOC_ALIGNMENT, cordon_origin);
-    }
-    /* This is `take_slot` and `set_tag`, with what is known of a small slot worked in. */
-    size_t index = bins[size_class].slots[--bins[size_class].count];
-    char *slots = cordon_regions[PLAIN_REGIONS + size_class].slots;
-    ((uint32_t *)slots)[~index] = cordon_origin | (~bytes & 15) << SLACK_SHIFT | BLOCK_LIVE;
-    return slots + index * (size_class + 1) * 16;
+    if (UNLIKELY(cordon_mode || !has_cached_slot(bytes))) return cordon_allocate(bytes, MALLOC_ALIGNMENT, cordon_origin);
+    return take_cached_block(bytes, cordon_origin);
 }
 
 static inline bool is_live_block(struct slot slot, const void *block) {
-    if (!slot.index || slot_start(slot) != block) return false;
-    return slot_state(slot) == BLOCK_LIVE || slot_state(slot) == BLOCK_MARKED;
+    return slot.index && slot_start(slot) == block && is_live(slot_state(slot));
 }
 
 /* Anything but a live block is ignored. Armed code has reported it already. */

@@ -31,6 +31,8 @@ static struct cycle {
 } cycles[ONE_WAY_COUNT];
 static size_t resident_bytes;
 static char *marks;
+/* The pages of a retired run. Moving them to the next run spares the kernel from freeing, finding and zeroing them. */
+static void *spare_pages = MAP_FAILED;
 
 static struct cycle *cycle_of(const struct region *region) {
     return &cycles[region - &cordon_regions[ONE_WAY_REGIONS]];
@@ -73,7 +75,7 @@ static bool all_retired(const struct region *region, size_t chunk, size_t bytes)
 
 /* The run lies within one aligned stretch of RUN_BYTES, or is one chunk. Retired memory reads as zeros, because the
  * check of a string reads it before it judges. */
-static void retire_run(struct region *region, struct cycle *cycle) {
+static __attribute__((noinline)) void retire_run(struct region *region, struct cycle *cycle) {
     size_t first = cycle->retiring_first, count = cycle->retiring_count, bytes = count * chunk_bytes(region);
     if (!count) return;
     cycle->retiring_count = 0;
@@ -82,6 +84,9 @@ static void retire_run(struct region *region, struct cycle *cycle) {
     /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
     mremap(marks + start / CORDON_GRANULE % MARKS_BYTES, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED,
            shadow_of((void *)start));
+    if (bytes == RUN_BYTES && spare_pages == MAP_FAILED) {
+        spare_pages = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+    }
     /* The kernel frees a page table only if one call covers all of it. */
     if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
         map_afresh((void *)round_down(start, PAGE_TABLE_SPAN), PAGE_TABLE_SPAN, PROT_READ, 0);
@@ -96,10 +101,19 @@ static void retire_run(struct region *region, struct cycle *cycle) {
     }
 }
 
+static bool map_run(const struct region *region, char *start, size_t bytes) {
+    if (bytes == RUN_BYTES && spare_pages != MAP_FAILED &&
+        mremap(spare_pages, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) {
+        spare_pages = MAP_FAILED;
+        return true;
+    }
+    return map_afresh(start, bytes, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0);
+}
+
 /* Opens the next chunks that have no block left from the last time round. */
-static bool open_run(struct region *region, struct cycle *cycle) {
-    size_t each = chunk_bytes(region), total = CYCLE_BYTES / each, count = 1;
-    retire_run(region, cycle);
+static __attribute__((noinline)) bool open_run(struct region *region, struct cycle *cycle) {
+    size_t each = chunk_bytes(region), total = CYCLE_BYTES >> __builtin_ctzl(each), count = 1;
+    if (cycle->retiring_count) retire_run(region, cycle);
     if (resident_bytes + each > RESIDENT_BYTES_MAX || (!cycle->chunks && !start_cycle(region, cycle))) return false;
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
@@ -111,7 +125,7 @@ static bool open_run(struct region *region, struct cycle *cycle) {
     }
     struct slot begin = first_slot(region, first), end = first_slot(region, first + count);
     char *start = slot_start(begin), *tags = tag_page((struct slot){region, end.index - 1});
-    if (!map_afresh(start, count * each, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0) ||
+    if (!map_run(region, start, count * each) ||
         !map_afresh(shadow_of(start), count * each / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE) ||
         mprotect(tags, (char *)tag_page(begin) + PAGE_BYTES - tags, PROT_READ | PROT_WRITE)) {
         return false;
@@ -128,7 +142,6 @@ static bool open_run(struct region *region, struct cycle *cycle) {
 struct slot cordon_one_way_take(size_t padded_bytes) {
     unsigned power = padded_bytes <= ONE_WAY_SLOT_MIN ? 0 : 64 - __builtin_clzl((padded_bytes - 1) / ONE_WAY_SLOT_MIN);
     if (power >= ONE_WAY_COUNT) return (struct slot){NULL, 0};
-    cordon_heap_start_once();
     struct region *region = &cordon_regions[ONE_WAY_REGIONS + power];
     struct cycle *cycle = cycle_of(region);
     if (cycle->next_slot == cycle->open_end && !open_run(region, cycle)) return (struct slot){NULL, 0};

@@ -1,9 +1,8 @@
 /* Blocks from the program's own pool allocators. They have no room for padding, so while their bounds matter, the
  * caller gets a heap block in place of each. That stand-in is freed when the pool frees the memory, or hands it out
  * again. */
-#include <string.h>
-
 #include "checks.h"
+#include "cordon_copy.h"
 #include "cordon_undo.h"
 
 enum { BUCKET_COUNT = 1 << 20, ALIGNMENT_MAX = 64, HEADER_BYTES_MAX = 64 };
@@ -62,11 +61,10 @@ static void take_out(void *record) {
     replace_range(stand_in->start, stand_in->end - stand_in->start, NULL);
 }
 
-static __attribute__((noinline)) void release_all(struct stand_in *removed) {
+static FLAT __attribute__((noinline)) void release_all(struct stand_in *removed) {
     for (const struct stand_in *dead = removed; dead; dead = dead->next) {
         /* The program may have passed the stand-in to `free` itself. */
-        enum block_state state = dead->block ? slot_state(slot_at(dead->block)) : BLOCK_FREE;
-        if (state == BLOCK_LIVE || state == BLOCK_MARKED) cordon_release(slot_at(dead->block));
+        if (dead->block && is_live(slot_state(slot_at(dead->block)))) cordon_release(slot_at(dead->block));
     }
     cordon_undo_at_rewind(put_back, removed);
     if (!cordon_undo_at_commit(recycle_records, removed, 0)) recycle_records(removed);
@@ -91,7 +89,7 @@ void cordon_pools_release(const char *start, size_t bytes) {
     if (stand_in_count && bytes) replace_range(start, bytes, NULL);
 }
 
-static __attribute__((noinline)) void *stand_in_for(char *block, size_t bytes, uint32_t origin) {
+static void *stand_in_for(char *block, size_t bytes, uint32_t origin) {
     struct slot record = take_slot(PLAIN_REGIONS + class_for(sizeof(struct stand_in) - 1));
     if (!record.index) return block;
     size_t alignment = smaller((uintptr_t)block & -(uintptr_t)block, bytes % ALIGNMENT_MAX ? 16 : ALIGNMENT_MAX);
@@ -101,7 +99,8 @@ static __attribute__((noinline)) void *stand_in_for(char *block, size_t bytes, u
         return block;
     }
     struct stand_in *stand_in = (struct stand_in *)slot_start(record);
-    *stand_in = (struct stand_in){.start = block, .end = block + bytes, .block = memcpy(copy, block, bytes)};
+    *stand_in = (struct stand_in){.start = block, .end = block + bytes, .block = copy};
+    cordon_copy(copy, block, bytes);
     replace_range(block, bytes, stand_in);
     cordon_undo_at_rewind(take_out, stand_in);
     return copy;
@@ -114,7 +113,7 @@ static inline __attribute__((always_inline)) bool note_block(const char *block, 
     if (!in_heap(block)) return (uintptr_t)block >= NULL_BYTES;
     struct slot parent = slot_at(block);
     enum block_state state = parent.index ? slot_state(parent) : BLOCK_FREE;
-    if (state != BLOCK_LIVE && state != BLOCK_MARKED) return false;
+    if (!is_live(state)) return false;
     /* The allocator passed this request on to `malloc`, perhaps rounded up and with a header. The program may well
      * free such a block by its address, and it has bounds already. */
     if (slot_origin(parent) == origin && block_bytes(parent) <= 2 * bytes + HEADER_BYTES_MAX) return false;

@@ -58,20 +58,30 @@ void cordon_shadow_mark_after(const char *end, const char *limit) {
     if (partial) *shadow = (int8_t)partial;
 }
 
-void cordon_shadow_clear(const char *start, size_t bytes) {
-    int8_t *shadow = shadow_of(start);
-    size_t count = granules(bytes);
-    if (!count || !make_writable(shadow, count)) return;
-    if (count >= CLEAR_BY_KERNEL_BYTES) {
-        int8_t *from = (int8_t *)round_up((uintptr_t)shadow, PAGE_BYTES);
-        int8_t *to = (int8_t *)round_down((uintptr_t)shadow + count, PAGE_BYTES);
-        if (madvise(from, to - from, MADV_DONTNEED) == 0) {
-            memset(to, 0, shadow + count - to);
-            memset(shadow, 0, from - shadow);
-            return;
-        }
-    }
+static __attribute__((noinline)) void clear_by_kernel(int8_t *shadow, size_t count) {
+    int8_t *from = (int8_t *)round_up((uintptr_t)shadow, PAGE_BYTES);
+    int8_t *to = (int8_t *)round_down((uintptr_t)shadow + count, PAGE_BYTES);
+    if (madvise(from, to - from, MADV_DONTNEED)) to = from;
+    memset(to, 0, shadow + count - to);
+    memset(shadow, 0, from - shadow);
+}
+
+static inline void clear(int8_t *shadow, size_t count) {
+    if (UNLIKELY(count >= CLEAR_BY_KERNEL_BYTES)) return clear_by_kernel(shadow, count);
     fill(shadow, 0, count);
+}
+
+void cordon_shadow_clear(const char *start, size_t bytes) {
+    if (bytes && make_writable(shadow_of(start), granules(bytes))) clear(shadow_of(start), granules(bytes));
+}
+
+void cordon_shadow_fit(const char *start, size_t bytes, size_t padded_bytes) {
+    int8_t *shadow = shadow_of(start);
+    size_t whole = bytes / CORDON_GRANULE, count = granules(padded_bytes);
+    if (!make_writable(shadow, count)) return;
+    if (whole) clear(shadow, whole);
+    fill(shadow + whole, SHADOW_MARK, count - whole);
+    if (bytes % CORDON_GRANULE) shadow[whole] = (int8_t)(bytes % CORDON_GRANULE);
 }
 
 void cordon_shadow_start(void) {

@@ -17,11 +17,14 @@ enum {
 /* A ring of freed blocks. When it is full, the oldest leaves. */
 struct quarantine {
     size_t bytes_max, bytes, first, count;
-    char **blocks;
+    struct held {
+        uint32_t region, index;
+    } *blocks;
 };
 
 /* Each has a place for every 32 bytes, and no more, because it goes round all its places. */
-#define QUARANTINE(limit) {.bytes_max = (limit), .blocks = (char * [(limit) / 32]){0}}
+#define QUARANTINE(limit) {.bytes_max = (limit), .blocks = (struct held[(limit) / 32]){0}}
+static struct slot slot_of(struct held held) { return (struct slot){&cordon_regions[held.region], held.index}; }
 static size_t place(const struct quarantine *quarantine, size_t age) {
     return (quarantine->first + age) & (quarantine->bytes_max / 32 - 1);
 }
@@ -106,9 +109,8 @@ static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, boo
     return region < REGION_COUNT ? take_slot(region) : slot;
 }
 
-void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
-    bool watched = cordon_mode && is_watched(origin);
-    size_t added = cordon_mode && bytes <= BLOCK_BYTES_MAX ? cordon_undo_enlargement(origin_key(origin)) : 0;
+static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t alignment, uint32_t origin, bool watched,
+                                                         size_t added) {
     bytes += added;
     size_t space = UNLIKELY(cordon_harness) && bytes <= BLOCK_BYTES_MAX ? space_for(origin) : 0;
     struct slot slot = slot_for(bytes + space, alignment, origin, watched);
@@ -116,25 +118,40 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
         errno = ENOMEM;
         return NULL;
     }
+    /* The padding before a watched slot is never cleared, and a one-way slot starts out marked all over. */
+    bool is_first_use = !is_one_way(slot) && !*slot_tag(slot);
+    char *block = slot_start(slot);
     set_tag(slot, bytes, origin, watched ? BLOCK_MARKED : BLOCK_LIVE);
     if (watched) {
-        cordon_shadow_clear(slot_start(slot), bytes);
-        mark_surroundings(slot);
+        size_t marked = smaller(slot.region->slot_bytes, bytes + (is_one_way(slot) ? CORDON_GRANULE : PAGE_BYTES));
+        cordon_shadow_fit(block, bytes ?: 1, marked);
+        if (UNLIKELY(is_first_use)) mark_surroundings(slot);
         if (UNLIKELY(cordon_harness)) prepare_for_harness(slot, space);
     }
-    if (added) memset(slot_start(slot) + bytes - added, 0, added);
-    if (cordon_undo_open()) cordon_undo_allocated(slot_start(slot), bytes, take_back);
-    return slot_start(slot);
+    if (added) memset(block + bytes - added, 0, added);
+    if (cordon_undo_open()) cordon_undo_allocated(block, bytes, take_back);
+    return block;
+}
+
+FLAT void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
+    bool armed = cordon_mode, watched = armed && is_watched(origin);
+    size_t added = armed && bytes <= BLOCK_BYTES_MAX ? cordon_undo_enlargement(origin_key(origin)) : 0;
+    if (watched || added || alignment > 16 || !has_cached_slot(bytes)) {
+        return allocate_any(bytes, alignment, origin, watched, added);
+    }
+    void *block = take_cached_block(bytes, origin);
+    if (cordon_undo_open()) cordon_undo_allocated(block, bytes, take_back);
+    return block;
 }
 
 static size_t marked_bytes(struct slot slot) { return smaller(slot.region->slot_bytes, MARKED_BYTES_MAX); }
 
 /* Clears a plain slot's shadow from the granule of `from` on, except what guards the next block. */
-static void clear_marks(struct slot slot, size_t from) {
+static __attribute__((noinline)) void clear_marks(struct slot slot, size_t from) {
     from = round_down(from, CORDON_GRANULE);
     cordon_shadow_clear(slot_start(slot) + from, smaller(slot.region->slot_bytes - from, MARKED_BYTES_MAX));
     struct slot next = {slot.region, slot.index + 1};
-    if (next.index < slot.region->used && slot_state(next) == BLOCK_MARKED && is_watched(slot_origin(next))) {
+    if (next.index < slot.region->used && is_live(slot_state(next)) && is_watched(slot_origin(next))) {
         cordon_shadow_mark_after(slot_start(next) - 1, slot_start(next));
     }
 }
@@ -143,9 +160,8 @@ static void restore_marks(void *block) {
     struct slot slot = slot_at(block);
     if (in_watched_region(slot)) cordon_shadow_clear(block, block_bytes(slot));
     if (!in_watched_region(slot)) clear_marks(slot, 0);
-    if (slot_state(slot) != BLOCK_MARKED) return;
-    mark_surroundings(slot);
-    cordon_ledger_watch(slot);
+    if (in_watched_region(slot) || is_watched(slot_origin(slot))) mark_surroundings(slot);
+    if (slot_state(slot) == BLOCK_MARKED) cordon_ledger_watch(slot);
 }
 
 /* A rewind puts back the tag, and then makes the shadow agree with it. */
@@ -195,19 +211,21 @@ static void hold(struct quarantine *quarantine, struct slot slot) {
     lock(&cordon_quarantine_lock);
     while (quarantine->count && (place(quarantine, quarantine->count) == quarantine->first ||
                                  quarantine->bytes + slot.region->slot_bytes > quarantine->bytes_max)) {
-        struct slot oldest = slot_at(quarantine->blocks[quarantine->first]);
+        struct slot oldest = slot_of(quarantine->blocks[quarantine->first]);
         quarantine->first = place(quarantine, 1);
         quarantine->count--;
         quarantine->bytes -= oldest.region->slot_bytes;
         reuse(oldest);
     }
     if (quarantine != &brief && quarantine->count > PREFETCH_BLOCKS) {
-        char *soon = quarantine->blocks[place(quarantine, PREFETCH_BLOCKS)];
-        __builtin_prefetch(soon);
-        __builtin_prefetch(shadow_of(soon));
-        __builtin_prefetch(slot_tag(slot_at(soon)));
+        struct slot soon = slot_of(quarantine->blocks[place(quarantine, PREFETCH_BLOCKS)]);
+        __builtin_prefetch(slot_tag(soon));
+        if (!is_one_way(soon)) {
+            __builtin_prefetch(slot_start(soon));
+            __builtin_prefetch(shadow_of(slot_start(soon)));
+        }
     }
-    quarantine->blocks[place(quarantine, quarantine->count++)] = slot_start(slot);
+    quarantine->blocks[place(quarantine, quarantine->count++)] = (struct held){slot.region - cordon_regions, slot.index};
     quarantine->bytes += slot.region->slot_bytes;
     unlock(&cordon_quarantine_lock);
 }
@@ -229,43 +247,52 @@ static void hold_or_recycle(struct slot slot) {
     }
 }
 
-static void finish_release(void *block) { hold_or_recycle(slot_at(block)); }
+static FLAT __attribute__((noinline)) void finish_release(void *block) { hold_or_recycle(slot_at(block)); }
 
-void cordon_release(struct slot slot) {
+/* A rewind may bring the block back, so until the commit nothing else can have it. */
+static void finish_at_commit(struct slot slot) {
+    if (cordon_undo_open() && cordon_undo_at_commit(finish_release, slot_start(slot), slot.region->slot_bytes)) {
+        set_state(slot, BLOCK_HELD);
+    } else {
+        finish_release(slot_start(slot));
+    }
+}
+
+static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
     char *start = slot_start(slot);
     bool marks = is_named_for_freed(slot) || is_one_way(slot) || cordon_mode & WATCHES_EVERYTHING;
-    if (cordon_undo_open()) log_tag(slot, marks || slot_state(slot) == BLOCK_MARKED);
+    if (cordon_undo_open()) log_tag(slot, true);
     if (slot_state(slot) == BLOCK_MARKED) {
         cordon_pools_release(start, block_bytes(slot));
         uint32_t named_piece = cordon_ledger_close(slot);
         if (named_piece && !marks) set_tag(slot, block_bytes(slot), named_piece, BLOCK_MARKED);
         marks |= named_piece != 0;
-        size_t end = usable_bytes(slot);
-        if (!in_watched_region(slot) && *shadow_of(start + end)) clear_marks(slot, end);
     }
-    if (marks) cordon_shadow_mark(start, marked_bytes(slot));
-    /* A rewind may bring the block back, so until the commit nothing else can have it. */
-    if (cordon_undo_open() && cordon_undo_at_commit(finish_release, start, slot.region->slot_bytes)) {
-        set_state(slot, BLOCK_HELD);
-    } else {
-        hold_or_recycle(slot);
-    }
+    size_t end = usable_bytes(slot);
+    if (!in_watched_region(slot) && *shadow_of(start + end)) clear_marks(slot, end);
+    if (marks) cordon_shadow_mark(start, in_watched_region(slot) ? smaller(end, MARKED_BYTES_MAX) : marked_bytes(slot));
+    finish_at_commit(slot);
 }
 
-void cordon_watch_older_blocks(void) {
+FLAT void cordon_release(struct slot slot) {
+    if (slot_state(slot) != BLOCK_LIVE || *origin_roles(*slot_tag(slot)) || cordon_mode & WATCHES_EVERYTHING) {
+        return release_any(slot);
+    }
+    log_tag(slot, false);
+    finish_at_commit(slot);
+}
+
+/* Another thread may be freeing a block meanwhile, which only leaves a stale mark. */
+FLAT void cordon_watch_older_blocks(void) {
     uint8_t everything = cordon_mode & WATCHES_EVERYTHING ? NAMED_FOR_BOUNDS : 0;
     for (unsigned number = PLAIN_REGIONS; number < ONE_WAY_REGIONS; number++) {
         struct region region = cordon_regions[number];
         for (uint32_t index = 1; index < region.used; index++) {
-            uint32_t *tag = slot_tag((struct slot){&region, index}), seen = *tag;
-            if ((seen & STATE_MASK) == BLOCK_MARKED) cordon_ledger_watch((struct slot){&cordon_regions[number], index});
-            if (LIKELY(!((*origin_roles(seen) | everything) & NAMED_FOR_BOUNDS)) || number >= WATCHED_REGIONS) continue;
-            if ((seen & STATE_MASK) != BLOCK_LIVE && (seen & STATE_MASK) != BLOCK_MARKED) continue;
-            /* Another thread may be freeing the block. */
-            uint32_t marked = (seen & ~STATE_MASK) | BLOCK_MARKED;
-            if (__atomic_compare_exchange_n(tag, &seen, marked, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED)) {
-                mark_surroundings((struct slot){&cordon_regions[number], index});
-            }
+            uint32_t tag = *slot_tag((struct slot){&region, index});
+            struct slot slot = {&cordon_regions[number], index};
+            if (UNLIKELY((tag & STATE_MASK) == BLOCK_MARKED)) cordon_ledger_watch(slot);
+            bool watched = (*origin_roles(tag) | everything) & NAMED_FOR_BOUNDS;
+            if (watched && number < WATCHED_REGIONS && is_live(tag & STATE_MASK)) mark_surroundings(slot);
         }
     }
 }

@@ -164,13 +164,6 @@ void cordon_undo_allocating(void) {
     cordon_origin = origin;
 }
 
-size_t cordon_undo_enlargement(uint64_t origin) {
-    if (cordon_undo.pauses) return 0;
-    if (origin) cordon_undo.latest_origin = origin;
-    *origin_word(origin) |= origin_bit(origin);
-    return origin == cordon_undo.enlargement.origin ? cordon_undo.enlargement.bytes : 0;
-}
-
 bool cordon_prepare_rewind(void) {
     struct undo *undo = &cordon_undo;
     sigset_t all;

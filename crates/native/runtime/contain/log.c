@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/single_threaded.h>
 
+#include "cordon_copy.h"
 #include "cordon_runtime.h"
 #include "undo.h"
 
@@ -103,18 +104,30 @@ bool cordon_undo_begin(void) {
     return true;
 }
 
-void cordon_undo_save(const void *address, size_t size) {
-    struct cordon_undo_log *log = &cordon_undo_log;
-    char *end = log->end;
-    if (!end || !address) return;
-    if (size > LOG_BYTES || log->cursor + size + size / 1024 + 16 >= end) return cordon_undo_abandon();
+static inline void append(const char *from, size_t size) {
+    char *entry = cordon_undo_log.cursor;
+    cordon_copy(entry, from, size);
+    *(uint64_t *)(entry + padded(size)) = (uintptr_t)from | (uint64_t)size << SIZE_SHIFT;
+    cordon_undo_log.cursor = entry + padded(size) + sizeof(uint64_t);
+}
+
+__attribute__((noinline)) static void save_any(const void *address, size_t size) {
+    const struct cordon_undo_log *log = &cordon_undo_log;
+    if (!address) return;
+    if (size > LOG_BYTES || log->cursor + size + size / 1024 + 16 >= log->end) return cordon_undo_abandon();
     for (const char *from = address; size;) {
         size_t part = size < ENTRY_BYTES_MAX ? size : ENTRY_BYTES_MAX;
-        memcpy(log->cursor, from, part);
-        log->cursor += padded(part) + sizeof(uint64_t);
-        ((uint64_t *)log->cursor)[-1] = (uintptr_t)from | (uint64_t)part << SIZE_SHIFT;
+        append(from, part);
         from += part;
         size -= part;
+    }
+}
+
+void cordon_undo_save(const void *address, size_t size) {
+    if (cordon_undo_log.cursor < cordon_undo_log.end && size - 1 < CORDON_SHORT_COPY_BYTES && address) {
+        append(address, size);
+    } else if (cordon_undo_open()) {
+        save_any(address, size);
     }
 }
 
@@ -136,6 +149,13 @@ void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *)) {
     if (!cordon_undo_note(release, block, false)) return;
     undo->release_block = release;
     undo->fresh_blocks[undo->fresh_block_count++ % FRESH_BLOCKS_MAX] = (struct extent){block, (char *)block + bytes};
+}
+
+size_t cordon_undo_enlargement(uint64_t origin) {
+    if (cordon_undo.pauses) return 0;
+    if (origin) cordon_undo.latest_origin = origin;
+    *origin_word(origin) |= origin_bit(origin);
+    return origin == cordon_undo.enlargement.origin ? cordon_undo.enlargement.bytes : 0;
 }
 
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes) {

@@ -13,7 +13,7 @@
 struct cordon_undo_log {
     /* Compiled code appends the old bytes, padded to 8, and then `address | size << 48`. */
     char *cursor;
-    /* Null while the log is closed. An entry of up to 64 bytes may start at any cursor below it. */
+    /* Null while the log is closed. Sixteen entries of up to 64 bytes may start at any cursor below it. */
     char *end;
     /* A function whose return address is stored at or above this address calls `cordon_undo_leave`.
      * It is stored inverted, so that zero means never. */

@@ -80,6 +80,7 @@ struct cordon_global {
 struct cordon_unit {
     uint32_t first_origin; /* Set by the runtime, and already shifted by CORDON_ORIGIN_SHIFT. */
     uint32_t origin_count, site_count, group_count, global_count;
+    uint32_t has_named_site; /* Set by the runtime. */
     struct cordon_unit *next;
     const uint64_t *origins; /* The keys of the calls that may allocate. */
     const struct cordon_site *sites;
