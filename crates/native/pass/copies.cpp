@@ -88,7 +88,7 @@ void divertEntry(Function &original, Function &checked) {
     original.setPrologueData(ConstantStruct::getAnon(code, /*Packed=*/true));
 }
 
-static std::string exportedName(const Function &original) { return ("cordon_copy." + original.getName()).str(); }
+static std::string exportedName(const Function &original) { return (original.getName() + ExportedSuffix).str(); }
 
 // An assembler reads more into a name with other characters.
 static bool hasPlainName(const Function &function) {

@@ -18,6 +18,7 @@ void settleCopy(llvm::Function &copy, llvm::Function &original);
 void divertEntry(llvm::Function &original, llvm::Function &checked);
 
 // Gives the copy a name by which other files' copies can call it.
+constexpr const char *ExportedSuffix = ".checked.entry";
 void exportCopy(llvm::Function &copy, llvm::Function &original);
 
 // Makes a copy call other checked copies directly, and not by way of their dormant functions.

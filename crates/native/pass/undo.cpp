@@ -15,6 +15,7 @@
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
+#include "copies.h"
 #include "runtime.h"
 #include "undo_effects.h"
 #include "undo_runs.h"
@@ -225,6 +226,7 @@ private:
         if (std::optional<Effects> effects = effectsOfCall(call)) return logLibraryCall(call, *effects);
         const Function *callee = call.getCalledFunction();
         if (callee && (logging.contains(callee) || callee->getName().starts_with("cordon_"))) return;
+        if (callee && callee->getName().ends_with(ExportedSuffix)) return;
         checkCallee(call.getCalledOperand());
     }
 

@@ -173,9 +173,30 @@ extern uint8_t cordon_origin_roles[ORIGINS_MAX];
 static inline uint64_t origin_key(uint32_t origin) { return cordon_origin_keys[origin >> CORDON_ORIGIN_SHIFT]; }
 static inline uint8_t *origin_roles(uint32_t origin) { return &cordon_origin_roles[origin >> CORDON_ORIGIN_SHIFT]; }
 
-/* ---- watched.c */
+/* Whether a signature for a use after free concerns this origin's blocks. */
+static inline bool is_held_long(uint32_t origin) {
+    return cordon_mode && *origin_roles(origin) & (NAMED_FOR_FREED | HELD_FOR_SITE);
+}
+
+/* ---- quarantine.c and sweep.c */
 
 extern cordon_lock cordon_quarantine_lock;
+
+/* A block leaves quarantine long after it left the processor's cache, and is then used again at once. */
+enum { PREFETCH_BLOCKS = 8 };
+static inline void prefetch_slot(struct slot slot) {
+    __builtin_prefetch(slot_tag(slot));
+    __builtin_prefetch(slot_start(slot));
+    __builtin_prefetch(shadow_of(slot_start(slot)));
+}
+
+/* Takes a block whose release can no longer be undone. */
+void cordon_hold_or_recycle(void *block);
+/* Takes a block that has waited long enough. */
+void cordon_reuse(struct slot slot);
+void cordon_sweep_hold(struct slot slot);
+
+/* ---- watched.c */
 
 /* Allocates as the armed signatures require. `alignment` is a power of two. */
 void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin);
@@ -183,6 +204,8 @@ void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin);
 bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin);
 /* Frees a live block as the armed signatures require. */
 void cordon_release(struct slot slot);
+/* Clears a plain slot's shadow from the granule of `from` on, except what guards the next block. */
+void cordon_clear_marks(struct slot slot, size_t from);
 /* Marks the surroundings of the live blocks that have become watched. */
 void cordon_watch_older_blocks(void);
 bool cordon_find_block(const char *address, struct object *found);
@@ -193,11 +216,15 @@ bool cordon_find_block(const char *address, struct object *found);
 struct slot cordon_one_way_take(size_t padded_bytes);
 /* Takes a slot whose block has left quarantine. */
 void cordon_one_way_finish(struct slot slot);
+/* Returns the slot's own index, or if its chunk is retired, that of a later chunk's first slot. */
+uint32_t cordon_one_way_skip(struct slot slot);
 /* The origin of a block whose tag has been given up, or of one of its neighbours. */
 uint32_t cordon_one_way_origin(struct slot slot);
 
 /* ---- pools.c */
 
+enum { BUCKET_COUNT = 1 << 20 };
+extern struct stand_in *cordon_stand_ins[BUCKET_COUNT];
 extern cordon_lock cordon_pools_lock;
 
 /* Frees the stand-ins of the pool blocks that lay in this range. */

@@ -126,7 +126,7 @@ static inline __attribute__((always_inline)) bool stays_in_block(const char *add
 static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, const char *address, size_t bytes,
                                                 const char *base, bool write) {
     if (stays_in_block(address, bytes, base)) {
-        bool is_held = *origin_roles(*slot_tag(slot_at(address))) & (NAMED_FOR_FREED | HELD_FOR_SITE);
+        bool is_held = is_held_long(slot_origin(slot_at(address)));
         if (is_held || !(roles_of(named_site(site)->key) & SITE_OF_FREED)) return;
     }
     look_closely(site, address, bytes, base, write);

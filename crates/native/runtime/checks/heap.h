@@ -83,6 +83,9 @@ static inline struct slot slot_at(const void *address) {
     return (struct slot){region, index < region->used ? index : 0};
 }
 
+static inline bool is_one_way(struct slot slot) { return slot.region >= &cordon_regions[ONE_WAY_REGIONS]; }
+static inline bool in_watched_region(struct slot slot) { return slot.region >= &cordon_regions[WATCHED_REGIONS]; }
+
 static inline char *slot_start(struct slot slot) { return slot.region->slots + slot.index * slot.region->slot_bytes; }
 
 /* Tags grow downwards from the first slot, so that a small region needs only one page table. */

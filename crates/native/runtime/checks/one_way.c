@@ -5,7 +5,7 @@
  * retired: its memory and tags go back to the kernel, and its shadow becomes a view of one shared run of marks.
  *
  * A long-lived block keeps its whole chunk. If those come to RESIDENT_BYTES_MAX, new blocks get ordinary slots
- * until some are freed. The caller holds `cordon_quarantine_lock`. */
+ * until some are freed, and sweep.c looks after those. The caller holds `cordon_quarantine_lock`. */
 #include <string.h>
 
 #include "checks.h"
@@ -15,7 +15,7 @@ enum {
     CHUNK_BYTES_MIN = PAGE_BYTES * CORDON_GRANULE,
     /* Chunks are opened and retired in runs, to save system calls. */
     RUN_BYTES = 256 << 10,
-    RESIDENT_BYTES_MAX = 12 << 20,
+    RESIDENT_BYTES_MAX = 6 << 20,
     MARKS_BYTES = 2 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };
@@ -157,6 +157,13 @@ void cordon_one_way_finish(struct slot slot) {
     if (chunk != cycle->retiring_first + cycle->retiring_count) retire_run(slot.region, cycle);
     if (!cycle->retiring_count++) cycle->retiring_first = chunk;
     if ((chunk + 1) * chunk_bytes(slot.region) % RUN_BYTES == 0) retire_run(slot.region, cycle);
+}
+
+uint32_t cordon_one_way_skip(struct slot slot) {
+    enum { SKIPPED_MAX = 16 };
+    size_t first = chunk_of(slot), chunk = first, end = round_down(first, SKIPPED_MAX) + SKIPPED_MAX;
+    while (chunk < end && !(cycle_of(slot.region)->chunks[chunk] & UNFINISHED_MASK)) chunk++;
+    return chunk == first ? slot.index : first_slot(slot.region, chunk).index;
 }
 
 uint32_t cordon_one_way_origin(struct slot slot) {

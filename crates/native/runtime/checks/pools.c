@@ -5,7 +5,7 @@
 #include "cordon_copy.h"
 #include "cordon_undo.h"
 
-enum { BUCKET_COUNT = 1 << 20, ALIGNMENT_MAX = 64, HEADER_BYTES_MAX = 64 };
+enum { ALIGNMENT_MAX = 64, HEADER_BYTES_MAX = 64 };
 
 /* The lists are by the page of the original block, from the highest address down, as a pool mostly counts up. */
 struct stand_in {
@@ -15,12 +15,12 @@ struct stand_in {
 };
 
 cordon_lock cordon_pools_lock;
-static struct stand_in *buckets[BUCKET_COUNT];
+struct stand_in *cordon_stand_ins[BUCKET_COUNT];
 static size_t stand_in_count;
 
 /* Neighbouring pages have neighbouring buckets, so little of the table is touched and the lists seldom mix. */
 static struct stand_in **bucket_of(uintptr_t page) {
-    return &buckets[(page + page / BUCKET_COUNT * 0x9e3779b1) % BUCKET_COUNT];
+    return &cordon_stand_ins[(page + page / BUCKET_COUNT * 0x9e3779b1) % BUCKET_COUNT];
 }
 
 /* Moves the stand-ins that start in `page` and overlap the range to `removed`, and returns where `start` belongs. */

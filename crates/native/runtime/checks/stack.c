@@ -90,13 +90,21 @@ COLD_ENTRY void cordon_stack_scope(const char *storage, unsigned number, unsigne
 }
 
 /* Later frames' records go too. They can remain only if the program switches between stacks. */
-COLD_ENTRY void cordon_stack_leave(const void *frame) {
+static __attribute__((noinline)) COLD_ENTRY void leave_any(const void *frame) {
     struct variables *own = cordon_variables;
     uint32_t kept = own ? own->count : 0;
     while (kept && own->list[kept - 1].frame != frame) kept--;
     if (!kept) return;
     while (kept && own->list[kept - 1].frame == frame) kept--;
     keep_only(own, kept);
+}
+
+COLD_ENTRY void cordon_stack_leave(const void *frame) {
+    struct variables *own = cordon_variables;
+    struct variable_frame *top = own && own->count > 1 ? &own->list[own->count - 1] : NULL;
+    if (!top || top->frame != frame || top[-1].frame == frame || *shadow_of(top->storage)) return leave_any(frame);
+    top->storage = NULL;
+    own->count--;
 }
 
 /* Checked code calls this where the scope of an array of variable length ends. */

@@ -2,7 +2,6 @@
  * surroundings are marked in the shadow, and once freed it waits in quarantine, marked all over. */
 #include <errno.h>
 #include <string.h>
-#include <unistd.h>
 
 #include "checks.h"
 #include "cordon_undo.h"
@@ -10,43 +9,14 @@
 enum {
     /* Only this much of a huge freed block is marked, because the marks take an eighth as much memory. */
     MARKED_BYTES_MAX = 16 << 20,
-    /* A block leaves quarantine long after it left the processor's cache, and is then used again at once. */
-    PREFETCH_BLOCKS = 8,
 };
-
-/* A ring of freed blocks. When it is full, the oldest leaves. */
-struct quarantine {
-    size_t bytes_max, bytes, first, count;
-    struct held {
-        uint32_t region, index;
-    } *blocks;
-};
-
-/* Each has a place for every 32 bytes, and no more, because it goes round all its places. */
-#define QUARANTINE(limit) {.bytes_max = (limit), .blocks = (struct held[(limit) / 32]){0}}
-static struct slot slot_of(struct held held) { return (struct slot){&cordon_regions[held.region], held.index}; }
-static size_t place(const struct quarantine *quarantine, size_t age) {
-    return (quarantine->first + age) & (quarantine->bytes_max / 32 - 1);
-}
-
-/* Named origins have a quarantine of their own, so that other blocks cannot flush it. */
-static struct quarantine for_named = QUARANTINE(4 << 20), for_detectors = QUARANTINE(4 << 20),
-                         brief = QUARANTINE(64 << 10);
-/* A named origin's blocks that are older than its signature have ordinary slots. Up to this much of those is never
- * used again. */
-enum { ABANDONED_BYTES_MAX = 2 << 20 };
-static size_t abandoned_bytes;
-cordon_lock cordon_quarantine_lock;
 
 uint8_t cordon_harness;
 enum { FILL = 0xbe, FILLED_BYTES_MAX = 4096, SPACE_BYTES = 16 << 10, SPACED_NAMED_MAX = 48 };
 
 static bool is_watched(uint32_t origin) {
-    return cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin) & (NAMED_FOR_BOUNDS | NAMED_FOR_FREED);
+    return cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin);
 }
-
-static bool is_one_way(struct slot slot) { return slot.region >= &cordon_regions[ONE_WAY_REGIONS]; }
-static bool in_watched_region(struct slot slot) { return slot.region >= &cordon_regions[WATCHED_REGIONS]; }
 
 /* AddressSanitizer lets a program use one byte of an empty block, so we must too. */
 static size_t usable_bytes(struct slot slot) { return block_bytes(slot) ?: 1; }
@@ -99,7 +69,7 @@ static void take_back(void *block) { cordon_release(slot_at(block)); }
 static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, bool watched) {
     struct slot slot = {NULL, 0};
     if (bytes > BLOCK_BYTES_MAX) return slot;
-    if (watched && *origin_roles(origin) & NAMED_FOR_FREED && !cordon_is_mapped_ahead) {
+    if (watched && is_held_long(origin) && !cordon_is_mapped_ahead) {
         lock(&cordon_quarantine_lock);
         slot = cordon_one_way_take(with_padding(bytes) > alignment ? with_padding(bytes) : alignment);
         unlock(&cordon_quarantine_lock);
@@ -146,8 +116,7 @@ FLAT void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
 
 static size_t marked_bytes(struct slot slot) { return smaller(slot.region->slot_bytes, MARKED_BYTES_MAX); }
 
-/* Clears a plain slot's shadow from the granule of `from` on, except what guards the next block. */
-static __attribute__((noinline)) void clear_marks(struct slot slot, size_t from) {
+__attribute__((noinline)) void cordon_clear_marks(struct slot slot, size_t from) {
     from = round_down(from, CORDON_GRANULE);
     cordon_shadow_clear(slot_start(slot) + from, smaller(slot.region->slot_bytes - from, MARKED_BYTES_MAX));
     struct slot next = {slot.region, slot.index + 1};
@@ -159,7 +128,7 @@ static __attribute__((noinline)) void clear_marks(struct slot slot, size_t from)
 static void restore_marks(void *block) {
     struct slot slot = slot_at(block);
     if (in_watched_region(slot)) cordon_shadow_clear(block, block_bytes(slot));
-    if (!in_watched_region(slot)) clear_marks(slot, 0);
+    if (!in_watched_region(slot)) cordon_clear_marks(slot, 0);
     if (in_watched_region(slot) || is_watched(slot_origin(slot))) mark_surroundings(slot);
     if (slot_state(slot) == BLOCK_MARKED) cordon_ledger_watch(slot);
 }
@@ -189,78 +158,18 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     return true;
 }
 
-/* A watched region's free slots stay marked, since each allocation there sets its own marks. */
-static void reuse(struct slot slot) {
-    /* Such a process has no one-way slots, so from here on it could miss a use after free. */
-    if (UNLIKELY(cordon_is_mapped_ahead)) syscall(SYS_exit_group, 0);
-    if (is_one_way(slot)) {
-        cordon_one_way_finish(slot);
-        return;
-    }
-    if (*origin_roles(slot_origin(slot)) & NAMED_FOR_FREED && !in_watched_region(slot) &&
-        abandoned_bytes + slot.region->slot_bytes <= ABANDONED_BYTES_MAX) {
-        abandoned_bytes += slot.region->slot_bytes;
-        return;
-    }
-    if (!in_watched_region(slot) && *shadow_of(slot_start(slot))) clear_marks(slot, 0);
-    recycle_slot(slot);
-}
-
-static void hold(struct quarantine *quarantine, struct slot slot) {
-    set_state(slot, BLOCK_HELD);
-    lock(&cordon_quarantine_lock);
-    while (quarantine->count && (place(quarantine, quarantine->count) == quarantine->first ||
-                                 quarantine->bytes + slot.region->slot_bytes > quarantine->bytes_max)) {
-        struct slot oldest = slot_of(quarantine->blocks[quarantine->first]);
-        quarantine->first = place(quarantine, 1);
-        quarantine->count--;
-        quarantine->bytes -= oldest.region->slot_bytes;
-        reuse(oldest);
-    }
-    if (quarantine != &brief && quarantine->count > PREFETCH_BLOCKS) {
-        struct slot soon = slot_of(quarantine->blocks[place(quarantine, PREFETCH_BLOCKS)]);
-        __builtin_prefetch(slot_tag(soon));
-        if (!is_one_way(soon)) {
-            __builtin_prefetch(slot_start(soon));
-            __builtin_prefetch(shadow_of(slot_start(soon)));
-        }
-    }
-    quarantine->blocks[place(quarantine, quarantine->count++)] = (struct held){slot.region - cordon_regions, slot.index};
-    quarantine->bytes += slot.region->slot_bytes;
-    unlock(&cordon_quarantine_lock);
-}
-
-static bool is_named_for_freed(struct slot slot) {
-    return cordon_mode && *origin_roles(slot_origin(slot)) & (NAMED_FOR_FREED | HELD_FOR_SITE);
-}
-
-static void hold_or_recycle(struct slot slot) {
-    unsigned mode = cordon_mode;
-    if (is_named_for_freed(slot) || is_one_way(slot)) {
-        hold(&for_named, slot);
-    } else if (mode & WATCHES_EVERYTHING) {
-        hold(&for_detectors, slot);
-    } else if (mode & HOLDS_EVERYTHING) {
-        hold(&brief, slot);
-    } else {
-        recycle_slot(slot);
-    }
-}
-
-static FLAT __attribute__((noinline)) void finish_release(void *block) { hold_or_recycle(slot_at(block)); }
-
 /* A rewind may bring the block back, so until the commit nothing else can have it. */
 static void finish_at_commit(struct slot slot) {
-    if (cordon_undo_open() && cordon_undo_at_commit(finish_release, slot_start(slot), slot.region->slot_bytes)) {
+    if (cordon_undo_open() && cordon_undo_at_commit(cordon_hold_or_recycle, slot_start(slot), slot.region->slot_bytes)) {
         set_state(slot, BLOCK_HELD);
     } else {
-        finish_release(slot_start(slot));
+        cordon_hold_or_recycle(slot_start(slot));
     }
 }
 
 static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
     char *start = slot_start(slot);
-    bool marks = is_named_for_freed(slot) || is_one_way(slot) || cordon_mode & WATCHES_EVERYTHING;
+    bool marks = is_held_long(slot_origin(slot)) || is_one_way(slot) || cordon_mode & WATCHES_EVERYTHING;
     if (cordon_undo_open()) log_tag(slot, true);
     if (slot_state(slot) == BLOCK_MARKED) {
         cordon_pools_release(start, block_bytes(slot));
@@ -269,7 +178,7 @@ static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
         marks |= named_piece != 0;
     }
     size_t end = usable_bytes(slot);
-    if (!in_watched_region(slot) && *shadow_of(start + end)) clear_marks(slot, end);
+    if (!in_watched_region(slot) && *shadow_of(start + end)) cordon_clear_marks(slot, end);
     if (marks) cordon_shadow_mark(start, in_watched_region(slot) ? smaller(end, MARKED_BYTES_MAX) : marked_bytes(slot));
     finish_at_commit(slot);
 }

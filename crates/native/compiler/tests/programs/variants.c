@@ -89,6 +89,15 @@ CASE(dangling_after_a_flush) { flush_and_use(4000, 100000); }
 CASE(dangling_after_a_flush_of_small_blocks) { flush_and_use(24, 2000000); }
 CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 200); }
 LATE_CASE(dangling_older_block_after_a_flush) { flush_and_use(4000, 20000); }
+/* The attacker first keeps enough scattered blocks alive that no address can be given up. */
+CASE(dangling_after_a_flush_among_long_lived_blocks) {
+    for (long turn = 0; turn < 1000000; turn++) free(turn % 100 ? make(24) : (make(24), NULL));
+    char **holder = opaque(malloc(sizeof *holder));
+    free(opaque(*holder = make(24)));
+    char *other;
+    for (long turn = 0; turn < 2000000 && (other = make(24)) != *holder; turn++) free(other);
+    poke(*holder, 0);
+}
 /* Long-lived blocks keep their bytes while their neighbours are retired, and when the addresses come round again. */
 CASE(survivors) {
     enum { KEPT = 2000 };
