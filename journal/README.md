@@ -77,6 +77,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Crashes, scopes, small variables and older pool blocks](closing-the-checks-gaps.md): four gaps in the checks are closed, by rules that no working program trips.
 - [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
+- [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
 - [Arming a running server](arming.md): a sidecar copies the signatures into sealed memory, so the server needs no thread, descriptor or privilege.
 - [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.

@@ -98,6 +98,7 @@ not included. The resident size grew by 6 MB. We have not measured what the wait
 
 ## What is left
 
+- Most arrays on the stack have since got [room to grow](stack-room.md).
 - **Without a hook, an overrun of the stack, a global or an older block ends the worker** if it comes in a later turn or after something irreversible, and the program does not
   survive a failed allocation. Rewinding to `epoll_wait` and injecting a reset could cover later turns. It needs a way to tell whose work is running, and we did not try it.
 - A failed allocation may make the program abort with its own message about memory. That is reported as an ended worker, unless it dies inside a library, as an uncaught `std::bad_alloc` does.

@@ -18,6 +18,7 @@
 #include "library.h"
 #include "origins.h"
 #include "resume.h"
+#include "room.h"
 #include "undo.h"
 
 using namespace llvm;
@@ -79,6 +80,7 @@ public:
         for (Function *function : functions) checked[function] = cloneForChecks(*function);
         for (Function *function : functions) instrument(*function, waits);
         undo::instrument(module, cloned);
+        rooms.offer(names.sites, unit);
         unit.emit(names.origins);
         names.sites.emitTable(module);
     }
@@ -113,6 +115,7 @@ private:
         cloned.push_back({&original, {&copy}, {}});
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+        rooms.note(copy, frame);
         joinFrame(copy, frame);
 
         const SmallVector<CallBase *> points = findResumePoints(original, waits);
@@ -146,6 +149,7 @@ private:
     Names &names;
     Unit unit;
     Variables globals;
+    Rooms rooms;
     MapVector<Function *, Function *> checked;
     std::vector<undo::Cloned> cloned;
 };

@@ -301,6 +301,7 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
         variable.escapes = reach == Reach::Elsewhere;
         variable.isPublished = variable.escapes || ((isResumable || isHarness()) && reach == Reach::AnyOffset);
         variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();
+        variable.isOpenArray = reach != Reach::FixedOffsets && storage->getAllocatedType()->isArrayTy();
         variables[storage] = std::move(variable);
     }
     Instruction *body = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();

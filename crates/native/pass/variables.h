@@ -18,6 +18,8 @@ struct Variable {
     // Whether it is padded, and the runtime is told of it. Otherwise every access to it is checked on the spot.
     bool isPublished = false;
     bool escapes = false;
+    // Whether it is an array on the stack that some access could overrun.
+    bool isOpenArray = false;
     // Whether it is a stack variable that by itself is published only when that is asked for.
     bool isSmall = false;
     // Its function's instructions that run only after its scope has ended.

@@ -51,6 +51,10 @@ struct variables {
     struct variable_frame list[THREAD_FRAMES_MAX];
 };
 extern __thread struct variables *cordon_variables;
+/* While a fault is being raised, the start of the object that it overruns by at most CORDON_ROOM_BYTES. Or null. */
+extern __thread const char *cordon_nearly_fits;
+/* Whether `address` is in the top part of the thread's own stack, of this many equal parts. */
+bool cordon_is_shallow(const void *address, unsigned parts);
 extern cordon_lock cordon_threads_lock;
 
 /* Gives this thread its bins and its list of variables, unless it has them or is ending. */

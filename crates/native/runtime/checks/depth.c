@@ -14,7 +14,7 @@ __thread uintptr_t cordon_stack_limit = UINTPTR_MAX;
 
 static __thread struct {
     bool is_main, has_raised;
-    uintptr_t bottom, margin;
+    uintptr_t bottom, bytes, margin;
     size_t count;
     struct {
         uintptr_t frame;
@@ -40,8 +40,14 @@ static void measure_stack(void) {
         bottom = (void *)(getauxval(AT_EXECFN) - bytes);
     }
     own.bottom = (uintptr_t)bottom;
+    own.bytes = bytes;
     own.margin = smaller(bytes / 8, MARGIN_BYTES_MAX);
     cordon_stack_limit = own.bottom + own.margin + bytes / 8;
+}
+
+bool cordon_is_shallow(const void *address, unsigned parts) {
+    if (cordon_stack_limit == UINTPTR_MAX) measure_stack();
+    return own.bottom + own.bytes - (uintptr_t)address < own.bytes / parts;
 }
 
 /* Of the callers that repeat, returns one that a signature names, or else the one with the lowest key. */

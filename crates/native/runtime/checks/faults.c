@@ -42,7 +42,9 @@ void cordon_raise_bounds(const struct cordon_site *site, const struct object *ob
     struct cordon_fault fault = {
         .kind = CORDON_BOUNDS, .site = site->key, .object = object->key, .extent = extent, .write = write, .far = far};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
+    cordon_nearly_fits = address >= object->start && extent <= CORDON_ROOM_BYTES ? object->start : NULL;
     cordon_raise(fault, false);
+    cordon_nearly_fits = NULL;
     if (cordon_harness && !write && !far) cordon_guess_bytes(address, bytes);
 }
 
@@ -172,6 +174,8 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
                (size_t)(address - start) >= cordon_padded_bytes(variable_bytes) &&
                (size_t)(start - address) > CORDON_PAD_BEFORE;
     if (cordon_find_object(address, &touched)) {
+        /* The array may have been enlarged. */
+        if (touched.start == start && contains(&touched, address, bytes)) return;
         far = touched.state == BLOCK_LIVE && contains(&touched, address, 1) && touched.start != start;
     }
     far = far && variable->flags & CORDON_SITE_ESCAPES;

@@ -87,6 +87,47 @@ COLD_ENTRY void cordon_stack_scope(const char *storage, unsigned number, unsigne
         if (!own || record-- == own->list) return;
     } while (record->storage != storage);
     if ((record->ended_or_bytes >> number & 1) != has_ended) switch_scope(record, number);
+    /* The variable may have moved. */
+    for (struct variable_frame *moved = record; moved != own->list && moved[-1].frame == record->frame;) {
+        moved--;
+        if (moved->layout->key == record->layout[number].key && moved->ended_or_bytes != has_ended) switch_scope(moved, 0);
+    }
+}
+
+__thread const char *cordon_nearly_fits;
+static __thread bool switches_stacks;
+
+static bool is_on_record(const struct cordon_variable *layout) {
+    for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++)
+        if (cordon_variables->list[at].layout == layout) return true;
+    return false;
+}
+
+/* Checked code asks this before it moves an array. Rooms use only the top of the stack, so that they do not exhaust it,
+ * and those of unnamed arrays only half of that, and once in a recursion. A coroutine's small stack may be an array in
+ * that same part. */
+bool cordon_stack_wants_room(const struct cordon_variable *array) {
+    const char *here = __builtin_frame_address(0);
+    bool is_named = roles_of(array->key) & NAMED_FOR_BOUNDS;
+    return cordon_contain_enabled && (is_named || cordon_mode & WATCHES_EVERYTHING) && !switches_stacks &&
+           cordon_is_shallow(here, 1) && cordon_is_shallow(here - array->bytes - CORDON_ROOM_BYTES, is_named ? 8 : 16) &&
+           (is_named || !is_on_record(array)) && !cordon_find_variable(here, &(struct object){0});
+}
+
+bool cordon_stack_enlarge(void) {
+    for (uint32_t at = cordon_variables && cordon_nearly_fits ? cordon_variables->count : 0; at--;) {
+        struct variable_frame *record = &cordon_variables->list[at];
+        const struct cordon_variable *array = record->layout;
+        if (record->storage + array->offset != cordon_nearly_fits) continue;
+        if (at < cordon_variables->doubted || array[1].key || !array[1].bytes) return false;
+        unmark(record);
+        /* What earlier calls left there must not reach anyone. */
+        __builtin_memset((char *)cordon_nearly_fits + array->bytes, 0, CORDON_ROOM_BYTES);
+        record->layout = array + 2;
+        mark_watched(record);
+        return true;
+    }
+    return false;
 }
 
 /* Later frames' records go too. They can remain only if the program switches between stacks. */
@@ -207,6 +248,11 @@ bool cordon_find_in_any_thread(const char *address, struct object *found) {
     return cordon_threads_visit(search_list, &(struct search){address, found});
 }
 
+static void switch_stacks(void) {
+    switches_stacks = true;
+    cordon_stack_forget();
+}
+
 /* The C library declares these with several types. Each takes at most two arguments, in integer registers. */
 #define LEAVES_FRAMES(name, action)                                                                                    \
     REPLACES_LIBC long cordon_##name(void *first, long second) __asm__(#name);                                         \
@@ -225,5 +271,5 @@ LEAVES_FRAMES(__longjmp_chk, doubt)
 LEAVES_FRAMES(_Unwind_RaiseException, doubt)
 LEAVES_FRAMES(_Unwind_Resume_or_Rethrow, doubt)
 LEAVES_FRAMES(pthread_exit, cordon_stack_forget)
-LEAVES_FRAMES(setcontext, cordon_stack_forget)
-LEAVES_FRAMES(swapcontext, cordon_stack_forget)
+LEAVES_FRAMES(setcontext, switch_stacks)
+LEAVES_FRAMES(swapcontext, switch_stacks)

@@ -4,7 +4,8 @@
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
  *    answered, redo.c runs them again.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory.
- * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough.
+ * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
+ *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way.
  * 5. Rewind to the last read although its handler has returned. That client may be innocent, but it would
  *    be lost anyway in the last step.
@@ -48,6 +49,12 @@ void cordon_end_worker(const struct cordon_fault *fault) {
 static void drop_owner(void) {
     if (cordon_undo.owned && cordon_descriptor(cordon_undo.owner)->connection == cordon_undo.owner_connection)
         cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
+}
+
+/* The access touches memory that nothing else uses. What it reads there must not reach the client. */
+static void let_pass(const struct cordon_fault *fault) {
+    cordon_live_contained(fault, CORDON_QUARANTINED);
+    drop_owner();
 }
 
 static void try_rewinding(const struct cordon_fault *fault) {
@@ -106,13 +113,9 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     cordon_try_redoing(fault, intact);
     if (undo->redo.replied) cordon_undo_commit();
     if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
-    if (intact) {
-        cordon_live_contained(fault, CORDON_QUARANTINED);
-        /* The block's old contents must not reach the client. */
-        drop_owner();
-        return;
-    }
+    if (intact) return let_pass(fault);
     try_enlarging_object(fault);
+    if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
     try_refusing_allocation(fault);

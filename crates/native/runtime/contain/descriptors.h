@@ -7,6 +7,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "cordon_runtime.h"
+
 enum role {
     ROLE_UNKNOWN, /* No wrapper saw it being made. */
     ROLE_OTHER,
@@ -46,9 +48,6 @@ struct serving {
     struct sockaddr_storage sender; /* Only for a datagram. */
 };
 extern __thread struct serving cordon_serving;
-
-/* Whether input is recorded, and faults are prepared for. */
-extern bool cordon_contain_enabled;
 
 static inline bool is_connection(const struct descriptor *entry) {
     return entry && (entry->role == ROLE_CLIENT || entry->role == ROLE_BACK_END);

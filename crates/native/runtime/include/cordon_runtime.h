@@ -34,6 +34,9 @@ void cordon_poll(void);
  * than `longjmp` or an exception. It can make a check miss a fault, but never invent one. */
 void cordon_stack_forget(void);
 
+/* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */
+bool cordon_stack_enlarge(void);
+
 /* Drops only the records of variables that lie below `stack_pointer`. */
 void cordon_stack_restore(const char *stack_pointer);
 
@@ -96,6 +99,7 @@ void cordon_live_contained(const struct cordon_fault *fault, enum cordon_contain
 
 /* Starts or stops recording input, and preparing to contain faults. live/ keeps both on while armed. */
 void cordon_contain_enable(bool enabled);
+extern bool cordon_contain_enabled;
 /* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
  * that is still in quarantine. It returns only if it lets such an access go ahead, or if the program has
  * been disarmed meanwhile. */

@@ -42,6 +42,9 @@ struct cordon_variable {
     uint32_t offset, bytes;
 };
 #define CORDON_VARIABLE_SIZE UINT32_MAX
+/* An array that has moved to where it can grow by this much has a layout to itself. The `bytes` at that layout's end
+ * are not zero, and the layout of the grown array follows. */
+enum { CORDON_ROOM_BYTES = 32 << 10 };
 /* Only this many of a layout's first variables have their scopes followed. */
 enum { CORDON_SCOPES_MAX = 64 };
 

@@ -1,5 +1,6 @@
 //! Tests of `runtime/contain`, on small servers with planted bugs.
 
+mod enlarging;
 mod recording;
 mod rewinding;
 mod rig;

@@ -1,0 +1,47 @@
+//! An overrun of an array on the stack is contained even if nothing can be rewound.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use cordon_compiler::Language;
+
+use crate::rig::{How, Server, build};
+
+static PROGRAMS: LazyLock<[PathBuf; 2]> = LazyLock::new(|| {
+    ["-O1", "-O2"].map(|level| build(&format!("arrays{level}"), Language::C, &["arrays.c", level]))
+});
+
+#[test]
+fn the_array_grows_for_one_call_and_its_client_is_dropped() {
+    for program in &*PROGRAMS {
+        let mut server = Server::start(program, &[]);
+        for way in ["c", "m", "f", "p"] {
+            for length in [25, 8000] {
+                let request = format!("{way} {length}");
+                assert_eq!(server.attack(&request), (String::new(), How::Quarantined), "{request}");
+                assert_eq!(server.connect().ask(&format!("{way} 24")), "ok");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_access_before_the_array_or_beyond_its_room_still_never_happens() {
+    for program in &*PROGRAMS {
+        for request in ["u 30", "m 40000", "c 40000", "p 10000"] {
+            let mut server = Server::start(program, &[]);
+            assert_eq!(server.attack(request).0, "");
+            assert_eq!(server.exit_code(), Some(86), "{request}");
+        }
+    }
+}
+
+#[test]
+fn the_room_does_not_exhaust_a_deep_stack_or_a_coroutines() {
+    for program in &*PROGRAMS {
+        let server = Server::start(program, &[]);
+        for request in ["d 10000", "s 10", "s 10"] {
+            assert_eq!(server.connect().ask(request), "ok");
+        }
+    }
+}

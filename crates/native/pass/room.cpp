@@ -1,0 +1,96 @@
+#include "room.h"
+
+#include "llvm/IR/InstIterator.h"
+#include "llvm/IR/IntrinsicInst.h"
+
+using namespace llvm;
+
+namespace cordon {
+
+static bool describesFrame(const Use &use) {
+    auto *call = dyn_cast<CallBase>(use.getUser());
+    return call && (call->isLifetimeStartOrEnd() || call->getCalledOperand()->getName().starts_with("cordon_stack_"));
+}
+
+void Rooms::note(Function &copy, const Variables &frame) {
+    // Unoptimised code would spill the addresses, and its frames would outgrow AddressSanitizer's.
+    if (copy.hasOptNone()) return;
+    for (const auto &[value, variable] : frame) {
+        auto *storage = cast<AllocaInst>(value);
+        if (!variable.isOpenArray || storage->getAlign() > CORDON_PAD_BEFORE) continue;
+        IRBuilder<> builder(&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+        auto *handle = builder.Insert(GetElementPtrInst::Create(builder.getInt8Ty(), storage, builder.getInt64(0)));
+        storage->replaceUsesWithIf(handle, [&](Use &use) { return use.getUser() != handle && !describesFrame(use); });
+        arrays[&copy].push_back({handle, variable.site, uint32_t(variable.offset), uint32_t(variable.bytes)});
+    }
+}
+
+// Moves the calculation of an address in the frame ahead of `start`, and returns the first instruction after it.
+static Instruction *hoist(Value *address, Instruction *start) {
+    auto *step = dyn_cast<GetElementPtrInst>(address);
+    if (!step || (step->getParent() == start->getParent() && step->comesBefore(start))) return start;
+    start = hoist(step->getPointerOperand(), start);
+    if (step == start) return start->getNextNode();
+    step->moveBefore(start);
+    return start;
+}
+
+static Value *frameOf(IRBuilder<> &builder) {
+    return builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
+}
+
+// Only the result stays live in the function, so that its frame hardly grows.
+Value *Rooms::offer(const Array &array, Instruction *body, Sites &sites, Unit &unit) {
+    const Runtime runtime(*body->getModule());
+    const auto uses = to_vector(make_pointer_range(array.storage->uses()));
+    const uint64_t key = sites.publish(array.site);
+    const uint32_t grown = array.bytes + CORDON_ROOM_BYTES;
+    unit.startGroup();
+    unit.addSite(key, 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
+    Constant *layouts = unit.addLayout(
+        {{key, CORDON_PAD_BEFORE, array.bytes}, {0, 0, CORDON_ROOM_BYTES}, {key, CORDON_PAD_BEFORE, grown}, {}});
+
+    IRBuilder<> builder(body);
+    Value *watched = builder.getInt64(CORDON_FOLLOWS_SCOPES);
+    Value *mask = builder.CreateLoad(builder.getInt64Ty(), unit.addressMask());
+    Instruction *asking = rarely(builder.CreateIsNotNull(builder.CreateAnd(mask, watched)), body);
+    BasicBlock *next = body->getParent(), *moving = BasicBlock::Create(body->getContext(), "", next->getParent());
+    builder.SetInsertPoint(asking);
+    builder.CreateCondBr(runtime.call(builder, "cordon_stack_wants_room", {layouts}, builder.getInt1Ty()), moving, next);
+    asking->eraseFromParent();
+
+    builder.SetInsertPoint(moving);
+    AllocaInst *roomy =
+        builder.CreateAlloca(builder.getInt8Ty(), builder.getInt64(CORDON_PAD_BEFORE + cordon_padded_bytes(grown)));
+    roomy->setAlignment(Align(CORDON_PAD_BEFORE));
+    runtime.callSparingly(builder, "cordon_stack_add", {layouts, roomy, builder.getInt64(0), frameOf(builder), watched});
+    Value *moved = builder.CreateConstGEP1_64(builder.getInt8Ty(), roomy, CORDON_PAD_BEFORE - uint64_t(array.offset));
+    builder.CreateBr(next);
+
+    PHINode *storage = PHINode::Create(moved->getType(), 3, "", next->begin());
+    for (BasicBlock *from : predecessors(next)) storage->addIncoming(from == moving ? moved : array.storage, from);
+    for (Use *use : uses) use->set(storage);
+    return storage;
+}
+
+void Rooms::offer(Sites &sites, Unit &unit) {
+    for (const auto &[function, list] : arrays) {
+        gatherAllocas(*function);
+        Instruction *body = &*function->getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
+        for (const Array &array : list) body = hoist(array.storage, body);
+        SmallVector<Value *> places;
+        for (const Array &array : list) places.push_back(offer(array, body, sites, unit));
+
+        for (Instruction *exit : to_vector(make_pointer_range(instructions(*function)))) {
+            if (!isa<ReturnInst>(exit)) continue;
+            if (Instruction *jump = exit->getParent()->getTerminatingMustTailCall()) exit = jump;
+            IRBuilder<> builder(exit);
+            SmallVector<Value *> moves;
+            for (auto [array, place] : zip(list, places)) moves.push_back(builder.CreateICmpNE(place, array.storage));
+            builder.SetInsertPoint(rarely(builder.CreateOr(moves), exit));
+            Runtime(*function->getParent()).callSparingly(builder, "cordon_stack_leave", {frameOf(builder)});
+        }
+    }
+}
+
+} // namespace cordon

@@ -1,0 +1,29 @@
+// Lets the runtime move a watched array to a part of the stack that has room after it. An overrun that cannot be
+// rewound is then contained by enlarging the array where it is. `journal/stack-room.md` gives the reasons.
+#pragma once
+
+#include "variables.h"
+
+namespace cordon {
+
+class Rooms {
+public:
+    // Notes a checked copy's arrays, while each still has its own storage.
+    void note(llvm::Function &copy, const Variables &frame);
+    // This comes last, so that the checks and the undo log still treat the arrays as part of their frames.
+    void offer(Sites &sites, Unit &unit);
+
+private:
+    struct Array {
+        // All uses of the storage go through this, except those that describe the frame to the runtime.
+        llvm::Instruction *storage;
+        Site site;
+        uint32_t offset, bytes;
+    };
+
+    static llvm::Value *offer(const Array &array, llvm::Instruction *body, Sites &sites, Unit &unit);
+
+    llvm::MapVector<llvm::Function *, llvm::SmallVector<Array, 1>> arrays;
+};
+
+} // namespace cordon
