@@ -8,12 +8,26 @@ On a busy machine the lab's `traitors/straddle` took 11 s, and so fails its chec
 **Cause.** Any rule that counts prevotes has a threshold, and traitors who show their votes to only some members put members on both sides of it. So only a correct leader ends the height,
 and the order of the leaders is public.
 
-**Fixed so far.** Timeouts grew with every round, so each traitor's round lengthened the next. They now grow only after f leaders have failed, since traitors can cause that many failures on any network.
+**Fixed for traitors who hide together.** Each ballot names the seats whose prevotes its sender lacks, and members ignore a seat that f+1 name (`committee/src/suspects.rs`). The attack above then ends in round 2 or 3.
+It is easy to adapt, though. Each traitor can show the other members a harmless prevote until its own turn to lead. We added that attack, and made its rounds cheaper: a proof is now [a voucher](abstention.md) and needs no replay, so the first f leaders get the short timeout.
+
+These are the times to the log in virtual ms, as median and worst, with the share that took over 1 s. Each has 31 seats, 16 seeds and about 100 detections.
+
+| | Hiding together | One at a time |
+|---|---|---|
+| Before | 3,343 and 4,947; all | 2,343 and 3,756; 91% |
+| With suspects, and no late round among the first f+1 leaders | 436 and 631; none | 2,296 and 3,623; 87% |
+| And the short timeout | 436 and 631; none | 1,160 and 2,484; 53% |
+
+A view change sends no message of its own, and traitors can force at most 3+f rounds, each of a fixed length. Adding up the waits gives about 0.5 s for a round, if they send every vote just in time. We did not build that attack.
+Members could also pass on each other's prevotes, which would convict the adapted traitors. But a traitor can instead send one prevote to all, and its voucher to only a few, so we left that out.
+
+**An earlier fix.** Timeouts grew with every round, so each traitor's round lengthened the next. They now grow only after f leaders have failed, since traitors can cause that many failures on any network.
 With three seeds in the simulator, the wait fell from between 6.1 and 7.5 s to 4.7 s. That is still late.
 
 **Cost.** If the network is slower than the fleet's `round_trip` allows for, a height can take f more rounds before its timeouts are long enough.
 
-**What has been tried.** Giving those rounds the short timeout of round 0 brought the wait to 3.2 s, and to 3.1 s if they could also end early. That was left out, because it leaves a correct leader no time to fetch a proof.
+**What has been tried.** Giving those rounds the short timeout of round 0 brought the wait to 3.2 s, and to 3.1 s if they could also end early. That was left out at first, because it left a correct leader no time to fetch and replay a candidate.
 [Electing each leader by a verifiable random function](leaders.md) still left one detection in eight late, because traitors win a third of the elections.
 No deterministic rule can do better than f+1 rounds in the worst case, and eleven rounds of two trips take most of a second by themselves. A fix would need a threshold coin and much shorter rounds, and has not been built.
 

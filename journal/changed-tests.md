@@ -623,3 +623,4 @@ That refuses members' reports where it accepted any.
 | Three planted bugs are gone, two are new, and six are rewritten | `committed-without-voucher`, `recalled-through-the-queue` and `reports-lapse-at-handover` have no line left to change |
 | The lab's traitors send their candidates on `WantCandidates`, and a test of old evidence no longer expects a new committee to admit an inherited candidate | The requests and the rule have changed |
 | The audit's traitor vouches, and its decoders read abstentions | A correct member's part of a voucher counts as a vote in `members_verify_first` |
+| The expected failure of committee-14 now uses traitors who hide one at a time | Its old attack, seeds and limit are a passing test. The bound of 5.5 s on that attack became 3 s on the new one |

@@ -124,7 +124,8 @@ fn ballot(round: u32, phase: Phase, bug: Option<u8>) -> Message {
         cumulative: None,
         unreplayed: Default::default(),
     }];
-    let ballot = Ballot { height: Height(1), batches: batches.into_iter().collect(), votes };
+    let ballot =
+        Ballot { height: Height(1), batches: batches.into_iter().collect(), votes, missed: 0 };
     Message::Committee(committee::Message::Ballot(ballot))
 }
 

@@ -21,6 +21,8 @@ pub enum Traitors {
     HiddenPolkas,
     /// They spend true bugs to split every round of ordering: see `adversary/split_rounds.rs`.
     SplittingRounds,
+    /// The same, but they show the other members a harmless prevote, until their turn to lead has come.
+    SplittingUnseen,
     /// They spend true bugs to split every certificate: see `adversary/confirmations.rs`.
     Rivals,
 }
@@ -106,6 +108,9 @@ fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
             world.set_tactics(Tactics { silence: 1.0, echo: 0.1, revelation: 0.5, ..none })
         }
         Traitors::SplittingRounds => world.set_tactics(Tactics { splits_rounds: true, ..none }),
+        Traitors::SplittingUnseen => {
+            world.set_tactics(Tactics { splits_rounds: true, hides_splits: true, ..none })
+        }
         Traitors::Rivals => world.set_tactics(Tactics { rivalry: 1.0, ..none }),
     }
     world.start_all()?;
@@ -193,7 +198,7 @@ pub fn stream(traitors: Traitors, trouble: Trouble, lasts: Time, seed: u64) -> R
         if detection_at <= world.now() {
             detect(&mut world, &mut detected);
             detection_at += ms(world.rng.random_range(250..750));
-            if matches!(traitors, Traitors::SplittingRounds) {
+            if matches!(traitors, Traitors::SplittingRounds | Traitors::SplittingUnseen) {
                 split_first_round(&mut world)?;
             }
         }

@@ -140,7 +140,12 @@ fn deadlines(seeds: &Range<u64>, only: &str) -> bool {
         (Trouble::Handovers, 2),
         (Trouble::OrderingStopped, 20),
     ];
-    let others = [Traitors::Lab(TraitorKind::Fake), Traitors::SplittingRounds, Traitors::Rivals];
+    let others = [
+        Traitors::Lab(TraitorKind::Fake),
+        Traitors::SplittingRounds,
+        Traitors::SplittingUnseen,
+        Traitors::Rivals,
+    ];
     let mut kept = true;
     for (trouble, seconds) in troubles {
         for traitors in TRAITORS.into_iter().chain(others) {

@@ -31,6 +31,7 @@
 //! | Agreement | `agreement` | The agreement on one block, built from the modules below |
 //! | | `rules`, `malachite` | Tendermint's votes and locks, on which alone the log's safety rests |
 //! | | `choice`, `leaders` | What to propose, and who leads once leaderless rounds have failed |
+//! | | `suspects` | Which seats hide their prevotes from some members, and are left out of that choice |
 //! | | `precedence` | Which signatures to propose when they do not all fit |
 //! | | `pacemaker` | When to give up on a step or a round |
 //! | | `batches`, `own_votes` | The batches that votes name, and this member's own votes |
@@ -66,6 +67,7 @@ mod pool;
 mod precedence;
 mod reconfiguration_votes;
 mod rules;
+mod suspects;
 mod vouching;
 mod wal;
 

@@ -70,6 +70,8 @@ pub struct Ballot {
     pub height: Height,
     pub batches: Vec<Batch>,
     pub votes: Vec<Vote>,
+    /// A bitmap of the seats whose prevote the sender lacks, in any round before its own.
+    pub missed: u128,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -63,7 +63,7 @@ impl OwnVotes {
     }
 
     /// Returns the ballot, which the caller must send, and schedules its next repeat.
-    pub fn ballot_to_send(&mut self, cx: Context) -> Ballot {
+    pub fn ballot_to_send(&mut self, cx: Context, missed: u128) -> Ballot {
         let (mut batches, mut votes) = (Vec::new(), Vec::new());
         for (vote, batch) in &self.sealed {
             let place = |batch: &Batch| {
@@ -79,7 +79,7 @@ impl OwnVotes {
             + (bulk / BALLOT_BYTES_PER_MS) as u64;
         self.resend = Some(cx.now + Time::from_millis(wait));
         self.sent += 1;
-        Ballot { height: cx.chain.height().next(), batches, votes }
+        Ballot { height: cx.chain.height().next(), batches, votes, missed }
     }
 
     pub fn stop_resending(&mut self) {

@@ -9,7 +9,7 @@
 
 use cordon_ledger::{Context, Phase, Round, Seat, Time};
 
-use crate::config::{FIRST_LATE_ROUND, timeout};
+use crate::config::{first_late_round, timeout};
 
 /// A step of a round. Later steps are greater.
 pub(crate) type RoundStep = (Round, Phase);
@@ -56,12 +56,12 @@ impl Pacemaker {
     /// Whether to wait for the seat's vote. Slow seats are not awaited, so traitors that withhold their
     /// votes cost one timeout in all and not two in every round. Late rounds wait for everyone again, so
     /// that a correct but slow member is not left out for ever.
-    pub fn awaits(&self, seat: Seat) -> bool {
-        !self.slow[seat.index()] || self.is_late_round()
+    pub fn awaits(&self, cx: Context, seat: Seat) -> bool {
+        !self.slow[seat.index()] || self.is_late_round(cx)
     }
 
-    pub fn is_late_round(&self) -> bool {
-        self.round >= FIRST_LATE_ROUND
+    pub fn is_late_round(&self, cx: Context) -> bool {
+        self.round >= first_late_round(cx.chain)
     }
 
     /// The seat is known to have voted at this step, whoever passed that on.
@@ -110,7 +110,7 @@ impl Pacemaker {
     /// How much longer than usual to wait for a leader's proofs. This grows in late rounds, because
     /// inputs that are always slow to fetch or replay would otherwise defeat every leader.
     pub fn grace(&self, cx: Context) -> Time {
-        if self.is_late_round() { self.timeout(cx) } else { Time::ZERO }
+        if self.is_late_round(cx) { self.timeout(cx) } else { Time::ZERO }
     }
 
     /// When to stop waiting for something to propose, and prevote nil (Tendermint, line 57).

@@ -170,7 +170,12 @@ pub(super) fn seal(cx: &Context, (round, phase): Step, batch: Option<Batch>) -> 
         cumulative: None,
         unreplayed: Default::default(),
     }];
-    Some(Ballot { height: chain.height().next(), batches: batch.into_iter().collect(), votes })
+    Some(Ballot {
+        height: chain.height().next(),
+        batches: batch.into_iter().collect(),
+        votes,
+        missed: 0,
+    })
 }
 
 pub(super) fn message(ballot: Ballot) -> Message {

@@ -1,8 +1,8 @@
 //! Traitors spend fresh, true bugs on every round, and show their prevotes to a few members only.
 //! Whatever count of prevotes a rule asks for, some members then have it and others do not. That
-//! splits every round which no correct member leads, and takes no fine timing.
+//! splits every round which no correct member leads, until the other members say whose prevotes they miss.
 
-use cordon_host::committee::Ballot;
+use cordon_host::committee::{Ballot, leaders};
 use cordon_ledger::{Batch, Entry, Height, Phase, Round};
 use rand::seq::IndexedRandom;
 
@@ -32,6 +32,7 @@ impl World {
         let mut correct = self.members();
         correct.retain(|host| !traitors.contains(host));
         let few: Vec<_> = correct.sample(&mut self.rng, self.plan.f() * 2 / 3).copied().collect();
+        correct.retain(|host| !few.contains(host));
         // It takes two bugs, since members who follow a traitor's lead pass its bug on.
         let fresh =
             [(); 2].map(|()| Entry::Signature(sandbox::signature(self.release_bug(&traitors))));
@@ -47,14 +48,43 @@ impl World {
             let batch = Batch::select(cover.iter().chain([bug]));
             let prevote = self.ballot(traitor, height, &[(round, Phase::Prevote, batch)]);
             self.say(traitor, &few, &prevote);
+            let leader = self.chain().committee().host_of(leaders(self.chain(), round)[0]);
+            if self.adversary.tactics.hides_splits && (round < Round(3) || traitor != leader) {
+                let harmless = self.ballot(
+                    traitor,
+                    height,
+                    &[(round, Phase::Prevote, Batch::select(cover.first()))],
+                );
+                self.say(traitor, &correct, &harmless);
+            }
         }
     }
 }
 
-/// This took 7.5 s while each of their rounds lengthened the timeouts of the next.
-#[test]
-fn ten_traitors_who_lead_in_a_row_do_not_lengthen_the_timeouts() {
+#[cfg(test)]
+mod tests {
+    use rayon::prelude::*;
+
     use crate::deadlines::{Traitors, Trouble, stream};
-    let run = stream(Traitors::SplittingRounds, Trouble::None, crate::ms(1000), 1).unwrap();
-    assert!(run.worst().ordered < crate::ms(5500), "{:?}", run.worst());
+    use crate::ms;
+
+    #[test]
+    fn traitors_who_lead_in_a_row_do_not_make_the_log_late() {
+        (0..16).into_par_iter().for_each(|seed| {
+            let run = stream(Traitors::SplittingRounds, Trouble::None, ms(3000), seed).unwrap();
+            assert!(run.worst().ordered <= ms(1000), "seed {seed}: {:?}", run.worst());
+        });
+    }
+
+    #[test]
+    fn ten_traitors_who_give_themselves_away_one_at_a_time_cost_one_short_round_each() {
+        (0..4).into_par_iter().for_each(|seed| {
+            let worst =
+                stream(Traitors::SplittingUnseen, Trouble::None, ms(1000), seed).unwrap().worst();
+            assert!(
+                worst.ordered < ms(3000) && worst.enforced < ms(1000),
+                "seed {seed}: {worst:?}"
+            );
+        });
+    }
 }

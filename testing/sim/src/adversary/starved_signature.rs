@@ -45,3 +45,15 @@ fn a_backlog_of_lower_signatures_does_not_keep_a_higher_one_out_of_the_log() {
     let took = ordered_behind_a_backlog(600, FIRST_OWN_BUG + 100_000).unwrap();
     assert!(took <= ms(1000), "committee-8: a high signature waits for {took:?}");
 }
+
+#[test]
+fn a_long_backlog_does_not_make_the_log_late() {
+    let bug = FIRST_OWN_BUG + 100_000;
+    let took = |after, backlog| ordered_if_detected_after(ms(after), backlog, bug).unwrap();
+    assert!(took(1000, 600) <= ms(1000), "the control, with a shorter backlog");
+    // The wait depends on how full the pool is at that moment, and the bug must be in time at any.
+    for after in [1000, 1500, 2000] {
+        let took = took(after, 3000);
+        assert!(took <= ms(1000), "committee-8: the log is late, at {took:?}");
+    }
+}

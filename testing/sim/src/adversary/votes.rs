@@ -46,7 +46,7 @@ impl World {
     }
 
     pub(super) fn ballot(&mut self, host: HostId, height: Height, steps: &[Step]) -> Message {
-        let mut ballot = Ballot { height, batches: Vec::new(), votes: Vec::new() };
+        let mut ballot = Ballot { height, batches: Vec::new(), votes: Vec::new(), missed: 0 };
         for step in steps {
             let batch = step.2.as_ref().map(|_| ballot.batches.len() as u8);
             ballot.batches.extend(step.2.clone());

@@ -35,6 +35,7 @@ const EVERY_TACTIC: Tactics = Tactics {
     rivalry: 0.0,
     late_proofs: 0,
     splits_rounds: false,
+    hides_splits: false,
     false_unordered: 0,
 };
 

@@ -15,7 +15,6 @@ use cordon_ledger::{
 use crate::batches::Batches;
 use crate::config::CUMULATIVE_WAIT;
 use crate::message::Vote;
-use crate::peers::Peers;
 use crate::pool::Pool;
 
 #[derive(Default)]
@@ -79,7 +78,7 @@ impl Decision {
         cx: Context,
         batches: &Batches,
         pool: &Pool,
-        peers: &Peers,
+        is_awaited: impl Fn(Seat) -> bool,
     ) -> Option<Block> {
         self.tally(cx, batches, pool);
         let (committee, &(round, head, ref batch, until)) =
@@ -88,9 +87,8 @@ impl Decision {
         let cumulative = votes().filter_map(|(seat, vote)| Some((seat, vote.cumulative?)));
         let cumulative = Vec::from_iter(cumulative.filter(|_| batch.has_only_signatures()));
         let plain = votes().filter(|(_, vote)| vote.unreplayed.is_empty()).count();
-        let may_yet_vote = |seat: &Seat| {
-            peers.is_worth_awaiting(cx, *seat) && !self.precommits[&round].contains_key(seat)
-        };
+        let may_yet_vote =
+            |seat: &Seat| is_awaited(*seat) && !self.precommits[&round].contains_key(seat);
         let awaited = committee.seats().filter(may_yet_vote).count();
         let may_be_reached =
             |seals| seals < committee.quorum() && seals + awaited >= committee.quorum();

@@ -31,6 +31,7 @@ use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::precedence::Precedence;
 use crate::rules::{CastVote, Rules, Step};
+use crate::suspects::Suspects;
 use crate::wal::{UnsealedVote, WalRecord};
 
 pub(crate) struct Agreement {
@@ -39,6 +40,7 @@ pub(crate) struct Agreement {
     pacemaker: Pacemaker,
     named: NamedEntries,
     precedence: Precedence,
+    suspects: Suspects,
     /// The leader of the current round, if that round has one.
     leader: Option<Seat>,
     /// The last led round for which this member has fetched proofs, and that round's leader.
@@ -79,6 +81,7 @@ impl Agreement {
             pacemaker: Pacemaker::new(seats, cx.now),
             named: NamedEntries::default(),
             precedence: Precedence::default(),
+            suspects: Suspects::default(),
             leader: None,
             fetched_for: None,
             batches: Batches::default(),
@@ -167,6 +170,7 @@ impl Agreement {
         if self.forgers.contains(&seat) {
             return;
         }
+        self.suspects.on_missed(cx.chain.committee(), seat, ballot.missed);
         for vote in &ballot.votes {
             self.pacemaker.on_vote(cx.now, seat, (vote.round, vote.phase));
         }
@@ -203,7 +207,7 @@ impl Agreement {
                 pool.want(cx, seat, batch);
                 // A vote of round 0 that arrives after that round adds nothing to the union. Other members have
                 // already formed theirs, so an addition would only split the next round.
-                if round > Round(0) || self.round() == Round(0) {
+                if (round > Round(0) || self.round() == Round(0)) && !self.is_suspect(cx, seat) {
                     self.named.add(round, batch, |entry| pool.has_or_wants(entry));
                 }
             }
@@ -336,7 +340,23 @@ impl Agreement {
         if let Some(polka) = best.and_then(|(round, head)| self.polka(cx, round, head)) {
             out.push(Output::to_others(cx, Message::Polka { height, polka }));
         }
-        out.push(Output::to_others(cx, Message::Ballot(self.own_votes.ballot_to_send(cx))));
+        let missed = self.missed(cx);
+        self.suspects.on_missed(cx.chain.committee(), self.me, missed);
+        out.push(Output::to_others(cx, Message::Ballot(self.own_votes.ballot_to_send(cx, missed))));
+    }
+
+    /// See [`Ballot::missed`].
+    fn missed(&self, cx: Context) -> u128 {
+        let all = (1 << cx.chain.committee().size()) - 1;
+        let seen = |round| {
+            self.rules.votes(Round(round), Phase::Prevote).map(|it| 1 << it.0.0).sum::<u128>()
+        };
+        let rounds = if self.pacemaker.is_late_round(cx) { 0 } else { self.round().0 };
+        (0..rounds).fold(0, |missed, round| missed | (all & !seen(round)))
+    }
+
+    fn is_suspect(&self, cx: Context, seat: Seat) -> bool {
+        self.suspects.include(seat) && !self.pacemaker.is_late_round(cx)
     }
 
     fn polka(&self, cx: Context, round: Round, head: Digest) -> Option<Polka> {
@@ -361,7 +381,8 @@ impl Agreement {
         }
         // The driver's pending votes are written first, because a new round may drop their batches.
         self.write_votes(cx, pool, out);
-        if let Some(block) = self.decision.block(cx, &self.batches, pool, peers) {
+        let is_awaited = |seat| peers.is_worth_awaiting(cx, seat) && !self.suspects.include(seat);
+        if let Some(block) = self.decision.block(cx, &self.batches, pool, is_awaited) {
             self.decided = true;
             self.own_votes.stop_resending();
             out.push(Output::Certified(block));

@@ -40,7 +40,10 @@ impl Agreement {
     /// How many seats have not voted in this phase of the round, and are worth waiting for.
     fn yet_to_vote(&self, cx: Context, peers: &Peers, phase: Phase) -> usize {
         let expected = |&seat: &Seat| {
-            seat == self.me || (peers.is_worth_awaiting(cx, seat) && self.pacemaker.awaits(seat))
+            seat == self.me
+                || (peers.is_worth_awaiting(cx, seat)
+                    && self.pacemaker.awaits(cx, seat)
+                    && !self.is_suspect(cx, seat))
         };
         cx.chain
             .committee()
@@ -64,7 +67,7 @@ impl Agreement {
         let split_first = self.round() == Round(0) && self.rules.lock().is_none();
         if self.rules.step() == Step::Precommit
             && (split_first
-                || (!self.pacemaker.is_late_round() && self.knows_round_failed(cx, peers)))
+                || (!self.pacemaker.is_late_round(cx) && self.knows_round_failed(cx, peers)))
         {
             return true;
         }
@@ -78,7 +81,7 @@ impl Agreement {
             || self.yet_to_vote(cx, peers, Phase::Precommit) == 0;
         // Late rounds run their full time. A committee that is half connected would otherwise race
         // through thousands of rounds, and store the votes of all of them.
-        (nothing_to_learn && !self.pacemaker.is_late_round())
+        (nothing_to_learn && !self.pacemaker.is_late_round(cx))
             || self.has_timed_out(cx, Phase::Precommit, deadline)
     }
 

@@ -75,7 +75,7 @@ impl Agreement {
         let Some(leader) = leader else { return };
         if leader == self.me {
             self.fetched_for = Some((round, leader));
-            let before = self.prevoted(Round(round.0 - 1));
+            let before = self.heeded(cx, Round(round.0 - 1));
             pool.fetcher
                 .ask_everyone(cx, choice::named_by(cx.chain.committee().weak_quorum(), before));
         } else if let Some((Some(head), _)) = self.rules.vote_of(leader, round, Phase::Prevote)
@@ -96,7 +96,8 @@ impl Agreement {
             Some(batch) => choice::led(cx, pool, batch),
         };
         let has_polka_now = highest_polka.is_some_and(|(polka_round, _)| polka_round == round);
-        let (leader, deadline) = (self.leader, self.pacemaker.leader_deadline(cx));
+        let leader = self.leader.filter(|&leader| !self.is_suspect(cx, leader));
+        let deadline = self.pacemaker.leader_deadline(cx);
         if let Some(leader) = leader.filter(|&leader| leader != self.me && !has_polka_now) {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
                 Some((Some(head), _)) if self.is_censored(cx, head) => {}
@@ -122,14 +123,14 @@ impl Agreement {
             }
             None if round == Round(0) => choice::own(cx, pool),
             None if leader == Some(self.me) => {
-                choice::lead(cx, pool, self.prevoted(Round(round.0 - 1)), entered)
+                choice::lead(cx, pool, self.heeded(cx, Round(round.0 - 1)), entered)
             }
             None if round == Round(2)
                 && let Some(choice) = choice::common(
                     cx,
                     pool,
                     &self.precedence,
-                    self.prevoted(Round(1)),
+                    self.heeded(cx, Round(1)),
                     entered,
                 ) =>
             {
@@ -144,18 +145,25 @@ impl Agreement {
     /// such an entry still ends the height.
     fn is_censored(&self, cx: Context, head: Digest) -> bool {
         let Some(proposed) = self.batches.get(head) else { return false };
-        let before = self.prevoted(Round(self.round().0 - 1));
+        let before = self.heeded(cx, Round(self.round().0 - 1));
         let required = choice::named_by(cx.chain.committee().quorum(), before);
         // Members differ on which signatures are oldest, so the leader may choose any that fill its batch.
         let is_left_out = |signature| !proposed.has_signature(signature);
         let both = Batch::select_by(required.into_iter().chain(proposed.entries()), is_left_out);
         let has_polka = self.rules.polkas().any(|polka| polka.1 == head);
-        both.as_ref() != Some(proposed) && !has_polka && !self.pacemaker.is_late_round()
+        both.as_ref() != Some(proposed) && !has_polka && !self.pacemaker.is_late_round(cx)
     }
 
     /// The batches that were prevoted in `round`, once for each seat that prevoted one.
     fn prevoted(&self, round: Round) -> impl Iterator<Item = &Batch> {
         self.rules.votes(round, Phase::Prevote).filter_map(|vote| self.batches.get(vote.1?))
+    }
+
+    /// The same, without the prevotes of suspects.
+    fn heeded(&self, cx: Context, round: Round) -> impl Iterator<Item = &Batch> {
+        let prevotes =
+            self.rules.votes(round, Phase::Prevote).filter(move |it| !self.is_suspect(cx, it.0));
+        prevotes.filter_map(|vote| self.batches.get(vote.1?))
     }
 
     /// Makes `batch` a proposal of this round. The member must have checked every entry in it.

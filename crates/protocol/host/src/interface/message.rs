@@ -312,8 +312,12 @@ mod tests {
             assert_eq!(Message::decode(&encode(&message)), Some(message));
         }
         let batches = vec![Batch([].into()); 1 << 20];
-        let ballot =
-            committee::Message::Ballot(Ballot { height: Height(1), batches, votes: vec![] });
+        let ballot = committee::Message::Ballot(Ballot {
+            height: Height(1),
+            batches,
+            votes: vec![],
+            missed: 0,
+        });
         assert_eq!(Message::decode(&encode(&Message::Committee(ballot))), None);
     }
 }

@@ -58,7 +58,8 @@ pub fn prevote(from: HostId, round: u32, entry: Option<&Entry>) -> (HostId, Mess
         cumulative: None,
         unreplayed: Default::default(),
     }];
-    let ballot = committee::Ballot { height: Height(1), batches: Vec::from_iter(batch), votes };
+    let ballot =
+        committee::Ballot { height: Height(1), batches: Vec::from_iter(batch), votes, missed: 0 };
     (from, Message::Committee(committee::Message::Ballot(ballot)))
 }
 

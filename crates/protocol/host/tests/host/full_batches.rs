@@ -43,7 +43,7 @@ fn prevotes(votes: &[(usize, u32, Option<Batch>)]) -> BTreeMap<u32, Option<Batch
             unreplayed: Default::default(),
         };
         let batches = Vec::from_iter(batch.clone());
-        let ballot = committee::Ballot { height: Height(1), batches, votes: vec![vote] };
+        let ballot = committee::Ballot { height: Height(1), batches, votes: vec![vote], missed: 0 };
         Input::Message { from, message: Message::Committee(committee::Message::Ballot(ballot)) }
     };
     let (mut host, now) = seated(chain.clone(), hosts[3]);

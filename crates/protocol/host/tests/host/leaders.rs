@@ -31,7 +31,7 @@ fn follows_a_leader_who_leaves_out_an_entry_of(holders: usize) -> bool {
             unreplayed: Default::default(),
         };
         let batches = Vec::from_iter(batch);
-        let ballot = committee::Ballot { height: Height(2), batches, votes: vec![vote] };
+        let ballot = committee::Ballot { height: Height(2), batches, votes: vec![vote], missed: 0 };
         (from, Message::Committee(committee::Message::Ballot(ballot)))
     };
     let submit = |entry: &Entry| match entry {

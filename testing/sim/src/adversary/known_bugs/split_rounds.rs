@@ -1,4 +1,5 @@
 //! The traitors are the next f leaders, and spend true bugs to split every round until a correct member leads.
+//! Each shows every member some prevote until its own turn, so they cannot be found all at once.
 
 use cordon_liars::TraitorKind;
 
@@ -7,12 +8,12 @@ use crate::ms;
 
 #[test]
 #[should_panic(expected = "committee-14: the log is late")]
-fn traitors_who_lead_in_a_row_do_not_make_the_log_late() {
+fn traitors_who_hide_one_at_a_time_do_not_make_the_log_late() {
     let ordered =
         |traitors, seed| stream(traitors, Trouble::None, ms(3000), seed).unwrap().worst().ordered;
     assert!(ordered(Traitors::Lab(TraitorKind::Silent), 0) <= ms(1000), "the control");
     for seed in 0..16 {
-        let took = ordered(Traitors::SplittingRounds, seed);
+        let took = ordered(Traitors::SplittingUnseen, seed);
         assert!(took <= ms(1000), "committee-14: the log is late, at {took:?} with seed {seed}");
     }
 }
