@@ -5,7 +5,10 @@
  * that no other thread has had it.
  *
  * Under a stream of attacks that would soon fail. So for a while after each fault or new signature, a thread
- * also claims the locks that it has released, and others wait a bounded time for its commit. */
+ * also claims the locks that it has released, and others wait a bounded time for its commit.
+ *
+ * Two threads may each want what the other has claimed, and then one loses its checkpoint. So once a fault has come
+ * after the release of a lock, threads take turns for a while: one at a time, from its first lock to its commit. */
 #include <errno.h>
 #include <pthread.h>
 #include <sched.h>
@@ -29,8 +32,10 @@ enum {
 static uint32_t counters[1 << COUNTER_BITS];
 /* The claiming thread's `cordon_undo`, which is only compared. */
 static const struct undo *claims[1 << COUNTER_BITS];
-/* Zero if threads make no claims. */
-static uint64_t claiming_until_ms;
+/* It grows at each start and end of a turn, and is odd during one. */
+static uint64_t turn;
+/* Zero if threads make no claims, or take no turns. */
+static uint64_t claiming_until_ms, turns_until_ms;
 
 static size_t index_of(const void *lock) { return (uintptr_t)lock * 0x9e3779b97f4a7c15 >> (64 - COUNTER_BITS); }
 static uint32_t *releases_of(const void *lock) { return &counters[index_of(lock)]; }
@@ -43,10 +48,10 @@ static uint64_t now_ms(void) {
 
 void cordon_expect_faults(void) { __atomic_store_n(&claiming_until_ms, now_ms() + CLAIMING_MS, __ATOMIC_RELAXED); }
 
-static bool is_claiming(void) {
-    uint64_t until_ms = __atomic_load_n(&claiming_until_ms, __ATOMIC_RELAXED);
+static bool lasts(uint64_t *period) {
+    uint64_t until_ms = __atomic_load_n(period, __ATOMIC_RELAXED);
     if (!until_ms || now_ms() < until_ms) return until_ms != 0;
-    __atomic_store_n(&claiming_until_ms, 0, __ATOMIC_RELAXED);
+    __atomic_store_n(period, 0, __ATOMIC_RELAXED);
     return false;
 }
 
@@ -55,12 +60,32 @@ static bool is_claimed_by_other(const void *lock) {
     return claimant && claimant != &cordon_undo;
 }
 
+/* A turn that outlasts the wait is taken away, so that only one wait is lost to it. */
+static void await_turn(void) {
+    struct undo *undo = &cordon_undo;
+    if (undo->turn || undo->pauses || !lasts(&turns_until_ms)) return;
+    for (uint64_t awaited = 0, deadline_ms = 0; !undo->turn;) {
+        uint64_t seen = __atomic_load_n(&turn, __ATOMIC_RELAXED), own = (seen + 1) | 1;
+        if (seen != awaited) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
+        awaited = seen;
+        if (seen & 1 && now_ms() < deadline_ms)
+            sched_yield();
+        else if (__sync_bool_compare_and_swap(&turn, seen, own))
+            undo->turn = own;
+    }
+    undo->has_claims = true;
+    undo->locks_held_at_turn = undo->locks_held;
+}
+
 void cordon_withdraw_claims(void) {
     for (unsigned index = 0; index < cordon_undo.lock_count; index++) {
         const struct undo *own = &cordon_undo;
         const struct undo **claim = &claims[index_of(cordon_undo.locks[index].address)];
         __atomic_compare_exchange_n(claim, &own, NULL, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED);
     }
+    if (cordon_undo.redo.stage != REDO_IDLE) return;
+    if (cordon_undo.turn) __sync_bool_compare_and_swap(&turn, cordon_undo.turn, cordon_undo.turn + 1);
+    cordon_undo.turn = 0;
     cordon_undo.has_claims = false;
 }
 
@@ -179,12 +204,15 @@ static void releasing(void *address, enum lock_kind kind) {
     struct lock *lock = find(address);
     if (!lock && kind == MUTEX && (lock = add(address, kind))) lock->held = true;
     if (!lock || !lock->held || seen_by_others(lock)) return cordon_undo_abandon();
+    /* This release must not pass for another thread's, of a lock with the same counter. */
+    for (struct lock *other = cordon_undo.locks; other < cordon_undo.locks + cordon_undo.lock_count; other++)
+        other->releases += index_of(other->address) == index_of(address);
     if (lock->release && !lock->published && (lock->kind == READ_LOCK || cordon_undo_is_private_since(lock->cursor))) {
         lock->release->run = NULL;
         *lock = cordon_undo.locks[--cordon_undo.lock_count];
         return;
     }
-    if (is_claiming()) {
+    if (lasts(&claiming_until_ms)) {
         __atomic_store_n(&claims[index_of(address)], &cordon_undo, __ATOMIC_RELAXED);
         cordon_undo.has_claims = true;
     }
@@ -223,6 +251,7 @@ static void give_back(void *lock, enum lock_kind kind) {
 static int take(void *lock, enum lock_kind kind) {
     if (take_kept(lock)) return taken(lock, kind, 0);
     if (cordon_undo.redo.kept_count) return taken(lock, kind, acquire_in_redo(lock, kind));
+    await_turn();
     int error = acquire(lock, kind);
     for (uint64_t deadline_ms = 0; !error && is_claimed_by_other(lock); error = acquire(lock, kind)) {
         if (!deadline_ms) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
@@ -243,20 +272,29 @@ int cordon_logged_pthread_mutex_lock(pthread_mutex_t *mutex) { return take(mutex
 int cordon_logged_pthread_rwlock_rdlock(pthread_rwlock_t *lock) { return take(lock, READ_LOCK); }
 int cordon_logged_pthread_rwlock_wrlock(pthread_rwlock_t *lock) { return take(lock, WRITE_LOCK); }
 
+/* With no checkpoint there may be no commit either, so the turn ends with its last lock. */
+static void end_needless_turn(void) {
+    const struct undo *undo = &cordon_undo;
+    if (undo->turn && !undo->valid && undo->locks_held <= undo->locks_held_at_turn) cordon_withdraw_claims();
+}
+
 /* It never fails for a claim, since the program may know that nobody holds the lock. */
 int cordon_logged_pthread_mutex_trylock(pthread_mutex_t *mutex) {
-    return taken(mutex, MUTEX, take_kept(mutex) ? 0 : pthread_mutex_trylock(mutex));
+    if (!cordon_undo.redo.kept_count) await_turn();
+    int error = taken(mutex, MUTEX, take_kept(mutex) ? 0 : pthread_mutex_trylock(mutex));
+    end_needless_turn();
+    return error;
 }
 
-int cordon_logged_pthread_mutex_unlock(pthread_mutex_t *mutex) {
-    releasing(mutex, MUTEX);
-    return release(mutex, MUTEX);
+static int unlock(void *lock, enum lock_kind kind) {
+    releasing(lock, kind);
+    int error = release(lock, kind);
+    end_needless_turn();
+    return error;
 }
 
-int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) {
-    releasing(lock, WRITE_LOCK);
-    return release(lock, WRITE_LOCK);
-}
+int cordon_logged_pthread_mutex_unlock(pthread_mutex_t *mutex) { return unlock(mutex, MUTEX); }
+int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) { return unlock(lock, WRITE_LOCK); }
 
 /* Another thread may have the lock for just long enough to see the claim. */
 static bool retake(const struct lock *lock) {
@@ -273,8 +311,11 @@ bool cordon_retake_locks(void) {
     unsigned count = 0;
     bool unseen = true;
     /* A thread that has had one lock may have freed another. */
-    for (unsigned index = 0; index < cordon_undo.lock_count; index++)
+    for (unsigned index = 0; index < cordon_undo.lock_count; index++) {
+        if (locks[index].published && cordon_undo.lock_count > 1)
+            __atomic_store_n(&turns_until_ms, now_ms() + CLAIMING_MS, __ATOMIC_RELAXED);
         if (seen_by_others(&locks[index])) return false;
+    }
     while (count < cordon_undo.lock_count && (locks[count].held || retake(&locks[count])))
         unseen &= !seen_by_others(&locks[count++]);
     if (unseen && count == cordon_undo.lock_count) return true;

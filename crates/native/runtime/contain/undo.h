@@ -145,7 +145,9 @@ struct undo {
     char *strtok_position;
     struct lock locks[LOCKS_MAX];
     unsigned lock_count;
-    bool has_claims;
+    bool has_claims; /* The turn counts as one. */
+    uint64_t turn; /* Zero if it is not this thread's. */
+    int locks_held_at_turn;
 
     /* The client that the running event handler has read from, if `owned`. */
     bool owned;

@@ -23,9 +23,31 @@ static volatile size_t past_end = 24;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_rwlock_t rwlock = PTHREAD_RWLOCK_INITIALIZER;
 static pthread_t asker;
-static __thread bool overruns_later;
+static __thread bool overruns_later, is_neighbour;
 
 static void *serve(void *client);
+
+/* The runtime sees no call here, so the log stays open. */
+static int call_kernel(long number, long first, void *second) {
+    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second) : "rcx", "r11");
+    return (int)number;
+}
+
+/* The runtime's bounded waits never run out, and a request can tell when the neighbour is in one. */
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    *time = (struct timespec){1, 0};
+    return clock == CLOCK_MONOTONIC_COARSE ? 0 : call_kernel(SYS_clock_gettime, clock, time);
+}
+
+int sched_yield(void) {
+    if (is_neighbour) __atomic_store_n(&errand, NULL, __ATOMIC_RELAXED);
+    return call_kernel(SYS_sched_yield, 0, NULL);
+}
+
+static void glance_at_many_locks(void) {
+    static pthread_mutex_t locks[60000];
+    for (int at = 0; at < 60000; at++) pthread_mutex_lock(&locks[at]), pthread_mutex_unlock(&locks[at]);
+}
 
 static void admit(void) {
     pthread_create(&(pthread_t){0}, NULL, serve, (void *)(intptr_t)accept(listener, NULL, NULL));
@@ -33,7 +55,7 @@ static void admit(void) {
 
 /* An errand whose name begins with "again" is run only once the request has been rewound. */
 static void *neighbour(void *unused) {
-    for (;; usleep(200)) {
+    for (is_neighbour = true;; usleep(200)) {
         const char *step = __atomic_load_n(&errand, __ATOMIC_RELAXED);
         if (!step) continue;
         if (IS("admit")) admit();
@@ -76,6 +98,7 @@ static void run(int client, char *steps) {
         else if (IS("set-level")) __atomic_store_n(&level, 1, __ATOMIC_RELAXED);
         else if (IS("lock")) pthread_mutex_lock(&mutex);
         else if (IS("unlock")) pthread_mutex_unlock(&mutex);
+        else if (IS("glance")) glance_at_many_locks();
         else if (IS("write-lock")) pthread_rwlock_wrlock(&rwlock);
         else if (IS("rw-unlock")) pthread_rwlock_unlock(&rwlock);
         else if (IS("overrun")) old_block[past_end] = 1;

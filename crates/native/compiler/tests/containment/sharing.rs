@@ -34,6 +34,21 @@ fn no_thread_sees_acknowledged_work_undone_while_it_is_done_again() {
 }
 
 #[test]
+fn a_threads_own_releases_of_other_locks_do_not_prevent_its_rewind() {
+    assert!(state_after("lock add unlock glance overrun", "").starts_with("total=0 "));
+}
+
+#[test]
+fn after_a_fault_among_several_locks_threads_take_turns() {
+    let mut server = Server::start(&NEIGHBOURS, &[]);
+    for rest in ["write-lock add rw-unlock", "look"] {
+        assert_eq!(server.attack(&format!("lock add unlock {rest} overrun")).1, How::Rewound);
+        assert_eq!(server.line(), "done");
+    }
+    assert!(server.connect().ask("lock unlock get").starts_with("total=0 "));
+}
+
+#[test]
 fn a_signal_waits_until_acknowledged_work_has_been_done_again() {
     let state = state_after("again-signal add ok\noverrun", "ok\n");
     assert_eq!(state, "total=1 visits=0 level=0 sightings=0 signals=1");
