@@ -43,6 +43,12 @@ def parent(pid: int) -> int:
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
+def datagrams() -> int:
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Udp:")
+    udp = dict(zip(names, values, strict=True))
+    return sum(int(udp[name]) for name in ("InDatagrams", "NoPorts", "InErrors"))
+
+
 def sample(lab: int) -> Sample:
     cpu_s = {}
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
@@ -50,9 +56,7 @@ def sample(lab: int) -> Sample:
             if parent(pid) == lab:
                 # This is the clock that clock_getcpuclockid(3) names. It includes threads that have ended.
                 cpu_s[pid] = time.clock_gettime(~pid << 3 | 2)
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Udp:")
-    udp = dict(zip(names, values, strict=True))
-    return Sample(time.time(), sum(int(udp[name]) for name in ("InDatagrams", "NoPorts", "InErrors")), cpu_s)
+    return Sample(time.time(), datagrams(), cpu_s)
 
 
 @dataclass

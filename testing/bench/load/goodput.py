@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""Offers a fleet of real agents new bugs at rising rates, and prints how many a second it confirms.
+
+Each bug is detected once, by a host that is drawn by Zipf's law. A busy reply is not retried. The fleet gets
+`--cores` cores, and this program runs on the others.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+from measure import ROOT, datagrams
+
+PLANTED_BUGS = 16384
+OFFERED_FOR_S = 9
+# The queues fill during this time, which is left out of the rates.
+FILLING_S = 3
+
+
+async def call(api: str, path: str, body: bytes = b"") -> tuple[int, bytes]:
+    """Returns the status and the body. The status is 0 if the host does not answer."""
+    head = f"{'POST' if body else 'GET'} {path} HTTP/1.1\r\nHost: host\r\nConnection: close\r\n"
+    try:
+        reader, writer = await asyncio.open_unix_connection(api)
+        writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+        reply = await reader.read()
+        writer.close()
+    except OSError:
+        return 0, b""
+    return int(reply[9:12] or 0), reply.partition(b"\r\n\r\n")[2]
+
+
+async def detect(api: str, bug: int) -> int:
+    return (await call(api, "/v1/services/fresh/detections", b"R" + bug.to_bytes(2) + b"\x10"))[0]
+
+
+async def enforced(api: str) -> int:
+    status = json.loads((await call(api, "/v1/status"))[1])
+    return int(status["height"] + status["unordered"])
+
+
+async def offer(apis: list[str], rate: int, bugs: Iterator[int]) -> str:
+    rng, observer = random.Random(rate), apis[-1]
+    detectors = rng.choices(apis, [1 / rank for rank in range(1, len(apis) + 1)], k=rate * OFFERED_FOR_S)
+    began, calls = time.monotonic(), []
+
+    async def reading(at: float) -> tuple[int, int]:
+        await asyncio.sleep(began + at - time.monotonic())
+        return datagrams(), await enforced(observer)
+
+    readings = asyncio.gather(reading(FILLING_S), reading(OFFERED_FOR_S))
+    for number, api in enumerate(detectors):
+        await asyncio.sleep(began + number / rate - time.monotonic())
+        calls.append(asyncio.create_task(detect(api, next(bugs))))
+    first, last = await readings
+    sent, confirmed = ((b - a) / (OFFERED_FOR_S - FILLING_S) for a, b in zip(first, last, strict=True))
+
+    count, grew_at = last[1], time.monotonic()
+    while time.monotonic() < grew_at + 2:
+        await asyncio.sleep(0.1)
+        if (latest := await enforced(observer)) > count:
+            count, grew_at = latest, time.monotonic()
+    asked = time.monotonic()
+    status = await detect(apis[0], next(bugs))
+    took = time.monotonic() - asked
+    return (
+        f"offered {rate}/s: confirmed {confirmed:.0f}/s, {sent:.0f} datagrams/s,"
+        f" replies {dict(Counter(await asyncio.gather(*calls)))}, drained in {grew_at - began - OFFERED_FOR_S:.1f} s,"
+        f" and 2 s later a bug got {status} in {1e3 * took:.0f} ms"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rates", type=int, nargs="*", default=[25, 50, 100, 200, 1000], help="bugs a second")
+    parser.add_argument("--cordon", type=Path, default=ROOT / "target/release/cordon")
+    parser.add_argument("--hosts", type=int, default=200)
+    parser.add_argument("--cores", type=int, default=4)
+    options = parser.parse_args()
+    cores, bugs = sorted(os.sched_getaffinity(0)), iter(range(PLANTED_BUGS))
+    if sum(rate * OFFERED_FOR_S + 1 for rate in options.rates) > PLANTED_BUGS:
+        parser.error(f"these rates need more than the {PLANTED_BUGS} planted bugs")
+    with tempfile.TemporaryDirectory() as folder:
+        up = ["lab", "up", "--dir", folder, "--hosts", str(options.hosts), "--datacenters", "4", "--wan-rtt", "80ms"]
+        try:
+            os.sched_setaffinity(0, cores[: options.cores])
+            subprocess.run([options.cordon, *up], check=True, stdout=sys.stderr)
+            os.sched_setaffinity(0, cores[options.cores :] or cores)
+            apis = [host["api"] for host in json.loads(Path(folder, "fleet.json").read_text())["hosts"]]
+            random.Random(1).shuffle(apis)
+            for rate in options.rates:
+                print(asyncio.run(offer(apis, rate, bugs)), flush=True)
+        finally:
+            subprocess.run([options.cordon, "lab", "down", "--dir", folder], check=False, stdout=sys.stderr)
+
+
+if __name__ == "__main__":
+    main()
