@@ -24,6 +24,7 @@ PLANTED_BUGS = 16384
 OFFERED_FOR_S = 9
 # The queues fill during this time, which is left out of the rates.
 FILLING_S = 3
+PATIENCE_S = 70
 
 
 async def call(api: str, path: str, body: bytes = b"") -> tuple[int, bytes]:
@@ -43,9 +44,15 @@ async def detect(api: str, bug: int) -> int:
     return (await call(api, "/v1/services/fresh/detections", b"R" + bug.to_bytes(2) + b"\x10"))[0]
 
 
-async def enforced(api: str) -> int:
-    status = json.loads((await call(api, "/v1/status"))[1])
-    return int(status["height"] + status["unordered"])
+async def status(api: str) -> dict[str, int]:
+    return dict(json.loads((await call(api, "/v1/status"))[1]))
+
+
+async def is_drained(apis: list[str]) -> bool:
+    for api in apis:
+        if b"\ncordon_submissions 0\n" not in (await call(api, "/metrics"))[1]:
+            return False
+    return True
 
 
 async def offer(apis: list[str], rate: int, bugs: Iterator[int]) -> str:
@@ -55,7 +62,8 @@ async def offer(apis: list[str], rate: int, bugs: Iterator[int]) -> str:
 
     async def reading(at: float) -> tuple[int, int]:
         await asyncio.sleep(began + at - time.monotonic())
-        return datagrams(), await enforced(observer)
+        sent, seen = datagrams(), await status(observer)
+        return sent, seen["height"] + seen["unordered"]
 
     readings = asyncio.gather(reading(FILLING_S), reading(OFFERED_FOR_S))
     for number, api in enumerate(detectors):
@@ -64,18 +72,16 @@ async def offer(apis: list[str], rate: int, bugs: Iterator[int]) -> str:
     first, last = await readings
     sent, confirmed = ((b - a) / (OFFERED_FOR_S - FILLING_S) for a, b in zip(first, last, strict=True))
 
-    count, grew_at = last[1], time.monotonic()
-    while time.monotonic() < grew_at + 2:
-        await asyncio.sleep(0.1)
-        if (latest := await enforced(observer)) > count:
-            count, grew_at = latest, time.monotonic()
+    while time.monotonic() < began + PATIENCE_S and not await is_drained(apis):
+        await asyncio.sleep(0.25)
     asked = time.monotonic()
-    status = await detect(apis[0], next(bugs))
+    reply = await detect(apis[0], next(bugs))
     took = time.monotonic() - asked
+    replies = dict(Counter(await asyncio.gather(*calls)))
     return (
         f"offered {rate}/s: confirmed {confirmed:.0f}/s, {sent:.0f} datagrams/s,"
-        f" replies {dict(Counter(await asyncio.gather(*calls)))}, drained in {grew_at - began - OFFERED_FOR_S:.1f} s,"
-        f" and 2 s later a bug got {status} in {1e3 * took:.0f} ms"
+        f" replies {replies}, all logged after {asked - began - OFFERED_FOR_S:.1f} s,"
+        f" and then a bug got {reply} in {1e3 * took:.0f} ms"
     )
 
 

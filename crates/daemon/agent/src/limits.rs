@@ -116,6 +116,15 @@ pub const UNCACHED_SENDER_BURST: Duration = Duration::from_millis(250);
 /// one joins the bulk queue, so that it cannot hold up the engine's other work.
 pub const IMMEDIATE_BYTES_MAX: usize = 11 << 10;
 
+/// A member repeats a vote no sooner than this many times its own recent lag. The lag counts as this long at
+/// most, and fades by one part in this many of the time that passes, so one stall is forgotten within a second.
+pub const LAGS_PER_REPEAT: u32 = 3;
+pub const LAG_MAX: Duration = Duration::from_millis(50);
+pub const LAG_FADES_ONE_IN: u32 = 16;
+
+/// It sends an amended list no sooner than this many lags after the last.
+pub const LAGS_PER_AMENDMENT: u32 = 2;
+
 /// The engine sends this many frames of the bulk queue, about 34 KB, before it reads again.
 pub const BULK_FRAMES_PER_TURN: usize = 29;
 

@@ -25,10 +25,13 @@ pub(super) struct Members {
     is_dropped: bool,
     /// Whether the last claim may still bring a leave to recruit.
     seeks_leave: bool,
+    /// Whether that claim went to only f+1 members.
+    is_partial: bool,
     /// The members that have given each answer to the last attempt.
     wanting: BTreeSet<HostId>,
     adopting: BTreeSet<HostId>,
     lacking: BTreeSet<HostId>,
+    refusing: BTreeSet<HostId>,
 }
 
 impl Members {
@@ -56,13 +59,27 @@ impl Submission {
 
     fn ask_members(&mut self, cx: Context, message: Message, pause: Time, out: &mut Vec<Output>) {
         let wait = member_wait(cx.chain.fleet().genesis().round_trip) + self.replay_allowance;
+        // A storm's detectors get no answer. They all go on with the same f+1 members, of whom one is correct.
+        let Members { attempts, lacking, refusing, .. } = &self.members;
+        let is_partial = matches!(message, Message::Claim(claim) if !claim.has_candidate)
+            && *attempts > u32::from(!self.is_in_storm)
+            && lacking.is_empty()
+            && refusing.is_empty()
+            && !cx.is_confirmed(self.signature);
         self.members = Members {
             due: cx.now + wait + pause,
+            is_partial,
             attempts: self.members.attempts.saturating_add(1),
             seeks_leave: matches!(message, Message::Claim(claim) if !claim.has_candidate),
             ..Members::default()
         };
-        out.push(Output::Send(cx.chain.committee().hosts().collect(), message));
+        let mut to = Vec::from_iter(cx.chain.committee().hosts());
+        if is_partial {
+            let first = usize::from(self.signature.bug[15]) % to.len();
+            to.rotate_left(first);
+            to.truncate(cx.chain.committee().weak_quorum());
+        }
+        out.push(Output::Send(to, message));
     }
 
     pub(super) fn on_members_timeout(
@@ -116,6 +133,15 @@ impl Submission {
         }
     }
 
+    /// Notes that `from` is busy. Returns true once in each attempt, when a correct member must have said so.
+    pub fn is_refused_by(&mut self, cx: Context, from: HostId) -> bool {
+        let refusing = &mut self.members.refusing;
+        cx.chain.committee().has(from)
+            && !are_enough(cx, refusing)
+            && refusing.insert(from)
+            && are_enough(cx, refusing)
+    }
+
     /// A leave needs f+1 members, so that traitors cannot set a storm's detectors to work.
     pub(super) fn on_member_lacks_reports(
         &mut self,
@@ -124,6 +150,9 @@ impl Submission {
         out: &mut Vec<Output>,
     ) {
         self.members.lacking.insert(from);
+        if self.members.is_partial {
+            return self.members.due = cx.now;
+        }
         if self.members.seeks_leave && are_enough(cx, &self.members.lacking) {
             self.members.seeks_leave = false;
             if self.is_in_storm {

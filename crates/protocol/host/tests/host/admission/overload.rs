@@ -37,6 +37,23 @@ fn thirty_storms_cost_hardly_more_replays_on_slow_hosts() {
     assert!(slowest.replays * 4 <= usual.replays * 5, "{usual:?}, {slowest:?}");
     // Once its deadline is near, each detector must claim its bug, in case its aggregators lied.
     assert!(slow.messages <= 4 * usual.messages && slow.took <= ms(3000), "{usual:?}, {slow:?}");
+    let per_second = |it: &Cost| it.messages as f64 / it.took.as_secs_f64();
+    assert!(per_second(&slowest) <= per_second(&usual), "{usual:?}, {slowest:?}");
+}
+
+/// Half of the committee is cut off, so nothing is confirmed, and the other half soon says that it is busy.
+/// The budget for retries alone allows 2,000 claims in the last ten seconds.
+#[test]
+fn a_host_that_the_members_refuse_sends_fewer_claims_than_its_budget_allows() {
+    let chain = genesis(120, HOUR);
+    let mut world = World::start(&chain, |_| true);
+    world.cut_off.extend(chain.committee().hosts().take(16));
+    let host = world.ordinary()[0];
+    (1..=100).for_each(|bug| world.detect(host, input(bug, 1, 60_000)));
+    world.run(ms(5000));
+    world.sent.clear();
+    world.run(ms(10_000));
+    assert!((31..=1300).contains(&world.sent["Claim"]), "{:?}", world.sent);
 }
 
 /// Eight hosts detect `per_second` new bugs in all for four seconds, and each replay takes 50 ms. Returns how many
