@@ -88,7 +88,7 @@ class Link:
                     while True:
                         datagram = await asyncio.wait_for(loop.sock_recv(udp, 2048), end - loop.time())
                         # Other hosts' datagrams, pulses and polls for them never stop, and are no part of an answer.
-                        if not (frame := self.decrypt(datagram)) or frame.startswith((b"\0\0\7", b"\0\0\10")):
+                        if not (frame := self.decrypt(datagram)) or frame.startswith((b"\0\0\7", b"\0\0\10", b"\0\0\12")):
                             continue
                         answer, end = self.open(datagram) or b"", loop.time() + 1
                         if answer[:1] == b"\x0c":

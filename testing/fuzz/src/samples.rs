@@ -269,6 +269,7 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
     let gossip = [
         gossip::Message::Beat(Epoch(0), beat),
         gossip::Message::Pulse(pulse),
+        gossip::Message::Graft { rank: 0 },
         gossip::Message::WantPulse { nonce: 1, height, sequence, rank: 0 },
         gossip::Message::Answer(answer),
         Have(Height(9), certificate.sequence()),

@@ -38,9 +38,14 @@ pub const SEEDERS: usize = 3;
 /// up, so it only tells its peers its height, and they pull what they lack.
 pub const PUSH_BLOCKS_MAX: usize = 4;
 
-/// A host pushes every block to a neighbour for this long after that has pulled from it. In a stream of blocks,
-/// a host whose parent is dead then waits for a pulse only now and then.
-pub const GRAFT_FOR: Time = Time::from_secs(3);
+// Grafts.
+
+/// When its pulse is this many milliseconds late, a host asks this many more near neighbours to push to it. The
+/// first wait is longer than a busy machine's usual delay, and the last leaves time to answer before [`PULSE_GRACE`].
+pub const GRAFT_WAVES: [(u64, usize); 3] = [(140, 2), (190, 4), (240, 10)];
+
+/// A neighbour does so for this long. The host then has one late pulse, and asks again if it must.
+pub const GRAFT_FOR: Time = Time::from_secs(5);
 
 // Pulses. `journal/pulse.md` has their measurements.
 
@@ -54,10 +59,6 @@ pub const LEASE: Time = Time::from_secs(5);
 /// A pulse is overdue when it is this much later than the fastest so far. With a slot, a poll of f+1
 /// members and a pull, that leaves about a second for the confirmation.
 pub const PULSE_GRACE: Time = Time::from_millis(300);
-
-/// A pulse is flooded to this many of the near neighbours, which are whole rings. With 30% of hosts bad,
-/// the flood then misses one host in 15,000, and that host polls.
-pub const PULSE_NEIGHBOURS: usize = 8;
 
 /// A beat that is this old no longer counts towards a member's clock or its pulses.
 pub const BEATS_KEPT_FOR: Time = Time::from_secs(2);

@@ -1,19 +1,17 @@
 //! Sends urgent blocks to each near neighbour that has not sent them to this host.
 //!
 //! Most blocks only order signatures that the host already enforces, and whose certificate it has flooded.
-//! Those go only down the tree. A host whose parent fails learns of them from the next pulse or certificate,
-//! and pulls them from a neighbour, which then pushes to it for a while. Any other block is urgent.
+//! Those go only down the tree, and along its [grafts](crate::graft). Any other block is urgent.
 //!
 //! Being woken costs a host far more than a packet does. The flood therefore goes out at once, but
 //! only after the host has read every message that is waiting. Of two neighbours, the first to have
 //! a block sends it to the other, which had to be woken anyway and sends nothing back.
 //! Certificates of confirmation have a flood of their own, in `certificates`.
 
-use std::collections::BTreeMap;
-
 use cordon_ledger::{Block, Context, Height, HostId, Time};
 
-use crate::config::{GRAFT_FOR, PUSH_BLOCKS_MAX};
+use crate::config::PUSH_BLOCKS_MAX;
+use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
@@ -26,8 +24,6 @@ pub(crate) struct Flood {
     fresh: Option<Vec<Block>>,
     due: Option<Time>,
     is_urgent: bool,
-    /// The near neighbours that have pulled from this host, each with the time until which it gets every block.
-    grafts: BTreeMap<HostId, Time>,
     /// The height that each neighbour has claimed or been sent.
     pub progress: NeighbourProgress<Height>,
 }
@@ -36,13 +32,6 @@ impl Flood {
     /// Records that `peer` has claimed `height`, or has been sent the blocks up to there.
     pub fn on_height(&mut self, cx: Context, overlay: &Overlay, peer: HostId, height: Height) {
         self.progress.record(overlay, peer, height, cx.chain.height());
-    }
-
-    pub fn on_pulled(&mut self, cx: Context, overlay: &Overlay, peer: HostId) {
-        self.grafts.retain(|_, until| cx.now < *until);
-        if overlay.near().contains(&peer) {
-            self.grafts.insert(peer, cx.now + GRAFT_FOR);
-        }
     }
 
     pub fn on_installed(&mut self, due: Time, blocks: Vec<Block>, is_urgent: bool) {
@@ -57,7 +46,7 @@ impl Flood {
         self.fresh.iter_mut().for_each(|fresh| fresh.extend_from_slice(&blocks));
     }
 
-    pub fn send(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+    pub fn send(&mut self, cx: Context, overlay: &Overlay, grafts: &Grafts, out: &mut Vec<Output>) {
         if self.due.take().is_none() {
             return;
         }
@@ -66,9 +55,7 @@ impl Flood {
             let to = self.progress.tell(overlay.near(), height);
             return out.push(Output::Send(to, Message::have(cx)));
         };
-        let wants =
-            |peer: &HostId| is_urgent || self.grafts.get(peer).is_some_and(|&until| cx.now < until);
-        let wanting = Vec::from_iter(overlay.near().iter().copied().filter(wants));
+        let wanting = if is_urgent { overlay.near().to_vec() } else { grafts.granted(cx.now) };
         for (first, block) in (height.next().0 - fresh.len() as u64..).map(Height).zip(fresh) {
             let message = Message::Blocks { first, blocks: vec![block], more: false };
             out.push(Output::Send(self.progress.tell(&wanting, first), message));

@@ -6,10 +6,11 @@
 //! 1. **Push.** Members send to a few hosts in every datacenter, and a tree carries the message on
 //!    to one host in 16.
 //! 2. **Flood.** Each host passes the message to its 16 near neighbours, so a bad relay delays
-//!    nobody.
-//! 3. **Pulse.** Twice a second, f+1 members' sealed progress spreads in the same way. It also tells a
+//!    nobody. A block that only orders confirmed signatures goes down the tree to every host instead.
+//! 3. **Pulse.** Twice a second, f+1 members' sealed progress goes down the tree too. It also tells a
 //!    host whether it is current.
-//! 4. **Repair.** A host whose pulse is overdue polls members and peers, within a fixed budget.
+//! 4. **Repair.** A host whose pulse is late asks its neighbours to push to it. It then polls members and
+//!    peers. Both are within fixed budgets.
 //!
 //! A host that learns from either of the last two that it is behind *pulls* what it lacks. A
 //! host checks the seals of a block or a certificate before it passes that on, so a forgery travels
@@ -28,6 +29,7 @@ mod certificates;
 mod config;
 mod flood;
 mod gossip;
+mod graft;
 mod message;
 mod output;
 mod overlay;

@@ -38,6 +38,10 @@ pub enum Message {
         rank: u64,
     },
     Answer(Answer),
+    /// Asks a near neighbour to push its pulses, from this rank on, and its blocks to the sender for a while.
+    Graft {
+        rank: u64,
+    },
 }
 
 /// The answer to [`Message::WantPulse`].

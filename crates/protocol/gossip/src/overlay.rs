@@ -103,6 +103,8 @@ impl Overlay {
     fn add_roots(&mut self, chain: &Chain, me: HostId, home: u8) {
         let (fleet, seats) = (chain.fleet(), chain.committee().size());
         let Some(seat) = chain.committee().seat_of(me) else { return };
+        let is_at_home = |host: &HostId| *host == me || fleet.datacenter_of(*host) == Some(home);
+        let locals = Vec::from_iter(chain.committee().hosts().filter(is_at_home));
         let (mut number, mut at_home) = (0, Vec::new());
         for datacenter in 0..fleet.datacenters() {
             let tree = Tree::new(chain, datacenter);
@@ -112,8 +114,9 @@ impl Overlay {
                 if pushes {
                     if datacenter == home { &mut at_home } else { &mut self.roots }.push(root);
                 }
-                // A full set of roots has many different first seeders, and any one can start the flood.
-                if is_seeder(0) || (pushes && tree.size < FAN_OUT) {
+                // A pulse has one seeder, and one more in the root's datacenter. Other roots make up for those.
+                let is_local = datacenter == home && locals[number % locals.len()] == me;
+                if is_seeder(0) || is_local || (pushes && tree.size < FAN_OUT) {
                     self.pulse_roots.push(root);
                 }
                 number += 1;

@@ -13,6 +13,7 @@ use crate::config::{
     FAR_DELAY_MAX, FAR_DELAY_PER_HOST, NEAR_POLL_INTERVAL, NEAR_POLLED, PAGE_TIME, PUSH_BLOCKS_MAX,
 };
 use crate::flood::Flood;
+use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
@@ -27,6 +28,7 @@ pub struct Gossip {
     /// The epoch and the count of the fleet's changes for which the overlay was derived.
     derived_at: (Epoch, u64),
     flood: Flood,
+    grafts: Grafts,
     certificates: Certificates,
     pulses: Pulses,
     repair: Repair,
@@ -46,6 +48,7 @@ impl Gossip {
             overlay,
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().changes()),
             flood: Flood::default(),
+            grafts: Grafts::default(),
             certificates: Certificates::default(),
             pulses: Pulses::default(),
             repair: Repair::new(cx, &mut rng),
@@ -72,7 +75,7 @@ impl Gossip {
         let height = cx.chain.height();
         match message {
             Message::Pull { first } => {
-                self.flood.on_pulled(cx, &self.overlay, from);
+                self.grafts.grant(cx.now, &self.overlay, from);
                 out.push(match first <= height {
                     true => Output::Serve { to: from, first },
                     false => Output::Send(vec![from], Message::have(cx)),
@@ -105,6 +108,7 @@ impl Gossip {
                 self.on_heard(cx, from, (height, sequence), out);
             }
             Message::Answer(answer) => self.on_poll_answered(cx, from, answer, out),
+            Message::Graft { rank } => self.on_graft(cx, from, rank, out),
             Message::PullCertificate => out.push(Output::ServeCertificate(from)),
             Message::Certificate(certificate) if self.will_check(cx, from, &certificate) => {
                 self.certificates.queue_for_check(from, certificate, out)
@@ -327,7 +331,7 @@ impl Gossip {
         if overlay_inputs != self.derived_at {
             // The block that changes the overlay is flooded along the old overlay, because that is
             // the one that its receivers still have.
-            self.flood.send(cx, &self.overlay, out);
+            self.flood.send(cx, &self.overlay, &self.grafts, out);
             (self.overlay, self.derived_at) = (Overlay::derive(cx.chain, cx.me), overlay_inputs);
             self.flood.progress.on_overlay(&self.overlay);
             self.certificates.progress.on_overlay(&self.overlay);
@@ -410,9 +414,10 @@ impl Gossip {
         };
         self.certificates.check_newest(is_wanted, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
-            self.flood.send(cx, &self.overlay, out);
+            self.flood.send(cx, &self.overlay, &self.grafts, out);
         }
         self.check_pulses(cx, out);
+        self.grafts.on_tick(cx.now, &self.overlay, &self.pulses, out);
         self.repair.on_tick(cx, &mut self.pulses, &mut self.rng, out);
         self.puller.pull(cx, out);
     }
@@ -421,6 +426,7 @@ impl Gossip {
         let others = [
             self.certificates.next_tick(),
             self.flood.next_tick(),
+            self.grafts.next_tick(&self.pulses),
             self.pulses.next_tick(now),
             self.puller.next_tick(),
         ];

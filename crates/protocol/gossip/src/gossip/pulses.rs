@@ -3,7 +3,6 @@
 use cordon_ledger::{Context, Height, HostId, SecretKey, Sequence, Time};
 
 use super::Gossip;
-use crate::config::PULSE_NEIGHBOURS;
 use crate::message::{Answer, Message};
 use crate::output::Output;
 use crate::pull::is_long;
@@ -73,6 +72,14 @@ impl Gossip {
         }
     }
 
+    pub(super) fn on_graft(&mut self, cx: Context, from: HostId, rank: u64, out: &mut Vec<Output>) {
+        if self.grafts.grant(cx.now, &self.overlay, from)
+            && let Some(pulse) = self.pulses.serve(from, rank)
+        {
+            out.push(Output::Send(vec![from], Message::Pulse(pulse)));
+        }
+    }
+
     /// Takes a pulse from a peer that is expected to push to this host, or that was polled.
     pub(super) fn on_pulse(
         &mut self,
@@ -136,10 +143,12 @@ impl Gossip {
         self.answered.clear();
         let (overlay, after, senders) =
             (&self.overlay, self.pulses.next_rank(), self.pulses.senders());
-        let near = &overlay.near()[..overlay.near().len().min(PULSE_NEIGHBOURS)];
         let mut to = Vec::new();
-        let neighbours = self.pulses.progress.tell(near, after);
-        for &peer in overlay.pulse_roots.iter().chain(&overlay.children).chain(&neighbours) {
+        let neighbours = self.pulses.progress.tell(&self.grafts.granted(cx.now), after);
+        for &peer in [&overlay.pulse_roots, &overlay.children, &overlay.leaves, &neighbours]
+            .into_iter()
+            .flatten()
+        {
             if peer != cx.me && !senders.contains(&peer) && !to.contains(&peer) {
                 to.push(peer);
             }

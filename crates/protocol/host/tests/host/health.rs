@@ -323,6 +323,8 @@ fn a_host_passes_pulses_on_once_its_log_is_current_though_it_has_yet_to_load_its
     let (setup, recovery) = (setup(ordinary::<1>()[0], Epoch(0)), Recovery::new(genesis_chain()));
     let (mut host, mut now) = (Host::new(Time::ZERO, setup, recovery).unwrap(), Time::ZERO);
     let passes_on = |host: &mut Host, now| {
+        let neighbour = host.overlay().near().iter().find(|&&it| it != members::<1>()[0]).copied();
+        step(host, now, gossip_from(neighbour.unwrap(), gossip::Message::Graft { rank: 0 }));
         let pulse = pulse(&genesis_chain(), fleet_clock(now), |_| Some(0));
         step(host, now, gossip_from(members::<1>()[0], gossip::Message::Pulse(pulse)));
         let is_pulse = |it: &Action| {

@@ -23,7 +23,7 @@ fn an_idle_members_load_does_not_grow_with_the_fleet() {
     let (small, large) = (idle_load(500), idle_load(4000));
     println!("messages a second, (member, host): {small:?} of 500 and {large:?} of 4,000");
     assert!(2 * large.0 <= 3 * small.0, "{small:?} {large:?}");
-    assert!(large.1 <= 12, "{large:?}");
+    assert!(large.1 <= 3, "{large:?}");
 }
 
 /// The liars cannot be told from correct hosts until there is news, and then they pass on nothing.

@@ -1,4 +1,4 @@
-//! How many copies of a block hosts get, and how soon they get one when relays fail.
+//! How many copies of a block or a pulse hosts get, and how soon they get one when relays fail.
 
 use cordon_ledger::*;
 
@@ -35,4 +35,24 @@ fn every_host_logs_a_block_within_a_second_of_the_first_although_relays_are_sile
         println!("{percent}% silent: the last host came {took:?} after the first");
         assert!(took <= ms(1000), "{percent}%, {phase}: {took:?}");
     }
+}
+
+#[test]
+fn hosts_whose_parents_are_dead_get_their_pulses_from_neighbours_and_not_from_members() {
+    let to_members = |percent| {
+        let chain = genesis(2000, HOUR);
+        let mut world = World::start(&chain, |it| !lies(&chain, it, percent));
+        world.run(ms(5000));
+        world.received.clear();
+        world.run(ms(12_000));
+        assert!(world.hosts.values().all(|host| host.not_ready_because().is_none()));
+        let to_hosts: usize = world.ordinary().iter().map(|host| world.received[host]).sum();
+        println!(
+            "{percent}% dead: {} messages to a host in 12 s",
+            to_hosts / world.ordinary().len()
+        );
+        chain.committee().hosts().map(|host| world.received[&host]).sum::<usize>()
+    };
+    let [calm, harmed] = [0, 30].map(to_members);
+    assert!(10 * harmed <= 11 * calm, "{calm}, {harmed}");
 }

@@ -1,0 +1,67 @@
+//! Grafts, which mend the tree where a host's parent is dead, slow or lying.
+//!
+//! Pulses and most blocks go only down the tree, so each wakes a host once. A host knows when the next pulse is
+//! due. If that is late, it asks more and more of its near neighbours to push to it too. The flood thus comes
+//! back just where it is needed, and before the host has to [poll](crate::repair) a member.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{HostId, Time};
+
+use crate::config::{GRAFT_FOR, GRAFT_WAVES, PULSE_GRACE};
+use crate::message::Message;
+use crate::output::Output;
+use crate::overlay::Overlay;
+use crate::pulse::Pulses;
+
+#[derive(Default)]
+pub(crate) struct Grafts {
+    /// The near neighbours that have asked this host to push to them, each with the time until which it does.
+    granted: BTreeMap<HostId, Time>,
+    /// Until when each wave of neighbours pushes to this host. It is not asked again before then, so no
+    /// delay can make a host ask more often.
+    asked: [Time; GRAFT_WAVES.len()],
+}
+
+impl Grafts {
+    /// Returns whether this host now pushes to `peer`.
+    pub fn grant(&mut self, now: Time, overlay: &Overlay, peer: HostId) -> bool {
+        let is_near = overlay.near().contains(&peer);
+        self.granted.retain(|_, until| now < *until);
+        self.granted.extend(is_near.then_some((peer, now + GRAFT_FOR)));
+        is_near
+    }
+
+    pub fn granted(&self, now: Time) -> Vec<HostId> {
+        self.granted.iter().filter(|(_, until)| now < **until).map(|(&peer, _)| peer).collect()
+    }
+
+    pub fn on_tick(
+        &mut self,
+        now: Time,
+        overlay: &Overlay,
+        pulses: &Pulses,
+        out: &mut Vec<Output>,
+    ) {
+        // The nearest neighbours come last, because they probably have the same parent.
+        let mut neighbours = overlay.near().iter().copied().rev();
+        for (wave, &(_, size)) in GRAFT_WAVES.iter().enumerate() {
+            let to = neighbours.by_ref().take(size);
+            if self.due(wave, pulses).is_some_and(|due| due <= now) {
+                self.asked[wave] = now + GRAFT_FOR;
+                out.push(Output::Send(to.collect(), Message::Graft { rank: pulses.next_rank() }));
+            } else {
+                to.for_each(drop);
+            }
+        }
+    }
+
+    fn due(&self, wave: usize, pulses: &Pulses) -> Option<Time> {
+        let expected = pulses.overdue_at()?.saturating_sub(PULSE_GRACE);
+        Some(self.asked[wave].max(expected + Time::from_millis(GRAFT_WAVES[wave].0)))
+    }
+
+    pub fn next_tick(&self, pulses: &Pulses) -> Option<Time> {
+        (0..GRAFT_WAVES.len()).filter_map(|wave| self.due(wave, pulses)).min()
+    }
+}
