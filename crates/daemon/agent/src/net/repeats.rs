@@ -75,7 +75,12 @@ mod tests {
     use super::*;
 
     fn ballot(height: u64) -> Message {
-        let ballot = committee::Ballot { height: Height(height), batches: vec![], votes: vec![] };
+        let ballot = committee::Ballot {
+            height: Height(height),
+            batches: vec![],
+            votes: vec![],
+            missed: Default::default(),
+        };
         Message::Committee(Ballot(ballot))
     }
 
