@@ -74,10 +74,9 @@ impl Intake {
         );
     }
 
-    /// The member wants a proof of `signature`. Returns whether a likely one is waiting for its replay already,
-    /// and has that go first. To fetch more copies would only lengthen the wait.
-    pub fn expedite(&mut self, cx: Context, signature: Signature) -> bool {
-        self.scheduler.promote(cx.now, signature)
+    /// Whether a likely candidate for `signature` is in a queue here. To fetch more copies would only lengthen that.
+    pub fn has_queued(&self, cx: Context, signature: Signature) -> bool {
+        self.scheduler.is_behind() && self.scheduler.expects_to_prove(cx.now, signature)
     }
 
     /// Checks the seals of a candidate that has left the queue, and charges the sender of a forgery.

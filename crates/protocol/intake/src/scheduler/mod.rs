@@ -212,23 +212,6 @@ impl Scheduler {
             && (running.any(|it| is_quick(it.1)) || spots.any(|it| is_quick(it.0)))
     }
 
-    /// Treats the trusted candidates for `signature` that are waiting as proofs. Returns whether there are any.
-    pub fn promote(&mut self, now: Time, signature: Signature) -> bool {
-        let mut senders = BTreeSet::new();
-        for serial in Vec::from_iter(self.serials_for(signature)) {
-            if let Some(Waiting { job, spot: Some((lane, _)), .. }) = self.waiting.get_mut(&serial)
-                && lane.0 == Standing::Trusted as usize
-                && job.task.is_candidate()
-                && now >= self.junk_until
-            {
-                job.origin = Origin::Proof;
-                senders.insert(job.from);
-            }
-        }
-        senders.iter().for_each(|&sender| self.reprice(now, sender));
-        !senders.is_empty()
-    }
-
     /// Whether a small job of `sender` would be refused for want of time, so that its input need not be fetched.
     pub fn would_refuse(&self, now: Time, sender: HostId, origin: Origin) -> bool {
         let standing =
