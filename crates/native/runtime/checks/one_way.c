@@ -16,6 +16,7 @@ enum {
     /* Chunks are opened and retired in runs, to save system calls. */
     RUN_BYTES = 256 << 10,
     RESIDENT_BYTES_MAX = 6 << 20,
+    SPARES_MAX = 4,
     MARKS_BYTES = 2 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };
@@ -31,8 +32,9 @@ static struct cycle {
 } cycles[ONE_WAY_COUNT];
 static size_t resident_bytes;
 static char *marks;
-/* The pages of a retired run. Moving them to the next run spares the kernel from freeing, finding and zeroing them. */
-static void *spare_pages = MAP_FAILED;
+/* The pages of retired runs. Moving them to new runs spares the kernel from freeing, finding and zeroing them. */
+static void *spares[SPARES_MAX];
+static size_t spare_count;
 
 static struct cycle *cycle_of(const struct region *region) {
     return &cycles[region - &cordon_regions[ONE_WAY_REGIONS]];
@@ -84,8 +86,9 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
     /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
     mremap(marks + start / CORDON_GRANULE % MARKS_BYTES, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED,
            shadow_of((void *)start));
-    if (bytes == RUN_BYTES && spare_pages == MAP_FAILED) {
-        spare_pages = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+    if (bytes == RUN_BYTES && spare_count < SPARES_MAX) {
+        spares[spare_count] = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+        spare_count += spares[spare_count] != MAP_FAILED;
     }
     /* The kernel frees a page table only if one call covers all of it. */
     if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
@@ -102,9 +105,9 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
 }
 
 static bool map_run(const struct region *region, char *start, size_t bytes) {
-    if (bytes == RUN_BYTES && spare_pages != MAP_FAILED &&
-        mremap(spare_pages, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) {
-        spare_pages = MAP_FAILED;
+    if (bytes == RUN_BYTES && spare_count &&
+        mremap(spares[spare_count - 1], bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) {
+        spare_count--;
         return true;
     }
     return map_afresh(start, bytes, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0);

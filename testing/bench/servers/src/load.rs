@@ -1,4 +1,7 @@
 //! Clients that each wait for a reply, check it, and ask again.
+//!
+//! Their threads never sleep. On the loopback interface the sender pays for waking the receiver, so clients that
+//! slept would charge a slow server several microseconds a reply, and a fast one almost nothing.
 
 use std::time::{Duration, Instant};
 
@@ -12,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::traffic::{self, Client, Expected, Service};
 
 const CLIENTS: u64 = 64;
-const THREADS: usize = 6;
+const THREADS: u64 = 4;
 
 struct Connection {
     stream: TcpStream,
@@ -61,6 +64,10 @@ impl Connection {
     }
 }
 
+fn runtime() -> Result<Runtime> {
+    Ok(Builder::new_current_thread().enable_io().build()?)
+}
+
 pub struct Load {
     runtime: Runtime,
     server_core: CpuSet,
@@ -74,8 +81,7 @@ impl Load {
         own.unset(last);
         server_core.set(last);
         sched_setaffinity(None, &own).context("the benchmark needs several cores")?;
-        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_io().build()?;
-        Ok(Self { runtime, server_core })
+        Ok(Self { runtime: runtime()?, server_core })
     }
 
     pub fn isolate(&self, server: u32) -> Result<()> {
@@ -111,20 +117,32 @@ impl Load {
         seconds: f64,
     ) -> Result<Vec<Duration>> {
         let deadline = Instant::now() + Duration::try_from_secs_f64(seconds)?;
-        let clients = Vec::from_iter((0..CLIENTS).map(|number| {
-            self.runtime.spawn(async move {
-                let mut client = Client::new(service, seed.wrapping_mul(CLIENTS) + number);
-                let (mut connection, mut times) = (Connection::open(port).await?, Vec::new());
-                while Instant::now() < deadline {
-                    times.push(connection.ask(pipeline, |out| client.next(out)).await?);
+        let client = move |number| async move {
+            let mut client = Client::new(service, seed.wrapping_mul(CLIENTS) + number);
+            let (mut connection, mut times) = (Connection::open(port).await?, Vec::new());
+            while Instant::now() < deadline {
+                times.push(connection.ask(pipeline, |out| client.next(out)).await?);
+            }
+            anyhow::Ok(times)
+        };
+        let share = |thread| async move {
+            let numbers = (thread..CLIENTS).step_by(THREADS as usize);
+            let mut times = Vec::new();
+            for task in Vec::from_iter(numbers.map(|number| tokio::spawn(client(number)))) {
+                while !task.is_finished() {
+                    tokio::task::yield_now().await;
                 }
-                anyhow::Ok(times)
-            })
-        }));
-        let mut times = Vec::new();
-        for client in clients {
-            times.extend(self.runtime.block_on(client)??);
-        }
-        Ok(times)
+                times.extend(task.await??);
+            }
+            anyhow::Ok(times)
+        };
+        std::thread::scope(|scope| {
+            let start = |thread| scope.spawn(move || runtime()?.block_on(share(thread)));
+            let mut times = Vec::new();
+            for thread in Vec::from_iter((0..THREADS).map(start)) {
+                times.extend(thread.join().expect("no client panics")?);
+            }
+            Ok(times)
+        })
     }
 }
