@@ -116,7 +116,7 @@ static bool map_run(const struct region *region, char *start, size_t bytes) {
 /* Opens the next chunks that have no block left from the last time round. */
 static __attribute__((noinline)) bool open_run(struct region *region, struct cycle *cycle) {
     size_t each = chunk_bytes(region), total = CYCLE_BYTES >> __builtin_ctzl(each), count = 1;
-    if (cycle->retiring_count) retire_run(region, cycle);
+    if (cycle->retiring_count && resident_bytes + RUN_BYTES + each > RESIDENT_BYTES_MAX) retire_run(region, cycle);
     if (resident_bytes + each > RESIDENT_BYTES_MAX || (!cycle->chunks && !start_cycle(region, cycle))) return false;
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
@@ -126,6 +126,8 @@ static __attribute__((noinline)) bool open_run(struct region *region, struct cyc
            resident_bytes + (count + 1) * each <= RESIDENT_BYTES_MAX) {
         count++;
     }
+    /* The addresses may have come round to chunks that are still to be retired. */
+    if (cycle->retiring_first * each / RUN_BYTES == first * each / RUN_BYTES) retire_run(region, cycle);
     struct slot begin = first_slot(region, first), end = first_slot(region, first + count);
     char *start = slot_start(begin), *tags = tag_page((struct slot){region, end.index - 1});
     if (!map_run(region, start, count * each) ||
