@@ -51,8 +51,9 @@ struct variables {
     struct variable_frame list[THREAD_FRAMES_MAX];
 };
 extern __thread struct variables *cordon_variables;
-/* While a fault is being raised, the start of the object that it overruns by at most CORDON_ROOM_BYTES. Or null. */
-extern __thread const char *cordon_nearly_fits;
+/* While a fault is being raised, the start of the freed block that it uses, or of the object that it overruns by at
+ * most CORDON_ROOM_BYTES. Otherwise it is null. */
+extern __thread const char *cordon_misused;
 /* Whether `address` is in the top part of the thread's own stack, of this many equal parts. */
 bool cordon_is_shallow(const void *address, unsigned parts);
 extern cordon_lock cordon_threads_lock;
@@ -140,6 +141,14 @@ static inline unsigned roles_of(uint64_t key) {
 }
 
 void cordon_names_replace(const struct cordon_fault *names, size_t count);
+
+/* ---- dangling.c */
+
+enum { BRIEF_QUARANTINE_BYTES = 64 << 10 };
+/* All that has entered a quarantine from which slots are used again. It wraps around. */
+extern uint32_t cordon_quarantined_bytes;
+/* Notes which pointers in a block that is being freed lead to freed blocks. */
+void cordon_note_dangling(struct slot slot);
 
 /* ---- arm.c */
 

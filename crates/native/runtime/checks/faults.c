@@ -10,6 +10,8 @@
 /* Scanning the shadow of a longer range would take longer than looking up its object. */
 enum { SCANNED_BYTES_MAX = 1024 };
 
+__thread const char *cordon_misused;
+
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
     if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
@@ -42,9 +44,9 @@ void cordon_raise_bounds(const struct cordon_site *site, const struct object *ob
     struct cordon_fault fault = {
         .kind = CORDON_BOUNDS, .site = site->key, .object = object->key, .extent = extent, .write = write, .far = far};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
-    cordon_nearly_fits = address >= object->start && extent <= CORDON_ROOM_BYTES ? object->start : NULL;
+    cordon_misused = address >= object->start && extent <= CORDON_ROOM_BYTES ? object->start : NULL;
     cordon_raise(fault, false);
-    cordon_nearly_fits = NULL;
+    cordon_misused = NULL;
     if (cordon_harness && !write && !far) cordon_guess_bytes(address, bytes);
 }
 
@@ -57,7 +59,9 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     uint8_t kind = in_heap(object->start) ? CORDON_FREED : CORDON_STALE;
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
+    cordon_misused = object->start;
     cordon_raise(fault, object->state == BLOCK_HELD && contains(object, address, bytes));
+    cordon_misused = NULL;
     if (cordon_harness && !write) cordon_guess_bytes(address, bytes);
 }
 

@@ -102,5 +102,6 @@ void cordon_check_release(const struct cordon_site *site, const char *block) {
                                  .site = named_site(site)->key,
                                  .object = object.key,
                                  .write = true};
+    cordon_misused = NULL;
     cordon_raise(fault, again && object.state == BLOCK_HELD);
 }

@@ -19,12 +19,13 @@ static size_t place(const struct quarantine *quarantine, size_t age) {
 }
 
 static struct quarantine for_one_way = QUARANTINE(2 << 20), for_detectors = QUARANTINE(4 << 20),
-                         brief = QUARANTINE(64 << 10);
+                         brief = QUARANTINE(BRIEF_QUARANTINE_BYTES);
 /* A named origin's blocks that are older than its signature have ordinary slots. Up to this much of those is never
  * used again, since a sweep does not see pointers on the stack. */
 enum { ABANDONED_BYTES_MAX = 2 << 20 };
 static size_t abandoned_bytes;
 cordon_lock cordon_quarantine_lock;
+uint32_t cordon_quarantined_bytes;
 
 /* A watched region's free slots stay marked, since each allocation there sets its own marks. */
 void cordon_reuse(struct slot slot) {
@@ -57,6 +58,7 @@ static void hold(struct quarantine *quarantine, struct slot slot) {
     }
     quarantine->blocks[place(quarantine, quarantine->count++)] = (struct held){slot.region - cordon_regions, slot.index};
     quarantine->bytes += slot.region->slot_bytes;
+    if (quarantine != &for_one_way) cordon_quarantined_bytes += slot.region->slot_bytes;
 }
 
 FLAT __attribute__((noinline)) void cordon_hold_or_recycle(void *block) {

@@ -94,7 +94,6 @@ COLD_ENTRY void cordon_stack_scope(const char *storage, unsigned number, unsigne
     }
 }
 
-__thread const char *cordon_nearly_fits;
 static __thread bool switches_stacks;
 
 static bool is_on_record(const struct cordon_variable *layout) {
@@ -115,14 +114,14 @@ bool cordon_stack_wants_room(const struct cordon_variable *array) {
 }
 
 bool cordon_stack_enlarge(void) {
-    for (uint32_t at = cordon_variables && cordon_nearly_fits ? cordon_variables->count : 0; at--;) {
+    for (uint32_t at = cordon_variables && cordon_misused ? cordon_variables->count : 0; at--;) {
         struct variable_frame *record = &cordon_variables->list[at];
         const struct cordon_variable *array = record->layout;
-        if (record->storage + array->offset != cordon_nearly_fits) continue;
+        if (record->storage + array->offset != cordon_misused) continue;
         if (at < cordon_variables->doubted || array[1].key || !array[1].bytes) return false;
         unmark(record);
         /* What earlier calls left there must not reach anyone. */
-        __builtin_memset((char *)cordon_nearly_fits + array->bytes, 0, CORDON_ROOM_BYTES);
+        __builtin_memset((char *)cordon_misused + array->bytes, 0, CORDON_ROOM_BYTES);
         record->layout = array + 2;
         mark_watched(record);
         return true;

@@ -177,6 +177,7 @@ static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
         if (named_piece && !marks) set_tag(slot, block_bytes(slot), named_piece, BLOCK_MARKED);
         marks |= named_piece != 0;
     }
+    if (is_held_long(slot_origin(slot)) && cordon_contain_enabled) cordon_note_dangling(slot);
     size_t end = usable_bytes(slot);
     if (!in_watched_region(slot) && *shadow_of(start + end)) cordon_clear_marks(slot, end);
     if (marks) cordon_shadow_mark(start, in_watched_region(slot) ? smaller(end, MARKED_BYTES_MAX) : marked_bytes(slot));

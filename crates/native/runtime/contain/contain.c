@@ -66,18 +66,20 @@ static void try_rewinding(const struct cordon_fault *fault) {
     cordon_rewind(RESUME_FAILING);
 }
 
-/* A loop overruns by one element at first, so the block grows further each time that the fault recurs. Only one
- * site is enlarged at a time, or two could take turns for ever. */
+/* A loop overruns by one element at first, so the block grows further each time that the fault recurs. Earlier
+ * sites stay enlarged, or two could take turns for ever. */
 static void try_enlarging_object(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
     if (fault->kind != CORDON_BOUNDS || !fault->object || fault->extent > ENLARGEMENT_BYTES_MAX) return;
     if (!undo->repeatable || !(*origin_word(fault->object) & origin_bit(fault->object))) return;
-    if (undo->enlargement.bytes && undo->enlargement.origin != fault->object) return;
+    if (undo->enlargement.bytes == CORDON_UNDO_REFUSED) return;
     size_t bytes = 4 * undo->enlargement.bytes + fault->extent + ENLARGEMENT_BYTES_MIN;
     if (bytes > ENLARGEMENT_BYTES_MAX || !cordon_prepare_rewind()) return;
     cordon_live_contained(fault, CORDON_REWOUND);
     drop_owner();
-    undo->enlargement = (struct enlargement){fault->object, bytes};
+    uint64_t earlier = undo->enlargement.earlier_origins;
+    if (undo->enlargement.bytes && undo->enlargement.origin != fault->object) earlier |= origin_bit(undo->enlargement.origin);
+    undo->enlargement = (struct enlargement){fault->object, bytes, earlier};
     cordon_rewind(RESUME_REPEATING);
 }
 
@@ -89,7 +91,7 @@ static void try_refusing_allocation(const struct cordon_fault *fault) {
     drop_owner();
     recovering = *fault;
     undo->has_refused = true;
-    undo->enlargement = (struct enlargement){undo->latest_origin, CORDON_UNDO_REFUSED};
+    undo->enlargement = (struct enlargement){undo->latest_origin, CORDON_UNDO_REFUSED, 0};
     cordon_rewind(RESUME_REPEATING);
 }
 
@@ -113,7 +115,10 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     cordon_try_redoing(fault, intact);
     if (undo->redo.replied) cordon_undo_commit();
     if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
-    if (intact) return let_pass(fault);
+    if (intact) {
+        cordon_cut_dangling();
+        return let_pass(fault);
+    }
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);

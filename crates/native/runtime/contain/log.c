@@ -155,7 +155,8 @@ size_t cordon_undo_enlargement(uint64_t origin) {
     if (cordon_undo.pauses) return 0;
     if (origin) cordon_undo.latest_origin = origin;
     *origin_word(origin) |= origin_bit(origin);
-    return origin == cordon_undo.enlargement.origin ? cordon_undo.enlargement.bytes : 0;
+    const struct enlargement *enlargement = &cordon_undo.enlargement;
+    return origin == enlargement->origin || enlargement->earlier_origins & origin_bit(origin) ? enlargement->bytes : 0;
 }
 
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes) {

@@ -81,6 +81,7 @@ struct saved_frame {
 struct enlargement {
     uint64_t origin;
     size_t bytes;
+    uint64_t earlier_origins; /* A Bloom filter of the others that get as many bytes. */
 };
 
 /* A lock that the thread keeps through a redo, whether or not the program `is_holding` it. */

@@ -36,6 +36,8 @@ void cordon_stack_forget(void);
 
 /* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */
 bool cordon_stack_enlarge(void);
+/* Makes harmless the dangling pointers in the freed block of the fault that is being raised. */
+void cordon_cut_dangling(void);
 
 /* Drops only the records of variables that lie below `stack_pointer`. */
 void cordon_stack_restore(const char *stack_pointer);

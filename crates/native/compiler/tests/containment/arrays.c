@@ -1,22 +1,15 @@
 /* A server that overruns arrays on its stack, each time just after a write that cannot be undone. A request is a way
  * to do so and a length. */
-#include <fcntl.h>
-#include <netinet/in.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <ucontext.h>
 #include <unistd.h>
 
-#include "cordon_runtime.h"
+#include "saving.h"
 
-static int sink;
 static volatile size_t length;
 static char *volatile seen;
-
-static void save(void) {
-    if (write(sink, "x", 1) != 1) abort();
-}
 
 __attribute__((noinline)) static void fill(char *array) {
     for (size_t at = 0; at < length; at++) array[at] = 1;
@@ -64,14 +57,7 @@ __attribute__((noinline)) static void switch_stacks(void) {
 }
 
 int main(void) {
-    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    const int listener = socket(AF_INET, SOCK_STREAM, 0);
-    if (listener < 0 || bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 16)) return 1;
-    getsockname(listener, (struct sockaddr *)&address, &(socklen_t){sizeof address});
-    dprintf(STDOUT_FILENO, "%d\n", ntohs(address.sin_port));
-    sink = open("/dev/null", O_WRONLY);
-    cordon_contain_enable(true);
-    cordon_arm(NULL, 0, true);
+    const int listener = start();
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
         static char request[32];
         if (read(client, request, sizeof request - 1) <= 0) continue;

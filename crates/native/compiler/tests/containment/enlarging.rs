@@ -1,4 +1,4 @@
-//! An overrun of an array on the stack is contained even if nothing can be rewound.
+//! Arrays and blocks grow, or get stand-ins, when there is no read to rewind to.
 
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -10,6 +10,25 @@ use crate::rig::{How, Server, build};
 static PROGRAMS: LazyLock<[PathBuf; 2]> = LazyLock::new(|| {
     ["-O1", "-O2"].map(|level| build(&format!("arrays{level}"), Language::C, &["arrays.c", level]))
 });
+
+static BLOCKS: LazyLock<PathBuf> = LazyLock::new(|| build("blocks", Language::C, &["blocks.c", "-O1"]));
+
+#[test]
+fn one_request_can_have_two_blocks_enlarged() {
+    let mut server = Server::start(&BLOCKS, &[]);
+    assert_eq!(server.attack("two"), (String::new(), How::Rewound));
+    assert_eq!((server.contained(), server.connect().ask("hello")), (How::Rewound, "ok".into()));
+}
+
+#[test]
+fn a_freed_block_does_not_lead_to_memory_that_someone_else_has_been_given() {
+    let mut server = Server::start(&BLOCKS, &[]);
+    for requests in [&["forget"][..], &["name the fault", "forget", "churn"]] {
+        requests.iter().for_each(|request| assert_eq!(server.connect().ask(request), "ok"));
+        assert_eq!(server.attack("use"), (String::new(), How::Quarantined));
+        assert_eq!(server.connect().ask("hello"), "ok");
+    }
+}
 
 #[test]
 fn the_array_grows_for_one_call_and_its_client_is_dropped() {

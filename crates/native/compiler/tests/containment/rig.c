@@ -5,8 +5,10 @@
 
 #include "cordon_runtime.h"
 
+struct cordon_fault rig_first_fault;
+
 enum cordon_decision rig_judge(const struct cordon_fault *fault) {
-    (void)fault;
+    if (!rig_first_fault.site) rig_first_fault = *fault;
     return CORDON_STOP;
 }
 

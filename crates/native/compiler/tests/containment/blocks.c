@@ -1,0 +1,69 @@
+/* A server that misuses heap blocks, each time just after a write that cannot be undone. */
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "saving.h"
+
+enum { OTHERS = 20000, TEXT_BYTES = 24 };
+
+struct note {
+    char *text;
+    struct note *next;
+};
+
+extern struct cordon_fault rig_first_fault;
+static volatile size_t past_end = TEXT_BYTES;
+static struct note *volatile stale, *volatile lasting;
+static char *volatile others[OTHERS];
+
+// NOLINTBEGIN: these are the planted bugs.
+__attribute__((noinline)) static void forget_note(void) {
+    stale = malloc(sizeof *stale);
+    *(volatile struct note *)stale = (struct note){calloc(1, TEXT_BYTES), lasting};
+    free(stale->text);
+    free(stale);
+}
+
+__attribute__((noinline)) static void use_note(void) {
+    save();
+    if (stale->next != lasting) abort();
+    *(volatile char *)stale->text = 'x';
+}
+
+static void overrun_two_blocks(void) {
+    save();
+    char *volatile first = malloc(TEXT_BYTES), *volatile second = malloc(TEXT_BYTES);
+    first[past_end] = 1;
+    second[past_end] = 1;
+}
+// NOLINTEND
+
+/* Flushes the quarantine, and gives every free block of the text's size to someone else. */
+static void churn(void) {
+    for (size_t at = 0; at < OTHERS; at++) free(others[at] = malloc(1000));
+    save();
+    for (size_t at = 0; at < OTHERS; at++) others[at] = calloc(1, TEXT_BYTES);
+}
+
+static bool others_are_intact(void) {
+    for (size_t at = 0; at < OTHERS; at++)
+        if (others[at] && *others[at]) return false;
+    return true;
+}
+
+int main(void) {
+    const int listener = start();
+    lasting = calloc(1, sizeof *lasting);
+    for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
+        static char request[32];
+        if (read(client, request, sizeof request) <= 0) continue;
+        if (*request == 'f') forget_note();
+        if (*request == 'u') use_note();
+        if (*request == 'c') churn();
+        if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
+        if (*request == 't') overrun_two_blocks();
+        send(client, others_are_intact() ? "ok\n" : "no\n", 3, MSG_NOSIGNAL);
+    }
+}

@@ -1,0 +1,27 @@
+/* What the servers share whose faults come after a write that cannot be undone. */
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#include "cordon_runtime.h"
+
+static int sink;
+
+static void save(void) {
+    if (write(sink, "x", 1) != 1) abort();
+}
+
+/* Prints the port, arms every check, and returns the listener. */
+static int start(void) {
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    const int listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (listener < 0 || bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 16)) return 1;
+    getsockname(listener, (struct sockaddr *)&address, &(socklen_t){sizeof address});
+    dprintf(STDOUT_FILENO, "%d\n", ntohs(address.sin_port));
+    sink = open("/dev/null", O_WRONLY);
+    cordon_contain_enable(true);
+    cordon_arm(NULL, 0, true);
+    return listener;
+}

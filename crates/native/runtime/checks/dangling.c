@@ -1,0 +1,70 @@
+/* Containment may let a program use a freed block, which keeps its old bytes. Those often point to other blocks that
+ * were freed with it, whose slots may have new owners by then. Such pointers are turned to freed blocks of zeros. */
+#include <string.h>
+
+#include "checks.h"
+#include "cordon_undo.h"
+
+enum { WORDS_MAX = 64, STAND_IN_BYTES_MAX = 1 << 20, RECENT_BYTES = BRIEF_QUARANTINE_BYTES / 2 };
+
+/* This lies in a freed block's padding. */
+struct note {
+    uint64_t dangling; /* A bit for each word that pointed to a freed block already. */
+    uint32_t quarantined_bytes, seal;
+};
+
+static size_t words_of(struct slot slot) { return smaller(block_bytes(slot) / sizeof(char *), WORDS_MAX); }
+static uint32_t seal_of(const struct note *note) { return ((uintptr_t)note ^ note->dangling) * 0x9e3779b97f4a7c15 >> 32; }
+
+/* Null if the block is older than its signature, and has too little padding. */
+static struct note *note_of(struct slot slot) {
+    bool fits = block_bytes(slot) + sizeof(struct note) <= slot.region->slot_bytes;
+    return fits ? (struct note *)(slot_start(slot) + slot.region->slot_bytes) - 1 : NULL;
+}
+
+/* Whether the pointer leads to a block that has been freed, and whose slot will not be kept out of use. */
+static bool is_dangling(const char *pointer) {
+    struct slot target = in_heap(pointer) ? slot_at(pointer) : (struct slot){NULL, 0};
+    return target.index && !is_one_way(target) && !is_live(slot_state(target)) && !is_held_long(slot_origin(target));
+}
+
+void cordon_note_dangling(struct slot slot) {
+    struct note *note = note_of(slot);
+    if (!note) return;
+    char *const *words = (char **)slot_start(slot);
+    *note = (struct note){.quarantined_bytes = cordon_quarantined_bytes};
+    for (size_t at = 0, count = words_of(slot); at < count; at++) note->dangling |= (uint64_t)is_dangling(words[at]) << at;
+    note->seal = seal_of(note);
+}
+
+/* It has the freed block's origin, so the same signature covers it. */
+static char *stand_in_for(const char *pointer, uint32_t origin) {
+    struct slot target = slot_at(pointer);
+    size_t bytes = target.region->slot_bytes;
+    char *block = bytes <= STAND_IN_BYTES_MAX ? cordon_allocate(bytes, 16, origin) : NULL;
+    if (!block) return NULL;
+    cordon_release(slot_at(memset(block, 0, bytes)));
+    return block + (pointer - slot_start(target));
+}
+
+void cordon_cut_dangling(void) {
+    if (!cordon_misused) return;
+    struct slot slot = slot_at(cordon_misused);
+    struct note none = {.quarantined_bytes = cordon_quarantined_bytes}, *note = note_of(slot);
+    if (!note || note->seal != seal_of(note)) note = &none;
+    bool is_recent = cordon_quarantined_bytes - note->quarantined_bytes < RECENT_BYTES;
+    char **words = (char **)slot_start(slot);
+    for (size_t at = 0; at < words_of(slot); at++) {
+        uint64_t bit = (uint64_t)1 << at;
+        if (!in_heap(words[at]) || !slot_at(words[at]).index) continue;
+        if (!(note->dangling & bit) && !is_dangling(words[at])) continue;
+        /* A block that is still in quarantine has its old bytes too. */
+        if (is_recent && slot_state(slot_at(words[at])) == BLOCK_HELD) continue;
+        cordon_undo_save((void *)&words[at], sizeof *words);
+        words[at] = stand_in_for(words[at], slot_origin(slot));
+        if (note == &none) continue;
+        cordon_undo_save(note, sizeof *note);
+        note->dangling &= ~bit;
+        note->seal = seal_of(note);
+    }
+}
