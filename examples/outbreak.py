@@ -67,12 +67,13 @@ def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: st
         return False
     rounds, missed = -(-example.options.variants // (len(example.bugs) * len(others))), 0
     for _ in range(rounds):
-        sent = [(server, next(variants), outcomes(server.api)["blocked"]) for server in others]
+        sent = [(server, next(variants), outcomes(server.api)) for server in others]
         for server, variant, _ in sent:
             server.send(variant)
         time.sleep(COUNTED_WITHIN_S)
-        for server, variant, blocked in sent:
-            if outcomes(server.api)["blocked"] == blocked:
+        for server, variant, counted in sent:
+            faults = outcomes(server.api) - counted
+            if not faults["blocked"] or faults["undecided"]:
                 missed += 1
                 (example.work / f"missed-{bug}-{missed}").write_bytes(b"".join(variant))
     print(f"{bug}: armed everywhere in {1000 * took:.0f} ms, with {others[0].signatures() - before} signatures;",
