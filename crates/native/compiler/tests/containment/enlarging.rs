@@ -11,7 +11,8 @@ static PROGRAMS: LazyLock<[PathBuf; 2]> = LazyLock::new(|| {
     ["-O1", "-O2"].map(|level| build(&format!("arrays{level}"), Language::C, &["arrays.c", level]))
 });
 
-static BLOCKS: LazyLock<PathBuf> = LazyLock::new(|| build("blocks", Language::C, &["blocks.c", "-O1"]));
+static BLOCKS: LazyLock<PathBuf> =
+    LazyLock::new(|| build("blocks", Language::C, &["blocks.c", "-O1"]));
 
 #[test]
 fn one_request_can_have_two_blocks_enlarged() {
