@@ -58,6 +58,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Tuning the catch-up and the restart](catch-up-tuning.md): a sixth less CPU for one and a tenth for the other, and what gained nothing.
 - [Checkpoints](checkpoints.md): what a new host trusts in an old fleet, and who keeps the old blocks.
 - [Formats](formats.md): everything stored or sent has a number, and samples of each release must keep opening.
+- [One fetcher](one-fetcher.md): a window for each peer and a budget for timeouts, and modules that stream through the fleet.
 
 ## The sandbox and its signatures
 

@@ -13,6 +13,9 @@ One member that restarted beside thirty ready ones waited in the same way. With 
 looks just like one that only restarted, so a time limit would let it start a second history whenever it starts before the rest of the fleet. We keep the pause.
 With fewer than eight ordinary hosts, 31 members could confirm no signature anyway, since that takes eleven reports. But commands wait too.
 
+**The bound.** Each member asks 384 hosts about four times a second, so the search takes at most a second and 0.75 ms for each host of the fleet. With the only eight of 8,000 up it took 5.5 s in virtual time, and
+`a_whole_committee_finds_the_only_eight_ordinary_hosts_in_a_bounded_time` holds it to that bound.
+
 **Cost.** Within f faults, none. Beyond f, a member that was rolled back can now miss a longer log if f+1 members that are traitors or are behind say that they are ready, and no host that has that log answers it in time.
 
 **Test.** `members_restart_in_time_however_many_ordinary_hosts_are_down`, in `crates/protocol/host/tests/host/few_ordinary_hosts.rs`. What remains is in that file's module `known_bugs`, and is expected to fail.

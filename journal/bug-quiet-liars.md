@@ -37,3 +37,9 @@ Among 100 liars a member granted 1 of 200 requests for a module, and 2 before th
 The runs over 200 seeds and most of the mass catch-ups had a first form of that last fix, which also doubled the cost while a line's turn was overdue. The runs of four pages and of modules gave the same results with both.
 
 **Since then,** [the pulse](pulse.md) has replaced the sweep and the probes, and keeps the same tests.
+
+**A third line** now holds requests for modules and for state transfers, so liars who ask for pages no longer crowd those out. That expected failure is now a regression test, with the same limit.
+
+**No design avoids the rest.** A liar's request is the same as that of a host which has lost its disk. If n hosts ask for different pages, and the members can read r a second, some host waits n/r, and the members cannot know which is the correct one.
+`each_greedy_liar_costs_a_host_a_bounded_time_for_a_page` allows 5 s and 30 ms for each liar, which is about four times the mean of the lot.
+It failed at first with 2,000 liars. Since the pulse, a host that has spent its polls comes round to each member only every 15.5 s, and a request waited for 3 s. It now waits for 16 s, at the price of more answers that come too late to be of use.

@@ -155,7 +155,7 @@ pub const ASK_IN_VAIN_AGAIN: Time = Time::from_secs(2);
 
 /// A host remembers this many unanswered requests, which is four full windows of pages. Beyond that
 /// it forgets the oldest.
-pub const ASKED_MAX: usize = 64;
+pub const ASKED_MAX: usize = 96;
 
 /// The longest wait before a long gap is pulled from afar grows by this much for each host in the
 /// datacenter, because a larger datacenter takes longer to pass pages round.
@@ -175,9 +175,9 @@ pub const SHUNNED_MAX: usize = 128;
 
 // Prefetching of pages.
 
-/// The most pages in flight, and the most early pages that are kept, which is about 1 MB. The
+/// The most pages in flight, and the most early pages that are kept, which is about 1.5 MB. The
 /// window opens by one page for each page that arrives, so a small gap wastes nothing.
-pub const WINDOW_MAX: u64 = 16;
+pub const WINDOW_MAX: u64 = 24;
 
 /// Requested pages begin about this many bytes apart. That is well under the 64,000 bytes of a
 /// page, so that no gap opens if the next blocks are larger than the last ones.

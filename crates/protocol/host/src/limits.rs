@@ -5,6 +5,7 @@
 
 use std::ops::RangeInclusive;
 
+use cordon_fetch::Limits;
 use cordon_ledger::Time;
 
 // Messages and the disk.
@@ -107,11 +108,17 @@ pub const TERM_AGE_SAVES: u32 = 32;
 
 // Modules.
 
-/// The margin before a chunk of a module is asked for again. It is added once more after every
-/// eight failures, up to 16 times, so that a module that nobody has costs little.
-pub const MODULE_MARGIN: Time = Time::from_millis(60);
-/// The chunks of one module that are asked for at once, so that a slow source holds up only its own.
-pub const MODULE_REQUESTS_MAX: usize = 4;
+/// A host waits for its neighbours to get a module, for up to the time that the members would take to serve the
+/// whole fleet at this rate. That is 4 MB/s for each of 31.
+pub const MODULE_FLEET_BYTES_PER_US: u64 = 124;
+/// It turns to the members after this long without a chunk, at the latest.
+pub const MODULE_WAIT_MAX: Time = Time::from_secs(3);
+/// Each chunk from a neighbour puts that off by this much, so liars cannot hold a host below 0.5 MB/s.
+pub const MODULE_CREDIT_PER_CHUNK: Time = Time::from_millis(64);
+/// A host tells its neighbours of its first chunk, and again after this many more, which is 1 MB.
+pub const MODULE_EXTENT_EVERY: u32 = 32;
+/// They go by that for this long, in case the next such message is lost.
+pub const MODULE_EXTENT_LASTS: Time = Time::from_secs(1);
 /// How long a member tries to fetch a module that is only proposed, and may never be enrolled.
 pub const PROPOSED_MODULE_FOR: Time = Time::from_secs(60);
 /// A module that has the right digest and will not load is not fetched again for this long, because
@@ -129,11 +136,15 @@ pub const EVIDENCE_WINDOW_EVERY: Time = Time::from_millis(40);
 pub const EVIDENCE_BYTES_PER_US: u64 = 2;
 /// The pause ends this long after the request at the latest, or liars could extend it for ever.
 pub const EVIDENCE_PAUSE_MAX: Time = Time::from_secs(2);
-/// A candidate is accepted until this many others have been asked for, so that an answer from a
-/// distant datacenter, which comes several windows later, still counts.
-pub const EVIDENCE_ASKED_MAX: usize = 8 * EVIDENCE_WINDOW;
-/// Bounds the list of hosts that sent false evidence. When it is full, the oldest is forgotten.
-pub const EVIDENCE_LIARS_MAX: usize = 256;
+/// A request is small, and a host that lacks the candidate is silent, so fifty a second may go unanswered.
+pub const EVIDENCE_FETCH: Limits = Limits {
+    first_window: 4,
+    window_max: EVIDENCE_WINDOW,
+    requests_max: 4 * EVIDENCE_WINDOW,
+    margin: Time::from_millis(200),
+    timeouts_burst: 64,
+    timeout_cost: Time::from_millis(20),
+};
 /// Copying waits this long after a start or a handover, when catching up and voting come first.
 pub const EVIDENCE_START_AFTER: Time = Time::from_secs(1);
 /// Copying waits this long after a new block, so that gossip can spread the block first.
@@ -174,8 +185,15 @@ pub const PRUNE_QUESTIONS: u32 = 3;
 pub const PRUNE_MARGIN: Time = Time::from_secs(1);
 /// The pause between two pages. Checking a page takes about 15 ms, so copying uses under half a core.
 pub const BACKFILL_PAUSE: Time = Time::from_millis(20);
-/// The margin before another peer is asked for a page. Only a seat waits for the copy, so it is generous.
-pub const BACKFILL_MARGIN: Time = Time::from_millis(250);
+/// Only a seat waits for the copy, so it takes one page at a time.
+pub const BACKFILL_FETCH: Limits = Limits {
+    first_window: 1,
+    window_max: 1,
+    requests_max: 1,
+    margin: Time::from_millis(250),
+    timeouts_burst: 1,
+    timeout_cost: Time::from_millis(250),
+};
 /// A peer must send this much in a page on average, so that a liar cannot slow the copy with short pages.
 pub const FULL_PAGE_BYTES: usize = 32_000;
 /// It may fall this far behind, because a correct peer's page is short before a large block or a long
@@ -204,17 +222,18 @@ pub const SOURCES_MAX: usize = 96;
 /// A state whose sources have all failed is kept in case they offer it again. This many are, and
 /// those with the fewest chunks are dropped.
 pub const UNOFFERED_STATES_MAX: usize = 2;
-/// Bounds the list of sources that have lied. When it is full, the oldest is forgotten.
-pub const BANNED_SOURCES_MAX: usize = 128;
-/// The requests in flight to all sources. Their answers are about 500 KB of chunks, which the
-/// socket's buffer must hold.
-pub const TRANSFER_REQUESTS_MAX: usize = 12;
-/// The requests in flight to one source, so that a silent one holds up only a third of them.
-pub const REQUESTS_PER_SOURCE_MAX: usize = 4;
+/// The answers in flight are about 500 KB of chunks, which the socket's buffer must hold. A silent source holds
+/// up only a third of them.
+pub const TRANSFER_FETCH: Limits = Limits {
+    first_window: 2,
+    window_max: 4,
+    requests_max: 12,
+    margin: Time::from_millis(300),
+    timeouts_burst: 12,
+    timeout_cost: Time::from_millis(25),
+};
 /// Each page of handovers is needed to check the next, so two sources are asked for it at once.
 pub const SOURCES_PER_HANDOVER_PAGE: usize = 2;
-/// The margin before a request expires, and goes to another source.
-pub const TRANSFER_MARGIN: Time = Time::from_millis(300);
 
 /// A host that is reading the log below its anchor turns to a state transfer when no block has followed
 /// for this long, because the blocks that it has may be false.
@@ -239,12 +258,12 @@ pub const READING_FACTOR: u32 = 3;
 pub const RESERVE_SHARES_MAX: usize = 64;
 /// One host may run this far ahead of its share, which is too little to crowd out the others.
 pub const RESERVE_SHARE_BURST: Time = Time::from_millis(60);
-/// Bounds each of a member's two waiting lines, at about 10 MB. Every host of 40,000 has room for both of its
+/// Bounds each of a member's three waiting lines, at about 10 MB. Every host of 40,000 has room for both of its
 /// requests. A further request is dropped.
 pub const WAITING_REQUESTS_MAX: usize = 1 << 17;
 /// A waiting request is dropped after this long, since its sender has probably been served elsewhere. A host
-/// that is still behind has asked again by then, after its next poll.
-pub const WAITING_REQUEST_LASTS: Time = Time::from_secs(3);
+/// that is still behind has asked again by then, since its polls come round to each of 31 members in 15.5 s.
+pub const WAITING_REQUEST_LASTS: Time = Time::from_secs(16);
 /// Requests for pages that come this close together are one window of a catch-up.
 pub const PULLS_TOGETHER_WITHIN: Time = Time::from_millis(100);
 /// A page that has been read for one host in a line also goes to others that want it, among this many places.

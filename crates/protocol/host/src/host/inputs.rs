@@ -8,7 +8,7 @@ use cordon_ledger::{Entry, HostId, Signature};
 use super::Host;
 use crate::health::is_removed;
 use crate::interface::{
-    Action, Input, Job, Message, Presence, Query, Reply, Stage, freshness, restoration,
+    Action, Input, Job, Message, Presence, Query, Reply, Stage, freshness, restoration, transfer,
 };
 use crate::outbox::AfterSync;
 use crate::storage::{is_evidence_replica, may_witness};
@@ -82,7 +82,7 @@ impl Host {
             }
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
             Input::Module { digest, loaded } => {
-                self.storage.modules.on_loaded(cx.now, digest, loaded, &mut out.actions);
+                self.storage.modules.on_loaded(cx, digest, loaded, &mut out.actions);
                 if self.storage.modules.is_vetted(digest)
                     && let Some(member) = self.membership.member_mut()
                 {
@@ -158,6 +158,11 @@ impl Host {
             }
             Message::Freshness(message) if !operator => self.on_freshness(from, message),
 
+            Message::Transfer(transfer::Message::ModuleExtent(digest, extent)) => {
+                if self.gossip.overlay().neighbours.contains(&from) {
+                    self.storage.modules.on_extent(cx.now, from, digest, extent);
+                }
+            }
             Message::Transfer(message) => {
                 if let Some(query) = self.storage.on_message(cx, from, message, &mut out.actions) {
                     self.serve(from, query);
@@ -186,9 +191,14 @@ impl Host {
             Message::WantModule { digest, offset } => {
                 self.serve(from, Query::Module { digest, offset })
             }
-            Message::Module { digest, offset, bytes } => {
-                self.storage.modules.on_chunk(cx, digest, offset, bytes, &mut out.actions)
-            }
+            Message::Module { digest, offset, bytes } => self.storage.modules.on_chunk(
+                cx,
+                from,
+                digest,
+                (offset, bytes),
+                &self.gossip.overlay().neighbours,
+                &mut out.actions,
+            ),
 
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
             Message::WantActivity if operator => self.serve(from, Query::Activity),
@@ -268,7 +278,11 @@ impl Host {
     }
 
     pub(super) fn serve(&mut self, to: HostId, query: Query) {
-        self.server.serve(cx!(self), to, query, &mut self.out);
+        let (cx, out) = (cx!(self), &mut self.out);
+        match self.server.allows(cx, to).then(|| self.storage.modules.answer(&query)).flatten() {
+            Some(answer) => self.server.answer(cx, to, answer, out),
+            None => self.server.serve(cx, to, query, out),
+        }
     }
 
     /// A candidate holds an exploit. It is shown only to operators and to the hosts that should keep

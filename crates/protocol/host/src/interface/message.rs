@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cordon_fetch::Part;
 use cordon_ledger::{
     Candidate, Committee, Digest, Entry, Epoch, Handover, Height, HostId, INPUT_BYTES_MAX,
     LogIndex, SEATS_MAX, Seal, Sequence, Signature, Statement, Time,
@@ -13,7 +14,7 @@ use cordon_ledger::{
 use serde::{Deserialize, Serialize};
 
 use super::{freshness, restoration, transfer};
-use crate::limits::LISTS_BYTES_MAX;
+use crate::limits::{CHUNK_BYTES, LISTS_BYTES_MAX};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::From)]
 pub enum Message {
@@ -183,6 +184,14 @@ impl Message {
     /// The largest message that a correct host sends, which the link must be able to carry. It has the
     /// largest input, the f+1 reports of the largest committee at 69 bytes each, a voucher, and some small fields.
     pub const BYTES_MAX: usize = INPUT_BYTES_MAX + 69 * (SEATS_MAX / 3 + 1) + 64 * SEATS_MAX + 64;
+
+    /// Asks for a part of the module with this digest.
+    pub fn want_part(digest: Digest, part: Part) -> Self {
+        match part {
+            Part::Hashes => transfer::Message::WantModuleHashes(digest).into(),
+            Part::Chunk(number) => Self::WantModule { digest, offset: number * CHUNK_BYTES as u32 },
+        }
+    }
 
     /// Decodes what a peer sent, and refuses an input that is too large to pass on.
     ///

@@ -33,6 +33,8 @@ pub enum Message {
     /// Asks for the hash of each chunk of this module.
     WantModuleHashes(Digest),
     ModuleHashes(Digest, Vec<Digest>),
+    /// A host that is fetching this module tells its neighbours that it has this many chunks, from the first on.
+    ModuleExtent(Digest, u32),
 }
 
 impl Message {

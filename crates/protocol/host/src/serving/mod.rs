@@ -4,8 +4,8 @@
 //! charged to the peer's account, and a request from a peer that is over its rate is dropped: the peer asks
 //! again, or asks another host. Most answers come from the disk, by way of [`Action::Serve`].
 //!
-//! A host may have no correct peer but the members. So a member does not drop an ordinary host's request for
-//! a page or the certificate, but has it wait in a [`waiting_line`].
+//! A host may have no correct peer but the members. So a member does not drop an ordinary host's request,
+//! but has it wait in a [`waiting_line`].
 
 mod reply_limiter;
 mod waiting_line;
@@ -36,8 +36,9 @@ pub(crate) struct Server {
     /// So have the answers to members' recovery queries.
     unordered: ReplyRateLimiter,
     /// The first is for certificates and short pages, which would otherwise wait behind slow reads. The
-    /// second is for other pages. Together they use at most half of the shared account's rate.
-    lines: [WaitingLine; 2],
+    /// second is for other pages, and the third for all else. Together they use at most half of the shared
+    /// account's rate.
+    lines: [WaitingLine; 3],
 }
 
 impl Server {
@@ -49,6 +50,8 @@ impl Server {
             out.actions.push(Action::Serve { to, query });
         } else if let Query::Blocks { first, .. } = query {
             self.put_in_line(cx, to, Wanted::Page(first));
+        } else if !matches!(query, Query::Evidence(..) | Query::Committee { .. }) {
+            self.put_in_line(cx, to, Wanted::Other(Box::new(query)));
         }
     }
 
@@ -71,9 +74,12 @@ impl Server {
 
     fn put_in_line(&mut self, cx: Context, host: HostId, wanted: Wanted) {
         if cx.chain.committee().has(cx.me) && shares_account(cx, host) {
-            let is_long = matches!(wanted, Wanted::Page(first)
-                if first.0 + SHORT_PAGE_BLOCKS_MAX <= cx.chain.height().0);
-            self.lines[usize::from(is_long)].join(cx.now, host, wanted);
+            let line = match wanted {
+                Wanted::Page(first) if first.0 + SHORT_PAGE_BLOCKS_MAX <= cx.chain.height().0 => 1,
+                Wanted::Page(_) | Wanted::Certificate => 0,
+                Wanted::Other(_) => 2,
+            };
+            self.lines[line].join(cx.now, host, wanted);
         }
     }
 
@@ -85,6 +91,9 @@ impl Server {
             Some((to, Wanted::Page(first))) => {
                 let query = Query::Blocks { first, last: cx.chain.height() };
                 out.actions.push(Action::Serve { to, query });
+            }
+            Some((to, Wanted::Other(query))) => {
+                out.actions.push(Action::Serve { to, query: *query })
             }
             None => {}
         }
@@ -172,7 +181,9 @@ impl Server {
                 let spare = (cost.div_duration_f32(each) as usize).saturating_sub(1);
                 readers.extend(self.lines[at].take_waiting_for(first, spare));
             }
-            let busy_lines = 1 + u32::from(self.lines[1 - at].is_busy(cx.now));
+            let busy_lines = (0..self.lines.len())
+                .filter(|&it| it == at || self.lines[it].is_busy(cx.now))
+                .count() as u32;
             self.lines[at].pause_until(cx.now + cost * 2 * busy_lines);
         } else if shares_account(cx, to) && self.lines.iter().any(|line| line.is_paused(cx.now)) {
             // The lines have half of the rate. To charge their answers instead would use up the reserve.

@@ -11,20 +11,23 @@ use cordon_ledger::{Height, HostId, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use crate::interface::Query;
 use crate::limits::{
     PULLS_TOGETHER_WITHIN, SHARED_READ_LOOKS_AT, TURN_GAP_MIN, WAITING_REQUEST_LASTS,
     WAITING_REQUESTS_MAX,
 };
 
 /// What a host needs in order to catch up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Wanted {
     Certificate,
     /// The page that begins at this height.
     Page(Height),
+    /// A part of a module or of a state transfer.
+    Other(Box<Query>),
 }
 
-/// A host has one place for a page and one for the certificate.
+/// A host has one place for the certificate, and one for anything else.
 type Place = (HostId, bool);
 
 #[derive(Default)]
@@ -44,8 +47,9 @@ impl WaitingLine {
         let place = (host, wanted == Wanted::Certificate);
         match self.requests.entry(place) {
             Entry::Occupied(mut entry) => {
-                let (earlier, asked_at) = *entry.get();
-                if wanted <= earlier || asked_at + PULLS_TOGETHER_WITHIN <= now {
+                let (earlier, asked_at) = entry.get();
+                let is_later = matches!((&wanted, earlier), (Wanted::Page(new), Wanted::Page(old)) if new > old);
+                if !is_later || *asked_at + PULLS_TOGETHER_WITHIN <= now {
                     entry.insert((wanted, now));
                 }
             }

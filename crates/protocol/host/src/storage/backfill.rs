@@ -6,13 +6,14 @@
 //!
 //! Only a seat waits for this copy, so the host asks for one page at a time and pauses in between.
 
+use cordon_fetch::Fetcher;
 use cordon_ledger::{Block, Chain, Context, Height, HostId, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 
 use crate::interface::{Action, LoggedBlock, Record, transfer};
-use crate::limits::{BACKFILL_MARGIN, BACKFILL_PAUSE, FULL_PAGE_BYTES, SHORTFALL_BYTES_MAX};
+use crate::limits::{BACKFILL_FETCH, BACKFILL_PAUSE, FULL_PAGE_BYTES, SHORTFALL_BYTES_MAX};
 
 pub(crate) struct Backfill {
     genesis_chain: Chain,
@@ -20,8 +21,7 @@ pub(crate) struct Backfill {
     missing_through: Height,
     /// How far the copy has come, while one is under way.
     copy: Option<LogCopy>,
-    /// The peer that has yet to answer the last request. It may do so only once.
-    asked: Option<HostId>,
+    fetcher: Fetcher<Height>,
     /// Who sent the last page, if that peer is to be asked for the next.
     source: Option<HostId>,
     /// How far the source's recent pages have fallen short of full ones.
@@ -47,10 +47,10 @@ struct LogCopy {
 impl Backfill {
     pub fn new(genesis_chain: Chain, missing_through: Height) -> Self {
         Self {
+            fetcher: Fetcher::new(BACKFILL_FETCH, genesis_chain.fleet().genesis().round_trip),
             genesis_chain,
             missing_through,
             copy: None,
-            asked: None,
             source: None,
             shortfall: 0,
             synced_through: Height(0),
@@ -126,12 +126,12 @@ impl Backfill {
         if self.next_tick(cx).is_none_or(|due| cx.now < due) {
             return;
         }
-        self.due = cx.now + cx.chain.fleet().genesis().round_trip + BACKFILL_MARGIN;
+        self.fetcher.expire(cx.now);
         let is_first = self.copy.is_none();
         let copy = self.copy.get_or_insert_with(|| LogCopy::new(self.genesis_chain.clone()));
         // Members are sure to have the log, but are few and have other work. So they are asked only
         // after a source has failed, as are the hosts that may happen not to have pruned it.
-        let peers: Vec<HostId> = match rng.random_range(0..8) {
+        let mut peers: Vec<HostId> = match rng.random_range(0..8) {
             0..3 if !is_first => cx.chain.committee().hosts().collect(),
             3 if !is_first => copy.chain.committee().hosts().collect(),
             4 if !is_first => neighbours.into(),
@@ -140,13 +140,16 @@ impl Backfill {
                 near.chain(cx.chain.archivists()).copied().collect()
             }
         };
-        let others = peers.into_iter().filter(|&host| host != cx.me);
+        peers.retain(|&host| host != cx.me);
+        peers.shuffle(rng);
         if self.source.is_none() {
             self.shortfall = 0;
         }
-        self.asked = self.source.take().or_else(|| others.choose(rng));
         let first = copy.chain.height().next();
-        out.push(Action::send(self.asked, transfer::Message::WantHistory(first)));
+        let source = self.source.take().or_else(|| self.fetcher.choose(cx.now, peers));
+        let asked = source.filter(|&source| self.fetcher.ask(cx.now, source, first));
+        out.push(Action::send(asked, transfer::Message::WantHistory(first)));
+        self.due = self.fetcher.next_expiry().unwrap_or(cx.now + BACKFILL_FETCH.timeout_cost);
     }
 
     pub fn on_page(
@@ -160,9 +163,10 @@ impl Backfill {
         let Some(copy) = self.copy.as_mut().filter(|it| it.chain.height().next() == first) else {
             return;
         };
-        if blocks.is_empty() || self.asked.take_if(|asked| *asked == from).is_none() {
+        if blocks.is_empty() || self.fetcher.on_answer(cx.now, from, |it| *it == first).is_none() {
             return;
         }
+        self.fetcher.cancel(|_, _| true);
         self.due = cx.now + BACKFILL_PAUSE;
         let bytes = blocks.iter().map(Block::bytes).sum();
         self.shortfall = (self.shortfall + FULL_PAGE_BYTES).saturating_sub(bytes);
@@ -170,11 +174,14 @@ impl Backfill {
             let Some(taken) = copy.add(cx, blocks, self.missing_through, out) else {
                 // Either this page or an earlier one was false. The request counts as failed.
                 *copy = LogCopy::new(copy.matched.clone());
-                return;
+                return self.fetcher.demote(cx.now, from);
             };
             blocks = &blocks[taken..];
         }
         self.source = (self.shortfall <= SHORTFALL_BYTES_MAX).then_some(from);
+        if self.source.is_none() {
+            self.fetcher.demote(cx.now, from);
+        }
         if copy.matched.height() >= self.missing_through {
             (self.copy, self.source, self.missing_through) = (None, None, Height(0));
         }

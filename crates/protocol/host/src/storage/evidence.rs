@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use cordon_fetch::Fetcher;
 use cordon_ledger::{
     BugId, Candidate, Command, Context, Digest, Height, HostId, Installed, Signature,
     SignatureState, Time,
@@ -20,13 +21,12 @@ use rand::seq::IteratorRandom;
 use super::modules::Modules;
 use crate::interface::{Action, Candidates, Job, Message, Record};
 use crate::limits::{
-    EVIDENCE_AFTER_BLOCK, EVIDENCE_AFTER_CATCH_UP, EVIDENCE_ASKED_MAX, EVIDENCE_BYTES_PER_US,
-    EVIDENCE_FIRST_RETRY_AFTER, EVIDENCE_GIVES_WAY_EVERY, EVIDENCE_LIARS_MAX, EVIDENCE_LISTED_MAX,
-    EVIDENCE_PAUSE_MAX, EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER, EVIDENCE_UNASKED_EVERY,
-    EVIDENCE_WINDOW, EVIDENCE_WINDOW_EVERY,
+    EVIDENCE_AFTER_BLOCK, EVIDENCE_AFTER_CATCH_UP, EVIDENCE_BYTES_PER_US, EVIDENCE_FETCH,
+    EVIDENCE_FIRST_RETRY_AFTER, EVIDENCE_GIVES_WAY_EVERY, EVIDENCE_LISTED_MAX, EVIDENCE_PAUSE_MAX,
+    EVIDENCE_RETRY_AFTER, EVIDENCE_START_AFTER, EVIDENCE_UNASKED_EVERY, EVIDENCE_WINDOW,
+    EVIDENCE_WINDOW_EVERY,
 };
 
-#[derive(Default)]
 pub(crate) struct EvidenceCopier {
     held: Candidates<()>,
     /// The signatures whose evidence this host should keep and lacks, with how often it has asked
@@ -34,11 +34,8 @@ pub(crate) struct EvidenceCopier {
     missing: BTreeMap<Signature, u8>,
     /// How far the current pass through `missing` has come.
     last_asked: Option<Signature>,
-    /// The latest requests, newest first. Any other candidate is accepted only if its evidence seems to
-    /// be lost.
-    asked: VecDeque<Request>,
-    /// The hosts whose candidates tripped no bug in this term, newest first. They are not asked again.
-    liars: VecDeque<HostId>,
+    /// A candidate that answers none of its requests is accepted only if its evidence seems to be lost.
+    fetcher: Fetcher<Request>,
     /// Candidates whose reports are valid, each with its sender and the height for which it was
     /// checked. The first is in the sandbox.
     replaying: VecDeque<(HostId, Height, Candidate)>,
@@ -53,12 +50,11 @@ pub(crate) struct EvidenceCopier {
     gives_way_from: Time,
 }
 
+#[derive(PartialEq)]
 struct Request {
     signature: Signature,
     /// The block that had last ordered the signature when the request was sent.
     height: Option<Height>,
-    /// The hosts that have yet to answer.
-    awaited: Vec<HostId>,
     /// The members that handed over to that block's committee, if this host's store has the handover.
     outgoing: Option<Vec<HostId>>,
 }
@@ -68,7 +64,18 @@ impl EvidenceCopier {
     /// got it, fetches it again.
     pub fn new(cx: Context, held: Candidates<()>) -> Self {
         let due = cx.now + EVIDENCE_START_AFTER;
-        let mut copier = Self { held, due, asked_at: cx.now, ..Self::default() };
+        let mut copier = Self {
+            held,
+            missing: BTreeMap::new(),
+            last_asked: None,
+            fetcher: Fetcher::new(EVIDENCE_FETCH, cx.chain.fleet().genesis().round_trip),
+            replaying: VecDeque::new(),
+            due,
+            unasked: Vec::new(),
+            asked_at: cx.now,
+            gives_way_until: Time::ZERO,
+            gives_way_from: Time::ZERO,
+        };
         copier.want_own(cx);
         copier
     }
@@ -102,7 +109,6 @@ impl EvidenceCopier {
 
     /// A member wants the evidence of every signature, and any other host only its own share.
     pub fn on_new_term(&mut self, cx: Context, seated: bool) {
-        self.liars.clear();
         self.missing.retain(|&signature, _| is_evidence_replica(cx, cx.me, signature));
         if seated {
             self.want(cx, cx.chain.services().ever_ordered());
@@ -161,13 +167,20 @@ impl EvidenceCopier {
         if self.next_tick().is_none_or(|due| cx.now < due) {
             return;
         }
+        // Late answers and slow replays slow the copying down, since either may mean that cores are short.
+        self.fetcher.expire(cx.now);
+        let room =
+            self.fetcher.room(cx.now).min(EVIDENCE_WINDOW.saturating_sub(self.replaying.len()));
+        if room == 0 {
+            return self.due = cx.now + EVIDENCE_WINDOW_EVERY;
+        }
         let after = self.last_asked.map_or(Unbounded, Excluded);
-        let window = self.missing.range((after, Unbounded)).take(EVIDENCE_WINDOW);
+        let window = self.missing.range((after, Unbounded)).take(room);
         let window: Vec<_> = window.map(|(&signature, _)| signature).collect();
         self.last_asked = window.last().copied();
         let pause = match self.last_asked {
             Some(_) => EVIDENCE_WINDOW_EVERY,
-            None if self.missing.values().any(|&asks| asks == 1) => EVIDENCE_FIRST_RETRY_AFTER,
+            None if self.missing.values().any(|&asks| asks <= 1) => EVIDENCE_FIRST_RETRY_AFTER,
             None => EVIDENCE_RETRY_AFTER,
         };
         (self.asked_at, self.due) = (cx.now, cx.now + pause);
@@ -197,26 +210,29 @@ impl EvidenceCopier {
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
+        let Some(asks) = self.missing.get_mut(&signature) else { return };
+        let fetcher = &mut self.fetcher;
         let mut pick = |hosts: &mut dyn Iterator<Item = HostId>| {
-            hosts.filter(|host| *host != cx.me && !self.liars.contains(host)).choose(rng)
+            hosts.filter(|&host| host != cx.me && fetcher.may_ask(cx.now, host)).choose(rng)
         };
         let mut to = Vec::from_iter(pick(&mut signers.iter().copied()));
-        if self.missing.get(&signature).is_some_and(|&asks| asks > 1) {
+        if *asks > 1 || to.iter().all(|&host| fetcher.has_failed(host)) {
             to.extend(pick(&mut cx.chain.committee().hosts()));
             to.extend(pick(&mut cx.chain.outgoing().hosts()));
             to.extend(pick(&mut certifiers(cx, signature).iter().copied()));
             to.extend(pick(&mut cx.chain.evidence_replicas(signature).into_iter()));
         }
-        self.asked.truncate(EVIDENCE_ASKED_MAX - 1);
+        to.sort_by_key(|&host| fetcher.has_failed(host));
+        to.truncate(if *asks > 1 { to.len() } else { 1 });
         let height = cx.chain.ordered_in(signature);
-        self.asked.push_front(Request { signature, height, awaited: to.clone(), outgoing });
+        to.retain(|&host| {
+            let request = Request { signature, height, outgoing: outgoing.clone() };
+            fetcher.requests().all(|it| it != (host, &request))
+                && fetcher.ask(cx.now, host, request)
+        });
+        // A first request that could not be sent is still to come.
+        *asks -= u8::from(*asks == 1 && to.is_empty());
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
-    }
-
-    /// Notes that `from` has answered a request for `signature`, and returns whether one was open.
-    fn take_request(&mut self, from: HostId, signature: Signature) -> bool {
-        let mut requests = self.asked.iter_mut().filter(|request| request.signature == signature);
-        requests.any(|request| request.awaited.extract_if(.., |host| *host == from).count() > 0)
     }
 
     /// Whether the candidate's reports were valid when its signature was ordered.
@@ -224,9 +240,10 @@ impl EvidenceCopier {
     /// A host that lacks the handover before that block waits until it has fetched it. If the log has been
     /// pruned, it may never have it. It then takes any f+1 reporters, since it would otherwise drop evidence
     /// that was rightly inherited. Operators' tools have the whole log, and check the reporters exactly.
-    fn is_backed(&self, cx: Context, candidate: &Candidate) -> bool {
+    fn is_backed(&self, cx: Context, candidate: &Candidate, answered: Option<&Request>) -> bool {
         let key = (candidate.signature, cx.chain.ordered_in(candidate.signature));
-        let Some(request) = self.asked.iter().find(|it| (it.signature, it.height) == key) else {
+        let mut requests = answered.into_iter().chain(self.fetcher.unanswered());
+        let Some(request) = requests.find(|it| (it.signature, it.height) == key) else {
             return candidate.backs_the_log(cx.chain);
         };
         let may_be_pruned =
@@ -270,13 +287,14 @@ impl EvidenceCopier {
         let is_repeat = |(sender, _, other): &(HostId, Height, Candidate)| {
             *sender == from && other.signature == candidate.signature
         };
-        if (self.take_request(from, candidate.signature)
-            || self.takes_unasked(cx, from, candidate.signature))
-            && !self.liars.contains(&from)
+        let request =
+            self.fetcher.on_answer(cx.now, from, |it| it.signature == candidate.signature);
+        if (request.is_some() || self.takes_unasked(cx, from, candidate.signature))
+            && !self.fetcher.is_banned(cx.now, from)
             && self.missing.contains_key(&candidate.signature)
             && self.replaying.len() < 2 * EVIDENCE_WINDOW
             && !self.replaying.iter().any(is_repeat)
-            && self.is_backed(cx, &candidate)
+            && self.is_backed(cx, &candidate, request.as_ref())
             && let Some(height) = cx.chain.ordered_in(candidate.signature)
         {
             // The pause is bounded from the time of the request, or liars could put the next one
@@ -312,8 +330,7 @@ impl EvidenceCopier {
             }
             Some(((liar, ..), _)) => {
                 self.replaying.retain(|(sender, ..)| *sender != liar);
-                self.liars.truncate(EVIDENCE_LIARS_MAX - 1);
-                self.liars.push_front(liar);
+                self.fetcher.ban(cx.now, liar);
             }
             None => {}
         }

@@ -63,7 +63,7 @@ impl Storage {
             modules,
             evidence: EvidenceCopier::new(cx, held),
             restoration: Restoration::default(),
-            transfer: Transfer::new(anchor),
+            transfer: Transfer::new(cx, anchor),
             backfill: Backfill::new(genesis_chain, missing_through),
             pruning: None,
             unmatched: None,
@@ -200,7 +200,7 @@ impl Storage {
             }
             Message::WantModuleHashes(digest) => return Some(Query::ModuleHashes(digest)),
             Message::ModuleHashes(digest, hashes) => {
-                self.modules.on_hashes(cx, digest, hashes, out)
+                self.modules.on_hashes(cx.now, from, digest, hashes)
             }
             // The other messages are answers, and a host asks an operator only for a module.
             _ if from.as_operator().is_some() => {}

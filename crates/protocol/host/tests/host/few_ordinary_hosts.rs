@@ -30,6 +30,19 @@ fn members_restart_in_time_however_many_ordinary_hosts_are_down() {
     }
 }
 
+/// A committee that restarts cannot tell that it was not rolled back, so it must find ordinary hosts. That takes
+/// a second, and 0.75 ms for each host that may have to be asked.
+#[test]
+fn a_whole_committee_finds_the_only_eight_ordinary_hosts_in_a_bounded_time() {
+    let chain = genesis(8000, HOUR);
+    let mut world = World::switch_on(&chain, |host| is_up(&chain, host, 8));
+    let is_ready =
+        |it: &World| chain.committee().hosts().all(|member| it.hosts[&member].is_ready());
+    let took = world.wait(ms(20_000), is_ready);
+    println!("the last host found them after {took:?}");
+    assert!(took <= ms(1000 + 8000 * 3 / 4), "{took:?}");
+}
+
 /// An open bug: see `testing/known-bugs/README.md`.
 mod known_bugs {
     use super::*;

@@ -21,6 +21,7 @@ struct Siege {
     members: Vec<HostId>,
     others: Vec<HostId>,
     away: HostId,
+    deadline: Time,
 }
 
 impl Siege {
@@ -32,7 +33,7 @@ impl Siege {
         let away = others.pop().unwrap();
         let mut world = World::start(&chain, |_| true);
         world.hosts.retain(|host, _| members.contains(host) || *host == away);
-        Self { world, chain, members, others, away }
+        Self { world, chain, members, others, away, deadline: CATCH_UP }
     }
 
     /// Has each bug logged in a block of its own, or only confirmed if the world loses ballots.
@@ -53,16 +54,18 @@ impl Siege {
     fn catches_up(&mut self, bugs: RangeInclusive<u16>, liars: usize) -> bool {
         self.world.cut_off.insert(self.away);
         self.submit(bugs.clone());
-        let Self { world, members, others, away, .. } = self;
+        let Self { world, members, others, away, deadline, .. } = self;
         world.page_takes = SLOWEST_PAGE;
-        for (at, &liar) in (0..6000).zip(others[..liars].iter().cycle()) {
+        for (at, &liar) in
+            (0..1000 + deadline.as_millis() as u64).zip(others[..liars].iter().cycle())
+        {
             for &to in &*members {
                 world.send(liar, to, ms(at), Gossip(Pull { first: Height(1) }));
             }
         }
         world.run(ms(1000));
         world.cut_off.clear();
-        world.run(CATCH_UP);
+        world.run(*deadline);
         let has_caught_up = has(world, *away, *bugs.end());
         let admits_it = world.hosts[away].not_ready_because().is_some();
         assert!(has_caught_up || admits_it, "a host that is behind says that it is ready");
@@ -115,8 +118,7 @@ fn waiting_requests_take_no_more_of_a_members_time() {
     assert!((ms(2400)..ms(2650)).contains(&reading), "it spent {reading:?} on reading");
 }
 
-/// How many of 200 requests for a module, in 20 s, a member grants while `liars` ask it for pages. Such a
-/// request does not wait in line, and nor do those of a state transfer.
+/// How many of 200 requests for a module, in 20 s, a member grants while `liars` ask it for pages.
 fn module_reads_among(liars: usize) -> usize {
     let mut siege = Siege::new(400);
     siege.submit(1..=MISSED_BUGS);
@@ -139,6 +141,23 @@ fn the_waiting_lines_leave_the_reserve_to_a_host_that_asks_for_a_module() {
     assert!(reads >= 160, "network-32: four liars left a host {reads} of 200 answers");
 }
 
+#[test]
+fn a_hundred_liars_do_not_keep_a_module_from_a_host() {
+    assert!(module_reads_among(1) >= 160, "the control");
+    let reads = module_reads_among(100);
+    assert!(reads >= 20, "network-5: a hundred liars crowded out the requests for a module");
+}
+
+/// No member can tell these liars from hosts that are behind, so an equal share is all that a host can have.
+#[test]
+fn each_greedy_liar_costs_a_host_a_bounded_time_for_a_page() {
+    for liars in [300, 2000] {
+        let mut siege = Siege::new(2100);
+        siege.deadline = CATCH_UP + ms(30) * liars;
+        assert!(siege.catches_up(1..=MISSED_BUGS, liars as usize), "{liars} liars");
+    }
+}
+
 /// An open bug: see `testing/known-bugs/README.md`.
 mod known_bugs {
     use super::*;
@@ -156,13 +175,5 @@ mod known_bugs {
             is_in_time_among(2000),
             "network-5: thousands of greedy liars made a catch-up late"
         );
-    }
-
-    #[test]
-    #[should_panic(expected = "network-5: a hundred liars crowded out the requests for a module")]
-    fn a_hundred_liars_do_not_keep_a_module_from_a_host() {
-        assert!(module_reads_among(1) >= 160, "the control");
-        let reads = module_reads_among(100);
-        assert!(reads >= 20, "network-5: a hundred liars crowded out the requests for a module");
     }
 }

@@ -78,7 +78,8 @@ fn catch_up(serve: impl Fn(Time, HostId, usize) -> Option<(Time, usize)>) -> Tim
 #[test]
 fn ten_thousand_certificates_come_from_afar_in_time() {
     let took = catch_up(|_, _, _| Some((ROUND_TRIP, PAGE)));
-    assert!(took < Time::from_secs(3), "{took:?}");
+    println!("the last host took {took:?} for 10,000 blocks");
+    assert!(took < Time::from_millis(2500), "{took:?}");
 }
 
 #[test]

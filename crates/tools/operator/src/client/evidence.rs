@@ -10,9 +10,11 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use cordon_agent::setup::module_path;
-use cordon_host::Message;
-use cordon_ledger::{BuildId, Candidate, Digest, HostId, LogIndex, Signature};
+use cordon_fetch::Download;
+use cordon_host::{Message, transfer};
+use cordon_ledger::{BuildId, Candidate, Digest, HostId, LogIndex, Module, Signature};
 use cordon_sandbox::Program;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -157,10 +159,34 @@ pub(crate) fn try_module_file(session: &mut Session, build: BuildId) -> Result<P
     let mut sources =
         session.chain().fleet().hosts().sample(&mut rand::rng(), limits::MODULE_SOURCES);
     sources.extend(session.members());
-    for source in session.query_presence(&sources, limits::QUICK_PASSES).into_keys() {
-        if let Some(bytes) = session.fetch_module(source, &module) {
-            return file::replace(&cached, &bytes).map(|()| cached);
-        }
+    let running = session.query_presence(&sources, limits::QUICK_PASSES).into_keys();
+    if let Some(bytes) = fetch_module(session, &module, running.collect()) {
+        return file::replace(&cached, &bytes).map(|()| cached);
     }
     bail!("no host that answers has the module of {}; put it at {}", module.name, cached.display())
+}
+
+/// Gives up once no chunk has arrived for as long as it takes to try every source.
+fn fetch_module(session: &mut Session, module: &Module, sources: Vec<HostId>) -> Option<Bytes> {
+    let sources = Vec::from_iter(sources.into_iter().map(|host| (host, u32::MAX)));
+    let patience = session.reply_timeout() * (limits::REQUESTS_PER_CHUNK * sources.len()) as u32;
+    let mut download = Download::new(module.clone(), session.chain().fleet().genesis().round_trip);
+    let (began, mut progressed) = (Instant::now(), Instant::now());
+    while download.extent() < module.chunks() && progressed.elapsed() < patience {
+        let now = began.elapsed();
+        for (source, part) in download.advance(now, &sources) {
+            session.send([source], Message::want_part(module.digest, part));
+        }
+        match session.receive(began + download.next_tick(now)) {
+            Some((from, Message::Transfer(transfer::Message::ModuleHashes(_, hashes)))) => {
+                download.on_hashes(began.elapsed(), from, hashes)
+            }
+            Some((from, Message::Module { offset, bytes, .. })) => {
+                let is_new = download.on_chunk(began.elapsed(), from, offset, bytes);
+                progressed = if is_new { Instant::now() } else { progressed };
+            }
+            _ => {}
+        }
+    }
+    download.assemble()
 }

@@ -11,8 +11,8 @@ use cordon_agent::peers;
 use cordon_agent::setup::{Secret, load_roster};
 use cordon_host::{Message, gossip};
 use cordon_ledger::{
-    Block, Certificate, Chain, ConfirmedSignatures, Digest, Height, HostId, Module, Sequence,
-    Signature, SignedCommand, Time,
+    Block, Certificate, Chain, ConfirmedSignatures, Height, HostId, Sequence, Signature,
+    SignedCommand, Time,
 };
 use cordon_link::Bootstrap;
 use rand::seq::IteratorRandom;
@@ -268,13 +268,6 @@ impl Session {
         if peers.refresh(self.chain()) {
             peers.save().ok();
         }
-    }
-
-    /// Fetches a module from one host, and checks it against its digest.
-    pub(crate) fn fetch_module(&mut self, source: HostId, module: &Module) -> Option<Vec<u8>> {
-        let (file, timeout) = ((module.digest, module.bytes as usize), self.reply_timeout());
-        let whole = self.peer.fetch(Some(self.history.chain.fleet()), source, file, timeout)?;
-        (Digest::of_bytes(&whole) == module.digest).then_some(whole)
     }
 
     pub(crate) fn save_cache(&mut self) {

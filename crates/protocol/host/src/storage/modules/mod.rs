@@ -3,7 +3,7 @@
 //! This is the one owner of which modules are loaded: the shell loads and unloads only when it is told
 //! to. A module is never unloaded while it is being loaded, so the two cannot cross.
 
-mod download;
+mod relay;
 
 use std::collections::BTreeMap;
 
@@ -11,9 +11,9 @@ use bytes::Bytes;
 use cordon_ledger::{Context, Digest, HostId, Module, Time};
 use rand::rngs::StdRng;
 
-use crate::interface::Action;
-use crate::limits::{PROPOSED_MODULE_FOR, UNLOADABLE_MODULE_FOR};
-use download::Download;
+use crate::interface::{Action, Message, Query, transfer};
+use crate::limits::{CHUNK_BYTES, PROPOSED_MODULE_FOR, UNLOADABLE_MODULE_FOR};
+use relay::Relay;
 
 /// A module that is wanted, and is not loaded or has yet to be vetted.
 struct Wanted {
@@ -21,14 +21,17 @@ struct Wanted {
     /// Who proposed the module and when, as long as no entry of the log names it.
     proposed: Option<(HostId, Time)>,
     stage: Stage,
+    /// It is kept while the shell loads the module, so that the neighbours are still served.
+    relay: Option<Relay>,
     /// How often a fetched copy has failed to load.
     failures: u32,
 }
 
+#[derive(PartialEq)]
 enum Stage {
     /// The shell is looking for the module on the disk.
     Looking,
-    Fetching(Download),
+    Fetching,
     /// The shell is loading the bytes that were fetched.
     Fetched,
 }
@@ -94,14 +97,20 @@ impl Modules {
             let is_enrolled_now = wanted.proposed.is_some() && proposed.is_none();
             wanted.proposed = wanted.proposed.and(proposed);
             // A module that failed to be vetted may well load, so the pause after that failure ends.
-            if is_enrolled_now && let Stage::Fetching(download) = &mut wanted.stage {
-                download.hurry();
+            if is_enrolled_now && let Some(relay) = &mut wanted.relay {
+                relay.hurry();
             }
             return;
         }
         self.wanted.insert(
             digest,
-            Wanted { module: module.clone(), proposed, stage: Stage::Looking, failures: 0 },
+            Wanted {
+                module: module.clone(),
+                proposed,
+                stage: Stage::Looking,
+                relay: None,
+                failures: 0,
+            },
         );
         if !self.loading.contains_key(&digest) {
             self.load(digest, None, out);
@@ -116,7 +125,7 @@ impl Modules {
         out.push(Action::LoadModule { module, fetched, vet });
     }
 
-    pub fn on_loaded(&mut self, now: Time, digest: Digest, loaded: bool, out: &mut Vec<Action>) {
+    pub fn on_loaded(&mut self, cx: Context, digest: Digest, loaded: bool, out: &mut Vec<Action>) {
         let vetted = self.loading.remove(&digest) == Some(true);
         let Some(wanted) = self.wanted.get_mut(&digest) else {
             // The log has retired the module since it was asked for.
@@ -127,9 +136,10 @@ impl Modules {
             let is_hopeless = matches!(wanted.stage, Stage::Fetched) && vetted == needs_vetting;
             let pause = (UNLOADABLE_MODULE_FOR.start * (1 << wanted.failures.min(8)))
                 .min(UNLOADABLE_MODULE_FOR.end);
-            let start_at = if is_hopeless { now + pause } else { now };
+            let start_at = if is_hopeless { cx.now + pause } else { cx.now };
             wanted.failures += u32::from(is_hopeless);
-            wanted.stage = Stage::Fetching(Download::new(wanted.module.clone(), start_at));
+            wanted.stage = Stage::Fetching;
+            wanted.relay = Some(Relay::new(cx, wanted.module.clone(), start_at));
             return;
         }
         self.loaded.insert(digest, vetted);
@@ -140,35 +150,58 @@ impl Modules {
         }
     }
 
-    fn download(&mut self, digest: Digest) -> Option<&mut Download> {
-        match &mut self.wanted.get_mut(&digest)?.stage {
-            Stage::Fetching(download) => Some(download),
-            Stage::Looking | Stage::Fetched => None,
-        }
+    fn fetching(&mut self, digest: Digest) -> Option<&mut Relay> {
+        self.wanted.get_mut(&digest).filter(|it| it.stage == Stage::Fetching)?.relay.as_mut()
     }
 
-    pub fn on_hashes(
-        &mut self,
-        cx: Context,
-        digest: Digest,
-        hashes: Vec<Digest>,
-        out: &mut Vec<Action>,
-    ) {
-        if let Some(download) = self.download(digest) {
-            download.on_hashes(cx, hashes, out);
+    /// The answer to `query`, if it is for a module that is being fetched. That is the part, or how far this host has come.
+    pub fn answer(&self, query: &Query) -> Option<Message> {
+        let (Query::ModuleHashes(digest) | Query::Module { digest, .. }) = *query else {
+            return None;
+        };
+        let download =
+            &self.wanted.get(&digest)?.relay.as_ref().filter(|_| !self.has(digest))?.download;
+        let part = match *query {
+            Query::Module { offset, .. } => {
+                let number = offset / CHUNK_BYTES as u32;
+                let offset = number * CHUNK_BYTES as u32;
+                download.chunk(number).map(|it| Message::Module {
+                    digest,
+                    offset,
+                    bytes: it.clone(),
+                })
+            }
+            _ => download
+                .hashes()
+                .map(|it| transfer::Message::ModuleHashes(digest, it.into()).into()),
+        };
+        // A copy that would not load here is on the disk all the same.
+        let may_be_stored = self.wanted[&digest].failures > 0;
+        part.or((!may_be_stored)
+            .then(|| transfer::Message::ModuleExtent(digest, download.extent()).into()))
+    }
+
+    pub fn on_extent(&mut self, now: Time, neighbour: HostId, digest: Digest, extent: u32) {
+        self.fetching(digest).into_iter().for_each(|it| it.on_extent(now, neighbour, extent));
+    }
+
+    pub fn on_hashes(&mut self, now: Time, from: HostId, digest: Digest, hashes: Vec<Digest>) {
+        if let Some(relay) = self.fetching(digest) {
+            relay.on_hashes(now, from, hashes);
         }
     }
 
     pub fn on_chunk(
         &mut self,
         cx: Context,
+        from: HostId,
         digest: Digest,
-        offset: u32,
-        chunk: Bytes,
+        chunk: (u32, Bytes),
+        neighbours: &[HostId],
         out: &mut Vec<Action>,
     ) {
         if let Some(whole) =
-            self.download(digest).and_then(|it| it.on_chunk(cx, offset, chunk, out))
+            self.fetching(digest).and_then(|it| it.on_chunk(cx, from, chunk, neighbours, out))
         {
             self.load(digest, Some(whole), out);
         }
@@ -184,20 +217,15 @@ impl Modules {
         self.wanted.retain(|_, wanted| {
             wanted.proposed.is_none_or(|(_, since)| cx.now < since + PROPOSED_MODULE_FOR)
         });
-        for wanted in self.wanted.values_mut() {
-            if let Stage::Fetching(download) = &mut wanted.stage {
-                let proposer = wanted.proposed.map(|(host, _)| [host]);
-                download.on_tick(cx, proposer.as_ref().map_or(neighbours, |it| it), rng, out);
-            }
+        for wanted in self.wanted.values_mut().filter(|it| it.stage == Stage::Fetching) {
+            let proposer = wanted.proposed.map(|(host, _)| host);
+            wanted.relay.iter_mut().for_each(|it| it.on_tick(cx, proposer, neighbours, rng, out));
         }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        let due = |wanted: &Wanted| match &wanted.stage {
-            Stage::Fetching(download) => download.next_tick(),
-            Stage::Looking | Stage::Fetched => None,
-        };
-        self.wanted.values().filter_map(due).min()
+        let fetching = self.wanted.values().filter(|it| it.stage == Stage::Fetching);
+        fetching.flat_map(|it| &it.relay).map(Relay::next_tick).min()
     }
 }
 

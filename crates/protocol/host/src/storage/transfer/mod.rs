@@ -58,7 +58,7 @@ pub(crate) struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(anchor: Anchor) -> Self {
+    pub fn new(cx: Context, anchor: Anchor) -> Self {
         Self {
             anchor,
             said_pruned: BTreeSet::new(),
@@ -66,7 +66,7 @@ impl Transfer {
             ask_at: Time::ZERO,
             behind_until: Time::ZERO,
             doubted_at: None,
-            sources: Sources::default(),
+            sources: Sources::new(cx),
             trusted_committees: TrustedCommittees::new(anchor.epoch, anchor.committee),
             downloads: Downloads::default(),
         }
@@ -100,8 +100,10 @@ impl Transfer {
             Message::Offer(manifest) => return self.on_offer(cx, from, manifest),
             Message::Handovers(handovers) => self.on_handovers(cx, from, &handovers),
             Message::Chunk(height, number, bytes) => {
-                let asked =
-                    self.sources.on_answer(from, |it| *it == Request::Chunk(height, number));
+                let asked = self
+                    .sources
+                    .fetcher
+                    .on_answer(cx.now, from, |it| *it == Request::Chunk(height, number));
                 asked.map_or(Ok(()), |_| self.downloads.on_chunk(height, number, bytes))
             }
             Message::Certificates(excerpts) => {
@@ -110,13 +112,13 @@ impl Transfer {
                     (Request::Certificates(heights), Some(first)) => heights.contains(&first),
                     _ => false,
                 };
-                let asked = self.sources.on_answer(from, is_answered);
+                let asked = self.sources.fetcher.on_answer(cx.now, from, is_answered);
                 asked.map_or(Ok(()), |_| self.downloads.on_certificates(excerpts, out))
             }
             _ => Ok(()),
         };
         if outcome.is_err() {
-            self.sources.ban(from);
+            self.sources.ban(cx.now, from);
         }
     }
 
@@ -128,7 +130,7 @@ impl Transfer {
         let may_skip = |it: &Anchor| it.pruned_through > Height(0) || self.doubts_log(cx);
         let is_usable = |it: &Anchor| it.height >= anchor.height && may_skip(it);
         if let Some(offered) = manifest.anchor().filter(is_usable) {
-            self.sources.add(from, chosen, offered, manifest);
+            self.sources.add(cx.now, from, chosen, offered, manifest);
         }
     }
 
@@ -138,7 +140,10 @@ impl Transfer {
         from: HostId,
         all: &[Handover],
     ) -> Result<(), Rejection> {
-        let asked = self.sources.on_answer(from, |asked| matches!(asked, Request::Handovers(_)));
+        let asked = self
+            .sources
+            .fetcher
+            .on_answer(cx.now, from, |asked| matches!(asked, Request::Handovers(_)));
         let Some(Request::Handovers(epoch)) = asked else { return Ok(()) };
         self.trusted_committees.extend(cx.chain, &all[..all.len().min(PER_ANSWER_MAX)])?;
         if self.trusted_committees.last_epoch() == epoch {
@@ -184,7 +189,7 @@ impl Transfer {
         if cx.chain.height() > self.anchor.height
             && !self.trusted_committees.start_from(cx.chain.committee())
         {
-            (self.sources, self.downloads) = Default::default();
+            (self.sources, self.downloads) = (Sources::new(cx), Downloads::default());
         }
         let is_wanted = |offered: &Anchor| {
             offered.height > cx.chain.height() && offered.epoch >= self.trusted_committees.first()

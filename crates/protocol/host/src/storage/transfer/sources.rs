@@ -6,14 +6,12 @@
 
 use std::collections::VecDeque;
 
+use cordon_fetch::Fetcher;
 use cordon_ledger::{Anchor, Context, Epoch, Height, HostId, Manifest, Time, TrustedCommittees};
 
 use crate::interface::Action;
 use crate::interface::transfer::Message;
-use crate::limits::{
-    BANNED_SOURCES_MAX, PRUNED_NOTICES_MAX, REQUESTS_PER_SOURCE_MAX, SOURCES_MAX,
-    SOURCES_PER_HANDOVER_PAGE, TRANSFER_MARGIN, TRANSFER_REQUESTS_MAX,
-};
+use crate::limits::{PRUNED_NOTICES_MAX, SOURCES_MAX, SOURCES_PER_HANDOVER_PAGE, TRANSFER_FETCH};
 
 #[derive(PartialEq)]
 pub(super) enum Request {
@@ -32,56 +30,63 @@ struct Source {
     proved: bool,
     /// The epoch whose handover the source has failed to give, since its last offer.
     lacks: Option<Epoch>,
-    /// The unanswered requests, each with the time at which it expires.
-    requests: Vec<(Request, Time)>,
 }
 
-#[derive(Default)]
 pub(super) struct Sources {
     /// The next source to be asked comes first.
     all: VecDeque<Source>,
-    /// The hosts that sent something false, newest first.
-    banned: VecDeque<HostId>,
+    pub fetcher: Fetcher<Request>,
 }
 
 impl Sources {
+    pub fn new(cx: Context) -> Self {
+        Self {
+            all: VecDeque::new(),
+            fetcher: Fetcher::new(TRANSFER_FETCH, cx.chain.fleet().genesis().round_trip),
+        }
+    }
+
     pub fn any(&self) -> Option<HostId> {
         self.all.iter().rev().find(|source| source.proved).map(|source| source.host)
     }
 
     /// `chosen` says whether this host chose to ask `host`. Any number of liars can put themselves
     /// forward, so such sources get only a few places.
-    pub fn add(&mut self, host: HostId, chosen: bool, offered: Anchor, manifest: Manifest) {
+    pub fn add(
+        &mut self,
+        now: Time,
+        host: HostId,
+        chosen: bool,
+        offered: Anchor,
+        manifest: Manifest,
+    ) {
         if let Some(source) = self.all.iter_mut().find(|source| source.host == host) {
             source.proved &= source.manifest == manifest;
             source.chosen |= chosen;
             (source.offered, source.manifest, source.lacks) = (offered, manifest, None);
             // A source serves only its newest state, so it will not answer for an older one.
-            source.requests.retain(
-                |(request, _)| !matches!(request, Request::Chunk(at, _) if *at < offered.height),
-            );
+            self.fetcher.cancel(|peer, request| {
+                peer == host && matches!(request, Request::Chunk(at, _) if *at < offered.height)
+            });
             return;
         }
         let has_room = self.all.len() < SOURCES_MAX
             && (chosen || self.all.iter().filter(|it| !it.chosen).count() < PRUNED_NOTICES_MAX);
-        if has_room && !self.banned.contains(&host) {
-            let (proved, lacks, requests) = (false, None, Vec::new());
-            self.all.push_back(Source { host, offered, manifest, chosen, proved, lacks, requests });
+        if has_room && !self.fetcher.is_banned(now, host) {
+            let (proved, lacks) = (false, None);
+            self.all.push_back(Source { host, offered, manifest, chosen, proved, lacks });
         }
     }
 
-    pub fn ban(&mut self, host: HostId) {
+    pub fn ban(&mut self, now: Time, host: HostId) {
         self.all.retain(|source| source.host != host);
-        self.banned.truncate(BANNED_SOURCES_MAX - 1);
-        self.banned.push_front(host);
+        self.fetcher.ban(now, host);
     }
 
     /// Drops the sources that have let a request expire, or whose offer is not `is_wanted`.
     pub fn expire(&mut self, cx: Context, is_wanted: impl Fn(&Anchor) -> bool) {
-        self.all.retain(|source| {
-            is_wanted(&source.offered)
-                && source.requests.iter().all(|&(_, expires)| cx.now < expires)
-        });
+        let silent = self.fetcher.expire(cx.now);
+        self.all.retain(|source| is_wanted(&source.offered) && !silent.contains(&source.host));
     }
 
     /// Call this when all that can be asked has been. If that is nothing, no source is of any use.
@@ -110,7 +115,7 @@ impl Sources {
                 liars.push(*host);
             }
         }
-        liars.into_iter().for_each(|host| self.ban(host));
+        liars.into_iter().for_each(|host| self.ban(cx.now, host));
     }
 
     /// The offers that have been proved true.
@@ -118,23 +123,12 @@ impl Sources {
         self.all.iter().filter(|it| it.proved).map(|it| (it.offered, &it.manifest))
     }
 
-    /// Removes and returns the request to `from` that `is_answered` picks, if there is one.
-    pub fn on_answer(
-        &mut self,
-        from: HostId,
-        is_answered: impl Fn(&Request) -> bool,
-    ) -> Option<Request> {
-        let requests = &mut self.all.iter_mut().find(|source| source.host == from)?.requests;
-        let at = requests.iter().position(|(asked, _)| is_answered(asked))?;
-        Some(requests.remove(at).0)
-    }
-
     pub fn on_lacks_handover(&mut self, from: HostId, epoch: Epoch) {
         self.all.iter_mut().filter(|it| it.host == from).for_each(|it| it.lacks = Some(epoch));
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
-        self.all.iter().flat_map(|source| &source.requests).map(|(request, _)| request)
+        self.fetcher.requests().map(|(_, request)| request)
     }
 
     /// Asks for the handovers that follow `epoch`, which is the last epoch whose committee is
@@ -142,12 +136,13 @@ impl Sources {
     pub fn ask_for_handovers(&mut self, cx: Context, epoch: Epoch, out: &mut Vec<Action>) {
         let is_for_epoch =
             |request: &&Request| matches!(request, Request::Handovers(at) if *at == epoch);
-        let can_answer = |source: &Source| {
-            source.offered.epoch > epoch
-                && source.lacks != Some(epoch)
-                && source.requests.is_empty()
-        };
         for _ in self.requests().filter(is_for_epoch).count()..SOURCES_PER_HANDOVER_PAGE {
+            let can_answer = |it: &Source| {
+                it.offered.epoch > epoch
+                    && it.lacks != Some(epoch)
+                    && self.fetcher.may_ask(cx.now, it.host)
+                    && self.fetcher.requests().all(|(peer, _)| peer != it.host)
+            };
             if let Some(at) = self.all.iter().position(can_answer) {
                 self.send(cx, at, Request::Handovers(epoch), out);
             }
@@ -162,8 +157,8 @@ impl Sources {
         next: impl Fn(Height, &Self) -> Option<Request>,
         out: &mut Vec<Action>,
     ) {
-        let has_room = |it: &Source| it.proved && it.requests.len() < REQUESTS_PER_SOURCE_MAX;
-        while self.requests().count() < TRANSFER_REQUESTS_MAX {
+        loop {
+            let has_room = |it: &Source| it.proved && self.fetcher.may_ask(cx.now, it.host);
             let mut able = self.all.iter().enumerate().filter(|(_, source)| has_room(source));
             match able.find_map(|(at, source)| Some((at, next(source.offered.height, self)?))) {
                 Some((at, request)) => self.send(cx, at, request, out),
@@ -174,20 +169,19 @@ impl Sources {
 
     /// Sends `request` to the source at this place in the queue, and moves it to the back.
     fn send(&mut self, cx: Context, at: usize, request: Request, out: &mut Vec<Action>) {
-        let Some(mut source) = self.all.remove(at) else { return };
+        let Some(source) = self.all.remove(at) else { return };
         let message = match &request {
             Request::Handovers(epoch) => Message::WantHandovers(*epoch),
             Request::Chunk(height, number) => Message::WantChunk(*height, *number),
             Request::Certificates(heights) => Message::WantCertificates(heights.clone()),
         };
-        out.push(Action::send([source.host], message));
-        source
-            .requests
-            .push((request, cx.now + cx.chain.fleet().genesis().round_trip + TRANSFER_MARGIN));
+        if self.fetcher.ask(cx.now, source.host, request) {
+            out.push(Action::send([source.host], message));
+        }
         self.all.push_back(source);
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        self.all.iter().flat_map(|source| &source.requests).map(|&(_, expires)| expires).min()
+        self.fetcher.next_expiry()
     }
 }

@@ -100,6 +100,10 @@ pub struct World {
     pub page_reads: u32,
     /// How many requests for a part of a module have been granted.
     pub module_reads: usize,
+    /// The file of a module that only `holders` have, and the bytes of it that each host has sent.
+    pub file: Option<(Bytes, Vec<Digest>)>,
+    pub holders: BTreeSet<HostId>,
+    pub module_bytes: BTreeMap<HostId, usize>,
     /// These members get no candidate but as a proof.
     pub miss_candidates: BTreeSet<HostId>,
     /// Whether every ballot is lost, so that nothing is ordered.
@@ -150,6 +154,9 @@ impl World {
             page_takes: Time::ZERO,
             page_reads: 0,
             module_reads: 0,
+            file: None,
+            holders: BTreeSet::new(),
+            module_bytes: BTreeMap::new(),
             miss_candidates: BTreeSet::new(),
             loses_ballots: false,
             sent: BTreeMap::new(),
@@ -205,6 +212,9 @@ impl World {
         }
         let [here, there] = [from, to].map(|it| self.genesis.fleet().datacenter_of(it).unwrap());
         let way = Time::from_micros(250) + ms(40) * u32::from(here.abs_diff(there)) / 11;
+        if let Message::Module { bytes, .. } = &message {
+            *self.module_bytes.entry(from).or_default() += bytes.len();
+        }
         let is_proof = matches!(message, Message::Committee(committee::Message::Proof(..)));
         let queued = self.proof_takes * u32::from(is_proof);
         let is_outward = is_member(from) && !is_member(to);
@@ -215,6 +225,10 @@ impl World {
             *self.pages_received.entry(to).or_default() += 1;
         }
         self.post(to, after + queued + way, Input::Message { from, message });
+    }
+
+    pub fn send_as_operator(&mut self, to: HostId, message: Message) {
+        self.post(to, Time::ZERO, Input::Message { from: HostId::of_operator(0), message });
     }
 
     pub fn detect(&mut self, host: HostId, input: Bytes) {
@@ -324,6 +338,26 @@ impl World {
                         },
                     );
                 }
+                Action::Serve { to, query } if self.holders.contains(&me) => {
+                    let (file, hashes) = self.file.as_ref().unwrap();
+                    let message = match query {
+                        Query::ModuleHashes(digest) => {
+                            transfer::Message::ModuleHashes(digest, hashes.clone()).into()
+                        }
+                        Query::Module { digest, offset } => {
+                            let bytes = file.slice(
+                                offset as usize..file.len().min(offset as usize + CHUNK_BYTES),
+                            );
+                            Message::Module { digest, offset, bytes }
+                        }
+                        _ => continue,
+                    };
+                    self.post(
+                        me,
+                        Time::ZERO,
+                        Input::Served { to, message: Some(message), took: Time::ZERO },
+                    );
+                }
                 Action::Serve { query: Query::Module { .. }, .. } => self.module_reads += 1,
                 Action::Replay { job, input, .. } => {
                     let (bugs, takes) = replay(&input);
@@ -338,8 +372,10 @@ impl World {
                 Action::MakeTermKey(epoch) => {
                     self.post(me, ms(4), Input::TermKey { epoch, key: key("term", me, epoch.0) })
                 }
-                Action::LoadModule { module, .. } => {
-                    self.post(me, Time::ZERO, Input::Module { digest: module.digest, loaded: true })
+                Action::LoadModule { module: Module { digest, .. }, fetched, .. } => {
+                    self.holders.extend(fetched.map(|_| me));
+                    let loaded = digest == Digest::default() || self.holders.contains(&me);
+                    self.post(me, Time::ZERO, Input::Module { digest, loaded })
                 }
                 _ => {}
             }

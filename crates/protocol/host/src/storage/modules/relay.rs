@@ -1,0 +1,156 @@
+//! Fetches one module from the neighbours, and passes it on while it is still arriving.
+//!
+//! Only the members have a new module at first. A few hosts turn to them, and tell their neighbours how far they have
+//! come. The module then streams through the fleet, so its time is that of one copy and not of one for each hop.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cordon_fetch::Download;
+use cordon_ledger::{Context, Digest, HostId, Module, Time};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+use crate::interface::{Action, Message, transfer};
+use crate::limits::{
+    MODULE_CREDIT_PER_CHUNK, MODULE_EXTENT_EVERY, MODULE_EXTENT_LASTS, MODULE_FLEET_BYTES_PER_US,
+    MODULE_WAIT_MAX,
+};
+
+pub(super) struct Relay {
+    pub download: Download,
+    starts: Time,
+    due: Time,
+    /// The members are not asked before this time. It is drawn when the download starts.
+    members_from: Option<Time>,
+    /// How many chunks each neighbour has said that it has, and when. Any other neighbour may have them all.
+    extents: BTreeMap<HostId, (u32, Time)>,
+    /// What this host last told them.
+    told: u32,
+    /// When the last new chunk arrived.
+    progressed: Option<Time>,
+}
+
+impl Relay {
+    pub fn new(cx: Context, module: Module, starts: Time) -> Self {
+        let download = Download::new(module, cx.chain.fleet().genesis().round_trip);
+        Self {
+            download,
+            starts,
+            due: cx.now,
+            members_from: None,
+            extents: BTreeMap::new(),
+            told: 0,
+            progressed: None,
+        }
+    }
+
+    /// Starts at once, if the download has yet to start.
+    pub fn hurry(&mut self) {
+        self.starts = Time::ZERO;
+    }
+
+    pub fn on_extent(&mut self, now: Time, neighbour: HostId, extent: u32) {
+        self.extents.insert(neighbour, (extent, now));
+        self.download.on_extent(now, neighbour, extent);
+        self.due = now;
+    }
+
+    pub fn on_hashes(&mut self, now: Time, from: HostId, hashes: Vec<Digest>) {
+        self.download.on_hashes(now, from, hashes);
+        self.due = now;
+    }
+
+    /// Returns the whole module, if this was its last chunk.
+    pub fn on_chunk(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        (offset, bytes): (u32, Bytes),
+        neighbours: &[HostId],
+        out: &mut Vec<Action>,
+    ) -> Option<Bytes> {
+        self.due = cx.now;
+        if !self.download.on_chunk(cx.now, from, offset, bytes) {
+            return None;
+        }
+        self.progressed = Some(cx.now);
+        if let Some(at) = self.members_from.as_mut().filter(|_| !cx.chain.committee().has(from)) {
+            *at = (cx.now.max(*at) + MODULE_CREDIT_PER_CHUNK).min(cx.now + MODULE_WAIT_MAX);
+        }
+        let (module, extent) = (self.download.module(), self.download.extent());
+        let step = |extent: u32| extent.div_ceil(MODULE_EXTENT_EVERY);
+        if step(extent) > step(self.told) || extent == module.chunks() {
+            self.told = extent;
+            out.push(Action::send(
+                neighbours.iter().copied(),
+                transfer::Message::ModuleExtent(module.digest, extent),
+            ));
+        }
+        self.download.assemble()
+    }
+
+    /// A module that is not enrolled yet comes from its `proposer`, since no neighbour has it.
+    pub fn on_tick(
+        &mut self,
+        cx: Context,
+        proposer: Option<HostId>,
+        neighbours: &[HostId],
+        rng: &mut StdRng,
+        out: &mut Vec<Action>,
+    ) {
+        if cx.now < self.next_tick() {
+            return;
+        }
+        let (committee, module) = (cx.chain.committee(), self.download.module());
+        let members_from = *self.members_from.get_or_insert_with(|| match proposer {
+            Some(_) => cx.now + MODULE_EXTENT_LASTS,
+            None => cx.now + wait_for_neighbours(cx, module, rng),
+        });
+        let mut sources = Vec::new();
+        // Perhaps no member has a proposed module, so they must not use up the proposer's turns.
+        if members_from <= cx.now && (proposer.is_none() || rng.random()) {
+            sources.extend(committee.others(cx.me).map(|member| (member, u32::MAX)));
+            sources.shuffle(rng);
+        }
+        self.extents.retain(|_, (_, at)| cx.now < *at + MODULE_EXTENT_LASTS);
+        let extent = |&host: &HostId| (host, self.extents.get(&host).map_or(u32::MAX, |it| it.0));
+        // To try a dead neighbour again would hold up the next chunk, and with it every host downstream.
+        let is_served = self.progressed.is_some_and(|at| cx.now < at + MODULE_EXTENT_LASTS)
+            || self.extents.values().any(|it| it.0 > self.download.extent());
+        let is_source = |&&host: &&HostId| {
+            let seems_dead = self.download.has_failed(host) && !self.extents.contains_key(&host);
+            !(committee.has(host) || (is_served && seems_dead))
+        };
+        let mut others = match proposer {
+            Some(proposer) => vec![(proposer, u32::MAX)],
+            None => neighbours.iter().filter(is_source).map(extent).collect(),
+        };
+        others.shuffle(rng);
+        sources.extend(others);
+        sources.sort_by_key(|&(_, extent)| extent == u32::MAX);
+        let digest = module.digest;
+        for (source, part) in self.download.advance(cx.now, &sources) {
+            out.push(Action::send([source], Message::want_part(digest, part)));
+        }
+        self.due = self.download.next_tick(cx.now);
+    }
+
+    pub fn next_tick(&self) -> Time {
+        self.due.max(self.starts)
+    }
+}
+
+/// The wait is logarithmic in a uniform draw, which makes it short for only a few of the fleet's hosts.
+fn wait_for_neighbours(cx: Context, module: &Module, rng: &mut StdRng) -> Time {
+    let hosts = cx.chain.fleet().count() as u32;
+    let all_copies =
+        Time::from_micros(u64::from(hosts) * u64::from(module.bytes) / MODULE_FLEET_BYTES_PER_US);
+    let share = f64::from(rng.random_range(1..=hosts)).log(f64::from(hosts + 1));
+    if cx.chain.committee().has(cx.me) {
+        Time::ZERO
+    } else {
+        all_copies.min(MODULE_WAIT_MAX).mul_f64(share)
+    }
+}
