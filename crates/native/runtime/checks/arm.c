@@ -35,9 +35,23 @@ static unsigned needs_of(struct cordon_unit *unit) {
     return mode;
 }
 
+static void add_to_filter(const struct cordon_site *site) {
+    next_filter[filter_bit(site) / 64] |= 1UL << filter_bit(site) % 64;
+    cordon_site_filter[filter_bit(site) / 64] |= 1UL << filter_bit(site) % 64;
+}
+
+static bool is_range(const struct cordon_site *site) { return !site->bytes && !(site->flags & CORDON_SITE_STATIC); }
+
+/* A wrong length often reaches several of a file's copies, with objects that have no marks. So those get a close look. */
+static void suspect_ranges(const struct cordon_unit *unit) {
+    for (const struct cordon_site *site = unit->sites; site < unit->sites + unit->site_count; site++)
+        if (is_range(site)) add_to_filter(site);
+}
+
 /* A unit lists its sites group by group. Each mask is written only once, because its checks may be running. */
 static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
     const struct cordon_site *site = unit->sites, *end = site + (unit->has_named_site ? unit->site_count : 0);
+    bool has_named_range = false;
     for (uint32_t number = 0; number < unit->group_count; number++) {
         uint64_t mask = round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
         bool watches = mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING);
@@ -47,12 +61,13 @@ static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
             if (site->flags & CORDON_SITE_ESCAPES) watches = true;
             const struct cordon_site *first = site;
             while (first > unit->sites && first[-1].flags & CORDON_SITE_MERGED) first--;
-            next_filter[filter_bit(first) / 64] |= 1UL << filter_bit(first) % 64;
-            cordon_site_filter[filter_bit(first) / 64] |= 1UL << filter_bit(first) % 64;
+            add_to_filter(first);
+            has_named_range |= is_range(site) && roles_of(site->key) & SITE_OF_BOUNDS;
         }
         if (watches || mode & BOUNDS_EVERYTHING) mask |= CORDON_RECORDS_VARIABLES;
         unit->address_masks[number] = mask | (watches ? CORDON_FOLLOWS_SCOPES : 0);
     }
+    if (has_named_range) suspect_ranges(unit);
 }
 
 static void arm_origins(const struct cordon_unit *unit, unsigned mode) {

@@ -57,6 +57,7 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
         return NULL;
     }
     struct slot slot = in_heap(block) ? slot_at(block) : (struct slot){NULL, 0};
+    if (slot.index && slot_state(slot) == BLOCK_HELD) block = slot_start(slot);
     if (!slot.index || slot_start(slot) != block) cordon_give_up("realloc(): invalid pointer\n");
     bool fits = bytes <= BLOCK_BYTES_MAX && slot.region == &cordon_regions[PLAIN_REGIONS + class_for(bytes)];
     if (fits && slot_state(slot) == BLOCK_LIVE && !cordon_mode) {
@@ -97,7 +98,7 @@ void cordon_check_release(const struct cordon_site *site, const char *block) {
     struct object object = {0};
     /* An unknown address may have come from an allocator that the program links for itself. */
     if (!cordon_find_object(block, &object)) return;
-    bool again = object.state != BLOCK_LIVE && object.start == block;
+    bool again = object.state != BLOCK_LIVE && in_heap(block);
     struct cordon_fault fault = {.kind = again ? CORDON_FREED : CORDON_BAD_FREE,
                                  .site = named_site(site)->key,
                                  .object = object.key,

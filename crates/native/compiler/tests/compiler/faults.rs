@@ -94,6 +94,16 @@ fn a_signature_covers_its_variants() {
 }
 
 #[test]
+fn a_named_copy_has_its_files_other_copies_checked_too() {
+    let program = Program::build("-O2 variants.c allocators.c");
+    let signature = program.name_of("overrun_at_another_site");
+    for case in ["other_copy_to_another_block", "other_copy_to_a_variable"] {
+        let fault = program.run(case, Armed::For(signature));
+        assert!(fault.is_some_and(|fault| !signature.covers(fault.name)), "{case}: {fault:?}");
+    }
+}
+
+#[test]
 fn a_far_jump_counts_only_at_a_named_site() {
     let program = Program::build("-O2 variants.c allocators.c");
     assert_eq!(program.run("far_jump", Armed::Fully), None);

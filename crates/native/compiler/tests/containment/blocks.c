@@ -30,6 +30,8 @@ __attribute__((noinline)) static void use_note(void) {
     save();
     if (stale->next != lasting) abort();
     *(volatile char *)stale->text = 'x';
+    /* A header that has become zeros can mislead a program about where its block starts. */
+    free(stale->text + 1);
 }
 
 static void overrun_two_blocks(void) {

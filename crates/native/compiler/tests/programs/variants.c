@@ -60,6 +60,11 @@ CASE(overrun_of_a_small_variable) {
     int count;
     poke((char *)&count, 4);
 }
+CASE(other_copy_to_another_block) { memset(opaque(malloc(20)), 0, number(21)); }
+CASE(other_copy_to_a_variable) {
+    char name[32];
+    memset(opaque(name), 0, number(33));
+}
 CASE(far_jump) {
     char *from = opaque(malloc(16)), *to = opaque(malloc(16));
     poke(from, to - from);
