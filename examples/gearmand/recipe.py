@@ -15,7 +15,7 @@ PROTECTED_BUILD = """
 autoreconf -fi
 ./configure --disable-shared --enable-jobserver=no --without-mysql --without-sqlite3 --without-postgresql \
     --disable-{libmemcached,hiredis,libpq,libdrizzle,libtokyocabinet} CFLAGS="-O2 -w" CXXFLAGS="-O2 -w"
-make -f Makefile libgearman/command.hpp libgearman/error_code.hpp
+make -f Makefile configmake.h libgearman/command.hpp libgearman/error_code.hpp
 make -f Makefile -j$JOBS gearmand/gearmand
 """
 PROGRAM = "gearmand/gearmand"
