@@ -28,6 +28,8 @@ static bool locked;
 static bool broken;
 static __thread bool inside;
 static uint64_t started_ns;
+/* The client that this thread has dropped, until the thread hears from another. */
+static __thread uint32_t offender;
 
 static uint64_t now_ns(clockid_t clock) {
     struct timespec time;
@@ -169,6 +171,7 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
         header.tls = entry->tls;
         header.dialled = entry->role == ROLE_BACK_END;
     }
+    if (kind == CORDON_DATAGRAM || (kind != CORDON_RANDOM && header.connection != offender)) offender = 0;
     int saved_errno = errno;
     if (!lock()) return;
     if (lists[KEPT].bytes || reserve()) {
@@ -195,17 +198,21 @@ void cordon_record_withdraw(int descriptor, uint64_t input_ns) {
             struct record *record = record_at(list, offset);
             bool matches = record->kind == CORDON_DATA ? record->time_ns >= input_ns
                                                        : record->kind == CORDON_DATAGRAM && record->time_ns == input_ns;
-            if (matches && record->descriptor == descriptor) record->kind = RECORD_WITHDRAWN;
+            if (!matches || record->descriptor != descriptor) continue;
+            record->kind = RECORD_WITHDRAWN;
+            offender = record->connection;
         }
         if (list == lists || (list->used && record_at(list, 0)->time_ns < input_ns)) break;
     }
     unlock();
 }
 
+/* A fault that follows a contained one seldom recurs without the withdrawn input. Searching other clients' input for
+ * it would hold up the next report for seconds, so its transcript has only the offender's. */
 size_t cordon_record_copy(void *buffer, size_t capacity) {
     if (!lock()) return 0;
     struct cordon_clock offset = {now_ns(CLOCK_REALTIME) - now_ns(CLOCK_MONOTONIC), -started_ns};
-    size_t length = cordon_write_transcript(lists, LISTS, offset, buffer, capacity);
+    size_t length = cordon_write_transcript(lists, LISTS, offset, offender, buffer, capacity);
     unlock();
     return length;
 }

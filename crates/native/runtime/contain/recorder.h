@@ -54,6 +54,6 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
 void cordon_record_withdraw(int descriptor, uint64_t input_ns);
 /* Writes the records, which are in order of time, as a transcript. It returns 0 if they do not fit. */
 size_t cordon_write_transcript(const struct records *lists, size_t count, struct cordon_clock clock_offset,
-                               void *buffer, size_t capacity);
+                               uint32_t only, void *buffer, size_t capacity);
 
 #endif

@@ -25,6 +25,7 @@ struct writer {
     char *end;
     struct name *names;
     uint32_t numbers;
+    uint32_t only; /* The one connection or sender to write, or zero for all. */
     uint64_t time_ns;
 };
 
@@ -48,7 +49,7 @@ static void put_event(struct writer *writer, struct cordon_event event, const vo
 }
 
 static void put_record(struct writer *writer, const struct record *record) {
-    if (record->kind == RECORD_WITHDRAWN) return;
+    if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
     struct cordon_event event = {.kind = record->kind, .length = record->length};
     struct name *name = record->kind == CORDON_RANDOM ? NULL : name_of(writer, record);
     if (name && name->superseded) return;
@@ -86,11 +87,11 @@ static void for_each_record(const struct records *lists, size_t count, struct wr
 }
 
 size_t cordon_write_transcript(const struct records *lists, size_t count, struct cordon_clock clock_offset,
-                               void *buffer, size_t capacity) {
+                               uint32_t only, void *buffer, size_t capacity) {
     size_t names_bytes = NAMES * sizeof(struct name);
     struct name *names = mmap(NULL, names_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (names == MAP_FAILED) return 0;
-    struct writer writer = {.cursor = buffer, .end = (char *)buffer + capacity, .names = names};
+    struct writer writer = {.cursor = buffer, .end = (char *)buffer + capacity, .names = names, .only = only};
     for_each_record(lists, count, &writer, note_record);
     struct cordon_clock clock = {0};
     if (writer.time_ns)

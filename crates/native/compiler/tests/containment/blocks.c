@@ -55,6 +55,12 @@ static bool others_are_intact(void) {
     return true;
 }
 
+static void print_whose_input_is_reported(void) {
+    static char transcript[4096];
+    size_t length = cordon_record_copy(transcript, sizeof transcript);
+    dprintf(STDOUT_FILENO, memmem(transcript, length, "forget", 6) ? "everyone's\n" : "its own\n");
+}
+
 int main(void) {
     const int listener = start();
     lasting = calloc(1, sizeof *lasting);
@@ -66,6 +72,8 @@ int main(void) {
         if (*request == 'c') churn();
         if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
         if (*request == 't') overrun_two_blocks();
+        if (*request == 'p') save(), lasting = stale->next;
+        if (*request == 'p' || *request == 'r') print_whose_input_is_reported();
         send(client, others_are_intact() ? "ok\n" : "no\n", 3, MSG_NOSIGNAL);
     }
 }

@@ -32,6 +32,15 @@ fn a_freed_block_does_not_lead_to_memory_that_someone_else_has_been_given() {
 }
 
 #[test]
+fn a_fault_after_a_contained_one_is_reported_without_other_clients_input() {
+    let mut server = Server::start(&BLOCKS, &[]);
+    server.connect().ask("forget");
+    assert_eq!((server.attack("peek").1, server.line()), (How::Quarantined, "its own".into()));
+    server.connect().ask("report");
+    assert_eq!(server.line(), "everyone's");
+}
+
+#[test]
 fn the_array_grows_for_one_call_and_its_client_is_dropped() {
     for program in &*PROGRAMS {
         let mut server = Server::start(program, &[]);
