@@ -6,7 +6,7 @@
 #pragma weak cordon_arm
 #pragma weak cordon_write_is_harmless
 
-enum { REMEMBERED_MAX = 256 };
+enum { REMEMBERED_MAX = 256, EXACT_EXTENT_MAX = 256 };
 
 /* A far access is noticed only at a site that is named. */
 EXPORTED void cordon_replay_arm(void) {
@@ -25,12 +25,15 @@ static bool is_tolerated(const struct cordon_fault *fault) {
     return false;
 }
 
-/* A loop can trip one fault millions of times. The supervisor needs only the farthest. */
+/* A loop can trip one fault millions of times. The supervisor needs only the farthest, and for a long read only
+ * roughly. */
 static enum novelty { KNOWN, FARTHER, NEW } remember(const struct cordon_fault *fault) {
     static struct cordon_fault reported[2][REMEMBERED_MAX];
     struct cordon_fault *last = &reported[replaying][(fault->site ^ fault->object ^ fault->far) % REMEMBERED_MAX];
     const bool same = same_kind(last, fault) && last->object == fault->object && last->far == fault->far;
     if (same && fault->extent <= last->extent) return KNOWN;
+    const bool runs_away = same && !fault->write && !settings.learning && last->extent > EXACT_EXTENT_MAX;
+    if (runs_away && fault->extent / 2 < last->extent && is_tolerated(last) == is_tolerated(fault)) return KNOWN;
     *last = *fault;
     return same ? FARTHER : NEW;
 }

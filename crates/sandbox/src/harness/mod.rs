@@ -127,8 +127,12 @@ impl Harness {
                 called.unknown_bytes > 0 && !self.is_clean_for_any_guess(request)?;
             return Ok(seen);
         }
-        self.weigh_guesses(request, &called, &mut seen)?;
-        if !called.depends_on_date && seen.reportable.is_empty() {
+        // The guard neither reports nor guesses about a request whose faults all have signatures.
+        let is_decided = faults(&called.verdict, false).all(|it| self.sandbox().is_armed_for(it));
+        if !is_decided {
+            self.weigh_guesses(request, &called, &mut seen)?;
+        }
+        if !called.depends_on_date && (is_decided || seen.reportable.is_empty()) {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
         // Other hosts would take this one for a liar, if it reported a fault that they do not find.

@@ -64,6 +64,11 @@ impl Sandbox {
         requests.iter().map(call).collect()
     }
 
+    /// Whether a name that was given to [`Sandbox::arm`] covers this fault.
+    pub fn is_armed_for(&self, fault: &Fault) -> bool {
+        self.0.state().names.iter().any(|name| name.covers(fault.name))
+    }
+
     /// Returns whether start-up and the benign requests trip every fault that the bundle tolerates.
     pub fn earns_its_tolerance(&self) -> Result<bool, Error> {
         let bundle = self.bundle();
