@@ -1,7 +1,9 @@
 #include "harness.h"
 
 #include "llvm/IR/InstIterator.h"
+#include "llvm/IR/IntrinsicInst.h"
 
+#include "library.h"
 #include "runtime.h"
 
 using namespace llvm;
@@ -37,6 +39,43 @@ bool isHelper(const Function &function) {
     return function.arg_size() == 1 && none_of(instructions(function), loadsPointer);
 }
 
+// Every part of a parser reads the request. If that were one object, a signature for one over-read would block every
+// other, harmless ones too. So it is another object in each function that is responsible for its bounds.
+void nameRequest(Function &function, Sites &sites) {
+    if (isHelper(function)) return;
+    Site site = Sites::ofFunction(function);
+    site.key ^= 1;
+    site.variable = "the request";
+    const uint64_t key = sites.publish(site);
+    SmallVector<Instruction *> places{&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca()};
+    for (Instruction &instruction : instructions(function)) {
+        auto *call = dyn_cast<CallInst>(&instruction);
+        if (call && !call->getIntrinsicID() && !call->isMustTailCall()) places.push_back(call->getNextNode());
+    }
+    for (Instruction *place : places) {
+        IRBuilder<> builder(place);
+        bookkeeping(builder.CreateStore(builder.getInt64(key),
+                                        wordNamed("cordon_request_key", function), /*isVolatile=*/true));
+    }
+}
+
+// A harness uses few of its results, so the optimiser would remove accesses that a server makes.
+void keepAccesses(Function &function) {
+    for (Instruction &instruction : instructions(function)) {
+        if (isa_and_present<AllocaInst, GlobalVariable>(getLoadStorePointerOperand(&instruction))) continue;
+        if (auto *load = dyn_cast<LoadInst>(&instruction)) load->setVolatile(true);
+        if (auto *store = dyn_cast<StoreInst>(&instruction)) store->setVolatile(true);
+        auto *copy = dyn_cast<MemIntrinsic>(&instruction);
+        if (copy) copy->setVolatile(ConstantInt::getTrue(function.getContext()));
+        // The C library's headers say that functions such as `strlen` have no effect.
+        auto *call = dyn_cast<CallBase>(&instruction);
+        if (call && !call->getIntrinsicID() && isChecked(*call)) {
+            call->removeFnAttr(Attribute::Memory);
+            call->getCalledFunction()->removeFnAttr(Attribute::Memory);
+        }
+    }
+}
+
 } // namespace
 
 bool isHarness() { return getenv("CORDON_HARNESS"); }
@@ -57,22 +96,11 @@ void addTrace(Function &copy) {
     }
 }
 
-// Every part of a parser reads the request. If that were one object, a signature for one over-read would block every
-// other, harmless ones too. So it is another object in each function that is responsible for its bounds.
-void nameRequest(Function &copy, const Function &original, Sites &sites) {
-    if (isHelper(original)) return;
-    Site site = Sites::ofFunction(original);
-    site.key ^= 1;
-    site.variable = "the request";
-    const uint64_t key = sites.publish(site);
-    SmallVector<Instruction *> places{&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca()};
-    for (Instruction &instruction : instructions(copy)) {
-        auto *call = dyn_cast<CallInst>(&instruction);
-        if (call && !call->getIntrinsicID() && !call->isMustTailCall()) places.push_back(call->getNextNode());
-    }
-    for (Instruction *place : places) {
-        IRBuilder<> builder(place);
-        bookkeeping(builder.CreateStore(builder.getInt64(key), wordNamed("cordon_request_key", copy)));
+void prepareHarness(Module &module, Sites &sites) {
+    for (Function &function : module) {
+        if (function.isDeclaration() || function.hasFnAttribute(Attribute::Naked)) continue;
+        keepAccesses(function);
+        nameRequest(function, sites);
     }
 }
 

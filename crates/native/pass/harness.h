@@ -9,7 +9,7 @@ namespace cordon {
 bool isHarness();
 // Keeps `cordon_trace`, a hash of all the numbers that decide what the program does.
 void addTrace(llvm::Function &copy);
-// Keeps `cordon_request_key`, the name that the request has as an object.
-void nameRequest(llvm::Function &copy, const llvm::Function &original, Sites &sites);
+// Comes before the optimiser.
+void prepareHarness(llvm::Module &module, Sites &sites);
 
 } // namespace cordon

@@ -57,6 +57,7 @@ struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
             }
         }
         names->origins = markOrigins(module, names->sites);
+        if (isHarness()) prepareHarness(module, names->sites);
         return PreservedAnalyses::none();
     }
 
@@ -108,10 +109,7 @@ private:
 
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
-        if (isHarness()) {
-            addTrace(copy);
-            nameRequest(copy, original, names.sites);
-        }
+        if (isHarness()) addTrace(copy);
         cloned.push_back({&original, {&copy}, {}});
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());

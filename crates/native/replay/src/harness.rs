@@ -40,9 +40,11 @@ impl Harness {
         self.budget.saturating_add(self.budget_per_byte.saturating_mul(request_bytes as u32))
     }
 
-    /// Whether the program does what it would on a real machine, if it finds nothing at this path.
-    pub(crate) fn knows(&self, path: &str) -> bool {
-        let mut known = self.own_folders.iter().map(String::as_str).chain(DEFAULTED);
+    /// Whether the program does what it would on a real machine, if it finds nothing at this path. Start-up
+    /// is held to more, because its owner can be asked.
+    pub(crate) fn knows(&self, path: &str, in_start_up: bool) -> bool {
+        let mut known =
+            self.own_folders.iter().filter(|_| !in_start_up).map(String::as_str).chain(DEFAULTED);
         known.any(|known| Path::new(path).starts_with(known))
     }
 }

@@ -215,6 +215,8 @@ void cordon_sweep_hold(struct slot slot);
 void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin);
 /* Changes the size and origin of a block without moving it, and returns whether it could. */
 bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin);
+/* Takes the rounding off a watched block. */
+void cordon_shrink(struct slot slot, size_t bytes);
 /* Frees a live block as the armed signatures require. */
 void cordon_release(struct slot slot);
 /* Clears a plain slot's shadow from the granule of `from` on, except what guards the next block. */

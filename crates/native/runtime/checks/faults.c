@@ -77,15 +77,22 @@ static void prefer_next_object(const char *address, struct object *object) {
     }
 }
 
+/* A server may load a word that ends outside its object. A harness gets as little leeway as AddressSanitizer gives. */
+static size_t judged_bytes(const struct cordon_site *site, const char *address, size_t bytes) {
+    if (!(site->flags & CORDON_SITE_FIRST_BYTE)) return bytes;
+    return cordon_harness ? smaller(bytes, CORDON_GRANULE - (uintptr_t)address % CORDON_GRANULE) : 1;
+}
+
 static __attribute__((noinline)) void look_closely(const struct cordon_site *site, const char *address, size_t bytes,
                                                    const char *base, bool write) {
     site = named_site(site);
     unsigned roles = roles_of(site->key);
-    size_t judged = site->flags & CORDON_SITE_FIRST_BYTE ? 1 : bytes;
+    size_t judged = judged_bytes(site, address, bytes);
     struct object touched, meant;
     bool known = cordon_find_object(address, &touched);
     if (!known && roles & SITE_OF_BOUNDS && !in_heap(address)) known = cordon_find_in_any_thread(address, &touched);
     bool inside = known && touched.state == BLOCK_LIVE && contains(&touched, address, judged);
+    if (inside && UNLIKELY(cordon_harness) && !contains(&touched, address, bytes)) cordon_guess_bytes(address, bytes);
     if (inside && UNLIKELY(cordon_has_poison)) cordon_check_poison(site, address, judged, write);
     if (inside && roles & SITE_OF_FREED && in_heap(address)) {
         /* The bug's variants misuse whatever this site is given, so those origins are watched from now on. */
@@ -171,7 +178,7 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
                            const struct cordon_site *variable, const char *start, size_t variable_bytes) {
     struct object meant = {start, variable_bytes, variable->key, BLOCK_LIVE}, touched;
     site = named_site(site);
-    if (!bytes || (site->flags & CORDON_SITE_FIRST_BYTE && contains(&meant, address, 1))) return;
+    if (!bytes || contains(&meant, address, judged_bytes(site, address, bytes))) return;
     /* A correct program may add the distance between two variables to one of them, having taken both addresses.
      * Unless everything is watched, the other may not be on record. */
     bool far = !(cordon_mode & WATCHES_EVERYTHING) &&

@@ -6,7 +6,7 @@ mod guesses;
 
 use std::ops::Deref;
 
-use cordon_native::{Abstention, BugName, Fault as NativeFault, Tolerated, Verdict};
+use cordon_native::{Abstention, BugName, Class, Fault as NativeFault, Tolerated, Verdict};
 use cordon_replay::{Called, FIXED_DATE, Mode, Request, evidence};
 
 use crate::limits::REQUEST_BYTES_MAX;
@@ -85,13 +85,11 @@ impl Harness {
 
     /// A file may hold a request, or evidence with a header.
     pub fn detect(&self, input: &[u8]) -> Result<Outcome, Error> {
-        if evidence::has_header(input) {
-            let as_evidence = self.run(input)?;
-            if !as_evidence.bugs.is_empty() || input.len() > self.max_request_bytes() {
-                return Ok(as_evidence);
-            }
+        match self.detect_request(input) {
+            Ok(outcome) if !outcome.bugs.is_empty() => Ok(outcome),
+            Ok(_) | Err(Error::TooLarge { .. }) if evidence::has_header(input) => self.run(input),
+            other => other,
         }
-        self.detect_request(input)
     }
 
     /// What other hosts would find in a request that came at `date`. It is dated only if it needs to be.
@@ -174,7 +172,14 @@ impl Harness {
     }
 
     fn outcome(&self, called: &Called) -> Outcome {
-        let outcome = outcome(&called.verdict, self.settings.short_read_bytes);
+        let mut outcome = outcome(&called.verdict, self.settings.short_read_bytes);
+        // A read through a wild pointer can only be the last fault.
+        let last = faults(&called.verdict, false).last();
+        if last.is_some_and(|it| it.name.class == Class::Wild && !it.write)
+            && self.settings.short_read_bytes.is_none()
+        {
+            outcome.reportable.pop();
+        }
         Outcome { over_budget: called.unfinished.is_some(), ..outcome }
     }
 

@@ -12,9 +12,9 @@ use super::flags;
 use super::tree::absolute;
 use crate::{Error, Harness};
 
-/// An optimiser would remove faults that AddressSanitizer reports, since a harness uses few of its results.
+/// Without the optimiser, frames are so large that a recursion which fits a server's stack would be a fault.
 /// Old C is accepted as most compilers accept it.
-const FLAGS: &str = "-O0 -fPIE -fno-builtin -fwrapv -fno-strict-aliasing -fno-stack-protector \
+const FLAGS: &str = "-O1 -fPIE -fno-builtin -fwrapv -fno-strict-aliasing -fno-stack-protector \
     -U_FORTIFY_SOURCE -D__DATE__=\"1970-01-01\" -D__TIME__=\"00:00:00\" -fno-color-diagnostics -w \
     -Wno-implicit-function-declaration -Wno-implicit-int -Wno-int-conversion \
     -Wno-incompatible-function-pointer-types";

@@ -305,6 +305,7 @@ impl Watch {
             (Kind::Fault, _) => return self.hear_fault(Fault::decode(&fault), number != 0),
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
+            (Kind::Exec, _) if !trusted && self.harness.is_some() => return Err(Stop::Ended),
             (Kind::Exec, _) => self.heard.tried_exec |= !trusted,
             (Kind::Plaintext, _) => self.heard.plaintext = true,
             (Kind::Listener, _) => add(&mut self.peers.listeners),
@@ -319,7 +320,8 @@ impl Watch {
                 self.tasks = Tasks::new(number as i32, true);
                 self.consent = listener.map(Consent::new);
             }
-            (Kind::Missing, _) if self.harness.as_ref().is_none_or(|it| it.knows(&text)) => {}
+            (Kind::Missing, _)
+                if self.harness.as_ref().is_none_or(|it| it.knows(&text, trusted)) => {}
             (Kind::Missing, _) => {
                 if self.heard.unknown_paths.len() < UNKNOWN_PATHS_MAX {
                     self.heard.unknown_paths.insert(text);
