@@ -274,3 +274,24 @@ fn a_detection_has_one_bug_for_one_object() {
     assert_eq!(program.run(b"1234").unwrap().bugs.len(), 2);
     assert_eq!(program.detect_request(b"1234").unwrap().bugs.len(), 1);
 }
+
+#[test]
+fn the_optimiser_hides_no_fault_and_keeps_frames_small() {
+    let before = "static volatile long sink;
+        static long deep(long n) { long a = n + 1, b = a * 3, c = b ^ a; return n ? deep(n - 1) ^ sink ^ c : 0; }";
+    let body = "char unused[4];
+        if (*data == 'c') memcpy(unused, data, size);
+        if (*data == 'l') strlen((char *)data);
+        if (*data == 'w') sink = *(uint32_t *)data;
+        if (*data == 'r') deep(size == 1 ? 100000 : -1)";
+    let (program, _cache) = load(harness(before, body, &[]).path());
+    for (request, bugs) in [("c234", 0), ("c2345", 1), ("l", 1), ("w23", 1), ("r", 0), ("rr", 1)] {
+        assert_eq!(program.run(request.as_bytes()).unwrap().bugs.len(), bugs, "{request}");
+    }
+}
+
+#[test]
+fn a_request_is_checked_only_at_present_unless_start_up_reads_the_clock() {
+    let service = harness("#include <time.h>", "if (time(0) < 1710000000) boom()", &[]);
+    assert_eq!(load(service.path()).0.screen(b"x").unwrap(), Outcome::default());
+}

@@ -129,7 +129,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
 /* Whether the access lies in the same plain heap block as its base. A named site may run for every request, and this
  * spares it from `look_closely`. */
 static inline __attribute__((always_inline)) bool stays_in_block(const char *address, size_t bytes, const char *base) {
-    if (!in_heap(address)) return false;
+    if (!in_heap(address) || cordon_has_poison) return false;
     struct slot slot = slot_at(address);
     if (!slot.index || !is_live(slot_state(slot))) return false;
     struct object block = {slot_start(slot), block_bytes(slot), 0, BLOCK_LIVE};

@@ -116,7 +116,10 @@ static inline __attribute__((always_inline)) bool note_block(const char *block, 
     if (!is_live(state)) return false;
     /* The allocator passed this request on to `malloc`, perhaps rounded up and with a header. The program may well
      * free such a block by its address, and it has bounds already. */
-    if (slot_origin(parent) == origin && block_bytes(parent) <= 2 * bytes + HEADER_BYTES_MAX) return false;
+    if (slot_origin(parent) == origin && block_bytes(parent) <= 2 * bytes + HEADER_BYTES_MAX) {
+        if (cordon_harness && block == slot_start(parent)) cordon_shrink(parent, bytes);
+        return false;
+    }
     if (state == BLOCK_LIVE) set_state(parent, BLOCK_MARKED);
     cordon_ledger_add(parent, block, bytes, origin, has_stand_in);
     return true;

@@ -207,6 +207,11 @@ FLAT void cordon_watch_older_blocks(void) {
     }
 }
 
+void cordon_shrink(struct slot slot, size_t bytes) {
+    set_tag(slot, smaller(bytes, block_bytes(slot)), slot_origin(slot), slot_state(slot));
+    mark_surroundings(slot);
+}
+
 bool cordon_find_block(const char *address, struct object *found) {
     struct slot slot = in_heap(address) ? slot_at(address) : (struct slot){NULL, 0};
     if (!slot.index) return false;
