@@ -1,5 +1,6 @@
 #include "harness.h"
 
+#include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 
@@ -39,29 +40,56 @@ bool isHelper(const Function &function) {
     return function.arg_size() == 1 && none_of(instructions(function), loadsPointer);
 }
 
+// Whether some pointer that the function is passed, plus any length that follows it, lies beyond the request's end.
+Value *isMisled(Function &function, IRBuilder<> &builder) {
+    Value *end = bookkeeping(
+        builder.CreateLoad(builder.getPtrTy(), wordNamed("cordon_request_end", function), /*isVolatile=*/true));
+    Value *limit = builder.CreatePtrAdd(end, builder.getInt64(UINT32_MAX)), *misled = builder.getFalse();
+    for (Argument &argument : function.args()) {
+        if (argument.getType() != builder.getPtrTy() || argument.hasPassPointeeByValueCopyAttr()) continue;
+        Value *bound = &argument;
+        Argument *next = std::next(&argument);
+        if (next != function.arg_end() && (next->getType()->isIntegerTy(32) || next->getType()->isIntegerTy(64)))
+            bound = builder.CreatePtrAdd(bound, next);
+        Value *isBeyond = builder.CreateAnd(builder.CreateICmpUGT(bound, end), builder.CreateICmpULE(bound, limit));
+        misled = builder.CreateOr(misled, isBeyond);
+    }
+    return misled;
+}
+
 // Every part of a parser reads the request. If that were one object, a signature for one over-read would block every
-// other, harmless ones too. So it is another object in each function that is responsible for its bounds.
+// other, harmless ones too. So it is another object in each function that is responsible for its bounds. A
+// function that is passed a wrong bound leaves the blame with its caller.
 void nameRequest(Function &function, Sites &sites) {
     if (isHelper(function)) return;
     Site site = Sites::ofFunction(function);
     site.key ^= 1;
     site.variable = "the request";
-    const uint64_t key = sites.publish(site);
     SmallVector<Instruction *> places{&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca()};
+    Constant *name = wordNamed("cordon_request_key", function);
+    IRBuilder<> entry(places.front());
+    Value *callersKey = bookkeeping(entry.CreateLoad(entry.getInt64Ty(), name, /*isVolatile=*/true));
+    Value *key = entry.CreateSelect(isMisled(function, entry), callersKey, entry.getInt64(sites.publish(site)));
     for (Instruction &instruction : instructions(function)) {
         auto *call = dyn_cast<CallInst>(&instruction);
         if (call && !call->getIntrinsicID() && !call->isMustTailCall()) places.push_back(call->getNextNode());
     }
-    for (Instruction *place : places) {
-        IRBuilder<> builder(place);
-        bookkeeping(builder.CreateStore(builder.getInt64(key),
-                                        wordNamed("cordon_request_key", function), /*isVolatile=*/true));
-    }
+    for (Instruction *place : places) bookkeeping(IRBuilder<>(place).CreateStore(key, name, /*isVolatile=*/true));
+}
+
+// The optimiser assumes that no divisor is zero, and drops a division whose result is unused.
+void keepDivision(Instruction &division) {
+    Type *type = division.getType();
+    if (isa<Constant>(division.getOperand(1)) || !(type->isIntegerTy(32) || type->isIntegerTy(64))) return;
+    InlineAsm *opaque = InlineAsm::get(FunctionType::get(type, {type}, false), "", "=r,0", /*hasSideEffects=*/true);
+    division.setOperand(1, IRBuilder<>(&division).CreateCall(opaque, {division.getOperand(1)}));
+    IRBuilder<>(division.getNextNode()).CreateCall(opaque, {&division});
 }
 
 // A harness uses few of its results, so the optimiser would remove accesses that a server makes.
 void keepAccesses(Function &function) {
     for (Instruction &instruction : instructions(function)) {
+        if (instruction.isIntDivRem()) keepDivision(instruction);
         if (isa_and_present<AllocaInst, GlobalVariable>(getLoadStorePointerOperand(&instruction))) continue;
         if (auto *load = dyn_cast<LoadInst>(&instruction)) load->setVolatile(true);
         if (auto *store = dyn_cast<StoreInst>(&instruction)) store->setVolatile(true);

@@ -151,6 +151,19 @@ fn over_reads_of_the_request_are_one_bug_only_within_a_function() {
 }
 
 #[test]
+fn a_function_that_passes_a_wrong_bound_is_blamed_for_the_reads_within_it() {
+    let before = "static int last(const uint8_t *p, size_t n) { return p[n - 1]; }
+        static int before(const uint8_t *p, const uint8_t *end) { return end[-1]; }
+        static int peek(const uint8_t *p, size_t n) { return p[n]; }";
+    let body = "if (*data == 'l') last(data, size + 1);
+        if (*data == 'b') before(data, data + 2);
+        if (*data == 'p') peek(data, size)";
+    let (program, _cache) = load(harness(before, body, &[]).path());
+    let signatures = program.run(b"l").unwrap().bugs;
+    assert!(blocks(&program, &signatures, b"b") && !blocks(&program, &signatures, b"p"));
+}
+
+#[test]
 fn a_bug_is_found_behind_a_harmless_write_and_suspected_behind_any_other() {
     let body = "char few[4]; for (size_t at = 0; at <= size; at++) few[at] = 1; if (data[0] == '!') boom()";
     let (program, _cache) = load(harness("", body, &[]).path());
@@ -283,10 +296,13 @@ fn the_optimiser_hides_no_fault_and_keeps_frames_small() {
         if (*data == 'c') memcpy(unused, data, size);
         if (*data == 'l') strlen((char *)data);
         if (*data == 'w') sink = *(uint32_t *)data;
+        if (*data == 'd') 100 / (size < 2);
         if (*data == 'r') deep(size == 1 ? 100000 : -1)";
     let (program, _cache) = load(harness(before, body, &[]).path());
-    for (request, bugs) in [("c234", 0), ("c2345", 1), ("l", 1), ("w23", 1), ("r", 0), ("rr", 1)] {
-        assert_eq!(program.run(request.as_bytes()).unwrap().bugs.len(), bugs, "{request}");
+    for (requests, bugs) in [("c234 d r", 0), ("c2345 l w23 dd rr", 1)] {
+        for request in requests.split(' ') {
+            assert_eq!(program.run(request.as_bytes()).unwrap().bugs.len(), bugs, "{request}");
+        }
     }
 }
 

@@ -8,6 +8,7 @@ enum { REQUEST_BYTES_MAX = 16 << 20, MARKED_BEFORE = 4 << 10, MARKED_AFTER = 64 
 #define UNUSED_BYTES (8UL << 30)
 
 uint64_t cordon_request_key;
+const char *cordon_request_end;
 static char *lowest, *limit, *start;
 static size_t request_bytes;
 
@@ -25,8 +26,9 @@ const uint8_t *cordon_request_place(const uint8_t *bytes, size_t count) {
     /* AddressSanitizer lets a program use one byte of an empty block. */
     request_bytes = count ?: 1;
     start = limit - round_up(request_bytes, ALIGNMENT);
+    cordon_request_end = start + request_bytes;
     cordon_shadow_mark(start - MARKED_BEFORE, MARKED_BEFORE);
-    cordon_shadow_mark_after(start + request_bytes, limit + ALIGNMENT);
+    cordon_shadow_mark_after(cordon_request_end, limit + ALIGNMENT);
     return memcpy(start, bytes, count);
 }
 
