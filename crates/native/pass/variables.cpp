@@ -143,6 +143,12 @@ SmallPtrSet<const Instruction *, 1> accessesAfter(ArrayRef<IntrinsicInst *> mark
     return accesses;
 }
 
+// Inlining can give several arrays one key. Once they have moved, the runtime could not tell whose scope has ended.
+bool hasTwin(const Variable &array, const Variables &variables) {
+    return array.isOpenArray &&
+           count_if(variables, [&](const auto &other) { return other.second.site.key == array.site.key; }) > 1;
+}
+
 class Publisher {
 public:
     Publisher(Instruction *start, Sites &sites, Unit &unit, bool isChecked)
@@ -174,6 +180,7 @@ public:
             const SmallVector<IntrinsicInst *> marks = scopes.lookup(entry.first);
             auto outside = accessesAfter(marks, true);
             if (number >= CORDON_SCOPES_MAX || outside.empty() || all_of(marks, endsScope)) continue;
+            if (hasTwin(variables[entry.first], variables)) continue;
             set_subtract(outside, accessesAfter(marks, false));
             variables[entry.first].outsideScope = std::move(outside);
             for (IntrinsicInst *mark : marks) followed.emplace_back(mark, number);

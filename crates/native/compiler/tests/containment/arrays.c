@@ -56,6 +56,17 @@ __attribute__((noinline)) static void switch_stacks(void) {
     callee.uc_stack.ss_sp = NULL;
 }
 
+static inline __attribute__((always_inline)) void fill_own(void) {
+    char array[24];
+    fill(seen = array);
+    seen = NULL;
+}
+
+__attribute__((noinline)) static void fill_twins(void) {
+    fill_own();
+    fill_own();
+}
+
 int main(void) {
     const int listener = start();
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
@@ -65,6 +76,7 @@ int main(void) {
         if (*request == 'p') overrun_in_place();
         else if (*request == 'd') descend(length);
         else if (*request == 's') switch_stacks();
+        else if (*request == 't') fill_twins();
         else overrun(*request);
         send(client, "ok\n", 3, MSG_NOSIGNAL);
     }

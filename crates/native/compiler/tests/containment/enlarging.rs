@@ -66,6 +66,13 @@ fn an_access_before_the_array_or_beyond_its_room_still_never_happens() {
 }
 
 #[test]
+fn the_end_of_one_inlined_call_does_not_end_anothers_array() {
+    for program in &*PROGRAMS {
+        assert_eq!(Server::start(program, &[]).connect().ask("t 24"), "ok");
+    }
+}
+
+#[test]
 fn the_room_does_not_exhaust_a_deep_stack_or_a_coroutines() {
     for program in &*PROGRAMS {
         let server = Server::start(program, &[]);
