@@ -154,10 +154,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
-| network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
-| network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
-| network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
 | operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
@@ -258,11 +255,13 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-4 | [A stranger read the log, and made a host that was cut off say that it was ready](bug-stranger-reads-log.md) |
 | network-8 | [One lying neighbour made a long catch-up twelve times slower](bug-early-pages.md) |
 | network-9 | [After a handover with a backlog, a former member's new detection waited](bug-retry-debt.md) |
+| network-10 | [Two lying aggregators made an outbreak late if its replay was slow](bug-lying-aggregators.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](bug-datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](bug-old-member-made-ready.md) |
 | network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](bug-backlog-behind-dead-witnesses.md) |
 | network-19 | [An upgrade replayed a peer's input, and not the host's own](bug-own-input-not-carried-over.md) |
 | network-20 | [A late tick made a host with a backlog spin](bug-late-tick-spins.md) |
+| network-21 | [Liars who pose as detectors make an outbreak late, if nobody else will witness it](bug-false-detectors.md) |
 | network-22 | [A storm on overloaded machines sent twice the messages](bug-storm-seeks-detectors.md) |
 | network-23 | [After a power cut, all members served the same hosts first, and waited behind them](bug-members-serve-the-same-callers.md) |
 | network-24 | [In a stream of outbreaks, the whole fleet pulled from the members](bug-stream-draws-pulls.md) |
@@ -270,6 +269,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-26 | [A host whose clock was behind forgot the corrections](bug-forgotten-clock-notice.md) |
 | network-27 | [One host could keep a member with a backlog busy saying how it is](bug-costly-presence.md) |
 | network-28 | [A detector sent a large input to every host that posed as a detector](bug-large-input-to-every-poser.md) |
+| network-30 | [Three late reports put a lone detector's search off past its deadline](bug-late-reports.md) |
 | network-32 | [The waiting lines let four liars use up a member's reserve](bug-waiting-lines-take-the-reserve.md) |
 | network-40, network-41 | [Liars could keep news from a host that no flood reaches](bug-withheld-news.md) |
 | network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](bug-datagram-from-a-fast-clock.md) |
