@@ -69,3 +69,19 @@ fn every_host_enforces_a_second_after_the_first_when_99_percent_of_40_000_are_si
     assert!(took <= ms(1000), "{took:?}");
     assert!(world.hosts.values().all(|host| host.not_ready_because().is_none()));
 }
+
+/// A host that is short of processor time reads its messages late. Beyond the lease, that is the same as a cut.
+#[test]
+fn hosts_that_hear_the_committee_late_are_isolated_only_while_that_outlasts_the_lease() {
+    let mut world = World::start(&genesis(48, HOUR), |_| true);
+    let isolated = |it: &World| it.hosts.values().filter(|it| it.standing().is_isolated()).count();
+    world.run(ms(6000));
+    world.member_takes = |_| ms(2500);
+    assert_eq!(world.wait(ms(20_000), |it| isolated(it) > 0), ms(20_000));
+    world.member_takes = |_| ms(5000);
+    world.run(ms(10_000));
+    assert_eq!(isolated(&world), world.ordinary().len());
+    world.member_takes = |_| Time::ZERO;
+    let took = world.wait(ms(5000), |it| isolated(it) == 0);
+    assert!(took <= ms(1000), "{took:?}");
+}

@@ -179,11 +179,21 @@ impl World {
 
     /// Starts or restarts a host, with an empty log.
     pub fn start_host(&mut self, me: HostId) {
+        self.start_with_note(me, Height(0));
+    }
+
+    /// Restarts a host with an empty disk. The note beside its keys tells it of the loss.
+    pub fn wipe_host(&mut self, me: HostId) {
+        self.logs.remove(&me);
+        self.start_with_note(me, self.hosts[&me].chain().height());
+    }
+
+    fn start_with_note(&mut self, me: HostId, high_water: Height) {
         let setup = Setup {
             me,
             identity: key("identity", me, 0),
             term_keys: vec![(Epoch(0), key("term", me, 0))],
-            high_water: Height(0),
+            high_water,
             limits: Default::default(),
             seed: Digest::of("seed", &(1u64, me)).0,
         };
