@@ -2,6 +2,13 @@
 
 Ids: outside-13. Partly fixed.
 
+**Since [the pulse](pulse.md).** No lease depends on probes, and a starved engine no longer raises its priority. In one run of the case, no host was isolated on four cores, and one was on one core.
+A second run on one core watched every host for 30 s. No member was isolated. Two of the four detectors were, on and off, for the first 7 s. Beside 31 busy members, such a host has 0.3% of the core, by calculation.
+
+**No design avoids that for every share of a core.** A host that is cut off must stop giving a plain `allow` within 5 s. One that has not run for long enough to check a pulse knows no more than one that was cut off, so it must stop too.
+A design can only lower the share that it needs, and we have not shown that ours is the least. `hosts_that_hear_the_committee_late_are_isolated_only_while_that_outlasts_the_lease` holds the bound:
+a host stays ready while all that it hears is 2.5 s late, and is ready within a second of the end of a longer delay. The audit's flood of 1,100 exploits has not been run again. The rest of this entry describes the earlier design.
+
 **How it shows.** 48 hosts with 31 seats shared four cores, and 400 bugs were detected during a cut of the committee. Over 5 s after the cut had ended, 13 hosts marked
 a legitimate request as unchecked, with the reason `isolated`. A proxy with `--fail closed` refuses such a request. In the audit's `31-seats`, on eight cores that it shared
 with two other fleets, up to all 72 hosts were not ready, on and off for 140 s after a flood of 1,100 bugs. Before large inputs were trimmed, the promise check's `padded`

@@ -1,6 +1,20 @@
 # An outbreak is late just after the whole committee has lost its disks
 
-Ids: outside-28. Open.
+Ids: outside-28. Partly fixed.
+
+**Since [the pulse](pulse.md),** hosts send no probes. These runs of the scenario had 400 hosts on four cores of a busy machine, and took turns. Times are the worst of each run, in ms.
+
+| Code | To confirm | To the log | To catch up | Runs that broke a deadline |
+|---|---|---|---|---|
+| 388460d0 | 1,147; 4,934 | 1,420; 6,994 | 3,231; 8,499 | 2 of 2 |
+| With [one fetcher](one-fetcher.md) | 542; 218; 1,654 | 1,105; 578; 2,062 | 2,014; 1,337; 3,340 | 2 of 3 |
+
+The last run was profiled. The cores were nearly full for 2 s, and the profile was flat: curve arithmetic came first, and `Answers::count_simultaneous` took about 4% of the members' time.
+A member still asks each silent host again every 230 ms, so slow answers still draw more questions.
+
+**No design has a deadline here.** This is beyond f faults. Any one host may have the only copy of the last block, and a slow host looks like a dead one. So the members must hear from every host, or give up on some and risk a second history.
+They give up after 3 s, once two thirds have answered. `power_cuts.rs` in the host's tests holds both bounds, among 2,000 hosts in virtual time. A bug that is detected a second after the restart is confirmed within 1 s if every host answers (65 ms),
+and within 3 s if a hundred are dead (2.7 s). That argument does not excuse the runs above, in which every host was up. The rest of this entry describes the earlier design.
 
 **How it shows.** In the lab's `disks/committee-wiped`, with 2,000 hosts on 32 idle cores, a bug was detected about a second after all 31 members had restarted on empty disks.
 It was confirmed after 1,222 ms, and ordered after 1,827 ms. A second run also broke a deadline, with 978 ms to confirm. At b254e36 one run held, with 201 ms, so the fixes after the review brought this in. Safety held in every run.

@@ -13,6 +13,8 @@ One member that restarted beside thirty ready ones waited in the same way. With 
 looks just like one that only restarted, so a time limit would let it start a second history whenever it starts before the rest of the fleet. We keep the pause.
 With fewer than eight ordinary hosts, 31 members could confirm no signature anyway, since that takes eleven reports. But commands wait too.
 
+**No design avoids it.** Take two fleets whose ordinary hosts are all down. In one the members restarted, and in the other they were rolled back past a block. The members see the same in both, so if they resume in the first, they fork the log in the second. The number eight is our choice.
+
 **The bound.** Each member asks 384 hosts about four times a second, so the search takes at most a second and 0.75 ms for each host of the fleet. With the only eight of 8,000 up it took 5.5 s in virtual time, and
 `a_whole_committee_finds_the_only_eight_ordinary_hosts_in_a_bounded_time` holds it to that bound.
 

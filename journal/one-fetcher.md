@@ -44,3 +44,21 @@ In `power_cuts.rs`, 10,000 hosts that start at once are ready in 0.39 s. Neither
 | The operator's evidence | It must work over a link that loses all of any burst, and probes are a burst |
 | The operator's pages, and the roster at a join | Not tried |
 | The committee's pool | Not tried |
+
+## Counts
+
+The aim was one fetcher, and far fewer messages and constants. We missed both.
+
+| | 388460d0 | Just before the fetcher | With it |
+|---|---|---|---|
+| Sets of rules for retries, for modules (hosts' and operators'), evidence, old blocks and state transfers | 5 | 5 | 1 |
+| Source files in `crates/protocol` | 211 | 228 | 231 |
+| Their lines, without inline tests | 25,564 | 29,154 | 29,681 |
+| Their `const` items | 310 | 329 | 333 |
+| Kinds of message | 76 | 86 | 87 |
+
+A kind of message is a variant of a `Message` enum that wraps no other. Each of the four `Limits` counts as one constant, and holds six numbers.
+One file went, the host's download of modules, and so did the lists of requests and of liars in the other three users. Four came: the crate's three, and the relay.
+Six sets of rules remain beside the fetcher: gossip's `pull.rs` and `certificates.rs`, the host's `lookahead.rs`, the pool's `fetcher.rs`, and the operator's `retries.rs` and `peer.rs`. The operator's pages and intake's claims also retry by themselves.
+
+Whether a host is current does have one owner. `Host::lease` puts it together from the recovery query, the pulse, the modules and the lifts, and the agent only reads its copy. The probes, the sweep and the announcements are deleted.
