@@ -17,19 +17,21 @@ A new term now leaves the wait alone, unless it gives the host a seat. `a_new_te
 
 **Cost.** A host with no seat copies a large backlog of evidence up to 5 s later.
 
-**Since [one fetcher](one-fetcher.md),** the copying slows down when answers or replays are late. Both scenarios were run once with 498 hosts on six cores of a busy machine, which is 83 to a core.
+**Since [one fetcher](one-fetcher.md),** the copying slows down when answers or replays are late. Both scenarios were run with 498 hosts on six cores of a busy machine, which is 83 to a core.
 
 | Scenario | To catch up | To confirm | Deadlines |
 |---|---|---|---|
 | `datacenter-10000-behind` | 0.7 s | 0.1 s | Kept. The 42 hosts that were behind could use all six cores, where the case pins them |
-| `power-cut-full-log` | 8.7 s | 5.0 s | Broken |
+| `power-cut-full-log` | 8.7 and 8.1 s | 5.0 and 6.5 s | Broken in both runs |
 
-**What is open.** After the power cut, the last agent was up after 3 s, and nearly all became ready together 4 s later. We have no proof that this must be so. The case, with 1,992 hosts, has not been run again.
+**What is open.** After the power cut, the last agent was up after 3 s, and nearly all became ready together 4 s later.
+In a profile of the second run, about thirty processes, which we take to be the members, used 0.35 s of a core each, where other hosts used under 0.1 s. They were still reading, hashing and decoding stored candidates 4 to 6 s after the start.
+The cores were then only about 60% busy, so they may also have waited for the shared disk. Nothing shows that this must be so. The case, with 1,992 hosts, has not been run again.
 
 **New hosts have been late too.** Before the review, 500 of them [started at once](joining.md) on twelve overloaded cores, and the slowest was ready after 6 to 8 s in each of three runs. Two later runs were in time.
 That is counted as this bug, because those hosts were short of CPU in the same way, but the cause was not proved. `cordon lab turnover` repeats the run. The test below restarts hosts, and adds none.
 
-**The fix to try.** A cumulative seal need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
+**The fix to try.** Let a member vote before it has read its evidence. A cumulative seal need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.
 
 **Test.** [`crowded_core_catches_up_slowly.py`](../testing/known-bugs/cases/crowded_core_catches_up_slowly.py) and
