@@ -42,8 +42,17 @@ A second reader tried these, and found no new fault.
 **Cost.** A signature that sorts first no longer overtakes a backlog. A full block takes more rounds, since members differ on what is oldest: with 13 seats and a burst of thousands of bugs, 0.4 more on average,
 and the backlog took 1.02 s to clear instead of 0.96 s. If traitors split the rounds and their bugs come in ascending order, the log makes a sixth to a third fewer blocks.
 
-**What stays open.** A signature waits for those that came before it, and for the heights at which a traitor leads first. With 7 seats and traitors who split the rounds it took up to 1.5 s behind 600, and 2.5 s behind 2,000, so promise D17 is still broken.
+**What that left.** A signature waited for those that came before it, and for the heights at which a traitor leads first. With 7 seats and traitors who split the rounds it took up to 1.5 s behind 600, and 2.5 s behind 2,000, so promise D17 is still broken.
 With 31 seats it took up to 2.4 s behind 600. Ages count only in the pool. While liars keep that full, at 4,096, a new candidate gets `Busy` until it wins a free place, as [the threat model](../docs/threat-model.md) says.
 In one of two such runs it was enforced after 8.3 s, and in the log after 13.4 s. That is not new: before this fix, one of three runs took 4.7 s to enforce it.
 Members cannot tell a liar's true bug from any other, so no order is prompt for every signature. That would take larger blocks, and a fix for [split rounds](bug-split-rounds.md).
-The test in `testing/sim/src/adversary/known_bugs/long_backlog.rs` is expected to fail.
+
+## Long backlogs and full pools
+
+Once [traitors could no longer split every round](bug-split-rounds.md), a signature behind 3,000 others reached the log in 0.61 to 0.95 s, with 7 seats and three moments of detection.
+
+A full pool now has a reserve of half its size, for senders that have no signature waiting for the log. Two liars who keep it full no longer delay an outbreak's enforcement past 1 s (`testing/sim/src/adversary/full_pool.rs`).
+
+**No design can bound the wait for the log.** Say that n hosts each submit a different true bug at one moment, and that the log takes at most c signatures a second. Some bug then waits n/c seconds. Now let the host of that bug be correct and
+the others lie. Every member sees exactly the same, so the genuine bug waits as long. What can be promised is its turn: one block for each 256 signatures before it, and the block under way, apart from heights at which a traitor has precedence. `full_pool.rs` checks that.
+The test in `testing/sim/src/adversary/known_bugs/long_backlog.rs` shows the deadline being missed behind a full pool, and is expected to fail.

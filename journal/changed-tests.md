@@ -625,3 +625,4 @@ That refuses members' reports where it accepted any.
 | The audit's traitor vouches, and its decoders read abstentions | A correct member's part of a voucher counts as a vote in `members_verify_first` |
 | The expected failure of committee-14 now uses traitors who hide one at a time | Its old attack, seeds and limit are a passing test. The bound of 5.5 s on that attack became 3 s on the new one |
 | The expected failures of network-40, network-41 and network-5's modules became regression tests | The first now allows 2 s and not 5, and the second tries three delays. `ten_thousand_certificates_come_from_afar_in_time` allows 2.5 s and not 3 |
+| The expected failure of committee-8 now fills the pool | Its old backlog of 3,000 is a passing test, with the same limit |

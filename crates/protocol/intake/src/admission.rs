@@ -15,8 +15,10 @@ use crate::scheduler::{LaneId, Origin, ReplayJob, Task};
 /// What intake needs to know about this host's seat on the committee. On a host that is not acting
 /// as a member, both answers are `false`.
 pub trait Seated {
-    /// Whether the member has room for a candidate for `signature`, with an input of this size.
-    fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool;
+    /// Whether the member has room for a candidate for `signature`, with an input of this size. It keeps a
+    /// reserve for senders that have nothing waiting for the log.
+    fn takes_candidate(&self, signature: Signature, input_bytes: usize, with_reserve: bool)
+    -> bool;
     /// Whether the member has already admitted a candidate for `signature`.
     fn has_pooled(&self, signature: Signature) -> bool;
 }
@@ -30,6 +32,7 @@ impl Intake {
 
     pub(crate) fn forget_confirmed(&mut self, cx: Context) {
         let is_member = cx.chain.committee().has(cx.me);
+        self.unconfirmed.retain_senders(|it| is_member && cx.chain.is_open(it));
         self.unconfirmed.retain(|it| is_member && cx.chain.is_open(it) && !cx.is_confirmed(it));
     }
 
@@ -42,8 +45,11 @@ impl Intake {
         out: &mut Vec<Output>,
     ) {
         let reports = candidate.reports.len() as u64;
-        if !seated.takes_candidate(candidate.signature, candidate.input.len())
-            || self.is_held_back(cx, from, candidate.signature)
+        if !seated.takes_candidate(
+            candidate.signature,
+            candidate.input.len(),
+            self.unconfirmed.is_newcomer(from),
+        ) || self.is_held_back(cx, from, candidate.signature)
         {
             self.counts.reports_refused += reports;
             out.push(Output::reply(from, Message::Busy(candidate.signature)));

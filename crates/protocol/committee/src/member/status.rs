@@ -6,8 +6,14 @@ use super::Member;
 
 impl Member {
     /// Whether the pool has room for a candidate with an input of this size, or has its signature already.
-    pub fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool {
-        self.pool.has_room_for_a_candidate(input_bytes) || self.pool.has_signature(signature)
+    pub fn takes_candidate(
+        &self,
+        signature: Signature,
+        input_bytes: usize,
+        with_reserve: bool,
+    ) -> bool {
+        self.pool.has_room_for_a_candidate(input_bytes, with_reserve)
+            || self.pool.has_signature(signature)
     }
 
     /// Whether this member has replayed a candidate for the signature, and has it pooled or staged.

@@ -18,7 +18,7 @@ use cordon_ledger::{
 
 use crate::config::{
     ABSTAIN_AFTER, ACCEPTS_WAIT, JOIN_SHARE, Limits, ORDER_AFTER, POOLED_BYTES_FACTOR, PROOF_SLACK,
-    REPLAY_SLACK, size_class,
+    REPLAY_SLACK, RESERVE_SHARE, size_class,
 };
 use crate::message::{Holds, Message, Proof};
 use crate::output::Output;
@@ -100,9 +100,13 @@ impl Pool {
         self.checked.len()
     }
 
-    pub fn has_room_for_a_candidate(&self, input_bytes: usize) -> bool {
+    pub fn has_room_for_a_candidate(&self, input_bytes: usize, with_reserve: bool) -> bool {
         let candidates = self.checked.len() - self.others().count();
-        candidates < self.limits.entries && self.bytes[size_class(input_bytes)] < self.limits.bytes
+        let room = |limit: usize| {
+            limit.saturating_add(if with_reserve { limit / RESERVE_SHARE } else { 0 })
+        };
+        candidates < room(self.limits.entries)
+            && self.bytes[size_class(input_bytes)] < room(self.limits.bytes)
     }
 
     /// Whether there is room for a submitted entry that is not a signature. Each kind has room of its

@@ -287,8 +287,14 @@ impl Membership {
 }
 
 impl Seated for Membership {
-    fn takes_candidate(&self, signature: Signature, input_bytes: usize) -> bool {
-        self.member().is_some_and(|member| member.takes_candidate(signature, input_bytes))
+    fn takes_candidate(
+        &self,
+        signature: Signature,
+        input_bytes: usize,
+        with_reserve: bool,
+    ) -> bool {
+        self.member()
+            .is_some_and(|member| member.takes_candidate(signature, input_bytes, with_reserve))
     }
 
     fn has_pooled(&self, signature: Signature) -> bool {

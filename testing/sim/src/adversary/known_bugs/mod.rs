@@ -2,5 +2,6 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod leaving_member;
+mod long_backlog;
 mod slow_counterparts;
 mod split_rounds;

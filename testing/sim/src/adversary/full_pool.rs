@@ -1,0 +1,50 @@
+//! Liars submit true bugs faster than the log can order them, so that every member's pool stays full.
+
+use cordon_host::committee::Limits;
+use cordon_ledger::{BATCH_ENTRIES_MAX, Height};
+use rayon::prelude::*;
+
+use crate::adversary::FIRST_OWN_BUG;
+use crate::{Plan, Verdict, World, ms};
+
+const ENTRIES: usize = 2 * BATCH_ENTRIES_MAX;
+/// It sorts after all the liars' bugs.
+const GENUINE: u32 = FIRST_OWN_BUG + 100_000;
+
+/// Floods for this many steps of 10 ms, or until `is_done`.
+fn flood(world: &mut World, steps: u32, is_done: impl Fn(&World) -> bool) -> Verdict {
+    for _ in 0..steps {
+        if is_done(world) {
+            break;
+        }
+        (0..20).for_each(|_| _ = world.release_bug(&world.members()));
+        world.run_for(ms(10))?;
+    }
+    Ok(())
+}
+
+/// The log stands still until the bug is enforced, so that it cannot win a free place by luck.
+#[test]
+fn a_full_pool_has_room_for_a_host_with_nothing_in_it_and_orders_that_in_its_turn() -> Verdict {
+    (0..4).into_par_iter().try_for_each(|seed| {
+        let limits = (Default::default(), Limits { entries: ENTRIES, ..Limits::default() });
+        let mut world = World::new(Plan { limits, ..Plan::new(7, seed) });
+        world.start_all()?;
+        world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
+        world.members()[..2].iter().for_each(|&traitor| world.corrupt(traitor));
+        world.stop_ordering();
+        flood(&mut world, 150, |_| false)?;
+        let pending = |world: &World| world.host(world.members()[2]).unwrap().status().pending;
+        assert!((ENTRIES..=ENTRIES * 3 / 2).contains(&pending(&world)), "{}", pending(&world));
+
+        world.detect(*world.ordinary().last().unwrap(), GENUINE);
+        flood(&mut world, 100, |world| world.all_enforce(GENUINE))?;
+        assert!(world.all_enforce(GENUINE), "committee-8: seed {seed} is late");
+
+        let turn = pending(&world).div_ceil(BATCH_ENTRIES_MAX);
+        world.set_network_conditions(Default::default());
+        flood(&mut world, 500, |world| world.is_certified(GENUINE))?;
+        assert!(world.is_certified(GENUINE) && world.log().len() <= turn + 1, "seed {seed}");
+        Ok(())
+    })
+}
