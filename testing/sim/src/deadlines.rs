@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use crate::{Broken, NetworkConditions, Plan, Tactics, World, ms};
 
 /// Far longer than ten traitors who lead in a row, and split every round, can hold up ordering.
-const PATIENCE: Time = Time::from_secs(60);
+pub(crate) const PATIENCE: Time = Time::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Traitors {
@@ -37,6 +37,12 @@ pub const TRAITORS: [Traitors; 7] = [
     Traitors::Lab(TraitorKind::Equivocate),
     Traitors::HiddenPolkas,
 ];
+
+/// Every kind of traitor that can be timed.
+pub fn all_traitors() -> impl Iterator<Item = Traitors> {
+    use Traitors::{Lab, Rivals, SplittingRounds, SplittingUnseen};
+    TRAITORS.into_iter().chain([Lab(TraitorKind::Fake), SplittingRounds, SplittingUnseen, Rivals])
+}
 
 /// What else happens while honest hosts detect about two bugs a second.
 #[derive(Clone, Copy, Debug)]
@@ -84,7 +90,7 @@ impl Run {
 }
 
 /// Nobody is replaced, so that the last outbreak is as hard as the first.
-fn plan(seed: u64) -> Plan {
+pub(crate) fn plan(seed: u64) -> Plan {
     Plan { datacenters: 12, replace_after: 60 * PATIENCE, ..Plan::new(31, seed) }
 }
 
@@ -93,7 +99,7 @@ fn in_turn(world: &World) -> impl Iterator<Item = HostId> + use<> {
     leaders(world.chain(), Round(0)).into_iter().map(move |seat| members[seat.index()])
 }
 
-fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
+pub(crate) fn world(traitors: Traitors, plan: Plan) -> Result<World, Broken> {
     let mut world = World::new(plan);
     for host in in_turn(&world).take(world.plan.f()) {
         match traitors {

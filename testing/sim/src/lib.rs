@@ -17,6 +17,7 @@
 //! | `random_run`, `sweep` | one random script, and many |
 //! | `deadlines` | how long confirmation and ordering take when traitors keep members split |
 //! | `handover` | how long it takes when the committee changes under it |
+//! | `large_fleet` | how long it takes to reach 40,000 hosts, most of which may be silent |
 
 mod adversary;
 mod checker;
@@ -26,6 +27,7 @@ mod disk;
 mod evidence;
 pub mod handover;
 mod joining;
+pub mod large_fleet;
 mod network;
 mod operator;
 mod plan;

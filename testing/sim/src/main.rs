@@ -6,10 +6,9 @@ use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::Parser;
-use cordon_liars::TraitorKind;
-use cordon_sim::Broken;
-use cordon_sim::deadlines::{Run, TRAITORS, Traitors, Trouble, stream};
+use clap::{Parser, value_parser};
+use cordon_sim::{Broken, large_fleet};
+use cordon_sim::deadlines::{Run, Trouble, all_traitors, stream};
 use cordon_sim::handover::{Restarts, outbreak_at_handover};
 use cordon_sim::random_run::RandomRun;
 use cordon_sim::sweep::{check, sweep};
@@ -59,6 +58,22 @@ enum CliCommand {
         #[arg(long, default_value = "1000")]
         seeds: NonZero<u64>,
     },
+    /// Check the promises in a large fleet, with ten traitors and many silent hosts.
+    ///
+    /// Each row is one run on one core. RAYON_NUM_THREADS limits how many are in memory at once.
+    Fleet {
+        #[arg(long, default_value_t = 40_000, value_parser = value_parser!(u32).range(53..=100_000))]
+        hosts: u32,
+        /// Percentages of the ordinary hosts.
+        #[arg(long, default_value = "0,50,90,99", value_delimiter = ',')]
+        #[arg(value_parser = value_parser!(u8).range(..=100))]
+        silent: Vec<u8>,
+        /// Only the kinds of traitor whose names contain this.
+        #[arg(long, default_value = "")]
+        only: String,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 #[derive(clap::Args)]
@@ -94,6 +109,7 @@ fn main() -> ExitCode {
             let seeds = first..first.saturating_add(seeds.get());
             handover(&seeds, Restarts::None) & handover(&seeds, Restarts::Nominees)
         }
+        CliCommand::Fleet { hosts, silent, only, seed } => fleet(hosts, &silent, &only, seed),
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -140,15 +156,9 @@ fn deadlines(seeds: &Range<u64>, only: &str) -> bool {
         (Trouble::Handovers, 2),
         (Trouble::OrderingStopped, 20),
     ];
-    let others = [
-        Traitors::Lab(TraitorKind::Fake),
-        Traitors::SplittingRounds,
-        Traitors::SplittingUnseen,
-        Traitors::Rivals,
-    ];
     let mut kept = true;
     for (trouble, seconds) in troubles {
-        for traitors in TRAITORS.into_iter().chain(others) {
+        for traitors in all_traitors() {
             let (name, lasts) =
                 (format!("{trouble:?}, {traitors:?}"), Duration::from_secs(seconds));
             if name.contains(only) {
@@ -174,4 +184,21 @@ fn row(name: &str, runs: &[Run]) -> bool {
     let times = [&confirmed, &enforced, &ordered].map(|cell| cell.0.as_str()).join(" | ");
     println!("| {name} | {detections} | {times} | {rate:.1} | {handovers} |");
     confirmed.1 + enforced.1 == 0
+}
+
+/// Prints a Markdown table, each row as its run ends. Returns whether there was a run, and all were in time.
+fn fleet(hosts: u32, silent: &[u8], only: &str, seed: u64) -> bool {
+    println!(
+        "| Traitors | Silent | f+1 detectors: ms to confirmed, all enforce, all logs | Storm | Caught up |"
+    );
+    let traitors = all_traitors().filter(|it| format!("{it:?}").contains(only));
+    let rows = traitors.flat_map(|traitors| silent.iter().map(move |&it| (traitors, it)));
+    let row = |(traitors, silent)| {
+        let run = large_fleet::run(hosts, silent, traitors, seed);
+        let is_kept = run.as_ref().is_ok_and(large_fleet::Run::is_in_time);
+        let cells = run.map_or_else(|broken| format!("{broken:?}"), |run| run.to_string());
+        println!("| {traitors:?} | {silent}% | {cells} |{}", if is_kept { "" } else { " BROKEN" });
+        is_kept
+    };
+    rows.par_bridge().map(row).reduce_with(|a, b| a && b).unwrap_or(false)
 }

@@ -31,8 +31,8 @@ pub struct NetworkConditions {
 
 pub(crate) struct Network {
     pub network_conditions: NetworkConditions,
-    /// The links that lose everything, each from one machine to another.
-    pub cuts: FxHashSet<(usize, usize)>,
+    /// The links that lose everything, each from any of some machines to any of others.
+    pub cuts: Vec<[FxHashSet<usize>; 2]>,
     pub round_trip: Time,
     pub datacenters: u8,
     pub salt: u64,
@@ -69,7 +69,7 @@ impl Network {
         rng: &mut SimRng,
     ) -> [Option<Time>; 2] {
         let NetworkConditions { loss, duplication, lag, .. } = self.network_conditions;
-        if self.cuts.contains(&(from.0, to.0))
+        if self.cuts.iter().any(|cut| cut[0].contains(&from.0) && cut[1].contains(&to.0))
             || (loss > 0.0 && rng.random_bool(loss))
             || self.is_blind(from.0, to.0, message)
         {
