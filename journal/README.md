@@ -148,7 +148,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | checks-3, checks-6 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
-| committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
@@ -222,6 +221,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-70 | [Old evidence passes with members as its reporters](bug-members-back-old-evidence.md) |
 | committee-6 | [One traitor made a member hold hundreds of megabytes](bug-fat-proofs.md) |
 | committee-7, outside-3, agent-12 | [An upgrade lifted a confirmed signature for a moment](bug-signature-lifted-by-upgrade.md) |
+| committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-9 | [During a handover, a ballot with no seal cost a member 70 ms or more](bug-costly-ballot.md) |
 | committee-10 | [After a `Leave` or an `Update`, the next certificate dropped confirmed signatures](bug-shrinking-certificate.md) |
 | committee-11 | [A host that started between rival certificates was ready with the shorter](bug-rival-certificates-at-a-start.md) |

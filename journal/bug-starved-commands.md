@@ -1,6 +1,6 @@
 # A backlog of signatures kept every other entry out of the log
 
-Ids: committee-8. Partly fixed.
+Ids: committee-8. Fixed.
 
 **How it showed.** While traitors kept 600 true bugs waiting, a revocation had not been ordered after 12 s and 58 blocks.
 
@@ -49,10 +49,24 @@ Members cannot tell a liar's true bug from any other, so no order is prompt for 
 
 ## Long backlogs and full pools
 
-Once [traitors could no longer split every round](bug-split-rounds.md), a signature behind 3,000 others reached the log in 0.61 to 0.95 s, with 7 seats and three moments of detection.
+Once [traitors could no longer split every round](bug-split-rounds.md), a signature behind 3,000 others seemed to be in time. That was luck: twelve blocks take about a second, and after unrelated changes the test failed.
+The cause was that the pool did not know who had filled it. Now it does (`committee/src/pool/senders.rs`), and uses that twice.
 
-A full pool now has a reserve of half its size, for senders that have no signature waiting for the log. Two liars who keep it full no longer delay an outbreak's enforcement past 1 s (`testing/sim/src/adversary/full_pool.rs`).
+- A signature counts as one block younger for each that its sender already had waiting, up to 32.
+- A full pool has a reserve of half its size, for senders that have nothing waiting. By itself that gets an outbreak enforced within 1 s, where it had taken up to 8 s.
 
-**No design can bound the wait for the log.** Say that n hosts each submit a different true bug at one moment, and that the log takes at most c signatures a second. Some bug then waits n/c seconds. Now let the host of that bug be correct and
-the others lie. Every member sees exactly the same, so the genuine bug waits as long. What can be promised is its turn: one block for each 256 signatures before it, and the block under way, apart from heights at which a traitor has precedence. `full_pool.rs` checks that.
-The test in `testing/sim/src/adversary/known_bugs/long_backlog.rs` shows the deadline being missed behind a full pool, and is expected to fail.
+These are virtual times to the log, with 7 seats and two traitors who split rounds.
+
+| Behind | With the reserve alone | With both |
+|---|---|---|
+| 3,000, at three moments of detection | 1.24 s at the first that was late | 0.26 to 0.49 s |
+| A full pool, in one run that is too slow for CI | Over 2 s | 0.58 s |
+
+**Test.** `testing/sim/src/adversary/full_pool.rs` and `starved_signature.rs`.
+
+**Cost.** Later signatures of other hosts can overtake those of a host with many, for 32 blocks at most. Nothing changes while all fit one block.
+
+**No design can do the same against any number of liars.** Say that n hosts each submit a different true bug at one moment, and that the log takes at most c signatures a second. Some bug then waits n/c seconds. Now let the host of that bug be correct and
+the others lie. Every member sees exactly the same, so the genuine bug waits as long.
+
+**The bound** is a signature's turn: one block for each 256 that rank before it, and the block under way, apart from heights at which a traitor has precedence. A flooding liar that sends the genuine bug first gives it that liar's rank. `full_pool.rs` checks the bound for that case.

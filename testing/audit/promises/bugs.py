@@ -16,7 +16,6 @@ ROWS_OF = {
     "checks-3": "D2",
     "checks-4": "D2",
     "checks-5": "D2",
-    "committee-8": "D17",
     "committee-9": "B15 D45",
     "committee-11": "D3 D26",
     "committee-14": "D17",

@@ -15,10 +15,9 @@ use crate::scheduler::{LaneId, Origin, ReplayJob, Task};
 /// What intake needs to know about this host's seat on the committee. On a host that is not acting
 /// as a member, both answers are `false`.
 pub trait Seated {
-    /// Whether the member has room for a candidate for `signature`, with an input of this size. It keeps a
-    /// reserve for senders that have nothing waiting for the log.
-    fn takes_candidate(&self, signature: Signature, input_bytes: usize, with_reserve: bool)
-    -> bool;
+    /// Whether the member has room for a candidate for `signature`, with an input of so many `bytes`. It keeps a
+    /// reserve for senders that have nothing waiting for the log, which counts too if the sender is not known yet.
+    fn takes_candidate(&self, from: Option<HostId>, signature: Signature, bytes: usize) -> bool;
     /// Whether the member has already admitted a candidate for `signature`.
     fn has_pooled(&self, signature: Signature) -> bool;
 }
@@ -32,7 +31,6 @@ impl Intake {
 
     pub(crate) fn forget_confirmed(&mut self, cx: Context) {
         let is_member = cx.chain.committee().has(cx.me);
-        self.unconfirmed.retain_senders(|it| is_member && cx.chain.is_open(it));
         self.unconfirmed.retain(|it| is_member && cx.chain.is_open(it) && !cx.is_confirmed(it));
     }
 
@@ -45,11 +43,8 @@ impl Intake {
         out: &mut Vec<Output>,
     ) {
         let reports = candidate.reports.len() as u64;
-        if !seated.takes_candidate(
-            candidate.signature,
-            candidate.input.len(),
-            self.unconfirmed.is_newcomer(from),
-        ) || self.is_held_back(cx, from, candidate.signature)
+        if !seated.takes_candidate(Some(from), candidate.signature, candidate.input.len())
+            || self.is_held_back(cx, from, candidate.signature)
         {
             self.counts.reports_refused += reports;
             out.push(Output::reply(from, Message::Busy(candidate.signature)));
@@ -130,7 +125,7 @@ impl Intake {
                 if origin != Origin::Proof {
                     out.push(Output::reply(from, Message::Adopted(*signature)));
                 }
-                out.push(Output::Admitted(replayed));
+                out.push(Output::Admitted { from, replayed });
             }
             // The sender lied, and so did every reporter that sealed this very input. Nothing is held against
             // the signature, or liars could keep a real bug out by submitting a harmless input for it.

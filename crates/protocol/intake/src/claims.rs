@@ -130,7 +130,7 @@ impl Intake {
         self.claims.note(cx.now, signature, from, (untried_bytes, has_candidate));
         let is_last_report = self.add_report(cx, from, claim, out);
         let is_in_hand = |task: &Task| task.is_candidate() && task.signature() == signature;
-        if !seated.takes_candidate(signature, 0, self.unconfirmed.is_newcomer(from))
+        if !seated.takes_candidate(Some(from), signature, 0)
             || self.is_held_back(cx, from, signature)
             || self.scheduler.has_from(from, is_in_hand)
             || (has_candidate && self.scheduler.would_refuse(cx.now, from, Origin::Assigned))
@@ -246,7 +246,7 @@ impl Intake {
             self.claims.due.remove(&signature);
             if cx.chain.is_open(signature)
                 && !seated.has_pooled(signature)
-                && seated.takes_candidate(signature, 0, true)
+                && seated.takes_candidate(None, signature, 0)
             {
                 self.give_leave(cx, signature, out);
                 self.fetch(cx, signature, LATER_FETCHES, out);
@@ -279,11 +279,8 @@ impl Intake {
         (claimant.untried_bytes, claimant.is_awaited) = (None, false);
         let reports = self.claims.reports(signature).collect();
         let candidate = Candidate { signature, input, reports };
-        if seated.takes_candidate(
-            signature,
-            candidate.input.len(),
-            self.unconfirmed.is_newcomer(from),
-        ) && candidate.check_reporters(cx.chain).is_ok()
+        if seated.takes_candidate(Some(from), signature, candidate.input.len())
+            && candidate.check_reporters(cx.chain).is_ok()
         {
             let task = Task::Candidate(candidate);
             self.enqueue(cx, ReplayJob { from, origin: Origin::Fetched, task }, out);

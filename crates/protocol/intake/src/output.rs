@@ -18,7 +18,10 @@ pub enum Output {
         input: Bytes,
     },
     /// This member has checked the candidate's reports and replayed its input.
-    Admitted(ReplayedCandidate),
+    Admitted {
+        from: HostId,
+        replayed: ReplayedCandidate,
+    },
     /// The member `from` gave a false candidate as the proof of something that it had proposed.
     FalseProof {
         from: HostId,

@@ -16,13 +16,10 @@ pub(crate) struct Unconfirmed {
     candidates: BTreeMap<Signature, (HostId, Time)>,
     by_sender: BTreeMap<HostId, usize>,
     work: Time,
-    /// The last signature that was admitted from each sender, until the log has it.
-    last_from: BTreeMap<HostId, Signature>,
 }
 
 impl Unconfirmed {
     pub fn add(&mut self, signature: Signature, sender: HostId, input_bytes: usize, took: Time) {
-        self.last_from.insert(sender, signature);
         self.candidates.entry(signature).or_insert_with(|| {
             let work = catch_up_time(input_bytes, took);
             self.work += work;
@@ -38,15 +35,6 @@ impl Unconfirmed {
         for &(sender, _) in self.candidates.values() {
             *self.by_sender.entry(sender).or_default() += 1;
         }
-    }
-
-    pub fn retain_senders(&mut self, is_unordered: impl Fn(Signature) -> bool) {
-        self.last_from.retain(|_, &mut signature| is_unordered(signature));
-    }
-
-    /// Whether `sender` has no signature waiting for the log.
-    pub fn is_newcomer(&self, sender: HostId) -> bool {
-        !self.last_from.contains_key(&sender)
     }
 
     /// Whether `sender` must wait. One that has no candidate here never must.

@@ -5,11 +5,21 @@ use cordon_ledger::{BATCH_ENTRIES_MAX, Height};
 use rayon::prelude::*;
 
 use crate::adversary::FIRST_OWN_BUG;
-use crate::{Plan, Verdict, World, ms};
+use crate::{Broken, Plan, Verdict, World, ms};
 
 const ENTRIES: usize = 2 * BATCH_ENTRIES_MAX;
 /// It sorts after all the liars' bugs.
 const GENUINE: u32 = FIRST_OWN_BUG + 100_000;
+
+/// A fleet with two traitors, in which every vote is lost.
+fn stopped_log(plan: Plan) -> Result<World, Broken> {
+    let mut world = World::new(plan);
+    world.start_all()?;
+    world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
+    world.members()[..2].iter().for_each(|&traitor| world.corrupt(traitor));
+    world.stop_ordering();
+    Ok(world)
+}
 
 /// Floods for this many steps of 10 ms, or until `is_done`.
 fn flood(world: &mut World, steps: u32, is_done: impl Fn(&World) -> bool) -> Verdict {
@@ -28,11 +38,7 @@ fn flood(world: &mut World, steps: u32, is_done: impl Fn(&World) -> bool) -> Ver
 fn a_full_pool_has_room_for_a_host_with_nothing_in_it_and_orders_that_in_its_turn() -> Verdict {
     (0..4).into_par_iter().try_for_each(|seed| {
         let limits = (Default::default(), Limits { entries: ENTRIES, ..Limits::default() });
-        let mut world = World::new(Plan { limits, ..Plan::new(7, seed) });
-        world.start_all()?;
-        world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
-        world.members()[..2].iter().for_each(|&traitor| world.corrupt(traitor));
-        world.stop_ordering();
+        let mut world = stopped_log(Plan { limits, ..Plan::new(7, seed) })?;
         flood(&mut world, 150, |_| false)?;
         let pending = |world: &World| world.host(world.members()[2]).unwrap().status().pending;
         assert!((ENTRIES..=ENTRIES * 3 / 2).contains(&pending(&world)), "{}", pending(&world));
@@ -45,6 +51,22 @@ fn a_full_pool_has_room_for_a_host_with_nothing_in_it_and_orders_that_in_its_tur
         world.set_network_conditions(Default::default());
         flood(&mut world, 500, |world| world.is_certified(GENUINE))?;
         assert!(world.is_certified(GENUINE) && world.log().len() <= turn + 1, "seed {seed}");
+        Ok(())
+    })
+}
+
+/// No member can tell such a bug from the liars' own, so all that it can have is its turn.
+#[test]
+fn a_bug_that_flooding_liars_send_first_waits_only_for_those_before_it() -> Verdict {
+    (0..4).into_par_iter().try_for_each(|seed| {
+        let mut world = stopped_log(Plan::new(7, seed))?;
+        flood(&mut world, 50, |_| false)?;
+        let (bug, ahead) = (world.release_bug(&world.members()), world.adversary.released);
+        flood(&mut world, 20, |_| false)?;
+        world.set_network_conditions(Default::default());
+        flood(&mut world, 500, |world| world.is_certified(bug))?;
+        let turn = (ahead as usize).div_ceil(BATCH_ENTRIES_MAX);
+        assert!(world.is_certified(bug) && world.log().len() <= turn + 1, "seed {seed}");
         Ok(())
     })
 }

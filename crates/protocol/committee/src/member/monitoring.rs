@@ -14,6 +14,7 @@ impl Member {
     pub(super) fn send_heartbeat(&mut self, cx: Context, out: &mut Vec<Output>) {
         self.heartbeat_at = cx.now + HEARTBEAT_EVERY;
         self.vouching.expire(cx.now, self.sees_quorum(cx));
+        self.pool.forget_senders(|signature| self.vouching.replayed(signature).is_some());
         self.pool.candidates.forget(|_, since| since + STAGED_FOR <= cx.now);
         if self.syncs.front().is_some_and(|&(asked, _)| cx.now > asked + DISK_STUCK_AFTER) {
             return;

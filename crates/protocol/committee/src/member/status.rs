@@ -1,6 +1,6 @@
 //! What the host can ask about its member. Nothing here changes any state.
 
-use cordon_ledger::{Candidate, Context, Round, Signature};
+use cordon_ledger::{Candidate, Context, HostId, Round, Signature};
 
 use super::Member;
 
@@ -8,12 +8,11 @@ impl Member {
     /// Whether the pool has room for a candidate with an input of this size, or has its signature already.
     pub fn takes_candidate(
         &self,
+        from: Option<HostId>,
         signature: Signature,
-        input_bytes: usize,
-        with_reserve: bool,
+        bytes: usize,
     ) -> bool {
-        self.pool.has_room_for_a_candidate(input_bytes, with_reserve)
-            || self.pool.has_signature(signature)
+        self.pool.has_room_for_a_candidate(from, bytes) || self.pool.has_signature(signature)
     }
 
     /// Whether this member has replayed a candidate for the signature, and has it pooled or staged.

@@ -11,7 +11,13 @@ use crate::output::Output;
 
 impl Member {
     /// Takes a candidate that this host has just checked and replayed.
-    pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
+    pub fn admit(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        replayed: ReplayedCandidate,
+        out: &mut Vec<Output>,
+    ) {
         let signature = replayed.candidate().signature;
         if !cx.chain.is_open(signature) {
             return out.push(Output::Resubmit(vec![replayed.into_candidate()]));
@@ -19,6 +25,7 @@ impl Member {
         if !replayed.is_still_backed(cx.chain) {
             return;
         }
+        self.pool.senders.add(signature, from);
         self.pool.candidates.on_checked(&Entry::Signature(signature));
         if !self.pool.has_signature(signature) {
             self.vouching.stage(cx, replayed, out);

@@ -7,6 +7,7 @@
 mod fetcher;
 mod holders;
 mod lateness;
+mod senders;
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -25,6 +26,7 @@ use crate::output::Output;
 use crate::wal::WalRecord;
 use fetcher::Fetcher;
 use holders::Holders;
+use senders::Senders;
 
 struct PoolEntry {
     proof: Proof,
@@ -62,6 +64,7 @@ pub(crate) struct Pool {
     /// Until when each signature that came without a candidate waits for one.
     awaited: BTreeMap<Signature, Time>,
     pub holders: Holders,
+    pub senders: Senders,
 }
 
 impl Pool {
@@ -100,7 +103,9 @@ impl Pool {
         self.checked.len()
     }
 
-    pub fn has_room_for_a_candidate(&self, input_bytes: usize, with_reserve: bool) -> bool {
+    /// See [`RESERVE_SHARE`].
+    pub fn has_room_for_a_candidate(&self, sender: Option<HostId>, input_bytes: usize) -> bool {
+        let with_reserve = sender.is_none_or(|it| self.senders.is_newcomer(it));
         let candidates = self.checked.len() - self.others().count();
         let room = |limit: usize| {
             limit.saturating_add(if with_reserve { limit / RESERVE_SHARE } else { 0 })
@@ -159,10 +164,20 @@ impl Pool {
 
     /// Makes a batch of as many of `entries` as fit, taking first the signatures that most blocks have left
     /// out. Ages are counted in blocks because members would seldom agree on anything finer.
+    ///
+    /// A signature counts as one block younger for each that its sender had waiting. That is capped, so that none
+    /// waits for ever, at twice the blocks that a full pool takes.
     pub fn select_oldest<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Option<Batch> {
+        let most = 2 * self.limits.entries.div_ceil(BATCH_ENTRIES_MAX);
         Batch::select_by(entries, |signature| {
-            self.checked.get(&Entry::Signature(signature)).map(|pooled| pooled.since)
+            let ahead = self.senders.ahead_of(signature).map_or(most, |ahead| ahead.min(most));
+            self.checked.get(&Entry::Signature(signature)).map(|it| it.since.0 + ahead as u64)
         })
+    }
+
+    /// Forgets who sent the candidates that have come to nothing.
+    pub fn forget_senders(&mut self, is_staged: impl Fn(Signature) -> bool) {
+        self.senders.retain(|it| self.checked.contains_key(&Entry::Signature(it)) || is_staged(it));
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> + Clone {
@@ -394,6 +409,7 @@ impl Pool {
         let sizes = self.checked.values().map(|pooled| size(&pooled.proof));
         sizes.for_each(|bytes| self.bytes[size_class(bytes)] += bytes);
         self.holders.retain(|signature| self.checked.contains_key(&Entry::Signature(signature)));
+        self.senders.retain(|signature| cx.chain.is_open(signature));
         self.awaited.retain(|&signature, _| cx.chain.is_open(signature));
         let signatures = self.checked.iter().filter(|(entry, _)| entry.signature().is_some());
         self.signatures_due = signatures.map(|(_, pooled)| pooled.due).min();

@@ -141,9 +141,15 @@ impl Membership {
     }
 
     /// Takes a candidate that this host has checked and replayed.
-    pub fn admit(&mut self, cx: Context, replayed: ReplayedCandidate, out: &mut Vec<Output>) {
+    pub fn admit(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        replayed: ReplayedCandidate,
+        out: &mut Vec<Output>,
+    ) {
         match &mut self.member {
-            Some(member) => member.admit(cx, replayed, out),
+            Some(member) => member.admit(cx, from, replayed, out),
             None => self.custody.admit(cx, replayed, out),
         }
     }
@@ -287,14 +293,8 @@ impl Membership {
 }
 
 impl Seated for Membership {
-    fn takes_candidate(
-        &self,
-        signature: Signature,
-        input_bytes: usize,
-        with_reserve: bool,
-    ) -> bool {
-        self.member()
-            .is_some_and(|member| member.takes_candidate(signature, input_bytes, with_reserve))
+    fn takes_candidate(&self, from: Option<HostId>, signature: Signature, bytes: usize) -> bool {
+        self.member().is_some_and(|member| member.takes_candidate(from, signature, bytes))
     }
 
     fn has_pooled(&self, signature: Signature) -> bool {

@@ -2,6 +2,5 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod leaving_member;
-mod long_backlog;
 mod slow_counterparts;
 mod split_rounds;
