@@ -76,6 +76,8 @@ pub struct Run {
     pub blocks: usize,
     pub handovers: u64,
     pub certificates: u64,
+    /// The latest round in which any block was decided.
+    pub last_round: Round,
 }
 
 impl Run {
@@ -142,7 +144,9 @@ fn finish(mut world: World, detected: &[Time]) -> Result<Run, Broken> {
             ordered: world.ordered_at(bug)? - at,
         })
     });
-    Ok(Run { waits: waits.collect(), lasted, blocks, handovers, certificates })
+    let last_round =
+        world.log().iter().map(|it| it.installed.block.round).max().unwrap_or_default();
+    Ok(Run { waits: waits.collect(), lasted, blocks, handovers, certificates, last_round })
 }
 
 fn detect(world: &mut World, detected: &mut Vec<Time>) {

@@ -7,11 +7,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Parser, value_parser};
-use cordon_sim::{Broken, large_fleet};
 use cordon_sim::deadlines::{Run, Trouble, all_traitors, stream};
 use cordon_sim::handover::{Restarts, outbreak_at_handover};
 use cordon_sim::random_run::RandomRun;
 use cordon_sim::sweep::{check, sweep};
+use cordon_sim::{Broken, large_fleet};
 use rayon::prelude::*;
 
 #[global_allocator]

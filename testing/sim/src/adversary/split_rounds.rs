@@ -79,8 +79,9 @@ mod tests {
     #[test]
     fn ten_traitors_who_give_themselves_away_one_at_a_time_cost_one_short_round_each() {
         (0..4).into_par_iter().for_each(|seed| {
-            let worst =
-                stream(Traitors::SplittingUnseen, Trouble::None, ms(1000), seed).unwrap().worst();
+            let run = stream(Traitors::SplittingUnseen, Trouble::None, ms(1000), seed).unwrap();
+            let worst = run.worst();
+            assert!(run.last_round.0 <= 3 + 10, "seed {seed}: round {}", run.last_round);
             assert!(
                 worst.ordered < ms(3000) && worst.enforced < ms(1000),
                 "seed {seed}: {worst:?}"

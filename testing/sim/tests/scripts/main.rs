@@ -11,6 +11,8 @@ mod crossings;
 mod deadlines;
 mod disks;
 mod evidence;
+mod large_fleets;
+mod large_inputs;
 mod lifts;
 mod lookahead;
 mod lost_data;
