@@ -1,0 +1,60 @@
+/* How long pulses keep a host current (crates/protocol/gossip/src/pulse/).
+ *
+ * Four members, of whom one is a traitor, so a pulse has two beats and a clock takes two answers. Liars
+ * record every beat and answer, and deliver each whenever they like. At some time all the correct members
+ * have an entry, which the host never gets.
+ *
+ * Checked: the host's lease ends at most LEASE after that time.
+ *
+ * The fleet's clock is the true time, which the host cannot know, so its offset should be at least 0.
+ * Clocks that differ or drift are left out: the code adds a fixed allowance for each.
+ */
+#define END 7
+#define LEASE 2
+#define NONE 99
+#define MIN(a, b) (a < b -> a : b)
+#define MAX(a, b) (a > b -> a : b)
+
+short time_now, spread = NONE, asked = NONE, reading = NONE, correct = NONE, upper = NONE, lease_end;
+
+inline take_pulse() {
+    select(beat : 0 .. time_now);
+    select(lie : 0 .. END);
+#ifdef ONE_BEAT
+    beat = lie;
+#elif !defined(UNREACHED_PULSE_COUNTS)
+    beat <= spread;
+#endif
+#ifdef LATEST_BEAT_DATES
+    beat = MAX(beat, lie);
+#elif defined(ARRIVAL_DATES)
+    beat = time_now;
+#else
+    beat = MIN(beat, lie);
+#endif
+    lease_end = MAX(lease_end, MIN(beat - upper, time_now) + LEASE);
+    assert(lease_end <= spread + LEASE);
+#ifdef WITNESS
+    assert(lease_end < spread + LEASE);
+#endif
+}
+
+active proctype Host() {
+    short beat, lie;
+    do
+    :: d_step { time_now < END; time_now++ }
+    :: d_step { spread == NONE; spread = time_now }
+    :: d_step { asked = time_now; reading = NONE }
+    :: d_step { asked != NONE && reading == NONE; reading = time_now }
+#ifdef OFFSET_FROM_ANSWER
+    :: d_step { reading != NONE; correct = reading - time_now }
+#else
+    :: d_step { reading != NONE; correct = reading - asked }
+#endif
+#ifdef ONE_ANSWER
+    :: atomic { select(lie : 0 .. END); upper = lie - END / 2; lie = 0 }
+#endif
+    :: atomic { correct != NONE; select(lie : 0 .. END); upper = MAX(correct, lie - END / 2); lie = 0 }
+    :: atomic { upper != NONE; take_pulse(); beat = 0; lie = 0 }
+    od
+}
