@@ -113,6 +113,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 ## Testing, and what it found
 
 - [The simulator](simulator.md): it checks what members seal, over millions of seeds, and must find planted bugs.
+- [40,000 hosts in the simulator](forty-thousand-simulated.md): the deadlines with ten traitors, and up to 99% of the hosts silent.
 - [Liars](liars.md): test traitors wrap an honest host, and showed that bans do harm.
 - [Fuzzing](fuzzing.md): how fuzzed inputs get past the cryptography.
 - [Timing 40,000 hosts](lab-measuring.md): each host notes its own time, and the lab reads it afterwards.

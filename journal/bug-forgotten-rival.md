@@ -9,7 +9,7 @@ The next certificate then lacked a confirmed signature, so a host that took it l
 **Cause.** A member that had lost its disk copied only the candidates of the newest certificate that it heard of.
 
 **Fix.** Members answer another member's recovery query with every unordered signature that they may have sealed. The member that has started seals no list, and says that it is `copying`, until all
-that 2f of them named are durable or ordered (`host/src/recovery/recall.rs`). One of those 2f is correct, and sealed any list that had a quorum's seals. Every start does this, because an old disk need not look old.
+that 2f of them named are durable or ordered (`committee/src/custody/recall.rs`). One of those 2f is correct, and sealed any list that had a quorum's seals. Every start does this, because an old disk need not look old.
 
 **Test.** Two in `testing/sim/src/adversary/forgotten_rival.rs`.
 

@@ -7,7 +7,7 @@ Three seconds of virtual time took 4.9 s of processor time, and 0.04 s if it nam
 
 **Cause.** Every answer, even a repeated one, made a member that was [recalling](bug-forgotten-rival.md) go through the sender's pending list again.
 
-**Fix.** Only a member's first answer to each call counts for the recall (`host/src/recovery/recall.rs`). The same number of short answers, sent 60 ms after the list, now takes 0.09 s.
+**Fix.** Only a member's first answer to each call counts for the recall (`committee/src/custody/recall.rs`). The same number of short answers, sent 60 ms after the list, now takes 0.09 s.
 
 **Tests.** `repeated_answers_to_one_call_cause_one_fetch`. `testing/sim/src/adversary/false_unordered.rs` shows that f traitors who name new fakes in every answer do not keep the member from sealing, which also held before the fix.
 

@@ -29,6 +29,18 @@ With three seeds in the simulator, the wait fell from between 6.1 and 7.5 s to 4
 
 **What has been tried.** Giving those rounds the short timeout of round 0 brought the wait to 3.2 s, and to 3.1 s if they could also end early. That was left out at first, because it left a correct leader no time to fetch and replay a candidate.
 [Electing each leader by a verifiable random function](leaders.md) still left one detection in eight late, because traitors win a third of the elections.
-No deterministic rule can do better than f+1 rounds in the worst case, and eleven rounds of two trips take most of a second by themselves. A fix would need a threshold coin and much shorter rounds, and has not been built.
+
+**How far any design could go.** Traitors can give members different true bugs, so members must agree on which comes next, and that is consensus. Fischer and Lynch (1982) showed that f faults can hold any deterministic consensus for f+1 exchanges,
+even on a network with a known delay. Each traitor spends itself on one exchange, in which some members must wait for it in vain. A coin makes such a run unlikely, but does not rule it out.
+
+| With 80 ms between the farthest | f+1 exchanges take |
+|---|---|
+| 31 seats, waiting only for the network's 40 ms | 0.44 s |
+| 31 seats, waiting 80 ms as Cordon does, for a sync and a busy scheduler too | 0.88 s, and 1 s with a trip each for the reports, the voucher and the certificate |
+| 76 seats, waiting only for the network | 1.04 s |
+
+So no design keeps 1 s in every fleet. That is not a proof for 31 seats on a perfect network, and Cordon takes about 2.5 times the second row, because each of its rounds has three steps.
+
+**The bound.** A height ends by round 3+f, which is the first that must have had a correct leader. The test reaches exactly that round in each of four seeds, at 2.44 to 2.47 s, and allows no later one and 3 s.
 
 **Test.** `testing/sim/src/adversary/known_bugs/split_rounds.rs` is expected to fail. The part that is fixed has a test in `adversary/split_rounds.rs`.

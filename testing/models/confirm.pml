@@ -10,6 +10,8 @@
  *   - whenever no correct member wants another certificate, all certificates with the highest number
  *     are complete. A host takes only the first, so this is what gets every signature to every host.
  *
+ * To hold a signature is to have its voucher. voucher.pml shows that a certificate then rests on 2f+1 replays.
+ *
  * Who proposed a list does not matter to these, so a member may seal any list that its rules allow.
  */
 #define CORRECT 3

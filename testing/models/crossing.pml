@@ -3,9 +3,9 @@
  *
  * Three correct members and a traitor, who casts every vote and seals every list, so two correct
  * members make a polka or a certificate. The batch ENDING lacks the signature, and ORDERING has it.
- * The next committee has a traitor too, who claims to hold the candidate. The signature is sealed in
+ * The next committee has a traitor too, who claims to hold the voucher. The signature is sealed in
  * the list ALONE, or in the list PAIRED, which also has its counterpart on the staged build. Members
- * restart without limit, and then remember their votes and their candidate, but not what they sealed.
+ * restart without limit, and then remember their votes and their voucher, but not what they sealed.
  *
  * Checked in every state, if ENDING is decided:
  *   - HANDOVER: a certified signature is on the disks of f+1 correct members of the next committee;

@@ -27,7 +27,7 @@
 //! | Confirmation | `confirm`, `lists` | The protocol, and the lists that members have proposed |
 //! | | `vouching` | The wait for 2f+1 replays, before a member commits to a signature |
 //! | | `crossing` | How a confirmed signature survives a handover or an activation |
-//! | | `custody` | The unordered signatures that a host keeps across a restart or a handover |
+//! | | `custody` | The unordered signatures that a host keeps across a restart, a lost disk or a handover |
 //! | Agreement | `agreement` | The agreement on one block, built from the modules below |
 //! | | `rules`, `malachite` | Tendermint's votes and locks, on which alone the log's safety rests |
 //! | | `choice`, `leaders` | What to propose, and who leads once leaderless rounds have failed |
@@ -72,7 +72,7 @@ mod vouching;
 mod wal;
 
 pub use config::{Limits, SMALL_INPUT_BYTES_MAX, timeout};
-pub use custody::Custody;
+pub use custody::{Custody, Recall, most_at_once};
 pub use leaders::leaders;
 pub use member::{Member, TermSetup};
 pub use message::{Ballot, Equivocation, Holds, Message, Polka, Proof, Vote};

@@ -8,6 +8,7 @@
 //! starts would not be told of it, so the member does not vouch that anybody is up to date.
 
 mod nominee;
+mod recall;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,10 +16,12 @@ use cordon_ledger::{
     Candidate, Chain, Context, Height, HostId, Installed, ReplayedCandidate, Signature, Time,
 };
 
+use crate::Member;
 use crate::config::Limits;
 use crate::message::{Message, Proof};
 use crate::output::Output;
 use nominee::Copies;
+pub use recall::{Recall, most_at_once};
 
 #[derive(Default)]
 pub struct Custody {
@@ -145,11 +148,20 @@ impl Custody {
     }
 
     /// The open signatures that this host has taken over from an earlier run, term or committee.
-    pub fn signatures(&self, cx: Context) -> impl Iterator<Item = Signature> {
+    fn signatures(&self, cx: Context) -> impl Iterator<Item = Signature> {
         let kept = self.kept.iter().filter(move |(signature, kept)| {
             cx.chain.ordered_in(**signature) < Some(kept.saved_for)
         });
         kept.map(|it| it.0).chain(&self.inherited).copied().filter(move |&it| cx.chain.is_open(it))
+    }
+
+    /// The signatures that this host may have sealed from its present seat, and that its log lacks.
+    pub fn may_have_sealed(&self, cx: Context, member: Option<&Member>) -> Vec<Signature> {
+        match member {
+            Some(member) => member.may_have_sealed().collect(),
+            None if cx.chain.committee().has(cx.me) => self.signatures(cx).collect(),
+            None => Vec::new(),
+        }
     }
 
     /// Whether this host has a seat, and has taken over a signature that its newest certificate lacks.

@@ -31,12 +31,12 @@ impl Member {
     }
 
     /// Whether every list that this member begins from now on will have the signature.
-    pub fn has_durable(&self, signature: Signature) -> bool {
+    pub(crate) fn has_durable(&self, signature: Signature) -> bool {
         self.confirmer.durable().contains(&signature)
     }
 
     /// Every unordered signature that this member may have sealed, as far as its disk shows.
-    pub fn may_have_sealed(&self) -> impl Iterator<Item = Signature> {
+    pub(crate) fn may_have_sealed(&self) -> impl Iterator<Item = Signature> {
         self.confirmer.may_have_sealed()
     }
 

@@ -120,11 +120,7 @@ impl Membership {
 
     /// The signatures that this host may have sealed from its present seat, and that its log lacks.
     pub fn may_have_sealed(&self, cx: Context) -> Vec<Signature> {
-        match &self.member {
-            Some(member) => member.may_have_sealed().collect(),
-            None if cx.chain.committee().has(cx.me) => self.custody.signatures(cx).collect(),
-            None => Vec::new(),
-        }
+        self.custody.may_have_sealed(cx, self.member())
     }
 
     pub fn on_message(

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use cordon_committee::most_at_once;
 use cordon_ledger::{Context, HostId};
 
 use crate::interface::Presence;
@@ -94,12 +95,6 @@ impl Answers {
     pub fn clear(&mut self) {
         self.latest.clear();
     }
-}
-
-/// The largest number of `spans` that have one call in common.
-pub(super) fn most_at_once(spans: &[RangeInclusive<u64>]) -> usize {
-    let up_at = |call| spans.iter().filter(|up| up.contains(call)).count();
-    spans.iter().map(|up| up_at(up.start())).max().unwrap_or(0)
 }
 
 #[cfg(test)]

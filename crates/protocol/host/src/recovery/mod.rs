@@ -32,7 +32,7 @@
 //!    that its disk has. It does not wait for the others, or one lost module would stop the committee
 //!    that must retire it. Only now does a member get its saved votes and candidates back, and vote.
 //!    If its disk has lost a vote on the next block, it waits until the other members have certified it.
-//!    It seals no list until it has the unordered signatures that the others named ([`recall`]).
+//!    It seals no list until it has the unordered signatures that the others named ([`cordon_committee::Recall`]).
 //! 4. **It is ready,** once it has reached what a freshness certificate names. A member asks for one when it
 //!    is sure, because its recovery query may have been answered by a committee that had handed over.
 //!    If its disk is old, other hosts must show the same log too ([`old_disk`]).
@@ -60,7 +60,6 @@ mod freshness;
 mod old_disk;
 mod query;
 mod query_schedule;
-mod recall;
 mod search;
 mod stored_blocks;
 mod unordered;

@@ -14,6 +14,7 @@ mod calls;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cordon_committee::Recall;
 use cordon_ledger::{Anchor, Context, Digest, Height, HostId, Sequence, Signature, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -21,7 +22,6 @@ use rand::rngs::StdRng;
 use super::answers::Answers;
 use super::old_disk::OldDisk;
 use super::query_schedule::QuerySchedule;
-use super::recall::Recall;
 use super::search::LogSearch;
 use crate::interface::freshness::FreshnessCertificate;
 use crate::interface::{Action, Presence, Waiting};

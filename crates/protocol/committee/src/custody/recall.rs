@@ -9,10 +9,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use cordon_committee::Member;
 use cordon_ledger::{Context, Height, HostId, Signature};
 
-use super::answers::most_at_once;
+use crate::Member;
 
 /// What one run of another member has named.
 #[derive(Default)]
@@ -37,8 +36,9 @@ struct Pending {
     signatures: Vec<Signature>,
 }
 
+/// The answers to one recovery query, as far as they name unordered signatures.
 #[derive(Default)]
-pub(crate) struct Recall {
+pub struct Recall {
     by_member: BTreeMap<HostId, Named>,
     pub is_done: bool,
 }
@@ -102,6 +102,12 @@ impl Recall {
     pub fn finish(&mut self) {
         *self = Self { by_member: BTreeMap::new(), is_done: true };
     }
+}
+
+/// The largest number of `spans` that have one call in common.
+pub fn most_at_once(spans: &[RangeInclusive<u64>]) -> usize {
+    let up_at = |call| spans.iter().filter(|up| up.contains(call)).count();
+    spans.iter().map(|up| up_at(up.start())).max().unwrap_or(0)
 }
 
 #[cfg(test)]
