@@ -626,3 +626,30 @@ That refuses members' reports where it accepted any.
 | The expected failure of committee-14 now uses traitors who hide one at a time | Its old attack, seeds and limit are a passing test. The bound of 5.5 s on that attack became 3 s on the new one |
 | The expected failures of network-40, network-41 and network-5's modules became regression tests | The first now allows 2 s and not 5, and the second tries three delays. `ten_thousand_certificates_come_from_afar_in_time` allows 2.5 s and not 3 |
 | The expected failure of committee-8 now fills the pool | Its old backlog of 3,000 is a passing test, with the same limit |
+
+
+## The pulse, vouchers, half-aggregation and the new intake
+
+Someone who wrote none of these read each diff against the test that it replaced.
+
+| Change | Verdict |
+|---|---|
+| `health.rs` and `quiet_liars.rs` answer polls, not probes | As strict: the same times and states, with more lies. The host with a slow certificate runs for 1 s, but is answered only in the first 200 ms |
+| `a_traitors_false_height…` allows 130 polls a minute, where it allowed 92 probes, and to any host | **Looser, and accepted.** No pulse is pushed to that host, so it needs two polls a second |
+| `poll.rs` | As strict for a starting host. `pulses.rs` bounds the polls of one that has caught up |
+| `long_backlog.rs` tries three moments | Stricter about the promise. The old moment and control remain |
+| The liars, `Link.ask`, two renumbered cases, the audit's aggregates and its tap | As strict or stricter. `ask` still needs the wanted answer. The tap's lower threshold follows the smaller certificate |
+| A voucher stands in for a replay and for a candidate | **Looser, by design.** The checker counts each voucher's replays itself. What that gives up was listed as committee-25 and committee-26 |
+| A host is held to a detection from its sync on | Stricter than 388460d0 |
+| Posers send claims. Five expected failures became regression tests. `Claim` for `Offer`, and answers in `handover.rs` and `upgrades.rs` | As strict, with the same limits. Every liar now volunteers for the large input, where 120 posed |
+| `reports_that_trickle_in…` allows 170 `Ask`s | **Looser, and accepted.** Zero contradicts the test of late reports. An `Ask` costs no replay, and replays are now bounded too |
+| `silence_asks_for_no_replay…` | Stricter about replays. It bounds the first claim's time, where it fixed the waves' times |
+| A host submits its own input of 4 MiB, and not a peer's of 4 bytes | **A saving was lost, and that is accepted.** The peer submits the small one itself |
+| Reports that name no input pass the simulator and the audit | **Looser, by design.** Such a report vouches for the bug, not the input. All of a candidate's reports must be of one kind, and members still replay it |
+| `thirty_storms…` had its limit raised | It was new, and had never passed. The limit is now derived from the protocol |
+| The unit test of bans became one of debts | **Looser than it had to be, and mended.** Nothing bounded a host that kept lying, which was trusted again every 4 s. Strikes are back, with the old assertion: 17 times in ten minutes |
+| `formats.rs`: a new format is no step | **Looser, and mended.** A released column could have gained a format with no new version. A new test forbids that |
+| `blocked == 7` became `>= 7` in the servers' test | **Looser than it had to be, and mended.** It asserts exactly 7 again |
+| The three changes under "A second reading of those four" | Stricter. A 202 is kept apart from what `excuse` clears, and evidence is judged by the true outgoing committee |
+
+Unread: network-14's expected failure became a regression test. It calls the new `observe_own`, keeps the old control and times, and adds reboots and 199 more moments.

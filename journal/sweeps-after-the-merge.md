@@ -7,7 +7,7 @@ Reading the new messages also found three costs that one liar could raise at wil
 |---|---|---|
 | 9000002302, 21000000824, 21000001367: confirmed after 1.2 to 2.4 s | One report was missing, so each leave bought two inputs. The nearest liars always volunteered first, and got both | Hosts that have had the input have a share of their own, and a leave buys at least 12. The two were not measured apart. For inputs over 64 KiB this broke the bound on copies (54 at once), so those stay as they were |
 | 9000000608: no handover | A module failed to load once, and was not tried again for 30 s. Four nominees were not ready meanwhile | The pause starts at 1 s, and doubles |
-| 9000002392: a lease was renewed on an old pulse | The host's clock ran at 32% | See [the pulse](pulse.md) |
+| 9000002392: a lease was renewed on an old pulse | The host's clock ran at 32%, so it dropped a pulse as too new, and took a later copy for fresh | A pulse counts from its first arrival. An old pulse that such a host has *not* seen before [still looks newer than it is](pulse.md) |
 
 | One liar sends | It cost | Now |
 |---|---|---|

@@ -204,3 +204,6 @@ pub const ASK_CERTIFICATE_AGAIN: Time = Time::from_millis(100);
 /// This many certificates may wait unchecked while the host reads its socket. If another arrives,
 /// the newest is checked at once.
 pub const WAITING_CERTIFICATES_MAX: usize = 8;
+
+/// A host remembers this many pulses that seemed to come from the future, which is more than one lease has.
+pub(crate) const EARLY_PULSES_MAX: usize = 16;

@@ -57,3 +57,11 @@ fn the_minor_version_rises_with_every_step_of_every_format() {
         assert!(series(new_version) >= [major, minor + steps.max(1)], "{new_version} is too low");
     }
 }
+
+/// A new format at number 1 is no step. It therefore needs a new version only because no released column may gain one.
+#[test]
+fn a_released_version_gains_no_format() {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples");
+    let released = table().into_iter().filter(|(version, _)| samples.join(version).exists());
+    assert_eq!(Vec::from_iter(released.map(|(version, it)| (version, it.len()))), [("0.1.0", 11)]);
+}

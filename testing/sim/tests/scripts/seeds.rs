@@ -100,3 +100,9 @@ fn liars_who_volunteer_again_and_again_do_not_make_an_outbreak_late() {
         RandomRun::new(4, seed).run().unwrap();
     }
 }
+
+/// A host whose clock is slow drops a pulse as too new, is cut off, and later gets the same pulse again.
+#[test]
+fn a_second_copy_of_a_pulse_does_not_renew_a_lease() {
+    RandomRun::new(4, 9_000_002_392).run().unwrap();
+}

@@ -10,6 +10,7 @@
 mod accounts;
 mod job;
 mod lane;
+mod strikes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,7 @@ use rand::rngs::StdRng;
 pub(crate) use accounts::Accounts;
 pub(crate) use job::{Origin, ReplayJob, Task};
 use lane::{Lane, Position, Standing};
+use strikes::Strikes;
 
 use crate::config::{
     ABSTENTION_FACTOR, DOUBTED_FROM, JUNK_REMEMBERED_FOR, LIE_CHARGE, Limits, PAUSE_FACTOR,
@@ -51,8 +53,9 @@ pub(crate) struct Scheduler {
     running: BTreeMap<JobId, (Time, LaneId, ReplayJob)>,
     /// What each peer has cost in all, which decides its price.
     used: Accounts,
-    /// What it has wasted outside the doubted lanes, which decides whether it is kept to those.
+    /// Its replays with no verdict, and its lies, outside the doubted lanes. Either can keep it to those.
     wasted: Accounts,
+    strikes: Strikes,
     /// Until then, this host counts as having junk among its jobs.
     junk_until: Time,
     serial: u64,
@@ -73,6 +76,7 @@ impl Scheduler {
             running: BTreeMap::new(),
             used: Accounts::default(),
             wasted: Accounts::default(),
+            strikes: Strikes::default(),
             junk_until: Time::ZERO,
             serial: 0,
             rng,
@@ -134,7 +138,8 @@ impl Scheduler {
 
     /// Puts each waiting job of `sender` where it now belongs. Each pays for those that came before it.
     fn reprice(&mut self, now: Time, sender: HostId) {
-        let is_doubted = self.wasted.debt(now, sender) > DOUBTED_FROM;
+        let is_doubted =
+            self.wasted.debt(now, sender) > DOUBTED_FROM || self.strikes.is_doubted(now, sender);
         let mut costs = [[Time::ZERO; 2]; 2];
         for serial in Vec::from_iter(self.serials_of(sender)) {
             let Waiting { job, is_vouched, spot } = &self.waiting[&serial];
@@ -312,7 +317,7 @@ impl Scheduler {
     pub fn charge_lie(&mut self, now: Time, liar: HostId, lane: LaneId) {
         self.liars_found += u64::from(self.used.debt(now, liar) < LIE_CHARGE / 4);
         if self.lanes[lane.0].standing != Standing::Doubted {
-            self.wasted.charge(now, liar, LIE_CHARGE / 4);
+            self.strikes.add(now, liar);
         }
         self.charge(now, liar, LIE_CHARGE);
     }

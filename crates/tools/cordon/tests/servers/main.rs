@@ -57,6 +57,7 @@ fn an_attack_on_one_server_is_stopped_in_all_the_others_until_it_is_revoked() {
     // A freed block is kept out of use, so the read may go ahead harmlessly.
     outbreak(&fleet, &mut detector, "stale-watch", 4);
     fleet.wait_until_armed(&others[1], 4);
+    assert_eq!(fleet.faults(4, "blocked"), 7, "each attack counts once, and no other request does");
     others[1].answers(&inputs("attack/stale-watch")[1]);
     eventually(|| fleet.events(4, "block").iter().any(|it| it["fault"] == "heap-use-after-free"));
     others[1].carries_on();
