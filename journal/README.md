@@ -156,7 +156,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
-| operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
@@ -287,6 +286,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-15 | [A stranger replayed a request to join](bug-join-replayed.md) |
 | operator-17 | [An expired token admitted a host](bug-expired-token.md) |
 | operator-18 | [A host that was moved went back to its old address](bug-moved-host-goes-back.md) |
+| operator-19 | [A member that was told to leave still read new exploits](bug-leaving-member-reads-exploits.md) |
 | operator-20 | [`cordon join` believed one lying host that a move had happened](bug-join-believes-liar.md) |
 | operator-21 | [Lying hosts, or a new name, locked an operator out](bug-operator-locked-out.md) |
 | operator-23 | [`cordon join` said that a host had joined a fleet which had never heard of it](bug-join-refounded-fleet.md) |

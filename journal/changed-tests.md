@@ -636,7 +636,7 @@ Someone who wrote none of these read each diff against the test that it replaced
 |---|---|
 | `health.rs` and `quiet_liars.rs` answer polls, not probes | As strict: the same times and states, with more lies. The host with a slow certificate runs for 1 s, but is answered only in the first 200 ms |
 | `a_traitors_false_height…` allows 130 polls a minute, where it allowed 92 probes, and to any host | **Looser, and accepted.** No pulse is pushed to that host, so it needs two polls a second |
-| `poll.rs` | As strict for a starting host. `pulses.rs` bounds the polls of one that has caught up |
+| `poll.rs` | As strict for a starting host. `pulses.rs` bounds the idle traffic of one that has caught up |
 | `long_backlog.rs` tries three moments | Stricter about the promise. The old moment and control remain |
 | The liars, `Link.ask`, two renumbered cases, the audit's aggregates and its tap | As strict or stricter. `ask` still needs the wanted answer. The tap's lower threshold follows the smaller certificate |
 | A voucher stands in for a replay and for a candidate | **Looser, by design.** The checker counts each voucher's replays itself. What that gives up was listed as committee-25 and committee-26 |
@@ -653,3 +653,4 @@ Someone who wrote none of these read each diff against the test that it replaced
 | The three changes under "A second reading of those four" | Stricter. A 202 is kept apart from what `excuse` clears, and evidence is judged by the true outgoing committee |
 
 Unread: network-14's expected failure became a regression test. It calls the new `observe_own`, keeps the old control and times, and adds reboots and 199 more moments.
+

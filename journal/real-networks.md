@@ -23,4 +23,4 @@ A changed port alone draws no challenge, or every host behind NAT would get all 
 
 ## Test
 
-[`networks.md`](../crates/tools/cordon/tests/transcripts/networks.md) runs nine namespaces behind a router. It does not try a clone that runs beside its original, or measure how soon a moved host is ready. The agent looks for its address every 5 s.
+[`networks.md`](../crates/tools/cordon/tests/transcripts/networks.md) runs nine namespaces behind a router. A clone that runs beside its original has only a unit test, and we have not measured how soon a moved host is ready. The agent looks for its address every 5 s.

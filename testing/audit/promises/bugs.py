@@ -34,7 +34,6 @@ ROWS_OF = {
     "network-31": "D28 D31",
     "operator-4": "D37 D60 D61",
     "operator-9": "D49",
-    "operator-19": "D46 D66",
     "operator-20": "D65",
     "operator-21": "D69",
     "operator-24": "D55",

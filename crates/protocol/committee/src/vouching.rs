@@ -16,7 +16,8 @@ use cordon_ledger::{
 };
 
 use crate::config::{
-    Limits, REPLAYED_SEALS_MAX, STAGE_EVERY, STAGED_FOR, STAGED_MAX, list_resend_wait, size_class,
+    LEAVER_NEEDED_AFTER, Limits, REPLAYED_SEALS_MAX, STAGE_EVERY, STAGED_FOR, STAGED_MAX,
+    list_resend_wait, size_class,
 };
 use crate::message::{Message, Proof};
 use crate::output::Output;
@@ -84,6 +85,14 @@ impl Vouching {
     /// Members drop one at different times, and must not fetch it back from each other for ever.
     pub fn has_staged(&self, signature: Signature) -> bool {
         self.staged.contains_key(&signature)
+    }
+
+    /// Whether the signature has been staged for longer than 2f+1 prompt members take to vouch for it.
+    pub fn is_stuck(&self, cx: Context, signature: Signature) -> bool {
+        let wait = cx.chain.fleet().genesis().round_trip + LEAVER_NEEDED_AFTER;
+        self.staged
+            .get(&signature)
+            .is_some_and(|it| it.replayed.is_some() && it.since + wait <= cx.now)
     }
 
     /// How many candidates wait for a voucher.

@@ -88,3 +88,35 @@ fn is_former_address(fleet: &Fleet, host: HostId, address: SocketAddr) -> bool {
     fleet.get(host).is_some_and(|host| host.address() != address)
         && fleet.former(host).any(|former| former.address() == address)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cordon_ledger::{Chain, Ed25519, Roster};
+
+    use super::*;
+
+    #[test]
+    fn a_new_address_is_used_only_once_the_old_is_silent_and_the_new_has_echoed() {
+        let vector = include_str!("../../../../../docs/protocol-vector.txt");
+        let roster = vector.lines().find_map(|line| line.strip_prefix("roster ")).unwrap();
+        let roster = Roster::read(hex::decode(roster).unwrap().into()).unwrap();
+        let chain = Chain::new(Arc::new(roster), Arc::new(Ed25519));
+        let (fleet, host, mut roaming) = (chain.fleet(), HostId(0), Roaming::new());
+        let (home, now) = (fleet.get(host).unwrap().address(), Time::from_secs(60));
+        let [new, victim] = [8, 9].map(|last| SocketAddr::from(([198, 51, 100, last], 7400)));
+
+        assert_eq!(roaming.on_datagram(now, fleet, host, home), None);
+        assert_eq!(roaming.on_datagram(now, fleet, host, new), None, "a clone of a running host");
+        let now = now + ROAMING_AFTER;
+        let cookie = roaming.on_datagram(now, fleet, host, new).unwrap();
+        assert_eq!(roaming.on_datagram(now, fleet, host, victim), None, "one at a time");
+        roaming.on_echo(fleet, host, victim, cookie);
+        assert_eq!(roaming.other_address(host), None);
+        roaming.on_echo(fleet, host, new, cookie);
+        assert_eq!(roaming.other_address(host), Some(new));
+        roaming.on_datagram(now, fleet, host, home);
+        assert_eq!(roaming.other_address(host), None);
+    }
+}

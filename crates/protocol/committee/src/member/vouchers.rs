@@ -96,8 +96,18 @@ impl Member {
         self.pool.ask(cx, out);
     }
 
-    pub(super) fn serve_candidates(&self, to: HostId, wanted: &[Signature], out: &mut Vec<Output>) {
-        for &signature in wanted.iter().take(PROOFS_PER_ASK_MAX) {
+    /// A member that was told to leave may have been broken into. It votes on vouchers, and gets an exploit only
+    /// if the others cannot make one without it.
+    pub(super) fn serve_candidates(
+        &self,
+        cx: Context,
+        to: HostId,
+        wanted: &[Signature],
+        out: &mut Vec<Output>,
+    ) {
+        let may_see =
+            |it: &&Signature| !cx.chain.fleet().is_leaving(to) || self.vouching.is_stuck(cx, **it);
+        for &signature in wanted.iter().take(PROOFS_PER_ASK_MAX).filter(may_see) {
             let staged = || Some(self.vouching.replayed(signature)?.candidate());
             if let Some(candidate) = self.pool.candidate(signature).or_else(staged) {
                 let proof = Proof::Candidate(candidate.clone());

@@ -74,6 +74,7 @@ impl Submission {
             ..Members::default()
         };
         let mut to = Vec::from_iter(cx.chain.committee().hosts());
+        to.retain(|&member| may_see_input(cx, member));
         if is_partial {
             let first = usize::from(self.signature.bug[15]) % to.len();
             to.rotate_left(first);
@@ -116,7 +117,10 @@ impl Submission {
 
     /// A member is answered once for each attempt, so a traitor cannot have the input sent at will.
     pub(super) fn on_member_wants(&mut self, cx: Context, from: HostId, out: &mut Vec<Output>) {
-        if self.members.has_been_asked() && self.members.wanting.insert(from) {
+        if self.members.has_been_asked()
+            && may_see_input(cx, from)
+            && self.members.wanting.insert(from)
+        {
             let (signature, input) = (self.signature, self.input().clone());
             let candidate = self.reports.candidate(cx).map(Message::Candidate);
             out.push(Output::reply(
@@ -169,4 +173,11 @@ impl Submission {
 fn are_enough(cx: Context, hosts: &BTreeSet<HostId>) -> bool {
     let committee = cx.chain.committee();
     hosts.iter().filter(|&&host| committee.has(host)).count() >= committee.weak_quorum()
+}
+
+/// A member that was told to leave may have been broken into. It is left out, unless too few others remain.
+fn may_see_input(cx: Context, member: HostId) -> bool {
+    let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
+    let stays = |host: &HostId| fleet.get(*host).is_some() && !fleet.is_leaving(*host);
+    !fleet.is_leaving(member) || committee.hosts().filter(stays).count() < committee.quorum()
 }

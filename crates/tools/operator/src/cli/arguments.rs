@@ -250,7 +250,7 @@ pub enum Host {
         #[command(flatten)]
         host: WithFleetOptions<HostChanges>,
     },
-    /// Remove hosts for good. A member votes, and sees new exploits, until its seat is filled
+    /// Remove hosts for good. A member votes until its seat is filled
     Leave {
         /// The hosts' names or ids
         #[arg(value_name = "HOST", required = true)]

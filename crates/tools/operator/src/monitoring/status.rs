@@ -318,10 +318,7 @@ impl Status {
                 self.has_recovering_member(),
                 "a member is recovering from a loss of data, so no other member's disk may be emptied",
             ),
-            (
-                !self.leaving.is_empty(),
-                "a member that was told to leave still votes, and sees new exploits",
-            ),
+            (!self.leaving.is_empty(), "a member that was told to leave still votes"),
             (!self.lost_evidence.is_empty(), "the evidence for a signature is lost"),
             (self.rotation_stalled, "the committee is overdue to be replaced"),
             (

@@ -29,13 +29,12 @@ fn gets_exploit(command: fn(HostId) -> Command) -> Result<bool, Broken> {
 }
 
 #[test]
-#[should_panic(expected = "operator-19: it is sent the exploit")]
 fn a_member_that_was_told_to_leave_gets_no_new_candidate() {
     assert!(!gets_exploit(Command::Expel).unwrap(), "the control, with `--now`");
     assert!(!gets_exploit(Command::Leave).unwrap(), "operator-19: it is sent the exploit");
 }
 
-/// This is why the bug above cannot be fixed.
+/// This is why it does get an exploit that the others cannot confirm.
 #[test]
 fn with_f_other_members_down_nothing_is_confirmed_without_the_one_that_is_leaving() {
     let is_confirmed = |command: fn(HostId) -> Command| -> Result<bool, Broken> {
