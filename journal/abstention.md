@@ -52,6 +52,15 @@ The simulator found three mistakes in it. Staged candidates expired during a lon
 
 A member writes each candidate once more, and sends one more message to each other member for a lone bug. A burst shares those messages.
 
+The extra trip shows in a lone outbreak. Among 2,000 hosts on 32 idle cores, the median confirmation took 82 ms, against 50 ms in version 0.1.0. In a stream the gap between certificates counts for more:
+in the simulator, 27 bugs that came 55 ms apart took 51 to 339 ms. We looked for a way back to one trip, and built none of these.
+
+| Option | Why not |
+|---|---|
+| Send the seal on a list together with the voucher's part | f+1 correct seals and f secret ones are then a certificate, and those signers cannot tell whether it exists. If the others cannot reproduce the bug, they must either stall or drop a signature that a host may enforce |
+| The same, but with all 3f+1 seals | It waits for the farthest member, up to 80 ms, where two trips among the nearest 2f+1 take about 57 |
+| Skip the voucher for a small input on a sandboxed build | Every correct member can replay that, so it is safe. But it needs the deleted rules for stale reports again, and does nothing for real servers |
+
 Members that cannot reproduce an ordered signature still never finish copying its evidence. They show as `copying`, and if more than f do, no block gets a cumulative certificate and a removal needs `--force`.
 
 ## Tests that the first version changed
