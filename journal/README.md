@@ -71,6 +71,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The signature trials, run by run](signature-trials.md): each trial on real parsers found a miss when it was first run.
 - [Runaway recursion](recursion.md): a recursion earns more steps as it goes deeper, so that a stack overflow is found.
 - [Upgrades](upgrades.md): each known bug is proved again on a new build before that build is active.
+- [Several builds at once](several-builds.md): a native service's builds share their signatures, so a rollout needs no activation.
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
 - [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
@@ -177,7 +178,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
-| upgrade-1 | [An upgrade does not fully serve the servers that still run the old build](bug-old-servers-after-upgrade.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 
 ### Fixed
@@ -408,6 +408,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | storage-25 | [Purging the package left exploits beside the keys](bug-purge-leaves-exploits.md) |
 | storage-26 | [A full disk under `keys` flooded the agent's log](bug-full-keys-flood-log.md) |
 | storage-31 | [Lost evidence was never restored, and the fleet was called healthy](bug-lost-evidence.md) |
+| upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](bug-old-servers-after-upgrade.md) |
 | none | [A damaged block cost a later detection](bug-detection-behind-a-hole.md) |
 | none | [A retired committee could make a wiped host ready on a stale log](bug-retired-committee-makes-ready.md) |
 | none | [A symbolic link in `data` let the agent overwrite its own key](bug-link-in-data.md) |

@@ -1,6 +1,6 @@
-# An upgrade does not fully serve the servers that still run the old build
+# An upgrade did not fully serve the servers that still run the old build
 
-Ids: upgrade-1. Open. Ids: upgrade-2, upgrade-3. Fixed.
+Ids: upgrade-1, upgrade-2, upgrade-3. Fixed.
 
 We ran `cordon upgrade` on `depot` under attack, with one bug fixed, one unchanged and one renamed. Signatures and revocations were right from the start. Tolerated faults were not.
 
@@ -10,10 +10,9 @@ such build listed, so a detector would stop it if it was a write, and any server
 **upgrade-3: an exploit among the new `benign/` lifted its signature everywhere.** The upgrade called the bug fixed, because a native replay does not list tolerated faults. Once it refused, the build
 that it left staged still lifted the signature in every running server.
 
-**Fix.** The newest build that has a site decides what is tolerated there, and a staged build comes last. A starting agent reads the earlier builds from its disk. The upgrade stops if the new build tolerates
-a fault like a signature's. Choosing the list by the hash of each server's program would fail for a server that executes its next version, and for a rebuild of the same source.
+**upgrade-1: a bug that was first found after the upgrade got no signature for the old build.** The log took signatures only for the active and the staged build. A host also fetched only those two,
+so one that had lost its disk did not know what the earlier ones tolerate.
 
-**Still open (upgrade-1).** The log takes signatures only for the active and the staged build. So a bug that is first found after an upgrade protects old servers only if the new build has it too, with the same
-site or object. A host also fetches only those two builds, so one that has lost its disk does not know what the earlier ones tolerate. Both need several builds to be enrolled at once.
+**Fix.** [Several builds are enrolled at once](several-builds.md), and a server's own build decides what it tolerates. The upgrade stops if the new build tolerates a fault like a signature's.
 
 The tests are in `crates/tools/cordon/tests/servers/upgrades.rs`.

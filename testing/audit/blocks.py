@@ -51,8 +51,8 @@ def read_operator(r):
 
 
 def read_module(r):
-    """The name of its service."""
-    return (r.text(), r.take(32), r.number())[0]
+    """The name of its service, and its digest."""
+    return (r.text(), r.take(32), r.number())[:2]
 
 
 def read_record(r):
@@ -70,6 +70,11 @@ def read_applicant(r):
 def read_successors(r):
     """A build, `carried_through` or `kept`, and the successors."""
     return r.number(), r.number(), tuple(r.listed(lambda: (r.number(), r.number())))
+
+
+def read_addition(r):
+    """The module's service and digest, each old and new name, and whether the build becomes the newest."""
+    return *read_module(r), tuple(r.listed(lambda: (r.take(16), r.take(16)))), r.byte()
 
 
 def udp_address(address):
@@ -94,6 +99,9 @@ COMMANDS = [
     ("threshold", Reader.byte),
     ("expel", Reader.number),
     ("successors", read_successors),
+    ("add_build", read_addition),
+    ("retire_builds", lambda r: tuple(r.listed(r.number))),
+    ("bar", lambda r: r.spanned(lambda: (r.number(), r.take(16)))[1]),
 ]
 
 

@@ -7,13 +7,12 @@ import vrf
 import quorums
 from blocks import COMMAND, COMMANDS, COVERED, CUMULATIVE, KINDS, ORDINARY, SIGNATURE, Block
 from codec import H, Invalid, cumulative_precommit, listed, number, sealed_by, vote
+from families import Families
 from registry import Registry
 from seats import Seats
 
-from services import Services
-
 RUN_BYTES = 64_000
-SERVICE_COMMANDS = "enrol", "activate", "successors", "retire", "revoke", "allow"
+SERVICE_COMMANDS = "enrol", "activate", "successors", "retire", "revoke", "allow", "add_build", "retire_builds", "bar"
 Entry = namedtuple("Entry", "kind fields raw hash epoch height effective")
 
 
@@ -21,7 +20,7 @@ class Chain:
     """A verified log. `entries[0]` has index 1, and `committees[e]` sat in epoch e."""
 
     def __init__(self, roster):
-        self.roster, self.services, self.registry = roster, Services(roster.services), Registry(roster)
+        self.roster, self.services, self.registry = roster, Families(roster.services), Registry(roster)
         self.entries, self.height, self.serial, self.seats = [], 0, 0, Seats(roster, self.registry)
         self.commanded = roster.fleet
         # For each draw: the index and kind of the entry that made it, and the hosts that it named.
@@ -102,6 +101,9 @@ class Chain:
             if self.seats.draws > draws:
                 self.drawn.append((index, kind, self.seats.last_drawn))
             self.entries.append(Entry(kind, fields[1:], raw, head, self.epoch, self.height + 1, bool(effective)))
+        if self.entries[-1].kind == "allow":
+            for index in self.services.signatures.keys() & range(len(self.entries) - len(block.batch) + 1, len(self.entries)):
+                self.services.apply(index, "signature", self.services.signatures[index])
         self.height += 1
         self.seats.hand_over()
 
@@ -134,7 +136,7 @@ class Chain:
         """The hash of the state for which a command must have been made."""
         hosts, subject = self.registry.hosts, b"\0"
         if kind in ("revoke", "allow") and 0 < argument <= len(self.entries):
-            subject = b"\1" + self.entries[argument - 1].raw[1:]
+            subject = b"\1" + self.services.signatures.get(argument, self.entries[argument - 1].raw[1:])
         elif kind == "update" and (host := hosts.get(argument[0])):
             address = bytes(10) + b"\xff\xff" + host.address[0] + host.address[1].to_bytes(2, "big")
             subject = b"\2" + b"".join(host[:3]) + address + bytes(host[4:])

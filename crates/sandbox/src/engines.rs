@@ -62,7 +62,7 @@ impl Program {
         File::open(module)
             .and_then(|file| file.take(BUNDLE_FORMAT.len() as u64).read_to_end(&mut format))
             .map_err(Error::file(module))?;
-        if format != BUNDLE_FORMAT {
+        if !Self::is_native(&format) {
             return Ok(Program(Engine::Twin(Twin::load(module, code_cache)?.into())));
         }
         let server = Server::load(module, code_cache)?;
@@ -70,6 +70,11 @@ impl Program {
             Some(settings) => Engine::Harness(Harness { server, settings }.into()),
             None => Engine::Server(server.into()),
         }))
+    }
+
+    /// Whether these are the bytes of a native build.
+    pub fn is_native(module: &[u8]) -> bool {
+        module.starts_with(BUNDLE_FORMAT)
     }
 
     /// Names a running server's fault by this build's table of sites. Only a real server has one.
@@ -82,10 +87,14 @@ impl Program {
 
     /// The sandbox of a native build, whose bugs are `BugName`s.
     pub fn native(&self) -> Option<&Sandbox> {
+        self.server().map(Server::sandbox)
+    }
+
+    pub(crate) fn server(&self) -> Option<&Server> {
         match &self.0 {
             Engine::Twin(_) => None,
-            Engine::Server(server) => Some(server.sandbox()),
-            Engine::Harness(harness) => Some(harness.sandbox()),
+            Engine::Server(server) => Some(server),
+            Engine::Harness(harness) => Some(&harness.server),
         }
     }
 

@@ -84,6 +84,13 @@ fn entries() -> Vec<Entry> {
         Command::Threshold(1),
         Command::Withdraw(PublicKey([3; 32])),
         Command::Rotate { entropy: Digest::default() },
+        Command::AddBuild {
+            module: Module { name: "toy".into(), digest: Digest([3; 32]), bytes: 4 },
+            moved: vec![cordon_ledger::Moved { from: [1; 16], to: [2; 16] }],
+            is_newest: true,
+        },
+        Command::Bar(Signature { build: BuildId(2), bug: [3; 16] }),
+        Command::RetireBuilds([BuildId(1)].into()),
         Command::Retire { service: "toy".into() },
     ];
     let mut state = chain();

@@ -25,6 +25,7 @@ enum CliCommand {
     /// Seeds from 1000000000 on have limits so small that every queue fills. Those from 2000000000
     /// on take a checkpoint every few blocks. Those from 3000000000 on repeat all these with upgrades.
     /// Those from 6000000000 on repeat them again, with revocations, more liars and other hardships.
+    /// From 12000000000 on replays can differ, and from 24000000000 on several builds are enrolled at once.
     Sweep {
         #[command(flatten)]
         committee: Committee,

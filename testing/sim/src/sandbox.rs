@@ -43,6 +43,12 @@ pub fn active_signature(chain: &Chain, bug: u32) -> Signature {
     Signature { build, ..signature(bug) }
 }
 
+/// The bug's signature on each build whose signatures guards enforce at the end of `chain`.
+pub fn shared_signatures(chain: &Chain, bug: u32) -> impl Iterator<Item = Signature> {
+    let active = active_signature(chain, bug);
+    chain.services().sharing(active.build).map(move |(build, _)| Signature { build, ..active })
+}
+
 pub fn number(signature: Signature) -> u32 {
     u32::try_from(u128::from_be_bytes(signature.bug)).unwrap_or(u32::MAX)
 }

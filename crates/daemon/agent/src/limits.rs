@@ -388,6 +388,3 @@ pub const OWN_STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long it waits for each answer. An agent that is starting answers once it has read its store.
 pub const OWN_STATUS_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A starting agent reads the tolerated faults of this many of each service's earlier builds.
-pub const REPLACED_BUILDS_READ_MAX: usize = 8;

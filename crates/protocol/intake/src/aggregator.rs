@@ -67,7 +67,7 @@ impl Intake {
         // An operator does not submit what it hands off, so this host does.
         if from.as_operator().is_none() {
             self.proven.add(cx.now, signature);
-        } else if cx.chain.is_open(signature) && self.has_room(1, input.len(), &[]) {
+        } else if cx.chain.takes_reports(signature) && self.has_room(1, input.len(), &[]) {
             self.on_detected(cx, signature, input, took, out);
         }
     }

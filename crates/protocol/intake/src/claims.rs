@@ -244,7 +244,7 @@ impl Intake {
         {
             self.claims.rounds.pop_first();
             self.claims.due.remove(&signature);
-            if cx.chain.is_open(signature)
+            if cx.chain.takes_reports(signature)
                 && !seated.has_pooled(signature)
                 && seated.takes_candidate(None, signature, 0)
             {

@@ -27,7 +27,7 @@ impl Intake {
         let is_request =
             matches!(message, Offer(_) | Handoff { .. } | Check { .. } | Candidate(_) | Claim(_));
         match cx.chain.signature_state(signature) {
-            SignatureState::Open => {}
+            SignatureState::Open if cx.chain.takes_reports(signature) => {}
             SignatureState::Ordered(_) | SignatureState::Revoked if is_request => {
                 return out.push(Output::PeerIsBehind(from));
             }
@@ -77,7 +77,7 @@ impl Intake {
         while let Some((job, lane)) = self.scheduler.pop(cx.now) {
             let signature = job.task.signature();
             let is_restoration = matches!(job.task, Task::Restoration { .. });
-            if !(cx.chain.is_open(signature) || is_restoration)
+            if !(cx.chain.takes_reports(signature) || is_restoration)
                 || cx.chain.services().build(signature.build).is_none()
             {
                 continue;

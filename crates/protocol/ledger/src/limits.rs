@@ -59,6 +59,12 @@ pub const COMMAND_JOINS_MAX: usize = 256;
 /// 2^28 entries, so the command is no larger than a page.
 pub const SUCCESSORS_MAX: usize = 7900;
 
+/// The most builds of one service that can be enrolled at once. Every host keeps each of them.
+pub(crate) const ENROLLED_BUILDS_MAX: usize = 32;
+
+/// The most bugs that one command can move. Each takes 32 bytes, so the command is no larger than a page.
+pub const MOVED_BUGS_MAX: usize = 1900;
+
 /// The most join tokens that can be live at once, since every host holds them all. At the limit, no
 /// token can be issued until another has ended.
 pub(crate) const LIVE_TOKENS_MAX: usize = 1024;

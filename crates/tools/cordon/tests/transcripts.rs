@@ -91,6 +91,11 @@ fn the_samples_of_every_released_version_open_whole() {
 }
 
 #[test]
+fn a_released_fleet_moves_a_service_to_the_native_engine() {
+    run_isolated("crates/tools/cordon/tests/transcripts/to_native.md");
+}
+
+#[test]
 fn samples_of_unknown_formats_are_refused_by_name_and_left_alone() {
     run_isolated("crates/tools/cordon/tests/transcripts/unknown_formats.md");
 }

@@ -45,7 +45,8 @@ impl Checker {
         self.transfers += u32::from(!self.lies(host));
         let host_state = self.host_state(host);
         host_state.height = height;
-        let mut enforced = state.services().live().flat_map(|(_, build)| build.ordered.values());
+        let mut enforced =
+            state.services().enforced().flat_map(|(_, build)| build.ordered.values());
         let checked = &self.hosts[host.0 as usize].checked;
         let unchecked = enforced.find(|&&index| {
             let blocks = self.log.partition_point(|logged| logged.installed.previous.0 < index);

@@ -70,7 +70,9 @@ fn follow(
     if sandbox::number(signature) >= sandbox::FIRST_RENAMED && active.build > signature.build {
         return Ok(None);
     }
-    let builds = signature.build.0..=active.build.0.max(signature.build.0);
+    let is_shared = cx.chain.services().is_shared(signature.build);
+    let last = if is_shared { signature.build } else { active.build.max(signature.build) };
+    let builds = signature.build.0..=last.0;
     let mut same =
         builds.map(|build| Signature { build: cordon_ledger::BuildId(build), ..signature });
     let since = |it| if it == signature { since } else { Height(0) };

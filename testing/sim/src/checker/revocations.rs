@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_host::{Detection, Reply, RequestId};
 use cordon_ledger::{
-    BuildId, Chain, Command, Context, Height, HostId, Installed, LogIndex, Signature,
+    BugId, BuildId, Chain, Command, Context, Height, HostId, Installed, LogIndex, Signature,
     SignatureState,
 };
 
@@ -20,6 +20,11 @@ pub(crate) struct Decisions {
     changes: BTreeMap<Signature, Vec<(Height, SignatureState)>>,
     entries: BTreeMap<LogIndex, Signature>,
     pub ever_revoked: BTreeSet<Signature>,
+    /// Whether the builds share their revocations.
+    is_shared: bool,
+    first_names: BTreeMap<BugId, BugId>,
+    /// By their first names.
+    revoked_bugs: BTreeSet<BugId>,
     /// The detections that await an answer, each with the height of its host's log when it came.
     asked: BTreeMap<RequestId, (Height, Vec<Signature>)>,
     /// The detections that each host has written since its last sync.
@@ -34,20 +39,74 @@ impl Decisions {
     pub(super) fn on_block(&mut self, new: &Installed) {
         for (index, _, entry) in new.block.batch.hashed(new.previous) {
             let state = |signature| self.state_at(signature, new.height);
-            let change = match (entry.signature(), entry.command().map(|it| &it.command)) {
+            match (entry.signature(), entry.command().map(|it| &it.command)) {
                 (Some(signature), _) if state(signature) == SignatureState::Open => {
+                    let is_revoked = self.is_shared
+                        && self.revoked_bugs.contains(&self.first_name(signature.bug));
                     self.entries.insert(index, signature);
-                    (signature, SignatureState::Ordered(index))
+                    let changes = self.changes.entry(signature).or_default();
+                    changes.push((new.height, SignatureState::Ordered(index)));
+                    changes.extend(is_revoked.then_some((new.height, SignatureState::Revoked)));
                 }
                 (_, Some(Command::Revoke(index))) => {
-                    self.ever_revoked.insert(self.entries[index]);
-                    (self.entries[index], SignatureState::Revoked)
+                    self.revoked_bugs.insert(self.first_name(self.entries[index].bug));
+                    let revoked = self.change_kin(*index, new.height, SignatureState::Revoked);
+                    self.ever_revoked.extend(revoked);
                 }
-                (_, Some(Command::Allow(index))) => (self.entries[index], SignatureState::Open),
-                _ => continue,
-            };
-            self.changes.entry(change.0).or_default().push((new.height, change.1));
+                (_, Some(Command::Allow(index))) => {
+                    self.revoked_bugs.remove(&self.first_name(self.entries[index].bug));
+                    self.change_kin(*index, new.height, SignatureState::Open);
+                    for (&index, &signature) in self.entries.range(new.previous.0.next()..) {
+                        if self.state_at(signature, new.height) == SignatureState::Open {
+                            self.changes
+                                .entry(signature)
+                                .or_default()
+                                .push((new.height, SignatureState::Ordered(index)));
+                        }
+                    }
+                }
+                (_, Some(Command::AddBuild { moved, .. })) => {
+                    self.is_shared = true;
+                    for it in moved {
+                        let knows = |bug| {
+                            self.first_names.contains_key(&bug)
+                                || self.changes.keys().any(|it| it.bug == bug)
+                        };
+                        if knows(it.from) && !knows(it.to) {
+                            self.first_names.insert(it.to, self.first_name(it.from));
+                        }
+                    }
+                }
+                (_, Some(Command::Bar(signature))) => {
+                    self.is_shared = true;
+                    self.revoked_bugs.insert(signature.bug);
+                    self.first_names.insert(signature.bug, signature.bug);
+                }
+                _ => {}
+            }
         }
+    }
+
+    fn first_name(&self, bug: BugId) -> BugId {
+        self.first_names.get(&bug).copied().unwrap_or(bug)
+    }
+
+    /// Gives `state` to the entry's signature and to the others of its bug that are not open, and returns them.
+    fn change_kin(
+        &mut self,
+        entry: LogIndex,
+        height: Height,
+        state: SignatureState,
+    ) -> Vec<Signature> {
+        let named = self.entries[&entry];
+        let is_kin = |it: Signature| {
+            it == named || (self.is_shared && self.first_name(it.bug) == self.first_name(named.bug))
+        };
+        let changes =
+            |&it: &Signature| is_kin(it) && self.state_at(it, height) != SignatureState::Open;
+        let kin = Vec::from_iter(self.changes.keys().copied().filter(changes));
+        kin.iter().for_each(|&it| self.changes.entry(it).or_default().push((height, state)));
+        kin
     }
 
     /// The state on a build that is live at that height.
@@ -68,12 +127,15 @@ impl Decisions {
         changes.filter(|it| matches!(it.1, SignatureState::Ordered(_))).map(|it| it.0)
     }
 
-    /// Whether a block above `height` has the signature, or the log has its bug on a later build.
+    /// Whether a block above `height` has the signature, or the log has its bug on a build that replaced its own.
     fn is_kept(&self, chain: &Chain, signature: Signature, height: Height) -> bool {
         let active = sandbox::active_signature(chain, 0).build;
-        let mut later = (signature.build.0..active.0).map(|build| BuildId(build + 1));
+        let later = (signature.build.0..active.0).map(|build| BuildId(build + 1));
+        let shared = chain.services().sharing(signature.build).map(|it| it.0);
+        let mut others = later.chain(shared).filter(|&build| build != signature.build);
         self.orderings(signature).any(|at| at > height)
-            || later.any(|build| self.changes.contains_key(&Signature { build, ..signature }))
+            || (chain.services().live_build(signature.build).is_none()
+                && others.any(|build| self.changes.contains_key(&Signature { build, ..signature })))
     }
 }
 

@@ -7,6 +7,7 @@
 mod ending;
 mod faults;
 mod hardships;
+mod rollouts;
 
 use cordon_host::{committee, intake};
 use cordon_ledger::{BuildId, Command, Height, HostId, Time};
@@ -33,6 +34,8 @@ pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 pub const FIRST_HARSH_SEED: u64 = 6_000_000_000;
 /// Seeds from here on repeat all those below, with replays that can differ.
 pub const FIRST_NATIVE_SEED: u64 = 12_000_000_000;
+/// Seeds from here on repeat all those below, with builds that are added and retired in place of any upgrades.
+pub const FIRST_ROLLOUT_SEED: u64 = 24_000_000_000;
 /// How long the fleet may take to recover. Rounds that have failed for a long time have long timeouts.
 const RECOVERY: Time = Time::from_secs(60);
 
@@ -88,6 +91,8 @@ pub struct RandomRun {
     changes: Option<SimRng>,
     /// Decides the upgrades and the large inputs, in a run that has them.
     upgrades: Option<SimRng>,
+    /// Decides which builds are added and retired, in a run that has several at once.
+    rollouts: Option<SimRng>,
     hardships: Option<Hardships>,
     kinds: Vec<Fault>,
     is_crowded: bool,
@@ -98,6 +103,8 @@ pub struct RandomRun {
 
 impl RandomRun {
     pub fn new(seats: u8, seed: u64) -> Self {
+        let rollouts = (seed >= FIRST_ROLLOUT_SEED).then(|| SimRng::seed_from_u64(seed));
+        let seed = seed % FIRST_ROLLOUT_SEED;
         let (is_native, seed) = (seed >= FIRST_NATIVE_SEED, seed % FIRST_NATIVE_SEED);
         let mut hardships = (seed >= FIRST_HARSH_SEED).then(|| Hardships::new(seed));
         let seed = seed % FIRST_HARSH_SEED;
@@ -139,6 +146,7 @@ impl RandomRun {
             rng,
             changes: (seed % 3 == 1).then(|| SimRng::seed_from_u64(seed)),
             upgrades,
+            rollouts,
             hardships,
             kinds,
             is_crowded,
@@ -168,7 +176,10 @@ impl RandomRun {
                 self.world.command_rotation();
             }
             self.change_membership()?;
-            self.upgrade()?;
+            match &mut self.rollouts {
+                Some(rng) => rollouts::roll(&mut self.world, self.bugs, rng)?,
+                None => self.upgrade()?,
+            }
             self.outbreaks_with_faults()?;
         }
         self.stranded.clear();

@@ -60,8 +60,8 @@ impl World {
     /// Whether the log has the bug, on any build.
     pub fn is_certified(&self, bug: u32) -> bool {
         let on = |build| Signature { build: BuildId(build), ..sandbox::signature(bug) };
-        let active = sandbox::active_signature(self.chain(), bug).build;
-        (0..=active.0).any(|build| self.checker.certified.contains_key(&on(build)))
+        let last = sandbox::shared_signatures(self.chain(), bug).last().map_or(0, |it| it.build.0);
+        (0..=last).any(|build| self.checker.certified.contains_key(&on(build)))
     }
 
     /// When the first honest host installed the bug's signature.
@@ -87,9 +87,10 @@ impl World {
     /// Whether the host is running, and blocks the bug on the build that it guards with.
     pub fn enforces(&self, host: HostId, bug: u32) -> bool {
         self.host(host).map(Host::context).is_some_and(|cx| {
-            let signature = sandbox::active_signature(cx.chain, bug);
-            cx.is_confirmed(signature)
-                || matches!(cx.chain.signature_state(signature), SignatureState::Ordered(_))
+            sandbox::shared_signatures(cx.chain, bug).any(|signature| {
+                cx.is_confirmed(signature)
+                    || matches!(cx.chain.signature_state(signature), SignatureState::Ordered(_))
+            })
         })
     }
 

@@ -8,12 +8,16 @@ use rand::seq::IteratorRandom;
 use crate::clock::wall_clock;
 use crate::engine::Engine;
 use crate::locks::lock_mutex;
-use crate::servers::election::RECEIVERS;
+use crate::servers::election::{RECEIVERS, post};
 
 impl Engine {
     pub(super) fn on_beacons(&mut self, host: &Host, from: HostId, beacons: Vec<Beacon>) {
         let (now, chain) = (self.now(), host.chain());
-        let enrolled = beacons.into_iter().filter(|it| chain.services().get(&it.service).is_some());
+        let enrolled = beacons.into_iter().filter(|beacon| {
+            let name = beacon.service.split_once('/').map_or(&*beacon.service, |it| it.0);
+            let mut builds = chain.services().enrolled(name);
+            builds.any(|(id, _)| beacon.service == name || beacon.service == post(name, Some(id)))
+        });
         let better = lock_mutex(&self.agent.servers.election).on_beacons(now, enrolled);
         if !better.is_empty() {
             self.net.send(now, chain.fleet(), &[from], &Message::Beacons(better));

@@ -14,15 +14,12 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, chunk_hashes};
-use cordon_replay::Bundle;
 use cordon_sandbox::Program;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::files::config::Config;
 use crate::files::replace::create;
 use crate::files::setup::module_path;
-use crate::guard::tolerance::Tolerance;
-use crate::limits::REPLACED_BUILDS_READ_MAX;
 use crate::locks::{lock_mutex, read_lock, write_lock};
 
 pub(crate) struct Programs {
@@ -37,8 +34,6 @@ pub(crate) struct Programs {
     hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
     /// Whether the sandboxes of real servers keep running between replays.
     is_warm: AtomicBool,
-    /// This outlasts a program, since servers may still run it.
-    pub tolerance: RwLock<Tolerance>,
 }
 
 impl Programs {
@@ -54,28 +49,14 @@ impl Programs {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
-            tolerance: RwLock::default(),
         };
-        for (name, service) in chain.services().iter() {
-            let replaced = chain.services().history(name).filter(|(id, _)| *id != service.active);
-            let replaced = Vec::from_iter(replaced.map(|(_, build)| build.module.digest));
-            let skipped = replaced.len().saturating_sub(REPLACED_BUILDS_READ_MAX);
-            replaced[skipped..].iter().for_each(|&digest| programs.recall_tolerance(digest));
-        }
-        for (_, build) in chain.services().live().filter(|(_, build)| !build.ordered.is_empty()) {
+        let has_signatures = |id| chain.services().sharing(id).any(|it| !it.1.ordered.is_empty());
+        for (_, build) in chain.services().live().filter(|it| has_signatures(it.0)) {
             // An error can be ignored: the protocol later asks to load every module, and fetches
             // those that fail.
             programs.load(&build.module, None, false).ok();
         }
         programs
-    }
-
-    fn recall_tolerance(&self, digest: Digest) {
-        let mut copies = self.paths(digest).filter_map(|path| fs::read(path).ok());
-        let whole = copies.find(|bytes| Digest::of_bytes(bytes) == digest);
-        if let Some(Ok(bundle)) = whole.map(|bytes| Bundle::open(bytes.into())) {
-            write_lock(&self.tolerance).add(digest, &bundle);
-        }
     }
 
     pub fn get(&self, digest: Digest) -> Option<Arc<Program>> {
@@ -199,12 +180,6 @@ impl Programs {
         // A program that is loaded again stays as it is, since the code cache's notes offer its copies.
         let mut loaded = write_lock(&self.loaded);
         let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
-        let mut tolerance = write_lock(&self.tolerance);
-        let others = loaded.iter().map(|(&digest, (program, _))| (digest, program));
-        for (digest, program) in [(module.digest, &program)].into_iter().chain(others) {
-            program.native().inspect(|sandbox| tolerance.add(digest, sandbox.bundle()));
-        }
-        drop(tolerance);
         loaded.insert(module.digest, (kept, file));
         drop(loaded);
         self.apply_warmth();
@@ -285,7 +260,6 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
-            tolerance: RwLock::default(),
         }
     }
 
@@ -340,7 +314,6 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
-            tolerance: RwLock::default(),
         };
         fs::write(&folder, "a file is in the folder's place").unwrap();
         assert!(programs.load(&module, Some(bytes.clone()), false).unwrap());
@@ -376,7 +349,6 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
-            tolerance: RwLock::default(),
         };
         let [retired, live] = names.map(|name| {
             let built = cordon_sandbox::build(&services.join(name)).unwrap();

@@ -1,10 +1,12 @@
 //! Shows the operator what the servers have stopped or let through, in metrics, log lines and events.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cordon_ledger::{RateLimiter, Signature};
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{BugName, Fault, SiteKey};
+use cordon_sandbox::Program;
 
 use crate::clock::{wall_clock, wall_clock_us};
 use crate::locks::lock_mutex;
@@ -38,7 +40,8 @@ impl CountLog {
             );
             let mut signature = None;
             if matches!(outcome, Outcome::Blocked | Outcome::Observed) {
-                let table = table.get_or_insert_with(|| tables::current(agent, &group.service));
+                let table =
+                    table.get_or_insert_with(|| tables::current(agent, &group.service, None));
                 let covering = table.enforced().filter(|name| name.covers(fault.name));
                 signature = covering.min_by_key(|&name| name != fault.name);
             }
@@ -72,11 +75,9 @@ pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why:
     if !group.may_log(agent) {
         return;
     }
-    // The tallies are kept by site, and only for the build's own, so that a server cannot invent any number.
-    let (name, program) =
-        (BugName { object: SiteKey::NONE, ..fault.name }, agent.program(&group.service));
-    let sandbox = program.as_ref().and_then(|program| program.native());
-    if sandbox.is_some_and(|sandbox| sandbox.bundle().sites().get(name.site).is_some())
+    // The tallies are kept by site, and only for the builds' own, so that a server cannot invent any number.
+    let name = BugName { object: SiteKey::NONE, ..fault.name };
+    if build_with(agent, group, name).is_some()
         && let Some(signature) = signature_of(agent, group, name)
     {
         agent.event_log.tally(signature, |tally| tally.unreproduced += 1);
@@ -86,12 +87,14 @@ pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why:
     write_line(agent, group, ("unreproduced", &message), name, &count);
 }
 
-/// The signature with this name on the newest build that has it, or else on the active build.
 fn signature_of(agent: &Agent, group: &Group, name: BugName) -> Option<Signature> {
-    let (services, bug) = (agent.guard.services(), name.id());
-    let ordered = services.history(&group.service).filter(|(_, it)| it.ordered.contains_key(&bug));
-    let build = ordered.last().map_or(services.get(&group.service)?.active, |(build, _)| build);
-    Some(Signature { build, bug })
+    Some(agent.guard.signature_for(agent.guard.active_build(&group.service)?.build, name.id()))
+}
+
+/// The newest of the service's builds that has the site of `name`.
+fn build_with(agent: &Agent, group: &Group, name: BugName) -> Option<Arc<Program>> {
+    let mut programs = agent.builds(&group.service, None).loaded.into_iter().map(|it| it.1);
+    programs.find(|it| it.has_site_of(name.id()))
 }
 
 fn write_line(
@@ -101,8 +104,10 @@ fn write_line(
     bug: BugName,
     count: &Count,
 ) {
-    let fault = agent.program(&group.service).and_then(|it| it.describe(&count.fault));
-    // The server may run another build, which has sites that this one lacks.
+    let program = build_with(agent, group, count.fault.name);
+    let fault =
+        program.or_else(|| agent.program(&group.service)).and_then(|it| it.describe(&count.fault));
+    // The server may run a program that is not enrolled, and has other sites.
     let place = fault.as_ref().filter(|fault| !fault.function.is_empty());
     tracing::info!(
         event,

@@ -5,6 +5,8 @@
 //! ticket keeps the rest from doing that, with a beacon that names no host, and that each host passes to
 //! a few others. A host therefore sends and receives as much in a fleet of any size.
 //!
+//! Each enrolled build counts as a service of its own here, since it may have bugs of its own: see [`post`].
+//!
 //! A liar's beacon can silence the volunteers, but not the one in 32. `journal/choosing-detectors.md` has
 //! the other options. This file does no I/O and has no clock.
 
@@ -12,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cordon_host::Beacon;
-use cordon_ledger::{RateLimiter, Time};
+use cordon_ledger::{BuildId, RateLimiter, Time};
 
 /// One host in this many detects, whatever it hears.
 const SHARE: u64 = 32;
@@ -30,6 +32,11 @@ const MESSAGE_BURST: Duration = Duration::from_secs(10);
 /// This many beacons fit one datagram.
 const BEACONS_PER_MESSAGE: usize = 10;
 const WITHDRAWALS_KEPT: usize = 64;
+
+/// The name under which a server stands. The servers of a service that run no enrolled build stand together.
+pub(crate) fn post(service: &str, build: Option<BuildId>) -> String {
+    build.map_or_else(|| service.to_owned(), |build| format!("{service}/{}", build.0))
+}
 
 /// The lowest ticket that has been heard for a service.
 #[derive(Clone, Copy)]

@@ -23,6 +23,7 @@ use crate::servers::limits::{
 };
 use crate::servers::{Group, Server, reports};
 use crate::shared::Agent;
+use crate::shared::builds::ProgramHash;
 
 struct User {
     uid: u32,
@@ -100,7 +101,7 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: Uni
         std::future::pending().await
     };
     let ended = tokio::select! {
-        ended = read_from_sidecar(agent, id, user, &group, reader, answer) => ended,
+        ended = read_from_sidecar(agent, (id, program), user, &group, reader, answer) => ended,
         never = writing => never,
     };
     let server = lock_mutex(&agent.servers.linked).remove(&id);
@@ -135,7 +136,7 @@ async fn write_to_sidecar(
 /// Returns `Ok` once the sidecar has said that its server has ended.
 async fn read_from_sidecar(
     agent: &Arc<Agent>,
-    id: u64,
+    (id, program): (u64, ProgramHash),
     user: &User,
     group: &Arc<Group>,
     mut reader: ReadHalf<'_>,
@@ -160,7 +161,7 @@ async fn read_from_sidecar(
                 tokio::spawn(reports::take(
                     agent.clone(),
                     group.clone(),
-                    fault,
+                    (program, fault),
                     ask,
                     to_sidecar.clone(),
                 ));

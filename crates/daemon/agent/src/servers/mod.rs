@@ -28,11 +28,12 @@ use crate::locks::lock_mutex;
 use crate::servers::election::Election;
 use crate::servers::limits::{FUTILE_REPLAY_BURST, SERVER_REPORTS_AT_ONCE};
 use crate::shared::Agent;
+use crate::shared::builds::ProgramHash;
 
 /// One running server, with all of its workers.
 struct Server {
     group: Arc<Group>,
-    program: [u8; 32],
+    program: ProgramHash,
     detect: Detect,
     /// Of the group's servers, the one with the lowest lot is its detector. It is random.
     lot: u64,
@@ -74,7 +75,7 @@ pub(crate) struct Servers {
 pub(crate) struct ServerView {
     service: String,
     pid: u32,
-    /// It is null if the program is not that of a live build.
+    /// It is null if the program is not that of an enrolled build.
     build: Option<BuildId>,
     detector: bool,
     signatures: u32,
@@ -153,17 +154,9 @@ fn log_failure(outcome: std::io::Result<()>) {
 
 /// The servers that are linked to this agent, in the order in which they connected.
 pub(crate) fn views(agent: &Agent) -> Vec<ServerView> {
-    let services = agent.guard.services();
     let view = |server: &Server| {
         let (service, Armed { pid, signatures, detector }) = (&server.group.service, server.armed?);
-        let runs = |program: Arc<cordon_sandbox::Program>| {
-            program.native().is_some_and(|it| it.bundle().program() == server.program)
-        };
-        let build = services.live().find(|(_, build)| {
-            build.module.name == *service
-                && agent.programs.get(build.module.digest).is_some_and(runs)
-        });
-        let (service, build) = (service.clone(), build.map(|(id, _)| id));
+        let (service, build) = (service.clone(), agent.builds(service, Some(server.program)).own);
         Some(ServerView { service, pid, build, detector, signatures })
     };
     lock_mutex(&agent.servers.linked).values().filter_map(view).collect()

@@ -8,14 +8,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_host::{Detection, Reply};
+use cordon_ledger::BuildId;
 use cordon_native::link::ToSidecar;
 use cordon_native::{Abstention, BugName, Class, Fault, Transcript, Verdict};
 use cordon_replay::{Sandbox, minimise};
+use cordon_sandbox::Program;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::guard::detection::DetectionOutcome;
-use crate::limits::{DETECTION_TIMEOUT, REPORTABLE_BYTES_MAX};
+use crate::limits::REPORTABLE_BYTES_MAX;
 use crate::locks::lock_mutex;
 use crate::servers::limits::{
     FUTILE_REPLAY_COST, MINIMISE_FOR, SERVER_FRAME_TIMEOUT, SERVER_REPLAY_BUDGET,
@@ -23,6 +25,7 @@ use crate::servers::limits::{
 };
 use crate::servers::{Group, counts, tables};
 use crate::shared::Agent;
+use crate::shared::builds::{Builds, ProgramHash};
 
 /// Why a report did not become a detection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +43,7 @@ const FLAKY: Refusal = Refusal::Unreproduced("replays of the recorded input do n
 pub(super) async fn take(
     agent: Arc<Agent>,
     group: Arc<Group>,
-    fault: Fault,
+    report @ (program, fault): (ProgramHash, Fault),
     mut ask: oneshot::Sender<oneshot::Sender<Bytes>>,
     to_sidecar: mpsc::Sender<ToSidecar>,
 ) {
@@ -51,7 +54,7 @@ pub(super) async fn take(
     let allowed_from = lock_mutex(&group.futile_replays).allowed_from();
     sleep(allowed_from.saturating_sub(agent.started.elapsed())).await;
     let answer = |submitted| _ = to_sidecar.try_send(ToSidecar::Answer { submitted });
-    let table = tables::current(&agent, &group.service);
+    let table = tables::current(&agent, &group.service, Some(program));
     let mut decided = table.enforced().chain(table.lifted());
     if !is_reportable(&fault) || decided.any(|name| name.covers(fault.name)) {
         return answer(true);
@@ -72,13 +75,13 @@ pub(super) async fn take(
     };
 
     let began = Instant::now();
-    let mut outcome = submit(&agent, &group.service, fault, &transcript).await;
+    let mut outcome = submit(&agent, &group.service, report, &transcript).await;
     for _ in 1..SERVER_REPORT_ATTEMPTS {
         if outcome != Err(Refusal::Busy) {
             break;
         }
         sleep(SERVER_REPORT_RETRY).await;
-        outcome = submit(&agent, &group.service, fault, &transcript).await;
+        outcome = submit(&agent, &group.service, report, &transcript).await;
     }
     answer(outcome.is_ok());
     let why = match outcome {
@@ -94,28 +97,48 @@ pub(super) async fn take(
 async fn submit(
     agent: &Arc<Agent>,
     service: &str,
-    fault: Fault,
+    report: (ProgramHash, Fault),
     input: &Bytes,
 ) -> Result<(), Refusal> {
     let (shared, name, input) = (agent.clone(), service.to_owned(), input.clone());
     let turn = agent.servers.replays.turn().await;
-    let prepared = turn.run(move || prepare(&shared, &name, fault, input)).await;
+    let prepared = turn.run(move || prepare(&shared, &name, report, input)).await;
     let (detection, took) = prepared.unwrap_or(Err(Refusal::Busy))?;
-    let reply = timeout(DETECTION_TIMEOUT, agent.post_detection(detection, None, took)).await;
-    let reply = reply.ok().and_then(Result::ok).unwrap_or(Reply::Busy);
+    let reply = agent.submit_on_all_builds(service, detection, None, took).await;
     agent.metrics.on_detection(service, DetectionOutcome::HostReply(reply).name());
     if reply == Reply::Busy { Err(Refusal::Busy) } else { Ok(()) }
 }
 
-/// Returns the detection, and how long its input takes to replay.
+/// Replays on the server's own build. If that lacks the fault's site, the server has executed another
+/// version, and so, like one whose program is not enrolled, may be of any build that has.
 fn prepare(
     agent: &Agent,
     service: &str,
+    (program, reported): (ProgramHash, Fault),
+    input: Bytes,
+) -> Result<(Detection, Duration), Refusal> {
+    let Builds { mut loaded, own, lacks_some } = agent.builds(service, Some(program));
+    let lacks_site = |program: &Program| !program.has_site_of(reported.name.id());
+    loaded.sort_by_key(|it| lacks_site(&it.1));
+    let mut refusal = None;
+    for (nth, (build, program)) in loaded.iter().enumerate() {
+        if nth == 0 || !lacks_site(program) {
+            match prepare_on(*build, program, reported, input.clone()) {
+                Err(why) if own != Some(*build) => refusal.get_or_insert(why),
+                outcome => return outcome,
+            };
+        }
+    }
+    Err(refusal.filter(|_| !lacks_some).unwrap_or(Refusal::Busy))
+}
+
+/// Returns the detection, and how long its input takes to replay.
+fn prepare_on(
+    build: BuildId,
+    program: &Program,
     reported: Fault,
     input: Bytes,
 ) -> Result<(Detection, Duration), Refusal> {
-    let active = agent.guard.active_build(service).ok_or(Refusal::Busy)?;
-    let program = agent.programs.get(active.module).ok_or(Refusal::Busy)?;
     let sandbox = program.native().ok_or(Refusal::Unreproduced("the build is not a server's"))?;
     let transcript = Transcript::decode(input)
         .map_err(|_| Refusal::Unreproduced("the server could not record its input"))?;
@@ -144,7 +167,7 @@ fn prepare(
         return Err(FLAKY);
     }
     let took = began.elapsed();
-    Ok((Detection { build: active.build, bugs: vec![name.id()], input, has_reads: false }, took))
+    Ok((Detection { build, bugs: vec![name.id()], input, has_reads: false }, took))
 }
 
 fn is_reportable(fault: &Fault) -> bool {

@@ -13,23 +13,27 @@ use cordon_native::link::{Detect, tables_path};
 use crate::files::config::Config;
 use crate::files::replace::replace_file;
 use crate::guard::lanes::Lane;
-use crate::locks::{lock_mutex, read_lock};
+use crate::guard::tolerance::tolerated;
+use crate::locks::lock_mutex;
 use crate::servers::Server;
+use crate::servers::election::post;
 use crate::servers::limits::{TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
 use crate::shared::Agent;
+use crate::shared::builds::{Builds, ProgramHash};
 
-/// The service's table, by what this host knows now.
-pub(super) fn current(agent: &Agent, service: &str) -> Table {
+/// The table for a server of this `program`, by what this host knows now. A file's table is for no program.
+pub(super) fn current(agent: &Agent, service: &str, program: Option<ProgramHash>) -> Table {
     // Readiness is read first, so that a table that is not provisional has all that the host caught up on.
     let standing = agent.standing();
     let mut table = agent.guard.arming_table(service);
-    let lacks_module =
-        agent.guard.active_build(service).is_some() && agent.program(service).is_none();
+    let Builds { loaded, own, lacks_some } = agent.builds(service, program);
+    let lacks_module = lacks_some && own.is_none();
     table.provisional = !standing.has_log() || !standing.may_block || lacks_module;
     if !standing.may_block {
         table.certified.clear();
     }
-    table.tolerated = read_lock(&agent.programs.tolerance).of(&agent.guard.services(), service);
+    let bundles = Vec::from_iter(loaded.iter().filter_map(|it| Some(&**it.1.native()?.bundle())));
+    table.tolerated = (!bundles.is_empty() && !lacks_module).then(|| tolerated(&bundles));
     let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
     table.after(&saved.unwrap_or_default())
 }
@@ -55,25 +59,33 @@ pub(crate) async fn keep_publishing(agent: Arc<Agent>) {
 
 fn publish(agent: &Agent) {
     let linked = || lock_mutex(&agent.servers.linked);
-    let services: BTreeSet<_> = linked().values().map(|it| it.group.service.clone()).collect();
-    let table_of = |service: String| (Arc::new(current(agent, &service)), service);
-    let tables: BTreeMap<_, _> = services.into_iter().map(table_of).map(|(t, s)| (s, t)).collect();
+    let kind = |server: &Server| (server.group.service.clone(), server.program);
+    let kinds: BTreeSet<_> = linked().values().map(kind).collect();
+    let post_of =
+        |(name, program): &(String, _)| post(name, agent.builds(name, Some(*program)).own);
+    let posts: BTreeMap<_, _> = kinds.iter().map(|kind| (kind.clone(), post_of(kind))).collect();
+    let table_of =
+        |kind: (String, _)| (kind.clone(), Arc::new(current(agent, &kind.0, Some(kind.1))));
+    let tables: BTreeMap<_, _> = kinds.into_iter().map(table_of).collect();
 
     let linked = linked();
     let is_eligible = |server: &&Server| {
-        let table = tables.get(&server.group.service);
+        let table = tables.get(&kind(server));
         server.detect == Detect::IfChosen && table.is_some_and(|table| table.tolerated.is_some())
     };
     let eligible = || linked.values().filter(is_eligible);
     let mut election = lock_mutex(&agent.servers.election);
-    if election.stand(eligible().map(|server| server.group.service.clone()).collect()) {
+    if election.stand(eligible().map(|server| posts[&kind(server)].clone()).collect()) {
         agent.waker.wake().ok();
     }
     for server in linked.values() {
-        let Some(table) = tables.get(&server.group.service) else { continue };
-        let rivals = eligible().filter(|other| Arc::ptr_eq(&other.group, &server.group));
-        let chosen = election.is_chosen(&server.group.service)
-            && rivals.map(|other| other.lot).min() == Some(server.lot);
+        let Some(table) = tables.get(&kind(server)) else { continue };
+        let post = &posts[&kind(server)];
+        let rivals = eligible().filter(|other| {
+            Arc::ptr_eq(&other.group, &server.group) && posts[&kind(other)] == *post
+        });
+        let chosen =
+            election.is_chosen(post) && rivals.map(|other| other.lot).min() == Some(server.lot);
         let news = Some((table.clone(), chosen));
         server.outbox.send_if_modified(|sent| std::mem::replace(sent, news.clone()) != news);
     }
@@ -133,7 +145,7 @@ fn services_to_save(agent: &Agent) -> BTreeSet<String> {
 fn save(agent: &Agent) -> io::Result<()> {
     let folder = tables_path(&agent.config.api);
     for service in services_to_save(agent) {
-        let table = Arc::new(current(agent, &service));
+        let table = Arc::new(current(agent, &service, None));
         if lock_mutex(&agent.servers.saved).get(&service) != Some(&table) {
             // Whatever the umask, those who may use the socket must not be able to replace a table.
             fs::create_dir_all(&folder)?;

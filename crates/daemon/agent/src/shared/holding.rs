@@ -34,7 +34,7 @@ impl Agent {
         if let Some(bug) = self.guard.bug_to_report(service, replay) {
             let (build, input) = (replay.build, replay.evidence());
             let detection = Detection { build, bugs: vec![bug], input, has_reads: false };
-            self.report(detection, replay);
+            self.report(service, detection, replay);
         }
         let decided = async {
             while self.guard.bug_to_report(service, replay).is_some() {
@@ -61,20 +61,18 @@ impl Agent {
     ///
     /// A large request is trimmed first, in a task that goes on even if the client leaves. If other
     /// requests keep it from its turn, it is reported whole.
-    fn report(self: &Arc<Self>, detection: Detection, replay: &Replay) {
+    fn report(self: &Arc<Self>, service: &str, detection: Detection, replay: &Replay) {
         let (mut trimmed, mut took) = (None, replay.took);
-        if detection.input.len() <= TRIMMED_BYTES {
-            return drop(self.post_detection(detection, trimmed, took));
-        }
-        let (agent, trimming) = (self.clone(), replay.trimming());
+        let (agent, service, trimming) = (self.clone(), service.to_owned(), replay.trimming());
         tokio::spawn(async move {
-            let turn = tokio::time::timeout(TRIM_FOR, agent.detections.turn_for_trimming()).await;
-            if let Ok(turn) = turn
+            if detection.input.len() > TRIMMED_BYTES
+                && let Ok(turn) =
+                    tokio::time::timeout(TRIM_FOR, agent.detections.turn_for_trimming()).await
                 && let Some(Some((shorter, takes))) = turn.run(trimming).await
             {
                 (trimmed, took) = (Some(shorter), takes);
             }
-            drop(agent.post_detection(detection, trimmed, took));
+            agent.submit_on_all_builds(&service, detection, trimmed, took).await
         });
     }
 }

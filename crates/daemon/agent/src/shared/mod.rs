@@ -1,9 +1,10 @@
 //! [`Agent`], the state that the engine and the API threads share, and the operations on it.
 //!
 //! `checks` and `holding` answer whether a request may pass, `detections` takes inputs from
-//! detectors, and `event_lines` writes the log lines about signatures. The crate's documentation
+//! detectors, `builds` tries them on every build, and `event_lines` writes the log lines about signatures. The crate's documentation
 //! gives the order in which the locks must be taken.
 
+pub mod builds;
 pub mod checks;
 mod detections;
 pub mod event_lines;

@@ -1,6 +1,6 @@
 //! How entries get into a member's pool, with the check that each kind must pass. Signatures enter through `vouchers`.
 
-use cordon_ledger::{Command, Context, Digest, Entry, HostId, Statement};
+use cordon_ledger::{Context, Digest, Entry, HostId, Statement};
 
 use super::Member;
 use crate::config::AWAITING_MODULE_MAX;
@@ -59,8 +59,8 @@ impl Member {
             (Entry::Checkpoint(_), Proof::SelfContained) => true,
             // `Chain::admits` has checked the command's seals. A member votes to enrol a module only once it
             // has the module, so that f+1 correct members can serve it to the fleet.
-            (Entry::Command(signed), Proof::SelfContained) => match &signed.command {
-                Command::Enrol(module) if !self.modules.contains(&module.digest) => {
+            (Entry::Command(signed), Proof::SelfContained) => match signed.command.module() {
+                Some(module) if !self.modules.contains(&module.digest) => {
                     out.push(Output::Fetch { from, module: module.clone() });
                     self.awaiting_module.retain(|waiting| waiting.1 != entry);
                     self.awaiting_module.truncate(AWAITING_MODULE_MAX - 1);

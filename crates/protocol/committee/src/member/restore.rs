@@ -1,6 +1,6 @@
 //! Resumes a height from the write-ahead log, so that a restarted member keeps its votes and its lock.
 
-use cordon_ledger::{Command, Context, Entry, HostId, Phase, Signature};
+use cordon_ledger::{Context, Entry, HostId, Phase, Signature};
 
 use super::Member;
 use crate::output::Output;
@@ -33,7 +33,7 @@ impl Member {
                 WalRecord::Proof(Entry::Signature(_), proof) => self.inherit(cx, proof),
                 WalRecord::Proof(entry, proof) => {
                     if let Entry::Command(signed) = &entry
-                        && let Command::Enrol(module) = &signed.command
+                        && let Some(module) = signed.command.module()
                     {
                         self.modules.insert(module.digest);
                     }

@@ -127,7 +127,7 @@ impl Detections {
         let spare = self.accepted.iter().filter(is_spare);
         let mut sizes = BTreeMap::from_iter(spare.map(|(&signature, own)| (signature, own.len())));
         for detection in &self.unsubmitted {
-            let open = detection.signatures().filter(|&it| cx.chain.is_open(it));
+            let open = detection.signatures().filter(|&it| cx.chain.takes_reports(it));
             sizes.extend(open.map(|signature| (signature, detection.input.len())));
         }
         sizes.into_values().collect()
@@ -136,9 +136,9 @@ impl Detections {
     /// Answers the detectors whose signatures are all confirmed or in the log by now. A signature whose
     /// build has been retired never is, so its detector is told to send the input again.
     pub fn reply_to_confirmed(&mut self, cx: Context, out: &mut Vec<Action>) {
-        self.saved.retain(|&signature| cx.chain.is_open(signature));
-        self.accepted.retain(|&signature, _| cx.chain.is_open(signature));
-        self.with_reads.retain(|&signature, _| cx.chain.is_open(signature));
+        self.saved.retain(|&signature| cx.chain.takes_reports(signature));
+        self.accepted.retain(|&signature, _| cx.chain.takes_reports(signature));
+        self.with_reads.retain(|&signature, _| cx.chain.takes_reports(signature));
         let is_safe = |signature| match cx.chain.signature_state(signature) {
             SignatureState::Ordered(_) | SignatureState::Revoked => true,
             SignatureState::Open => cx.is_confirmed(signature),
@@ -154,7 +154,7 @@ impl Detections {
     /// The record of a revoked signature's input will count as ordered, even if the signature is
     /// allowed again in the same step. So the next input must be saved afresh.
     pub fn on_revoked(&mut self, cx: Context) {
-        self.saved.retain(|&signature| cx.chain.is_open(signature));
+        self.saved.retain(|&signature| cx.chain.takes_reports(signature));
     }
 
     /// The host has skipped to a checkpoint, and so may have missed such a revocation.
@@ -190,7 +190,7 @@ impl Detections {
         self.accept(&detection);
         for signature in detection.signatures() {
             let input = detection.input.clone();
-            if cx.chain.is_open(signature) {
+            if cx.chain.takes_reports(signature) {
                 intake.on_detected(cx, signature, input, Time::ZERO, &mut out.intake);
             } else {
                 self.carry_over(cx, signature, input);
@@ -207,8 +207,9 @@ impl Detections {
         intake: &mut Intake,
         out: &mut Outbox,
     ) {
-        let (open, closed): (Vec<_>, _) =
-            candidates.into_iter().partition(|candidate| cx.chain.is_open(candidate.signature));
+        let (open, closed): (Vec<_>, _) = candidates
+            .into_iter()
+            .partition(|candidate| cx.chain.takes_reports(candidate.signature));
         intake.inherit(cx, open, &mut out.intake);
         closed.into_iter().for_each(|it| self.carry_over(cx, it.signature, it.input));
     }
@@ -254,7 +255,7 @@ impl Detections {
 
 /// Whether `signature` has yet to be confirmed, and still can be.
 fn is_needed(cx: Context, signature: Signature) -> bool {
-    cx.chain.is_open(signature) && !cx.is_confirmed(signature)
+    cx.chain.takes_reports(signature) && !cx.is_confirmed(signature)
 }
 
 /// The reply to a detection of which no signature is needed.
@@ -265,7 +266,7 @@ fn reply_if_known(cx: Context, detection: &Detection) -> Reply {
             // The build was replaced while the input was being replayed, so the detector must ask again.
             SignatureState::NoSuchBuild => return Reply::Busy,
             SignatureState::Ordered(index) => return Reply::Covered(Some(index)),
-            // An open signature that is not needed is confirmed.
+            SignatureState::Open if !cx.is_confirmed(signature) => return Reply::Busy,
             SignatureState::Open => reply = Reply::Covered(None),
             SignatureState::Revoked => {}
         }

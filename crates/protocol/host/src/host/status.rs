@@ -95,16 +95,18 @@ impl Host {
         self.lease().at(self.now)
     }
 
+    /// The newest build of the service that this host can check requests on.
+    pub fn build_in_use(&self, service: &str) -> Option<cordon_ledger::BuildId> {
+        self.storage.modules.build_in_use(cx!(self), service)
+    }
+
     /// All that decides whether this host is ready.
     pub fn lease(&self) -> Lease {
-        // A staged build is left out, or each upgrade would make the whole fleet unready at once.
-        let services = self.chain.services();
-        let mut active = services.iter().filter_map(|(_, service)| services.build(service.active));
         let lack = if is_removed(cx!(self)) {
             Some(NotReady::Removed)
         } else if !self.startup.is_ready() {
             Some(NotReady::CatchingUp)
-        } else if !active.all(|build| self.storage.modules.has(build.module.digest)) {
+        } else if self.chain.services().iter().any(|(name, _)| self.build_in_use(name).is_none()) {
             Some(NotReady::NoModule)
         } else {
             None

@@ -28,7 +28,8 @@ impl Unordered {
                 // older one after an upgrade, and replaces it, even if it has no bugs left.
                 let is_replaced = |signature: Signature, input: &[u8]| {
                     chain.services().overtaken_by(signature).is_some()
-                        && signature.build < detection.build
+                        && (signature.build < detection.build
+                            || chain.services().overtaken_by(signature) == Some(detection.build))
                         && input == detection.input
                 };
                 self.detections

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use crate::log::excerpt::check_run;
 use crate::{
-    Batch, Block, BlockCommittee, Chain, Committee, Digest, Entry, Installed, Phase, Rejection,
-    Round, SealClaim, Statement, encode,
+    Batch, Block, BlockCommittee, Chain, Command, Committee, Digest, Entry, Installed, Phase,
+    Rejection, Round, SealClaim, Statement, encode,
 };
 
 /// A block whose certificate this host has checked. Only [`Chain::certify`] returns one to other
@@ -161,6 +161,17 @@ impl Chain {
         for entry in installed.block.batch.entries() {
             self.last = (self.last.0.next(), certified.hash);
             self.apply_if_admitted(entry);
+        }
+        // Members rely on a block to settle its signatures. One that was revoked as it was ordered, because of
+        // another entry for its bug, must not be opened again by the same block.
+        if let Some(Command::Allow(_)) = installed.block.batch.command() {
+            for (index, _, entry) in installed.entries() {
+                if let Some(signature) = entry.signature()
+                    && self.services.ordered_at(signature) == Some(index)
+                {
+                    self.services.order(signature, index);
+                }
+            }
         }
         // Hosts may hold different certificates for one block, so only the seals' number counts.
         let bytes = encode(&installed.block.batch).len() + 64 * self.committee().quorum();

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::STATE_CHUNK_BYTES;
-use crate::{Anchor, Chain, Checkpoint, Digest, Excerpt, Height, Rejection, decode, encode};
+use crate::{
+    Anchor, Chain, Checkpoint, Digest, Excerpt, Height, Rejection, Services, decode, encode,
+};
 
 /// The hashes of a checkpoint's state, with the proof that 2f+1 members sealed the checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,24 +105,33 @@ impl Chain {
             serial,
             commanded,
         } = self;
-        encode(&(
+        let mut state = encode(&(
             (height, last, seated, serial, commanded, rotation),
             (checkpoints, archivists),
             (services, certifiers, &fleet.state),
-        ))
+        ));
+        if !services.families.is_empty() {
+            state.extend(encode(&services.families));
+        }
+        state
     }
 
     fn with_state(&self, state: &[u8]) -> Option<Self> {
+        let (fields, rest) = postcard::take_from_bytes(state).ok()?;
         let (
             (height, last, seated, serial, commanded, rotation),
             (checkpoints, archivists),
             (services, certifiers, fleet),
-        ) = decode(state)?;
+        ) = fields;
+        let mut services: Services = services;
+        if !rest.is_empty() {
+            services.families = decode(rest)?;
+        }
         Some(Self {
             verifier: self.verifier.clone(),
             digest: OnceLock::new(),
             fleet: self.fleet.with_state(fleet).into(),
-            services,
+            services: services.into(),
             rotation,
             certifiers,
             checkpoints,

@@ -28,7 +28,7 @@ impl Chain {
     ) -> Result<UnprovedCheckpoint, Rejection> {
         let chain = self.restore(snapshot, committee)?;
         let mut owed = BTreeMap::<_, Vec<_>>::new();
-        for (build, state) in chain.services().live() {
+        for (build, state) in chain.services().enforced() {
             for (&bug, &index) in state.ordered.iter() {
                 let height = chain.certifiers.height(index).ok_or(Rejection::FalseCheckpoint)?;
                 if index > self.last.0 && !checked(height) {

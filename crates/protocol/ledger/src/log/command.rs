@@ -1,12 +1,14 @@
 //! The commands that operators can give to a running fleet. A command takes effect as an entry of
 //! the log.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::{
-    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Operator, PublicKey, Seal, Signature,
-    Time, Token, VrfProof,
+    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Moved, Operator, PublicKey, Seal,
+    Signature, Time, Token, VrfProof,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
@@ -19,7 +21,7 @@ pub enum Command {
     /// miss a signature. `successors` let a host's local override follow its signature. They are
     /// added to those that [`Command::Successors`] has given the build, and the whole list is sorted.
     Activate { build: BuildId, carried_through: LogIndex, successors: Vec<Successor> },
-    /// Removes a service, with its active and staged builds.
+    /// Removes a service, with all its builds.
     Retire { service: String },
     /// Turns observe-only mode on or off. In that mode guards count the requests that they would
     /// block, and allow them.
@@ -51,6 +53,13 @@ pub enum Command {
     /// Gives a staged build the successors for which its activation has no room. They replace all but
     /// the first `kept` of those that it has, and have no effect until it is activated.
     Successors { build: BuildId, kept: u64, successors: Vec<Successor> },
+    /// Enrols a native build beside the service's others, unless it is one of them. They all share their
+    /// signatures. A move has no effect unless the log knows its old name, and not its new one.
+    AddBuild { module: Module, moved: Vec<Moved>, is_newest: bool },
+    /// Removes some of a service's builds, and leaves their signatures in force.
+    RetireBuilds(BTreeSet<BuildId>),
+    /// Revokes a native bug that has no entry, for an import. [`Command::Allow`] undoes it, by this entry.
+    Bar(Signature),
 }
 
 /// Says that the signature at `entry` was carried over from the one at `from`, of an earlier build.
@@ -69,6 +78,14 @@ impl Command {
     /// Whether the command ranks hosts for seats, so that no single operator may choose its outcome.
     pub fn needs_randomness(&self) -> bool {
         matches!(self, Self::Rotate { .. } | Self::Token(Token { eligible: true, .. }))
+    }
+
+    /// The module that this command enrols, which a member must have before it votes.
+    pub fn module(&self) -> Option<&Module> {
+        match self {
+            Self::Enrol(module) | Self::AddBuild { module, .. } => Some(module),
+            _ => None,
+        }
     }
 
     /// The host that this command removes, now or once its seat is filled.

@@ -6,19 +6,20 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MODULE_BYTES_MAX, SUCCESSORS_MAX};
+use crate::services::family::Family;
 use crate::{BugTable, BuildId, Command, LogIndex, Module, Rejection, Signature, Successor};
 
 /// What the log says about a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignatureState {
-    /// The build is live, and the signature is neither ordered nor revoked, so the log may order it.
+    /// The build is live or shared, and the signature is neither ordered nor revoked, so the log may order it.
     /// Guards already enforce an open signature if it is confirmed, which the log does not record.
     Open,
     /// The log has the signature, at this index, and it is not revoked.
     Ordered(LogIndex),
     /// Operators have revoked the signature, and it cannot be confirmed again until they allow it.
     Revoked,
-    /// The build is retired, or enrolled by an entry that this host does not have yet.
+    /// The build is retired and not shared, or is enrolled by an entry that this host does not have yet.
     NoSuchBuild,
 }
 
@@ -50,7 +51,7 @@ impl Build {
 /// Which builds of an enrolled service are live, and whether its guards block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Service {
-    /// The build that guards check requests against.
+    /// The build that guards check requests against. Of several that are enrolled at once, it is the newest.
     pub active: BuildId,
     /// The build that an upgrade is about to activate.
     pub staged: Option<BuildId>,
@@ -60,8 +61,11 @@ pub struct Service {
 /// Every build that was ever enrolled, and the services that are enrolled now.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Services {
-    builds: Vec<Build>,
-    by_name: BTreeMap<String, Service>,
+    pub(super) builds: Vec<Build>,
+    pub(super) by_name: BTreeMap<String, Service>,
+    /// A checkpoint has these at its end, and only if there are any, so a state without them keeps its hash.
+    #[serde(skip)]
+    pub(crate) families: BTreeMap<String, Family>,
 }
 
 impl Services {
@@ -84,10 +88,11 @@ impl Services {
         all.filter(move |(_, build)| build.was_active && build.module.name == name)
     }
 
-    /// The active and staged builds.
+    /// The builds on which inputs are replayed: those that are enrolled or staged.
     pub fn live(&self) -> impl Iterator<Item = (BuildId, &Build)> {
-        let ids = self.by_name.values().flat_map(|s| [Some(s.active), s.staged]).flatten();
-        ids.map(|id| (id, &self.builds[id.0 as usize]))
+        self.iter().flat_map(|(name, service)| {
+            self.enrolled(name).chain(service.staged.map(|id| (id, &self.builds[id.0 as usize])))
+        })
     }
 
     /// Every signature that the log has ever held, including those of retired builds.
@@ -104,15 +109,22 @@ impl Services {
         lists.into_iter().find_map(|list| list.get(&signature.bug).copied())
     }
 
-    /// The build, if it is active or staged.
+    /// The build, if it is among [`Services::live`].
     pub fn live_build(&self, id: BuildId) -> Option<&Build> {
         let build = self.build(id)?;
         let service = self.get(&build.module.name)?;
-        (service.active == id || service.staged == Some(id)).then_some(build)
+        let is_enrolled = || self.enrolled(&build.module.name).any(|it| it.0 == id);
+        (service.active == id || service.staged == Some(id) || is_enrolled()).then_some(build)
     }
 
+    /// The build, if it is among [`Services::enforced`].
+    pub(super) fn enforced_build(&self, id: BuildId) -> Option<&Build> {
+        if self.is_shared(id) { self.build(id) } else { self.live_build(id) }
+    }
+
+    /// The state of `signature` on its own build. Guards go by [`Services::ruling`] instead.
     pub fn signature_state(&self, signature: Signature) -> SignatureState {
-        let Some(build) = self.live_build(signature.build) else {
+        let Some(build) = self.enforced_build(signature.build) else {
             return SignatureState::NoSuchBuild;
         };
         match build.ordered.get(&signature.bug) {
@@ -123,13 +135,17 @@ impl Services {
     }
 
     /// Puts `signature` in force if it is open, and returns whether it was. A catch-up does this for
-    /// every signature, so it searches the large table only once.
+    /// every signature, so it searches the large table only once. If its bug is revoked on a build that shares
+    /// it, the signature is revoked from the start.
     pub(crate) fn order(&mut self, signature: Signature, index: LogIndex) -> bool {
         let Signature { build, bug } = signature;
-        if self.live_build(build).is_none_or(|build| build.revoked.contains_key(&bug)) {
+        if self.enforced_build(build).is_none_or(|build| build.revoked.contains_key(&bug)) {
             return false;
         }
-        if !self.builds[build.0 as usize].ordered.add(bug, index) {
+        let is_revoked = self.revocation_of_kin(signature).is_some();
+        let Build { ordered, revoked, .. } = &mut self.builds[build.0 as usize];
+        let list = if is_revoked { revoked } else { ordered };
+        if !list.add(bug, index) {
             return false;
         }
         self.change(build, index).allowed.remove(&bug);
@@ -149,7 +165,9 @@ impl Services {
         let old = self.build(signature.build)?;
         let active = self.get(&old.module.name)?.active;
         let settled = [&old.ordered, &old.revoked].iter().any(|it| it.contains_key(&signature.bug));
-        (active > signature.build && !settled).then_some(active)
+        let is_replaced = (active > signature.build || self.is_shared(signature.build))
+            && self.live_build(signature.build).is_none();
+        (is_replaced && !settled).then_some(active)
     }
 
     /// The build that is staged to replace `build`, if `build` is active.
@@ -158,12 +176,16 @@ impl Services {
     }
 
     pub(crate) fn enrol(&mut self, module: Module) {
-        let id = BuildId(self.builds.len() as u32);
-        let (was_active, changed_at) = (self.get(&module.name).is_none(), LogIndex(0));
+        let name = module.name.clone();
+        let id = self.push_build(module, self.get(&name).is_none());
         self.by_name
-            .entry(module.name.clone())
+            .entry(name)
             .and_modify(|service| service.staged = Some(id))
             .or_insert(Service { active: id, staged: None, observe_only: false });
+    }
+
+    pub(super) fn push_build(&mut self, module: Module, was_active: bool) -> BuildId {
+        let (id, changed_at) = (BuildId(self.builds.len() as u32), LogIndex(0));
         let [ordered, revoked, allowed] = Default::default();
         let successors = Arc::default();
         self.builds.push(Build {
@@ -175,11 +197,18 @@ impl Services {
             was_active,
             successors,
         });
+        id
     }
 
-    /// The entry at `index`, and all from which upgrades have carried its signature over.
+    /// The entry at `index`, the others for its bug on builds that share it, and all from which upgrades have
+    /// carried those over.
     pub fn lineage(&self, index: LogIndex) -> BTreeSet<LogIndex> {
         let mut lineage = BTreeSet::from([index]);
+        if !self.families.is_empty()
+            && let Some(signature) = self.signature_at(index)
+        {
+            lineage.extend(self.kin(signature).into_iter().map(|it| it.1));
+        }
         for Build { successors, .. } in self.builds.iter().rev().filter(|it| it.was_active) {
             for entry in lineage.clone() {
                 let start = successors.partition_point(|it| it.entry < entry);
@@ -205,14 +234,20 @@ impl Services {
         heirs
     }
 
+    /// The service's entries that an activation has carried over to later ones.
+    pub fn carried_over(&self, name: &str) -> BTreeSet<LogIndex> {
+        let successors = self.history(name).flat_map(|(_, build)| build.successors.iter());
+        successors.map(|it| it.from).collect()
+    }
+
     /// The signatures of the service's earlier builds that no upgrade has carried over, and that no
     /// operator has revoked. An upgrade cannot prove that it has fixed their bugs, so guards go on
     /// replaying the service's requests while there are any.
     pub fn watched(&self, name: &str) -> impl Iterator<Item = (Signature, LogIndex)> {
-        let successors = self.history(name).flat_map(|(_, build)| build.successors.iter());
-        let carried = BTreeSet::from_iter(successors.map(|it| it.from));
+        let carried = self.carried_over(name);
         let active = self.get(name).map(|service| service.active);
-        let earlier = self.history(name).filter(move |&(id, _)| Some(id) < active);
+        let earlier =
+            self.history(name).filter(move |&(id, _)| Some(id) < active && !self.is_shared(id));
         let signatures = earlier.flat_map(|(build, state)| {
             state.ordered.iter().map(move |(&bug, &entry)| (Signature { build, bug }, entry))
         });
@@ -228,7 +263,7 @@ impl Services {
         })
     }
 
-    /// The signature of the entry at `index`, if it is in force on a live build, or is watched.
+    /// The signature of the entry at `index`, if it is in force, or is watched.
     pub fn in_force_at(&self, index: LogIndex) -> Option<Signature> {
         self.find(index, |build| &build.ordered).or_else(|| {
             let mut watched = self.by_name.keys().flat_map(|name| self.watched(name));
@@ -236,15 +271,16 @@ impl Services {
         })
     }
 
-    /// The signature of the entry at `index`, if it is revoked and its build is live.
+    /// The signature of the entry at `index`, if it is revoked and its build is enforced.
     pub fn revoked_at(&self, index: LogIndex) -> Option<Signature> {
-        self.find(index, |build| &build.revoked)
+        let barred = || Some(self.bars().find(|it| it.entry == index)?.signature);
+        self.find(index, |build| &build.revoked).or_else(barred)
     }
 
-    /// The signature that the entry at `index` ordered, if it is in the list `bugs` of a live
+    /// The signature that the entry at `index` ordered, if it is in the list `bugs` of an enforced
     /// build.
     fn find(&self, index: LogIndex, bugs: fn(&Build) -> &BugTable) -> Option<Signature> {
-        self.live().find_map(|(build, state)| {
+        self.enforced().find_map(|(build, state)| {
             let (&bug, _) = bugs(state).iter().find(|&(_, &at)| at == index)?;
             Some(Signature { build, bug })
         })
@@ -260,10 +296,20 @@ impl Services {
     pub(crate) fn check(&self, command: &Command) -> Result<(), Rejection> {
         let refuse = |why| Err(Rejection::Inadmissible(why));
         match command {
-            Command::Enrol(module)
+            Command::Enrol(module) | Command::AddBuild { module, .. }
                 if module.bytes > MODULE_BYTES_MAX || !is_service_name(&module.name) =>
             {
                 refuse("the module is over 64 MiB, or its name is not one that a service can have")
+            }
+            Command::AddBuild { module, moved, .. } => self.check_addition(module, moved),
+            &Command::Bar(it)
+                if self.live_build(it.build).is_none_or(|it| !it.was_active) || self.knows(it) =>
+            {
+                refuse("that build is not enrolled, or the log has that bug already")
+            }
+            Command::RetireBuilds(builds) => self.check_retirement(builds),
+            Command::Enrol(module) if self.families.contains_key(&module.name) => {
+                refuse("that service's builds are native, so none can be staged")
             }
             // The active build's module may be staged again, to carry revocations over from elsewhere.
             Command::Enrol(module)
@@ -321,31 +367,53 @@ impl Services {
                 all.truncate(*kept as usize);
                 all.extend(successors);
             }
-            Command::Retire { service } => drop(self.by_name.remove(service)),
+            Command::AddBuild { module, moved, is_newest } => {
+                self.add_build(module, moved, *is_newest)
+            }
+            Command::Bar(signature) => self.bar(*signature, at),
+            Command::RetireBuilds(builds) => builds.iter().for_each(|&it| self.retire_build(it)),
+            Command::Retire { service } => {
+                self.by_name.remove(service);
+                self.families.remove(service);
+            }
             Command::Observe { service, only } => {
                 self.by_name.entry(service.clone()).and_modify(|s| s.observe_only = *only);
             }
             Command::Revoke(index) => {
-                if let Some(Signature { build, bug }) = self.in_force_at(*index) {
+                if let Some(signature @ Signature { build, .. }) = self.in_force_at(*index) {
                     // A rollback that is under way would bring a watched signature back, so its
                     // activation must be refused, as after any change to the active build.
                     let service = self.by_name[&self.builds[build.0 as usize].module.name];
                     if build < service.active {
                         self.change(service.active, at);
                     }
-                    let build = self.change(build, at);
-                    build.ordered.remove(&bug);
-                    build.revoked.add(bug, *index);
+                    self.move_kin(signature, at, |it| (&mut it.ordered, &mut it.revoked));
+                    self.note_revocation(signature, Some(*index));
                 }
             }
             Command::Allow(index) => {
-                if let Some(Signature { build, bug }) = self.revoked_at(*index) {
-                    let build = self.change(build, at);
-                    build.revoked.remove(&bug);
-                    build.allowed.add(bug, *index);
+                if let Some(signature) = self.revoked_at(*index) {
+                    self.move_kin(signature, at, |it| (&mut it.revoked, &mut it.allowed));
+                    self.note_revocation(signature, None);
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Moves each entry for the bug of `signature` from the first of two `lists` to the second.
+    fn move_kin(
+        &mut self,
+        signature: Signature,
+        at: LogIndex,
+        lists: fn(&mut Build) -> (&mut BugTable, &mut BugTable),
+    ) {
+        for (Signature { build, bug }, entry) in self.kin(signature) {
+            let (from, to) = lists(self.change(build, at));
+            if from.contains_key(&bug) {
+                from.remove(&bug);
+                to.add(bug, entry);
+            }
         }
     }
 }

@@ -3,4 +3,5 @@
 pub(crate) mod bug_table;
 pub(crate) mod builds;
 pub(crate) mod chunks;
+pub(crate) mod family;
 pub(crate) mod module;

@@ -2,6 +2,7 @@
 
 mod abstentions;
 mod aggregates;
+mod builds;
 mod candidates;
 mod certificates;
 mod commands;

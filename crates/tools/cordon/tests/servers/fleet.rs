@@ -89,11 +89,24 @@ impl Fleet {
 
     /// The body of the reply, or nothing if the agent is down.
     pub fn get(&self, host: usize, path: &str) -> String {
+        self.call(host, &format!("GET {path}"), b"")
+    }
+
+    /// `call` is `check` or `detections`.
+    pub fn post(&self, host: usize, call: &str, request: &[u8]) -> Value {
+        self.call(host, &format!("POST /v1/services/depot/{call}"), request).parse().unwrap()
+    }
+
+    fn call(&self, host: usize, start: &str, body: &[u8]) -> String {
         let ask = || {
             let (mut api, mut reply) =
                 (UnixStream::connect(self.lab.api(host)).ok()?, String::new());
             api.set_read_timeout(Some(PATIENCE)).unwrap();
-            write!(api, "GET {path} HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n").ok()?;
+            let head = format!(
+                "{start} HTTP/1.1\r\nHost: x\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+                body.len()
+            );
+            api.write_all(&[head.as_bytes(), body].concat()).ok()?;
             api.read_to_string(&mut reply).ok()?;
             Some(reply.split_once("\r\n\r\n")?.1.to_owned())
         };

@@ -3,15 +3,18 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use serde_json::Value;
+
 use crate::fleet::{Depot, Fleet, eventually, inputs, make};
 use crate::{DETECTOR, ORDINARY, outbreak};
 
 const NEW_DETECTOR: &str = "--detect always -- new/depot 0";
 const NEW_ORDINARY: &str = "--detect never -- new/depot 0";
 
-/// These give new keys to all the sites of `find`, which has a tolerated read, and of `greet`.
+/// These give new keys to all the sites of `find`, which has a tolerated read, of `greet` and of `put`.
 const MOVE_FIND: (&str, &str) = ("find(const char *key) {", "find(const char *key) {\n\n");
 const MOVE_GREET: (&str, &str) = ("    char shouted[24];", "\n\n    char shouted[24];");
+const MOVE_PUT: (&str, &str) = ("    char *stored =", "\n\n    char *stored =");
 const FIX_SHELF: (&str, &str) = ("% 32]", "% 16]");
 
 /// Compiles an edited copy of the service in the folder `new`.
@@ -27,6 +30,21 @@ fn write_new_version(fleet: &Fleet, edits: &[(&str, &str)]) {
     }
     fs::write(dir.join("new/depot.c"), source.replace("shouted", "loud")).unwrap();
     make(&dir.join("new"));
+}
+
+fn kinds(fleet: &Fleet) -> Vec<String> {
+    let log: Value = fleet.get(0, "/v1/log?from=1").parse().unwrap();
+    log["entries"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it["kind"].as_str().unwrap().into())
+        .collect()
+}
+
+/// The shortest name that overruns the buffer in `greet`, which harms nothing if it goes ahead.
+fn greets(depot: &Depot) -> bool {
+    depot.answers(format!("NAME {}\n", "n".repeat(24)).as_bytes())
 }
 
 fn stops(depot: &Depot, bug: &str) -> bool {
@@ -53,6 +71,11 @@ fn an_upgrade_under_attack_lets_nothing_through_and_blocks_nothing_legitimate() 
                 let is_last = is_upgraded.load(SeqCst);
                 assert!(bugs.iter().all(|bug| stops(&old, bug)));
                 old.carries_on();
+                for bug in &bugs[1..] {
+                    let answer =
+                        fleet.post(1, "check?report=false", &inputs(&format!("attack/{bug}"))[1]);
+                    assert_eq!(answer["verdict"], "block", "{answer}");
+                }
                 is_last
             });
         });
@@ -66,8 +89,11 @@ fn an_upgrade_under_attack_lets_nothing_through_and_blocks_nothing_legitimate() 
     assert!(stops(&new, "long-value") && stops(&new, "long-name"));
     assert!(new.answers(&inputs("attack/high-shelf")[0]));
     new.carries_on();
+    assert_eq!([&old, &new].map(|it| fleet.view(it)["build"].take()), [0, 1]);
+    let moved = ["add_build", "signature", "add_build"];
+    assert_eq!(kinds(&fleet), [["signature"; 3], moved].concat());
 
-    // The old build's tolerated read stays tolerated, even after a reboot has emptied the agent's folder.
+    // The old build's tolerated read stays tolerated, even after the host has lost its disk.
     let tolerated = fleet.saved_table(host, |table| table.certified.len() == 4).tolerated.unwrap();
     let sites = [crate::sites(&fleet), crate::sites_in(&fleet, "new")];
     assert!(
@@ -76,6 +102,7 @@ fn an_upgrade_under_attack_lets_nothing_through_and_blocks_nothing_legitimate() 
     fleet.signal("KILL", [host]);
     eventually(|| fleet.status(host).is_null());
     fs::remove_dir_all(cordon_native::link::tables_path(&fleet.lab.api(host))).unwrap();
+    fs::remove_dir_all(fleet.lab.host(host)["data"].as_str().unwrap()).unwrap();
     let _agent = fleet.start_agent(host);
     assert_eq!(fleet.saved_table(host, |table| !table.provisional).tolerated, Some(tolerated));
 
@@ -84,9 +111,17 @@ fn an_upgrade_under_attack_lets_nothing_through_and_blocks_nothing_legitimate() 
     let new_detector = fleet.run(2, NEW_DETECTOR);
     for depot in [&detector, &new_detector] {
         fleet.wait_until_armed(depot, 2);
-        assert!(depot.answers(format!("NAME {}\n", "n".repeat(24)).as_bytes()));
+        assert!(greets(depot));
         assert!(stops(depot, "long-value"));
     }
+
+    // The signatures outlive the build that they were proved on.
+    fleet.operate("retire depot --older");
+    fleet.operate("status --wait");
+    eventually(|| fleet.view(&old)["build"].is_null());
+    assert!(stops(&new, "long-value") && stops(&fleet.run(host, NEW_ORDINARY), "long-value"));
+    new.carries_on();
+    fleet.operate("audit");
 }
 
 #[test]
@@ -99,28 +134,80 @@ fn an_upgrade_whose_benign_requests_hold_an_exploit_lifts_nothing() {
     let upgrade = fleet.lab.run("upgrade new --config fleet/operator.toml");
     assert!(String::from_utf8_lossy(&upgrade.stderr).contains("make tolerated"), "{upgrade:?}");
 
-    // The new build stays staged. The next signature shows that the server has a later table.
-    let height = fleet.status(0)["height"].as_u64().unwrap() as usize;
-    outbreak(&fleet, &mut detector, "long-name", height + 1);
-    fleet.wait_until_armed(&old, 2);
-    assert!(stops(&old, "high-shelf"));
+    assert_eq!(kinds(&fleet), ["signature"]);
+
+    // The next signature shows that the servers have later tables.
+    fleet.operate("upgrade new --lift 1");
+    let new = fleet.run(1, NEW_ORDINARY);
+    outbreak(&fleet, &mut detector, "long-value", 3);
+    [&old, &new].iter().for_each(|depot| fleet.wait_until_armed(depot, 2));
+    assert!(stops(&old, "high-shelf") && new.answers(b"SHELF 31\n"));
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "upgrade-1: the old build's server lets it through")]
-    fn a_bug_that_is_confirmed_after_an_upgrade_is_stopped_in_the_old_build_too() {
-        let fleet = Fleet::up();
-        let old = fleet.run(1, ORDINARY);
-        write_new_version(&fleet, &[MOVE_GREET]);
-        fleet.operate("upgrade new");
-        fleet.operate("status --wait");
-        let detector = fleet.run(0, NEW_DETECTOR);
-        assert!(stops(&detector, "long-name"));
-        fleet.wait_until_armed(&old, 1);
-        let is_answered = old.answers(format!("NAME {}\n", "n".repeat(24)).as_bytes());
-        assert!(!is_answered, "upgrade-1: the old build's server lets it through");
+#[test]
+fn a_bug_that_is_found_on_either_build_is_stopped_in_both() {
+    let fleet = Fleet::up();
+    write_new_version(&fleet, &[FIX_SHELF, MOVE_GREET, MOVE_PUT]);
+    fleet.operate("upgrade new");
+    fleet.operate("status --wait");
+    let mut servers = [ORDINARY, NEW_ORDINARY].map(|it| fleet.run(1, it));
+    // Each build gets a detector of its own.
+    let detectors =
+        [(0, "-- depot/depot 0"), (2, "-- new/depot 0")].map(|it| fleet.run(it.0, it.1));
+    eventually(|| detectors.iter().all(|it| fleet.view(it)["detector"] == true));
+    let [mut old_detector, mut new_detector] = detectors;
+    outbreak(&fleet, &mut new_detector, "long-name", 3);
+    outbreak(&fleet, &mut old_detector, "long-value", 5);
+    let [shelf, name] =
+        ["high-shelf", "long-name"].map(|it| inputs(&format!("attack/{it}")).remove(0));
+    assert_eq!(fleet.post(0, "detections", &shelf)["status"], "reported");
+    assert_eq!(fleet.post(0, "detections", &name)["status"], "covered");
+    fleet.operate("status --wait 6");
+    assert_eq!(fleet.post(1, "check", &shelf)["verdict"], "allow");
+    for depot in &mut servers {
+        fleet.wait_until_armed(depot, 5);
+        assert!(!greets(depot) && stops(depot, "long-name") && stops(depot, "long-value"));
+        depot.carries_on();
     }
+    assert!(stops(&servers[0], "high-shelf"));
+
+    // A rollback needs no new build, and no signature.
+    fleet.operate("upgrade depot");
+    fleet.operate("retire depot --build 1");
+    fleet.operate("status --wait");
+    assert_eq!(kinds(&fleet)[6..], ["add_build", "retire_builds"]);
+    assert_eq!(fleet.view(&servers[0])["build"], 0);
+    assert_eq!(fleet.post(1, "check", &shelf)["entry"], 6);
+}
+
+#[test]
+fn a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet() {
+    let fleet = Fleet::up();
+    let mut detector = fleet.run(0, DETECTOR);
+    outbreak(&fleet, &mut detector, "long-name", 1);
+    outbreak(&fleet, &mut detector, "long-value", 2);
+    fleet.operate("revoke 1");
+    write_new_version(&fleet, &[MOVE_GREET]);
+    fleet.operate("upgrade new");
+    fleet.operate("status --wait");
+    let check = |fleet: &Fleet, arguments| {
+        fleet.saved_table(1, |table| table.certified.len() == 1);
+        let detector = fleet.run(1, arguments);
+        eventually(|| fleet.view(&detector)["detector"] == true);
+        assert!(greets(&detector) && stops(&detector, "long-value"));
+    };
+    fleet.saved_table(1, |table| table.revoked.len() == 2);
+    check(&fleet, NEW_DETECTOR);
+    assert_eq!(kinds(&fleet)[3..], ["add_build"]);
+
+    fleet.operate("audit --export export");
+    let other = Fleet::up();
+    other.operate(&format!("import {}", fleet.lab.dir().join("export").display()));
+    other.operate("status --wait");
+    check(&other, DETECTOR);
+    assert_eq!(kinds(&other), ["bar", "signature"]);
+
+    // A service that is retired and enrolled again gets its decisions back too.
+    ["retire depot", "enrol new", "status --wait"].iter().for_each(|it| fleet.operate(it));
+    assert_eq!(kinds(&fleet)[4..], ["retire", "enrol", "bar", "signature"]);
 }

@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use crate::commands::approvers::Approvers;
-use crate::commands::carry::report::Consent;
 use crate::commands::hosts::HostChanges;
 use crate::commands::operators::NamedOperator;
 use crate::commands::outcome::CommandId;
+use crate::commands::report::Consent;
 use crate::commands::tokens::TokenOptions;
 use crate::founding::init;
 use crate::founding::inventory::NewHost;
@@ -180,7 +180,7 @@ pub enum WriteSubcommand {
         #[command(flatten)]
         options: FleetOptions,
     },
-    /// Enrol a service, or upgrade it and carry its signatures over
+    /// Enrol a service, or a new build of one, which keeps its signatures
     #[command(visible_alias = "upgrade", alias = "enroll")]
     Enrol {
         /// The service's folder
@@ -190,9 +190,15 @@ pub enum WriteSubcommand {
         #[command(flatten)]
         options: FleetOptions,
     },
-    /// Stop guarding a service
+    /// Stop guarding a service, or only those of its builds that no server runs any longer
     Retire {
         service: String,
+        /// Retire only this build, as `cordon status` numbers it. Its signatures stay in force. May be repeated
+        #[arg(long, value_name = "BUILD")]
+        build: Vec<u32>,
+        /// Retire only the builds other than the newest
+        #[arg(long, conflicts_with = "build")]
+        older: bool,
         #[command(flatten)]
         options: FleetOptions,
     },

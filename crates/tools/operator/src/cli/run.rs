@@ -16,13 +16,14 @@ use crate::cli::arguments::{
 };
 use crate::client::lookup::{await_entry, latest_entry};
 use crate::client::session::Session;
+use crate::commands::builds::{NativeBuild, retire};
 use crate::commands::carry::check_activation;
-use crate::commands::carry::report::Report;
 use crate::commands::drill::drill;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
 use crate::commands::outcome::await_outcome;
 use crate::commands::removal::{approve_safely, submit_safely};
+use crate::commands::report::Report;
 use crate::commands::services::{enrol, import};
 use crate::commands::submit::{
     AwaitsApproval, PendingCommand, rotate_with, submit_command, submit_with_approvers,
@@ -157,7 +158,12 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             );
             Ok(())
         }
-        WriteSubcommand::Retire { service, options } => {
+        WriteSubcommand::Retire { service, build, older, options }
+            if older || !build.is_empty() =>
+        {
+            options.saved(|session| retire(session, &service, &build))
+        }
+        WriteSubcommand::Retire { service, options, .. } => {
             options.command(|_| Ok(Command::Retire { service }))
         }
         WriteSubcommand::Import { export, options } => {
@@ -196,9 +202,13 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
     }
 }
 
-/// Checks a command before its approval. For an activation, returns what becomes of each signature.
+/// Checks a command before its approval. For a new build, returns what becomes of each signature.
 fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Report>> {
     pending.check(session)?;
+    if let Command::AddBuild { module, moved, .. } = &pending.signed.command {
+        let mut build = NativeBuild::load(session, module.clone(), pending.module.clone())?;
+        return build.review(session, moved).map(Some);
+    }
     let Command::Activate { build, carried_through, ref successors } = pending.signed.command
     else {
         return Ok(None);

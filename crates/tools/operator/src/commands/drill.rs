@@ -15,6 +15,7 @@ use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::commands::exploits::{Exploits, ready_detectors, submit_through};
 use crate::commands::services::enrol_module;
+use crate::founding::roster::build_service;
 use crate::limits;
 
 /// The result of a drill. Both times are upper bounds, because they include sending the input to a
@@ -92,7 +93,7 @@ fn drill_build(session: &mut Session) -> Result<BuildId> {
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
         cordon_fixtures::unpack(folder.path())?;
         // Nothing is carried over, so that retiring the service makes its bugs new again.
-        enrol_module(session, &folder.path().join(fresh::NAME))?;
+        enrol_module(session, build_service(&folder.path().join(fresh::NAME))?)?;
     }
     Ok(session
         .chain()

@@ -1,22 +1,26 @@
 //! `cordon enrol`, which also upgrades a service or rolls it back, and `cordon import`.
 //!
-//! A new build is first *staged*. `carry` then gives it the service's signatures and revocations, and
-//! only then makes it active. A known bug is never unguarded.
+//! A native build is enrolled beside the service's others: see `builds`. A WebAssembly build is first *staged*.
+//! `carry` then gives it the service's signatures and revocations, and only then makes it active.
 
 use std::fmt;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_ledger::{Command, Module};
+use cordon_sandbox::Program;
 use serde::Serialize;
 
 use crate::audit::export::Export;
+use crate::client::evidence::module_file;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
+use crate::commands::builds::{NativeBuild, is_native};
 use crate::commands::carry::carry_over;
-use crate::commands::carry::report::{Consent, Report};
+use crate::commands::report::{Consent, Report};
 use crate::commands::submit::submit_with_module;
 use crate::founding::roster::build_service;
 use crate::output::command_line;
@@ -29,19 +33,37 @@ pub(crate) fn enrol(session: &mut Session, folder: &Path, consent: &Consent) -> 
         let signature = session.chain().services().signature_at(entry);
         ensure!(signature.is_some(), "--lift {entry}: that entry is not a signature");
     }
-    let (module, command) = (enrol_module(session, folder)?, command_line("upgrade", folder));
+    let ((module, bytes), command) = (build_service(folder)?, command_line("upgrade", folder));
+    let (name, before) = (&module.name, session.chain().services().get(&module.name).copied());
+    if Program::is_native(&bytes) {
+        if before.is_none() {
+            enrol_module(session, (module.clone(), bytes.clone()))?;
+        }
+        let report =
+            NativeBuild::load(session, module.clone(), bytes)?.add(session, consent, &command)?;
+        if session.chain().services().enrolled(name).count() > 1 {
+            eprintln!("once every server runs this build, run `cordon retire {name} --older`");
+        }
+        return Ok(report);
+    }
+    if let Some(service) = before
+        && (session.chain().services().is_shared(service.active)
+            || is_native(session, service.active).unwrap_or(false))
+    {
+        bail!("{name} is native, and cannot be upgraded to a WebAssembly build");
+    }
+    enrol_module(session, (module.clone(), bytes))?;
     carry_over(session, &module, None, (consent, &command))
 }
 
-/// The first step of [`enrol`]. The build is then staged, or active if the service had none.
-pub(crate) fn enrol_module(session: &mut Session, folder: &Path) -> Result<Module> {
-    let (module, bytes) = build_service(folder)?;
+/// The build is then staged, or active if the service had none.
+pub(crate) fn enrol_module(session: &mut Session, (module, bytes): (Module, Bytes)) -> Result<()> {
     if !session.chain().services().live().any(|(_, build)| build.module == module) {
         file::replace(&module_path(&session.config().cache, module.digest), &bytes)?;
         submit_with_module(session, Command::Enrol(module.clone()), bytes)?;
     }
     await_modules(session);
-    Ok(module)
+    Ok(())
 }
 
 #[derive(Default, Serialize)]
@@ -58,20 +80,26 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
     let (export, here) = (export.open()?, session.chain().shared_services());
     let (theirs, mut modules) = (export.chain.services(), Vec::new());
     for (name, service) in theirs.iter() {
-        match (here.get(name).and_then(|it| here.build(it.active)), theirs.build(service.active)) {
-            (Some(build), _) => modules.push(&build.module),
-            (None, Some(build)) if build.ordered.is_empty() && build.revoked.is_empty() => {}
-            (None, _) => bail!("first enrol the service {name}"),
+        match (here.enrolled(name).next(), theirs.rulings(service.active).is_empty()) {
+            (Some((id, build)), _) => modules.push((id, &build.module)),
+            (None, true) => {}
+            (None, false) => bail!("first enrol the service {name}"),
         }
     }
     let mut imported = Imported::default();
-    for module in modules {
-        let report = carry_over(
-            session,
-            module,
-            Some(&export),
-            (&Consent::default(), "cordon upgrade SERVICE_DIR"),
-        )?;
+    for (build, module) in modules {
+        let bytes = file::read(&module_file(session, build)?)?;
+        let report = if Program::is_native(&bytes) {
+            NativeBuild::load(session, module.clone(), bytes.into())?
+                .complete(session, Some(&export))?
+        } else {
+            carry_over(
+                session,
+                module,
+                Some(&export),
+                (&Consent::default(), "cordon upgrade SERVICE_DIR"),
+            )?
+        };
         if let Some(fates) = &report.imported {
             imported.signatures += fates.carried.len();
             imported.doubtful += fates.doubtful.len();
@@ -90,7 +118,7 @@ impl fmt::Display for Imported {
 
 /// Waits for the hosts to fetch the new module. Hosts that are down or lying must not hold up the
 /// rest, so it waits only while their number is falling.
-fn await_modules(session: &mut Session) {
+pub(super) fn await_modules(session: &mut Session) {
     let (mut waiting, mut since) = (session.hosts(), Instant::now());
     while !waiting.is_empty() && since.elapsed() < limits::STALL_TIMEOUT {
         std::thread::sleep(session.reply_timeout());

@@ -29,7 +29,7 @@ pub(crate) struct PendingCommand {
     fleet: Digest,
     pub signed: SignedCommand,
     /// The module that an enrolment names. It is empty for any other command.
-    module: Bytes,
+    pub module: Bytes,
     /// The operators who must approve it, if it needs randomness. Otherwise there are none.
     pub approvers: Vec<u8>,
 }
@@ -160,7 +160,7 @@ fn submit(
     check: impl Fn(&mut Session) -> Result<()>,
 ) -> Result<LogIndex> {
     let acts_on = |session: &Session| {
-        let enrolled = if let Command::Enrol(module) = &command { &module.name[..] } else { "" };
+        let enrolled = command.module().map_or("", |it| &it.name);
         let services = session.chain().services();
         let successors = match command {
             Command::Activate { build, .. } | Command::Successors { build, .. } => {

@@ -1,7 +1,7 @@
 //! `cordon approve --show`. Operators approve a command on the strength of this text, so it shows
 //! every field, and what the command would change.
 
-use cordon_ledger::{BuildId, Command, HostRecord, Subject, Successor};
+use cordon_ledger::{BuildId, Command, HostRecord, Moved, Subject, Successor};
 
 use crate::client::session::Session;
 use crate::commands::approvers::names;
@@ -35,6 +35,14 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
     let chain = session.chain();
     match (command, chain.subject(command)) {
         (Command::Enrol(module), _) => vec![("bytes", module.bytes.to_string())],
+        (Command::AddBuild { module, moved, is_newest }, _) => {
+            let one = |it: &Moved| {
+                ("moves", format!("bug {} to {}", hex::encode(it.from), hex::encode(it.to)))
+            };
+            let fields = [("bytes", module.bytes.to_string()), ("newest", is_newest.to_string())];
+            fields.into_iter().chain(moved.iter().map(one)).collect()
+        }
+        (Command::Bar(signature), _) => vec![("bug", hex::encode(signature.bug))],
         (Command::Activate { build, carried_through, successors }, _) => {
             let carried = format!("the signatures up to entry {carried_through}");
             build_fields(session, *build, ("carries", carried), successors)
@@ -46,7 +54,13 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
             let service = session.history().service_name(signature.build).unwrap_or_default();
             let is_active =
                 chain.services().get(service).is_some_and(|it| it.active == signature.build);
-            let build = if is_active { "active" } else { "staged" };
+            let build = if is_active {
+                "active"
+            } else if chain.services().is_shared(signature.build) {
+                "shared"
+            } else {
+                "staged"
+            };
             vec![("signature", format!("{service}, bug {}, {build} build", signature.short_name()))]
         }
         (Command::Rotate { entropy }, _) => vec![("entropy", entropy.to_string())],

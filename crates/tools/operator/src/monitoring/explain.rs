@@ -72,13 +72,12 @@ pub(crate) fn explain_request(
         format!("no service named `{service}` is enrolled; `cordon status` lists those that are")
     })?;
     let program = load_program(session, service.active)?;
-    let build = session.chain().services().build(service.active).context("no such build")?.clone();
-    let entry = |bug| build.ordered.get(&bug).or(build.revoked.get(&bug)).copied();
+    let services = session.chain().shared_services();
+    let rulings = services.rulings(service.active);
+    let entry = |bug| rulings.get(&bug).map(|it| it.entry);
+    let is_in_force = |bug: &_| rulings.get(bug).is_some_and(|it| !it.is_revoked);
     let mut outcome = program.screen(request)?;
-    outcome.match_signatures(|| {
-        let revoked = build.revoked.keys().map(|&bug| (bug, false));
-        build.ordered.keys().map(|&bug| (bug, true)).chain(revoked).collect()
-    });
+    outcome.match_signatures(|| rulings.iter().map(|(&bug, it)| (bug, !it.is_revoked)).collect());
     let mut faults = program.explain(outcome.evidence(request).as_deref().unwrap_or(request))?;
     for (bug, signature) in outcome.covered() {
         faults.iter_mut().filter(|it| it.bug == bug).for_each(|it| it.bug = signature);
@@ -94,17 +93,17 @@ pub(crate) fn explain_request(
     let mut unordered = Vec::new();
     for row in list_unordered(session) {
         let Signature { build, bug } = row.signature;
-        if build == service.active && names.contains(&bug) {
+        if services.sharing(service.active).any(|it| it.0 == build) && names.contains(&bug) {
             let faults = faults.extract_if(.., |fault| fault.bug == bug).collect();
             unordered.push(Explained { faults, ..explained_unordered(session, row)? });
         }
     }
-    let enforces = (is_watched || !build.ordered.is_empty()) && !service.observe_only;
+    let enforces = (is_watched || rulings.keys().any(is_in_force)) && !service.observe_only;
     let unchecked = enforces
         && (outcome.over_budget
             || outcome.depends_on_guess
-            || outcome.possible_bugs().any(|bug| build.ordered.contains_key(bug))
-            || program.suspects(request)?.iter().any(|bug| build.ordered.contains_key(bug))
+            || outcome.possible_bugs().any(is_in_force)
+            || program.suspects(request)?.iter().any(is_in_force)
             || outcome.unreported_read(|bug| entry(*bug).is_some()).is_some());
     let blocks = entries.iter().any(|entry| entry.row.state == Some("in_force"))
         || (!unordered.is_empty() && !service.observe_only)

@@ -90,7 +90,7 @@ fn signature_state(session: &Session, signature: Signature, index: LogIndex) -> 
     match (session.chain().signature_state(signature), service) {
         (SignatureState::NoSuchBuild, _) | (_, None) => "retired",
         (SignatureState::Ordered(at), Some(service)) if at == index => match service {
-            _ if service.active != signature.build => "staged",
+            _ if service.staged == Some(signature.build) => "staged",
             _ if service.observe_only => "observed",
             _ => "in_force",
         },
@@ -105,7 +105,9 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
         format!("{} ({}, {seat})", record.address(), hex::encode(&record.identity().0[..8]))
     };
     match command {
-        Command::Enrol(module) => format!("{}, build {}", module.name, module.digest),
+        Command::Enrol(module) | Command::AddBuild { module, .. } => {
+            format!("{}, build {}", module.name, module.digest)
+        }
         Command::Activate { build, .. } => {
             format!("the staged build of {}", service_name(session, *build))
         }
@@ -116,6 +118,13 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
                 service_name(session, *build)
             )
         }
+        Command::RetireBuilds(builds) => {
+            let build = |it: &cordon_ledger::BuildId| {
+                format!("build {} of {}", it.0, service_name(session, *it))
+            };
+            Vec::from_iter(builds.iter().map(build)).join(", ")
+        }
+        Command::Bar(it) => format!("{}, bug {}", service_name(session, it.build), it.short_name()),
         Command::Retire { service } => service.clone(),
         Command::Observe { service, only } => {
             format!("{service} {}", if *only { "on" } else { "off" })

@@ -92,6 +92,8 @@ pub struct Datacenter {
 pub struct Service {
     pub name: String,
     pub module: String,
+    /// The enrolled builds, newest first.
+    pub builds: Vec<u32>,
     pub signatures: usize,
     pub revoked: usize,
     /// The entries of earlier builds that no upgrade has carried over, and that are not revoked.
@@ -238,11 +240,18 @@ fn service_rows(session: &Session) -> Vec<Service> {
     let services = session.chain().services();
     let view = |(name, service): (&str, &cordon_ledger::Service)| {
         let build = services.build(service.active)?;
+        // A bug that has moved counts once.
+        let first_name =
+            |bug| services.first_name(cordon_ledger::Signature { build: service.active, bug });
+        let rulings = services.rulings(service.active).into_iter();
+        let bugs = BTreeMap::from_iter(rulings.map(|(bug, it)| (first_name(bug), it.is_revoked)));
+        let revoked = bugs.values().filter(|&&is_revoked| is_revoked).count();
         Some(Service {
             name: name.to_owned(),
             module: build.module.digest.to_string(),
-            signatures: build.ordered.len(),
-            revoked: build.revoked.len(),
+            builds: services.enrolled(name).map(|(id, _)| id.0).collect(),
+            signatures: bugs.len() - revoked,
+            revoked,
             watched: Vec::from_iter(BTreeSet::from_iter(services.watched(name).map(|it| it.1))),
             observe_only: service.observe_only,
             upgrading: service.staged.is_some(),
@@ -415,8 +424,9 @@ impl fmt::Display for Status {
         for Datacenter { name, hosts, current } in &self.datacenters {
             writeln!(f, "datacenter   {name}: {current} of {hosts} current")?;
         }
-        for Service { name, signatures, revoked, watched, observe_only, upgrading, .. } in
-            &self.services
+        for Service {
+            name, builds, signatures, revoked, watched, observe_only, upgrading, ..
+        } in &self.services
         {
             let watched = match watched.len() {
                 0 => String::new(),
@@ -424,9 +434,13 @@ impl fmt::Display for Status {
             };
             let mode = if *observe_only { ", observe-only" } else { "" };
             let staged = if *upgrading { ", upgrade staged" } else { "" };
+            let builds = match &Vec::from_iter(builds.iter().map(u32::to_string))[..] {
+                [] | [_] => String::new(),
+                [newest, older @ ..] => format!(", builds {newest} (newest), {}", older.join(", ")),
+            };
             writeln!(
                 f,
-                "service      {name}: {signatures} in force, {revoked} revoked{watched}{mode}{staged}"
+                "service      {name}: {signatures} in force, {revoked} revoked{watched}{mode}{staged}{builds}"
             )?;
         }
         Ok(())

@@ -8,7 +8,7 @@ mod relay;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cordon_ledger::{Context, Digest, HostId, Module, Time};
+use cordon_ledger::{BuildId, Context, Digest, HostId, Module, Time};
 use rand::rngs::StdRng;
 
 use crate::interface::{Action, Message, Query, transfer};
@@ -43,6 +43,8 @@ pub(crate) struct Modules {
     /// The loads that the shell has yet to answer, marked in the same way.
     loading: BTreeMap<Digest, bool>,
     wanted: BTreeMap<Digest, Wanted>,
+    /// Whether the host has had every module at some time since it caught up.
+    has_had_all: bool,
 }
 
 impl Modules {
@@ -57,6 +59,20 @@ impl Modules {
 
     pub fn has_all(&self, cx: Context) -> bool {
         live(cx).all(|module| self.has(module.digest))
+    }
+
+    /// Call this after every input, once the host has caught up.
+    pub fn on_ready(&mut self, cx: Context) {
+        self.has_had_all = self.has_had_all || self.has_all(cx);
+    }
+
+    /// The build on which to check the service's requests. There is none until the host has all its builds. One
+    /// that is added later is awaited only once it has a signature, or an upgrade would make the whole fleet unready.
+    pub fn build_in_use(&self, cx: Context, service: &str) -> Option<BuildId> {
+        let builds = || cx.chain.services().enrolled(service);
+        let mut lacking = builds().filter(|(_, it)| !self.has(it.module.digest));
+        let (newest, _) = builds().find(|(_, it)| self.has(it.module.digest))?;
+        lacking.all(|(_, it)| self.has_had_all && it.ordered.is_empty()).then_some(newest)
     }
 
     /// Whether each live module is loaded, or is known not to be on the disk.

@@ -1,4 +1,4 @@
-//! Carries signatures and revocations over to a build: for an upgrade, a rollback and an import alike.
+//! Carries signatures and revocations over to a WebAssembly build: for an upgrade, a rollback and an import alike.
 //!
 //! A signature holds only for the build that it was proved on. So every known exploit is replayed on
 //! the build (`successors`), and the latest decision about each bug wins (`plan`). This file makes the
@@ -8,7 +8,6 @@
 //! ([`cordon_ledger::Services::watched`]). One that is in doubt stops the upgrade, until the operator names it.
 
 mod plan;
-pub mod report;
 mod successors;
 mod variants;
 
@@ -23,10 +22,10 @@ use crate::audit::export::OpenExport;
 use crate::client::evidence::module_file;
 use crate::client::session::Session;
 use crate::commands::exploits::{Exploits, submit};
+use crate::commands::report::{Consent, Report};
 use crate::commands::submit::{submit_command, submit_with_module};
 use crate::{file, limits};
 use plan::{Findings, Plan, State, plan};
-use report::{Consent, Report};
 use variants::find_variants;
 
 /// Returns once the service's active build has `module`, and all that its earlier builds and `export`

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use cordon_ledger::{BugId, Build, BuildId, Digest, LogIndex, Services, Signature};
 use cordon_sandbox::Program;
 
-use super::report::{Fate, Report};
 use super::successors::{Comparison, Successors};
 use super::variants::Dropped;
 use crate::audit::export::OpenExport;
@@ -16,6 +15,7 @@ use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::load_program;
 use crate::client::originals::fetch_original;
 use crate::client::session::Session;
+use crate::commands::report::{Fate, Report};
 
 /// What a log last said about a bug. Of two decisions that are equally late, the greater wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -82,9 +82,6 @@ impl Comparison<'_> {
                 Some(same) => vec![(same, !is_in_force)],
                 None => {
                     found.doubt = doubt(is_in_force, &before, &after).or(found.doubt);
-                    if is_in_force && self.is_tolerated_now(bug, input) {
-                        found.doubt = Some(MADE_TOLERATED);
-                    }
                     self.changed_faults(bug, &before, &after)
                 }
             };
@@ -104,16 +101,6 @@ impl Comparison<'_> {
                 Some("fewer than f+1 members' exploits trip the same bug on the new build");
         }
         Ok(found)
-    }
-
-    /// Whether a real server's new build tolerates a fault like the bug's. Its replays do not list those.
-    fn is_tolerated_now(&self, bug: BugId, input: &[u8]) -> bool {
-        let Some(sandbox) = self.new.native() else { return false };
-        let Some(old) = self.old.fault(input, bug) else { return false };
-        let tolerated = sandbox.bundle().tolerated().iter().filter(|it| !it.0.far);
-        tolerated.filter_map(|it| self.new.describe(&it.0)).any(|it| {
-            (&it.function, it.write) == (&old.function, old.write) && it.extent >= old.extent
-        })
     }
 
     /// The bugs that `bug` may have become. Each comes with whether f+1 members' inputs must show it.

@@ -117,22 +117,22 @@ impl Collector {
         }
     }
 
-    /// A row for each signature of each service's active build.
+    /// A row for each signature that holds for each service's active build.
     fn signatures(&self) -> Vec<SignatureRow> {
         let (services, unordered) =
             (self.session.chain().services(), list_unordered(&self.session));
         let mut rows = Vec::new();
         for (name, service) in services.iter() {
-            let Some(build) = services.build(service.active) else { continue };
             let in_force = if service.observe_only { "observed" } else { "in_force" };
-            let logged = [(&build.ordered, in_force), (&build.revoked, "revoked")];
-            let logged = logged.into_iter().flat_map(|(bugs, state)| {
-                bugs.iter().map(move |(&bug, &entry)| (bug, Some(entry), state))
+            let rulings = services.rulings(service.active).into_iter();
+            let logged = rulings.filter(|(bug, it)| it.signature.bug == *bug).map(|(_, it)| {
+                (it.signature, Some(it.entry), if it.is_revoked { "revoked" } else { in_force })
             });
-            let confirmed =
-                unordered.iter().map(|it| it.signature).filter(|it| it.build == service.active);
-            for (bug, entry, state) in logged.chain(confirmed.map(|it| (it.bug, None, in_force))) {
-                let signature = Signature { build: service.active, bug };
+            let is_ours =
+                |it: &Signature| services.sharing(service.active).any(|(id, _)| id == it.build);
+            let confirmed = unordered.iter().map(|it| it.signature).filter(is_ours);
+            for (signature, entry, state) in logged.chain(confirmed.map(|it| (it, None, in_force)))
+            {
                 let total = self.totals.get(&signature).copied().unwrap_or_default();
                 rows.push(SignatureRow {
                     signature,

@@ -1,0 +1,255 @@
+//! Replays the evidence behind each of a service's decisions on a new build.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use bytes::Bytes;
+use cordon_ledger::{BugId, Module, Ruling, Services, Signature};
+use cordon_sandbox::{Elsewhere, Program, trimmed_from};
+
+use crate::audit::export::OpenExport;
+use crate::client::copies::{Copies, fetch_copies};
+use crate::client::evidence::load_program;
+use crate::client::originals::fetch_original;
+use crate::client::session::Session;
+
+/// Where a decision was made. Of two about one bug, the lesser wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Origin {
+    /// On a build whose signatures the new one shares.
+    Shared,
+    /// On a build that this fleet has left behind, by an activation or by retiring the service.
+    Earlier,
+    Export,
+}
+
+pub(super) struct Decision {
+    pub origin: Origin,
+    pub ruling: Ruling,
+    /// Whether the revocation has since been undone. It then only outweighs earlier decisions.
+    pub is_undone: bool,
+    pub finding: Finding,
+}
+
+/// If there is no name and no doubt, the bug looks fixed.
+#[derive(Clone, Default)]
+pub(super) struct Finding {
+    pub names: BTreeMap<BugId, Name>,
+    pub doubt: Option<&'static str>,
+}
+
+/// A bug of the new build, which the evidence trips.
+#[derive(Clone)]
+pub(super) struct Name {
+    pub evidence: Bytes,
+    /// Whether it is surely the same bug. Otherwise it is one that any client could get signed.
+    pub is_same: bool,
+}
+
+/// What has been found so far, so that a second plan replays only what is new.
+pub(super) struct Findings {
+    new: Program,
+    known: BTreeMap<(Origin, Signature), Finding>,
+}
+
+impl Findings {
+    pub fn on(new: Program) -> Self {
+        Self { new, known: BTreeMap::new() }
+    }
+
+    /// The decisions about the service of `module`, which is the new build's, with the weightiest first.
+    pub fn of(
+        &mut self,
+        session: &mut Session,
+        module: &Module,
+        export: Option<&OpenExport>,
+    ) -> Result<Vec<Decision>> {
+        let services = session.chain().shared_services();
+        let shared =
+            services.get(&module.name).into_iter().flat_map(|it| services.sharing(it.active));
+        let shared = BTreeMap::from_iter(shared);
+        let own = rulings(&services, &module.name).filter_map(|it| {
+            match shared.get(&it.signature.build) {
+                Some(build) => (build.module != *module).then_some((Origin::Shared, it)),
+                None => Some((Origin::Earlier, it)),
+            }
+        });
+        let theirs = export.into_iter().flat_map(|it| rulings(it.chain.services(), &module.name));
+        let all = Vec::from_iter(own.chain(theirs.map(|it| (Origin::Export, it))));
+
+        let logs = [
+            Some((Origin::Shared, &*services)),
+            export.map(|it| (Origin::Export, it.chain.services())),
+        ];
+        for (origin, log) in logs.into_iter().flatten() {
+            for Ruling { signature, .. } in log.bars() {
+                self.known.insert((origin, signature), self.of_bar(signature.bug));
+            }
+        }
+        let keys = all.iter().map(|&(origin, ruling)| (origin, ruling.signature));
+        let unknown = Vec::from_iter(keys.filter(|key| !self.known.contains_key(key)));
+        for keys in unknown.chunk_by(|a, b| (a.0, a.1.build) == (b.0, b.1.build)) {
+            let export = export.filter(|_| keys[0].0 == Origin::Export);
+            self.replay(session, export, keys)?;
+        }
+        let decision = |(origin, ruling): (_, Ruling)| {
+            let log = export
+                .filter(|_| origin == Origin::Export)
+                .map_or(&*services, |it| it.chain.services());
+            let Signature { build, bug } = ruling.signature;
+            let is_undone = log.build(build).is_some_and(|it| it.allowed.contains_key(&bug));
+            Decision {
+                origin,
+                ruling,
+                is_undone,
+                finding: self.known[&(origin, ruling.signature)].clone(),
+            }
+        };
+        let mut decisions = Vec::from_iter(all.into_iter().map(decision));
+        // Among the shared builds a signature outweighs a revocation, since nothing may be lifted unasked.
+        decisions.sort_by_key(|it| {
+            let age = (it.origin != Origin::Shared).then_some(Reverse(it.ruling.signature.build));
+            (it.origin, age, it.ruling.is_revoked, it.is_undone)
+        });
+        Ok(decisions)
+    }
+
+    /// A barred bug has no evidence, so it can be followed only while it keeps its site.
+    fn of_bar(&self, bug: BugId) -> Finding {
+        if self.new.has_site_of(bug) {
+            Finding {
+                names: [(bug, Name { evidence: Bytes::new(), is_same: true })].into(),
+                doubt: None,
+            }
+        } else {
+            let doubt = Some(
+                "it bars a bug in a function that has changed, so that bug may be confirmed again",
+            );
+            Finding { doubt, ..Finding::default() }
+        }
+    }
+
+    /// Finds out about some signatures of one build.
+    fn replay(
+        &mut self,
+        session: &mut Session,
+        export: Option<&OpenExport>,
+        keys: &[(Origin, Signature)],
+    ) -> Result<()> {
+        let (build, signatures) = (keys[0].1.build, Vec::from_iter(keys.iter().map(|it| it.1)));
+        let old = match export.map_or_else(|| load_program(session, build), |it| it.program(build))
+        {
+            Ok(program) => program,
+            Err(error) => {
+                eprintln!("warning: {error:#}");
+                let doubt = Some("the module of its build cannot be loaded");
+                self.known
+                    .extend(keys.iter().map(|&it| (it, Finding { doubt, ..Finding::default() })));
+                return Ok(());
+            }
+        };
+        let trips = |it: Signature, input: &[u8]| old.confirms(input, it.bug).unwrap_or(false);
+        let (all, needed) = match export {
+            Some(export) => (export.copies(signatures), export.chain.committee().weak_quorum()),
+            None => (
+                fetch_copies(session, signatures, trips),
+                session.chain().committee().weak_quorum(),
+            ),
+        };
+        for (signature, mut copies) in all {
+            let mut finding = compare(signature.bug, &copies, needed, &old, &self.new)?;
+            // The new build may need the bytes that were cut out of the evidence.
+            let trimmed =
+                Vec::from_iter(copies.0.keys().filter(|it| trimmed_from(it).is_some()).cloned());
+            if finding.names.is_empty() && !trimmed.is_empty() && export.is_none() {
+                let whole = trimmed.iter().filter_map(|it| fetch_original(session, it));
+                let whole = Vec::from_iter(whole.filter(|it| trips(signature, it)));
+                let has_all = whole.len() == trimmed.len();
+                whole.into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
+                finding = compare(signature.bug, &copies, needed, &old, &self.new)?;
+                if finding.names.is_empty() && !has_all {
+                    let why =
+                        "its evidence may be trimmed, and the whole exploit could not be fetched";
+                    finding.doubt.get_or_insert(why);
+                }
+            }
+            // An operator has already accepted such a doubt, or has retired the service.
+            finding.doubt.take_if(|_| keys[0].0 == Origin::Earlier);
+            if copies.holders() < needed {
+                finding.doubt = Some("fewer than f+1 members that answer have its evidence");
+            }
+            self.known.insert((keys[0].0, signature), finding);
+        }
+        Ok(())
+    }
+}
+
+/// The service's signatures in the order of their builds, except those that an activation has carried over to a
+/// later entry, and then its bars.
+fn rulings(services: &Services, name: &str) -> impl Iterator<Item = Ruling> {
+    let all = services.history(name).flat_map(|(build, state)| {
+        [(&state.ordered, false), (&state.revoked, true), (&state.allowed, true)]
+            .into_iter()
+            .flat_map(move |(bugs, is_revoked)| {
+                bugs.iter().map(move |(&bug, &entry)| Ruling {
+                    entry,
+                    signature: Signature { build, bug },
+                    is_revoked,
+                })
+            })
+    });
+    let carried = services.carried_over(name);
+    let is_its = move |it: &Ruling| {
+        services.build(it.signature.build).is_some_and(|it| it.module.name == name)
+    };
+    all.filter(move |it| !carried.contains(&it.entry)).chain(services.bars().filter(is_its))
+}
+
+/// A traitor chooses its own copy, so a bug has moved only if those of `needed` members show that.
+fn compare(
+    bug: BugId,
+    copies: &Copies,
+    needed: usize,
+    old: &Program,
+    new: &Program,
+) -> Result<Finding> {
+    let (mut finding, mut support) = (Finding::default(), BTreeMap::<_, usize>::new());
+    for (input, holders) in &copies.0 {
+        let (outcome, evidence) = old.follow(bug, input, new)?;
+        let support = support.entry(outcome).or_default();
+        *support += holders.len();
+        let found = match outcome {
+            Elsewhere::Named(name) if name == bug || *support >= needed => Ok((name, true)),
+            Elsewhere::Named(name) if new.run(&evidence)?.reportable.contains(&name) => {
+                Ok((name, false))
+            }
+            Elsewhere::OtherBug(name) => Ok((name, false)),
+            Elsewhere::Named(_) => {
+                Err("fewer than f+1 members' exploits trip the same bug on the new build")
+            }
+            Elsewhere::OtherRead => Err(OTHER_FAULT),
+            Elsewhere::Tolerated => {
+                Err("its exploit trips a fault that the new benign requests make tolerated")
+            }
+            Elsewhere::TooLarge => Err("its exploit is over the new max_request_bytes"),
+            Elsewhere::Unfinished => Err("its exploit now runs out of budget"),
+            Elsewhere::Unmapped => {
+                Err("its exploit trips nothing on a build of this other kind, which proves no fix")
+            }
+            Elsewhere::Gone => continue,
+        };
+        match found {
+            Ok((name, is_same)) => {
+                finding.names.entry(name).or_insert(Name { evidence, is_same }).is_same |= is_same
+            }
+            Err(why) => finding.doubt = Some(why),
+        }
+    }
+    // A traitor's copy could otherwise put any bug in doubt.
+    finding.doubt.take_if(|_| !finding.names.is_empty());
+    Ok(finding)
+}
+
+pub(super) const OTHER_FAULT: &str =
+    "its exploit trips a fault that it did not, which may or may not be the same bug";
