@@ -85,6 +85,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.
 - [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
 - [Blind bugs in whole servers](blind-servers.md): the first run stopped and contained 18 of 19, and blocked no legitimate request.
+- [Six real servers, and four test suites](six-servers.md): what live attacks and fully armed test runs found.
 - [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
 
@@ -178,6 +179,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
+| sidecar-3, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 
 ### Fixed

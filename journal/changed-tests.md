@@ -612,6 +612,8 @@ That refuses members' reports where it accepted any.
 
 | Change | Why |
 |---|---|
+| The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
+| The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
 | In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |
 | The simulator's checker follows a revocation to the shared builds, and asks a ready host for the module that it uses | Only seeds from 24000000000 have several builds at once. With one build, both checks are as before |
 | The simulator holds a member that has been told to leave to its answer, and not to its sync | In seed 8000000009 such a member detected a bug, was removed 0.26 s later, and rightly answered `Busy` without `kept`. 388460d0 held every host only to its answer |
