@@ -179,7 +179,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
-| sidecar-3, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
+| replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 
 ### Fixed
