@@ -40,5 +40,5 @@ We have not timed one with thousands of signatures.
 
 ## What is left
 
-- The two names of a bug that is found during a rollout get separate entries, since only operators can link names. Each needs its own revocation.
+- The two names of a bug that is found during a rollout get separate entries, since only operators can link names. Each needs its own revocation, as `cordon revoke` then says.
 - A barred bug has no evidence, so an upgrade cannot follow it to a new name, and stops.

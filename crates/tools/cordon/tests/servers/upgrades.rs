@@ -171,11 +171,20 @@ fn a_bug_that_is_found_on_either_build_is_stopped_in_both() {
     }
     assert!(stops(&servers[0], "high-shelf"));
 
+    // Each of a bug's two entries needs its own revocation.
+    let revocation = fleet.lab.run("revoke 2 --config fleet/operator.toml");
+    assert!(String::from_utf8_lossy(&revocation.stderr).contains("`cordon revoke 3`"));
+    fleet.operate("revoke 3");
+    for depot in &servers {
+        fleet.wait_until_armed(depot, 3);
+        assert!(greets(depot));
+    }
+
     // A rollback needs no new build, and no signature.
     fleet.operate("upgrade depot");
     fleet.operate("retire depot --build 1");
     fleet.operate("status --wait");
-    assert_eq!(kinds(&fleet)[6..], ["add_build", "retire_builds"]);
+    assert_eq!(kinds(&fleet)[8..], ["add_build", "retire_builds"]);
     assert_eq!(fleet.view(&servers[0])["build"], 0);
     assert_eq!(fleet.post(1, "check", &shelf)["entry"], 6);
 }
@@ -210,4 +219,32 @@ fn a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet() {
     // A service that is retired and enrolled again gets its decisions back too.
     ["retire depot", "enrol new", "status --wait"].iter().for_each(|it| fleet.operate(it));
     assert_eq!(kinds(&fleet)[4..], ["retire", "enrol", "bar", "signature"]);
+}
+
+#[test]
+fn the_signature_of_a_harness_protects_the_server_that_replaces_it() {
+    let fleet = Fleet::up();
+    let harness = "static void greet(const unsigned char *name, long length) {
+            volatile char shouted[24];
+            for (long at = 0; at < length; at++) shouted[at] = name[at];
+        }
+        int LLVMFuzzerTestOneInput(const unsigned char *line, unsigned long size) {
+            if (size > 5) greet(line + 5, size - 5);
+            return 0;
+        }";
+    let settings = "name = 'depot'\nsources = ['harness.c']\nmax_request_bytes = 512\n";
+    let folder = fleet.lab.dir().join("twin");
+    fs::create_dir_all(folder.join("benign")).unwrap();
+    for (name, text) in
+        [("harness.c", harness), ("service.toml", settings), ("benign/0", "NAME ada\n")]
+    {
+        fs::write(folder.join(name), text).unwrap();
+    }
+    ["retire depot", "enrol twin", "status --wait"].iter().for_each(|it| fleet.operate(it));
+    assert_eq!(fleet.post(0, "detections", &inputs("attack/long-name")[0])["status"], "reported");
+    ["status --wait 3", "upgrade depot", "status --wait"].iter().for_each(|it| fleet.operate(it));
+    let mut server = fleet.run(1, ORDINARY);
+    fleet.wait_until_armed(&server, 1);
+    assert!(!greets(&server) && stops(&server, "long-name"));
+    server.carries_on();
 }

@@ -16,6 +16,7 @@ use crate::cli::arguments::{
 };
 use crate::client::lookup::{await_entry, latest_entry};
 use crate::client::session::Session;
+use crate::commands::builds::siblings::still_blocking;
 use crate::commands::builds::{NativeBuild, retire};
 use crate::commands::carry::check_activation;
 use crate::commands::drill::drill;
@@ -141,10 +142,17 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
 fn run_write(command: WriteSubcommand) -> Result<()> {
     match command {
         WriteSubcommand::Revoke(WithFleetOptions { args, options }) => {
-            options.command_about(&args.index, Command::Revoke)
+            let (mut session, revoked) = options.command_about(&args.index, Command::Revoke)?;
+            match still_blocking(&mut session, revoked) {
+                Ok(entries) => entries.iter().for_each(|entry| {
+                    eprintln!("warning: another build still blocks this bug; to lift that too, run `cordon revoke {entry}`")
+                }),
+                Err(error) => eprintln!("warning: cannot tell whether another build still blocks this bug: {error:#}"),
+            }
+            Ok(())
         }
         WriteSubcommand::Allow(WithFleetOptions { args, options }) => {
-            options.command_about(&args.index, Command::Allow)
+            options.command_about(&args.index, Command::Allow).map(drop)
         }
         WriteSubcommand::Observe { service, switch, options } => {
             options.command(|_| Ok(Command::Observe { service, only: switch == "on" }))
@@ -325,13 +333,17 @@ impl FleetOptions {
         self.saved(|session| submit_command(session, make(session.chain().fleet())?))
     }
 
-    /// Like [`Self::command`], for a command about the signature that the user has named.
-    fn command_about(&self, signature: &str, make: fn(LogIndex) -> Command) -> Result<()> {
-        self.saved(|session| {
-            let index = await_entry(session, signature)?;
-            let index = latest_entry(session, index)?;
-            submit_command(session, make(index))
-        })
+    /// Like [`Self::command`], for a command about the signature that the user has named. Returns that one's entry.
+    fn command_about(
+        &self,
+        signature: &str,
+        make: fn(LogIndex) -> Command,
+    ) -> Result<(Session, LogIndex)> {
+        let mut session = self.connect()?;
+        let index = await_entry(&mut session, signature)?;
+        let index = latest_entry(&session, index)?;
+        let saved = submit_command(&mut session, make(index))?;
+        self.print_entry(&session, saved).map(|()| (session, index))
     }
 
     /// Connects, and prints the entry that `act` puts in the log.

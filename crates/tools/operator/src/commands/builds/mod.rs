@@ -5,6 +5,7 @@
 
 mod findings;
 mod plan;
+pub mod siblings;
 
 use std::collections::BTreeSet;
 
