@@ -232,15 +232,19 @@ private:
 
 std::vector<uint64_t> markOrigins(Module &module, Sites &sites) { return Marker(module, sites).run(); }
 
-void quietenPoolHooks(Function &function) {
+void guardPoolHooks(Function &function) {
     const Runtime runtime(*function.getParent());
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
         auto *call = dyn_cast<CallInst>(instruction);
         if (!call || call->getCalledOperand()->getName() != PoolHook) continue;
-        IRBuilder<> builder(runtime.ifPresent(call));
-        runtime.call(builder, "cordon_pool_piece", SmallVector<Value *>(call->args()));
-        call->replaceAllUsesWith(call->getArgOperand(0));
-        call->eraseFromParent();
+        BasicBlock *before = call->getParent();
+        Instruction *place = runtime.ifPresent(call);
+        if (place == call) continue;
+        PHINode *block = PHINode::Create(call->getType(), 2, "", call->getIterator());
+        call->replaceAllUsesWith(block);
+        call->moveBefore(place);
+        block->addIncoming(call, call->getParent());
+        block->addIncoming(call->getArgOperand(0), before);
     }
 }
 

@@ -10,13 +10,13 @@
 
 namespace cordon {
 
-// A listed allocator passes each block through a call of this name. Only checked copies keep the call.
+// A listed allocator passes each block through a call of this name.
 constexpr const char *PoolHook = "cordon_pool_block";
 
 // Runs before the optimiser, and returns the keys of the unit's origins.
 std::vector<uint64_t> markOrigins(llvm::Module &module, Sites &sites);
 
-// Makes a dormant allocator only tell the runtime of its blocks.
-void quietenPoolHooks(llvm::Function &function);
+// Lets a dormant allocator in a shared library work in a program that lacks the runtime.
+void guardPoolHooks(llvm::Function &function);
 
 } // namespace cordon

@@ -131,7 +131,7 @@ private:
                          /*isChecked=*/false);
         }
         if (!ownFrame.empty()) joinFrame(original, ownFrame);
-        quietenPoolHooks(original);
+        guardPoolHooks(original);
         divertEntry(original, copy);
         exportCopy(copy, original);
     }

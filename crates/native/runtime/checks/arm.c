@@ -13,7 +13,7 @@ static uint64_t next_filter[SITE_FILTER_WORDS];
 cordon_lock cordon_units_lock;
 struct cordon_unit *cordon_units;
 /* Origin 0 is that of blocks which unchecked code allocates. */
-static uint32_t origin_count = 1;
+static uint32_t origin_count = RESERVED_ORIGINS;
 /* Whether `cordon_arm` was last given any name. The program stays dormant if it has none of the keys. */
 static bool has_names;
 static bool older_blocks_need_marks;
@@ -98,6 +98,7 @@ static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
 static void enter_mode(unsigned mode) {
     if (!mode) cordon_undo_arming(false);
     if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
+    cordon_origin_roles[HELD_ANNEX_ORIGIN] = NAMED_FOR_FREED;
     memset(next_filter, 0, sizeof next_filter);
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) arm_unit(unit, mode);
     for (size_t at = 0; at < SITE_FILTER_WORDS; at++) cordon_site_filter[at] = next_filter[at];

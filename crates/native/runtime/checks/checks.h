@@ -6,6 +6,7 @@
 #ifndef CORDON_CHECKS_H
 #define CORDON_CHECKS_H
 
+#include "annexes.h"
 #include "cordon_runtime.h"
 #include "cordon_units.h"
 #include "heap.h"
@@ -244,17 +245,6 @@ extern cordon_lock cordon_pools_lock;
 
 /* Frees the stand-ins of the pool blocks that lay in this range. */
 void cordon_pools_release(const char *start, size_t bytes);
-
-/* ---- ledgers.c. A parent is the heap block that a pool carves up. */
-
-void cordon_ledger_add(struct slot parent, const char *block, size_t bytes, uint32_t origin, bool has_stand_in);
-bool cordon_has_ledger(struct slot slot);
-/* Forgets the pieces. If a signature names one's origin in a use after free, it returns that origin. */
-uint32_t cordon_ledger_close(struct slot parent);
-/* Marks where the overrun of each watched piece would show. */
-void cordon_ledger_watch(struct slot parent);
-/* Whether an access that stops at `end` reaches beyond the piece that has `base`, which is in the heap. */
-bool cordon_ledger_overrun(const char *base, const char *end, struct object *overrun);
 
 /* ---- stack.c and globals.c */
 

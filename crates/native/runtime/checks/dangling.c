@@ -48,7 +48,7 @@ static char *stand_in_for(const char *pointer, uint32_t origin) {
 }
 
 void cordon_cut_dangling(void) {
-    if (!cordon_misused) return;
+    if (!cordon_misused || is_annex(slot_at(cordon_misused))) return;
     struct slot slot = slot_at(cordon_misused);
     struct note none = {.quarantined_bytes = cordon_quarantined_bytes}, *note = note_of(slot);
     if (!note || note->seal != seal_of(note)) note = &none;

@@ -96,13 +96,8 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     if (inside && UNLIKELY(cordon_has_poison)) cordon_check_poison(site, address, judged, write);
     if (inside && roles & SITE_OF_FREED && in_heap(address)) {
         /* The bug's variants misuse whatever this site is given, so those origins are watched from now on. */
-        uint8_t *origin = origin_roles(slot_origin(slot_at(address)));
+        uint8_t *origin = origin_roles(allocation_at(slot_at(address), address).origin);
         if (!(*origin & (NAMED_FOR_FREED | HELD_FOR_SITE))) *origin |= HELD_FOR_SITE;
-    }
-    if (inside && in_heap(address) && contains(&touched, base, 1) &&
-        cordon_ledger_overrun(base, address + judged, &meant) &&
-        (roles & SITE_OF_BOUNDS || roles_of(meant.key) & NAMED_FOR_BOUNDS)) {
-        cordon_raise_bounds(site, &meant, address, bytes, write, false);
     }
     if (inside && (!(roles & SITE_OF_BOUNDS) || contains(&touched, base, 0))) return;
 
@@ -126,21 +121,14 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     }
 }
 
-/* Whether the access lies in the same plain heap block as its base. A named site may run for every request, and this
- * spares it from `look_closely`. */
-static inline __attribute__((always_inline)) bool stays_in_block(const char *address, size_t bytes, const char *base) {
-    if (!in_heap(address) || cordon_has_poison) return false;
-    struct slot slot = slot_at(address);
-    if (!slot.index || !is_live(slot_state(slot))) return false;
-    struct object block = {slot_start(slot), block_bytes(slot), 0, BLOCK_LIVE};
-    return contains(&block, address, bytes) && contains(&block, base, 0) && !cordon_has_ledger(slot);
-}
-
+/* A named site may run for every request. If it stays in its base's heap block, it is spared from `look_closely`. */
 static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, const char *address, size_t bytes,
                                                 const char *base, bool write) {
-    if (stays_in_block(address, bytes, base)) {
-        bool is_held = is_held_long(slot_origin(slot_at(address)));
-        if (is_held || !(roles_of(named_site(site)->key) & SITE_OF_FREED)) return;
+    if (in_heap(address) && !cordon_has_poison && slot_at(address).index) {
+        struct allocation found = allocation_at(slot_at(address), address);
+        struct object block = {found.start, found.bytes, 0, BLOCK_LIVE};
+        bool stays = is_live(found.state) && contains(&block, address, bytes) && contains(&block, base, 0);
+        if (stays && (is_held_long(found.origin) || !(roles_of(named_site(site)->key) & SITE_OF_FREED))) return;
     }
     look_closely(site, address, bytes, base, write);
 }

@@ -12,6 +12,7 @@ size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
     if (!item_bytes || !cordon_find_object(buffer, &object)) return count;
     size_t offset = (uintptr_t)buffer - (uintptr_t)object.start;
     size_t padded = in_heap(buffer) ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
+    if (in_heap(buffer) && is_annex(slot_at(buffer))) padded = object.bytes + PIECE_PADDING;
     return offset < padded ? smaller(count, (padded - offset) / item_bytes ?: 1) : count;
 }
 

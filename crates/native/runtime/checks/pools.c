@@ -1,11 +1,11 @@
-/* Blocks from the program's own pool allocators. They have no room for padding, so while their bounds matter, the
- * caller gets a heap block in place of each. That stand-in is freed when the pool frees the memory, or hands it out
- * again. */
+/* Blocks from the program's own pool allocators. They have no room for padding, so the caller gets a stand-in for
+ * each, even while the program is dormant. That is a piece of an annex if possible, and otherwise a heap block. It is
+ * freed when the pool frees the memory, or hands it out again. */
 #include "checks.h"
 #include "cordon_copy.h"
 #include "cordon_undo.h"
 
-enum { ALIGNMENT_MAX = 64, HEADER_BYTES_MAX = 64 };
+enum { ALIGNMENT_MAX = 64, HEADER_BYTES_MAX = 64, SMALLEST_CLASS_MAX = 32, STAND_IN_SIGN = 0x5a };
 
 /* The lists are by the page of the original block, from the highest address down, as a pool mostly counts up. */
 struct stand_in {
@@ -61,10 +61,15 @@ static void take_out(void *record) {
     replace_range(stand_in->start, stand_in->end - stand_in->start, NULL);
 }
 
+/* No block has this byte. */
+static char *last_byte(struct slot slot) { return slot_start(slot) + slot.region->slot_bytes - 1; }
+
 static FLAT __attribute__((noinline)) void release_all(struct stand_in *removed) {
     for (const struct stand_in *dead = removed; dead; dead = dead->next) {
         /* The program may have passed the stand-in to `free` itself. */
-        if (dead->block && is_live(slot_state(slot_at(dead->block)))) cordon_release(slot_at(dead->block));
+        if (!dead->block || !is_live(slot_state(slot_at(dead->block)))) continue;
+        *last_byte(slot_at(dead->block)) = 0;
+        cordon_release(slot_at(dead->block));
     }
     cordon_undo_at_rewind(put_back, removed);
     if (!cordon_undo_at_commit(recycle_records, removed, 0)) recycle_records(removed);
@@ -89,48 +94,53 @@ void cordon_pools_release(const char *start, size_t bytes) {
     if (stand_in_count && bytes) replace_range(start, bytes, NULL);
 }
 
-static void *stand_in_for(char *block, size_t bytes, uint32_t origin) {
+static FLAT __attribute__((noinline)) char *add_heap_block(char *block, size_t kept, size_t bytes, size_t alignment,
+                                                           uint32_t origin) {
     struct slot record = take_slot(PLAIN_REGIONS + class_for(sizeof(struct stand_in) - 1));
-    if (!record.index) return block;
-    size_t alignment = smaller((uintptr_t)block & -(uintptr_t)block, bytes % ALIGNMENT_MAX ? 16 : ALIGNMENT_MAX);
+    if (!record.index) return NULL;
     char *copy = cordon_allocate(bytes, alignment, origin);
     if (!copy) {
         recycle_slot(record);
-        return block;
+        return NULL;
     }
+    *last_byte(slot_at(copy)) = STAND_IN_SIGN;
     struct stand_in *stand_in = (struct stand_in *)slot_start(record);
-    *stand_in = (struct stand_in){.start = block, .end = block + bytes, .block = copy};
-    cordon_copy(copy, block, bytes);
-    replace_range(block, bytes, stand_in);
+    *stand_in = (struct stand_in){.start = block, .end = block + kept, .block = copy};
+    replace_range(block, kept, stand_in);
     cordon_undo_at_rewind(take_out, stand_in);
     return copy;
 }
 
-/* Returns false if the block is to be left alone. */
-static inline __attribute__((always_inline)) bool note_block(const char *block, size_t bytes, uint32_t origin,
-                                                             bool has_stand_in) {
-    if (!bytes || bytes > BLOCK_BYTES_MAX) return false;
-    if (!in_heap(block)) return (uintptr_t)block >= NULL_BYTES;
-    struct slot parent = slot_at(block);
-    enum block_state state = parent.index ? slot_state(parent) : BLOCK_FREE;
-    if (!is_live(state)) return false;
-    /* The allocator passed this request on to `malloc`, perhaps rounded up and with a header. The program may well
-     * free such a block by its address, and it has bounds already. */
-    if (slot_origin(parent) == origin && block_bytes(parent) <= 2 * bytes + HEADER_BYTES_MAX) {
-        if (cordon_harness && block == slot_start(parent)) cordon_shrink(parent, bytes);
-        return false;
-    }
-    if (state == BLOCK_LIVE) set_state(parent, BLOCK_MARKED);
-    cordon_ledger_add(parent, block, bytes, origin, has_stand_in);
-    return true;
+/* Whether the pool seems to have been given a stand-in to free, and to be handing it out again. */
+static bool is_recycled(struct slot slot, struct allocation parent, const char *block, size_t bytes) {
+    bool fits = bytes <= parent.bytes && (parent.bytes < 2 * bytes || parent.bytes <= SMALLEST_CLASS_MAX);
+    return block == parent.start && fits && (is_annex(slot) || *last_byte(slot) == STAND_IN_SIGN);
 }
 
-/* A listed allocator calls this while it is dormant. */
-FLAT void cordon_pool_piece(const char *block, size_t bytes, uint32_t origin) { note_block(block, bytes, origin, false); }
-
-/* Its checked copy returns this function's result in place of `block`. */
+/* A listed allocator returns this function's result in place of `block`. */
 FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
-    if (cordon_undo_enlargement(origin_key(origin)) == CORDON_UNDO_REFUSED) return NULL;
-    bool wanted = cordon_mode & (WATCHES_EVERYTHING | BOUNDS_EVERYTHING) || *origin_roles(origin);
-    return note_block(block, bytes, origin, wanted) && wanted ? stand_in_for(block, bytes, origin) : block;
+    size_t added = cordon_mode ? cordon_undo_enlargement(origin_key(origin)) : 0, kept = bytes;
+    if (added == CORDON_UNDO_REFUSED) return NULL;
+    if (!bytes || bytes > BLOCK_BYTES_MAX || (uintptr_t)block < NULL_BYTES) return block;
+    bool is_plain = !cordon_mode || !(added || cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin));
+    size_t alignment = smaller((uintptr_t)block & -(uintptr_t)block, bytes % ALIGNMENT_MAX ? 16 : ALIGNMENT_MAX);
+    char *copy = NULL;
+    if (LIKELY(in_heap(block))) {
+        struct slot slot = slot_at(block);
+        if (!slot.index || !is_live(slot_state(slot))) return block;
+        struct allocation parent = allocation_at(slot, block);
+        kept = smaller(bytes, parent.start + parent.bytes - block);
+        /* The allocator passed this request on to another, perhaps rounded up and with a header. The program may well
+         * free such a block by its address, and it has bounds already. */
+        if (parent.origin == origin && kept == bytes && parent.bytes <= 2 * bytes + HEADER_BYTES_MAX) {
+            if (cordon_harness && block == slot_start(slot)) cordon_shrink(slot, bytes);
+            return block;
+        }
+        if (is_plain && UNLIKELY(is_recycled(slot, parent, block, bytes))) return block;
+        if (slot_state(slot) == BLOCK_LIVE) set_state(slot, BLOCK_MARKED);
+        if (kept == bytes) copy = cordon_annex_add(slot, block, bytes, alignment, origin, is_plain && !is_annex(slot));
+    }
+    if (UNLIKELY(!copy) && !(kept && (copy = add_heap_block(block, kept, bytes, alignment, origin)))) return block;
+    cordon_copy(copy, block, kept);
+    return copy;
 }

@@ -130,7 +130,7 @@ static void restore_marks(void *block) {
     if (in_watched_region(slot)) cordon_shadow_clear(block, block_bytes(slot));
     if (!in_watched_region(slot)) cordon_clear_marks(slot, 0);
     if (in_watched_region(slot) || is_watched(slot_origin(slot))) mark_surroundings(slot);
-    if (slot_state(slot) == BLOCK_MARKED) cordon_ledger_watch(slot);
+    if (is_annex(slot)) cordon_annex_watch(slot);
 }
 
 /* A rewind puts back the tag, and then makes the shadow agree with it. */
@@ -172,10 +172,8 @@ static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
     bool marks = is_held_long(slot_origin(slot)) || is_one_way(slot) || cordon_mode & WATCHES_EVERYTHING;
     if (cordon_undo_open()) log_tag(slot, true);
     if (slot_state(slot) == BLOCK_MARKED) {
+        cordon_annex_release(slot);
         cordon_pools_release(start, block_bytes(slot));
-        uint32_t named_piece = cordon_ledger_close(slot);
-        if (named_piece && !marks) set_tag(slot, block_bytes(slot), named_piece, BLOCK_MARKED);
-        marks |= named_piece != 0;
     }
     if (is_held_long(slot_origin(slot)) && cordon_contain_enabled) cordon_note_dangling(slot);
     size_t end = usable_bytes(slot);
@@ -200,7 +198,7 @@ FLAT void cordon_watch_older_blocks(void) {
         for (uint32_t index = 1; index < region.used; index++) {
             uint32_t tag = *slot_tag((struct slot){&region, index});
             struct slot slot = {&cordon_regions[number], index};
-            if (UNLIKELY((tag & STATE_MASK) == BLOCK_MARKED)) cordon_ledger_watch(slot);
+            if (UNLIKELY(tag >> CORDON_ORIGIN_SHIFT == ANNEX_ORIGIN) && is_live(tag & STATE_MASK)) cordon_annex_watch(slot);
             bool watched = (*origin_roles(tag) | everything) & NAMED_FOR_BOUNDS;
             if (watched && number < WATCHED_REGIONS && is_live(tag & STATE_MASK)) mark_surroundings(slot);
         }
@@ -222,7 +220,8 @@ bool cordon_find_block(const char *address, struct object *found) {
     }
     /* The reciprocal rounds up, which in a slot of gigabytes can matter. */
     if (slot_start(slot) > address) slot.index--;
-    enum block_state state = slot_state(slot) == BLOCK_MARKED ? BLOCK_LIVE : slot_state(slot);
-    *found = (struct object){slot_start(slot), usable_bytes(slot), origin_key(slot_origin(slot)), state};
+    struct allocation block = allocation_at(slot, address);
+    enum block_state state = block.state == BLOCK_MARKED ? BLOCK_LIVE : block.state;
+    *found = (struct object){block.start, block.bytes ?: 1, origin_key(block.origin), state};
     return true;
 }

@@ -22,12 +22,3 @@ fn a_use_after_return_is_a_fault() {
         "checks-6: a use of a variable after its function has returned is missed"
     );
 }
-
-#[test]
-#[should_panic(expected = "checks-3: an older pool block has no exact bounds")]
-fn an_older_pool_block_has_bounds() {
-    assert!(
-        is_reported("newer_pool_block", "older_pool_block"),
-        "checks-3: an older pool block has no exact bounds"
-    );
-}

@@ -199,6 +199,15 @@ CASE(pool_used_again) {
     free(pool.start);
 }
 
+/* The pool keeps a freed block for the next request of its class, which may be larger. */
+CASE(pool_with_a_free_list) {
+    struct pool pool = {malloc(4096), 0};
+    for (size_t turn = 0; turn < 100; turn++) {
+        size_t bytes = 17 + turn * 5 % 16;
+        pool = (struct pool){memset(pool_alloc(&pool, bytes), 1, bytes), 0};
+    }
+}
+
 CASE(listed_allocator_with_a_header) {
     size_t *header = (size_t *)rounded_malloc(10) - 1;
     EXPECT(*header == 64);

@@ -18,14 +18,4 @@ CASE(variable_out_of_scope) {
     }
     poke(kept, 0);
 }
-
-static void overrun_pool_block(bool is_older) {
-    struct pool pool = {malloc(64), 0};
-    if (!is_older) probe_arm();
-    char *block = pool_alloc(&pool, 8);
-    probe_arm();
-    poke(block, 8);
-}
-LATE_CASE(newer_pool_block) { overrun_pool_block(false); }
-LATE_CASE(older_pool_block) { overrun_pool_block(true); }
 // NOLINTEND

@@ -25,9 +25,10 @@ CASE(overrun_of_a_pool_block) {
     opaque(pool_alloc(&pool, 8));
     poke(first, 8);
 }
+APART static char *from_pool(struct pool *pool) { return opaque(pool_alloc(pool, 8)); }
 static char *older_pool_block(void) {
     struct pool pool = {malloc(256), 0};
-    char *first = pool_alloc(&pool, 8);
+    char *first = from_pool(&pool);
     opaque(pool_alloc(&pool, 8));
     probe_arm();
     return first;
@@ -35,22 +36,42 @@ static char *older_pool_block(void) {
 LATE_CASE(overrun_of_an_older_pool_block) { poke(older_pool_block(), 8); }
 CASE(pool_overrun) { poke(older_pool_block(), 8); }
 LATE_CASE(pool_overrun_of_an_older_block_at_another_site) { memset(older_pool_block(), 0, number(9)); }
-static char *dangling_piece(void) {
+static void overrun_older(char *memory, long earlier_blocks) {
+    struct pool pool = {memory, 0};
+    while (earlier_blocks--) opaque(pool_alloc(&pool, 1));
+    char *end = opaque(from_pool(&pool) + 8);
+    probe_arm();
+    peek(end, 0);
+}
+LATE_CASE(pool_overrun_of_the_latest_older_block) { overrun_older(malloc(256), 0); }
+LATE_CASE(pool_overrun_among_many_older_blocks) { overrun_older(malloc(256), 200); }
+LATE_CASE(pool_overrun_in_a_large_older_pool) { overrun_older(malloc(1 << 20), 0); }
+LATE_CASE(pool_overrun_in_an_older_global_pool) {
+    static char memory[256];
+    overrun_older(memory, 0);
+}
+static char *dangling_piece(bool is_reset) {
     struct pool pool = {malloc(256), 0};
     char *block = pool_alloc(&pool, 8);
     probe_arm();
-    free(pool.start);
+    pool.used = 0;
+    is_reset ? (void)opaque(pool_alloc(&pool, 8)) : free(pool.start);
     return block;
 }
-CASE(pool_dangling) { peek(dangling_piece(), 0); }
-LATE_CASE(pool_dangling_older_block_at_another_site) { poke(dangling_piece(), 0); }
-/* The latest block grows in place, over blocks that the pool handed out before it was reset. */
+CASE(pool_dangling) { peek(dangling_piece(false), 0); }
+LATE_CASE(pool_dangling_older_block_at_another_site) { poke(dangling_piece(false), 0); }
+LATE_CASE(pool_dangling_older_block_after_a_reset) { poke(dangling_piece(true), 0); }
+/* The latest block grows in place if it ends where the pool does, as nginx's arrays do. */
 LATE_CASE(grown_in_place) {
     struct pool pool = {malloc(256), 0};
     for (int turn = 0; turn < 4; turn++) opaque(pool_alloc(&pool, 8));
     pool.used = 0;
     char *array = pool_alloc(&pool, 8);
-    pool.used += 24;
+    if (array + 8 == pool.start + pool.used) {
+        pool.used += 24;
+    } else {
+        array = pool_alloc(&pool, 32);
+    }
     probe_arm();
     opaque(pool_alloc(&pool, 8));
     poke(array, 31);

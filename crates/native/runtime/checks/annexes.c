@@ -1,0 +1,136 @@
+#include "checks.h"
+#include "cordon_undo.h"
+
+enum { PARENT_BYTES_MIN = 128, PARENT_BYTES_MAX = 48 << 10, PARENTS_MAX = (1UL << REGION_SHIFT) / PARENT_BYTES_MIN };
+
+/* The pieces follow this, and their records grow downwards from `bytes`. */
+struct annex {
+    uint16_t bytes, used, count;
+    uint16_t carved; /* No piece reaches beyond this offset in the parent. */
+    bool is_busy, has_marks;
+};
+
+/* By the parent's region and index. */
+static struct annex **annexes;
+
+static struct piece *piece_at(struct annex *annex, size_t number) {
+    return (struct piece *)((char *)annex + annex->bytes) - 1 - number;
+}
+
+static __attribute__((noinline)) COLD_ENTRY void reserve_annexes(void) {
+    size_t bytes = (size_t)ONE_WAY_REGIONS * PARENTS_MAX * sizeof(void *);
+    lock(&cordon_pools_lock);
+    if (!annexes && (annexes = (struct annex **)reserve(bytes, PROT_READ | PROT_WRITE))) {
+        madvise((void *)annexes, bytes, MADV_DONTDUMP);
+        madvise((void *)annexes, bytes, MADV_NOHUGEPAGE);
+    }
+    unlock(&cordon_pools_lock);
+}
+
+static struct annex **link_of(struct slot parent) {
+    bool fits = parent.region->slot_bytes >= PARENT_BYTES_MIN && parent.region->slot_bytes <= PARENT_BYTES_MAX;
+    if (!annexes || !fits || is_one_way(parent)) return NULL;
+    return &annexes[(parent.region - cordon_regions) * PARENTS_MAX + parent.index];
+}
+
+static __attribute__((noinline)) COLD_ENTRY void open_annex(struct slot parent, struct annex **link) {
+    size_t bytes = round_down(block_bytes(parent) * 5 / 4 + 64, 16);
+    struct annex *annex = cordon_allocate(bytes, 16, ANNEX_ORIGIN << CORDON_ORIGIN_SHIFT), *none = NULL;
+    if (!annex) return;
+    *annex = (struct annex){.bytes = bytes, .used = sizeof *annex};
+    cordon_undo_save((void *)link, sizeof(void *));
+    if (!__atomic_compare_exchange_n(link, &none, annex, false, __ATOMIC_RELEASE, __ATOMIC_RELAXED)) {
+        cordon_release(slot_at(annex));
+    }
+}
+
+/* The last piece that starts at or before `offset`, or else the first. */
+static inline size_t search(struct annex *annex, size_t offset, bool in_parent) {
+    size_t number = 0;
+    for (size_t left = __atomic_load_n(&annex->count, __ATOMIC_ACQUIRE); left > 1; left -= left / 2) {
+        const struct piece *middle = piece_at(annex, number + left / 2);
+        number += (in_parent ? middle->offset_in_parent : middle->offset) <= offset ? left / 2 : 0;
+    }
+    return number;
+}
+
+static void watch(struct annex *annex, const struct piece *piece) {
+    const char *start = (char *)annex + piece->offset, *end = start + piece->bytes;
+    bool is_named = piece->is_freed ? is_held_long(piece->origin) : *origin_roles(piece->origin) & NAMED_FOR_BOUNDS;
+    if (!is_named && !(cordon_mode & WATCHES_EVERYTHING)) return;
+    cordon_shadow_mark(start - PIECE_PADDING, PIECE_PADDING);
+    cordon_shadow_mark_after(piece->is_freed ? start : end, end + PIECE_PADDING);
+    annex->has_marks = true;
+}
+
+static __attribute__((noinline)) COLD_ENTRY void free_pieces(struct annex *annex, size_t from, size_t to) {
+    for (size_t number = search(annex, from, true); number < annex->count; number++) {
+        struct piece *piece = piece_at(annex, number);
+        if (piece->offset_in_parent >= to) break;
+        if (piece->is_freed || piece->offset_in_parent + piece->bytes <= from) continue;
+        cordon_undo_save(&piece->is_freed, sizeof piece->is_freed);
+        piece->is_freed = true;
+        watch(annex, piece);
+    }
+}
+
+char *cordon_annex_add(struct slot parent, const char *block, size_t bytes, size_t alignment, uint32_t origin,
+                       bool wants_room) {
+    if (UNLIKELY(!annexes && wants_room)) reserve_annexes();
+    struct annex **link = link_of(parent);
+    if (UNLIKELY(link && !*link && wants_room)) open_annex(parent, link);
+    struct annex *annex = link ? __atomic_load_n(link, __ATOMIC_ACQUIRE) : NULL;
+    /* Threads may share a pool. None waits here, since a stand-in can be had elsewhere. */
+    if (!annex || (!__libc_single_threaded && __atomic_exchange_n(&annex->is_busy, true, __ATOMIC_ACQUIRE))) return NULL;
+
+    size_t from = block - slot_start(parent);
+    char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, alignment < 8 ? 8 : alignment);
+    struct piece *piece = piece_at(annex, annex->count);
+    if (UNLIKELY(from < annex->carved)) free_pieces(annex, from, from + bytes);
+    if (LIKELY(wants_room && from >= annex->carved && room + bytes + PIECE_PADDING <= (char *)piece)) {
+        *piece = (struct piece){room - (char *)annex, bytes, from, false, origin};
+        annex->used = room + bytes - (char *)annex;
+        annex->carved = from + bytes;
+        __atomic_store_n(&annex->count, annex->count + 1, __ATOMIC_RELEASE);
+    } else {
+        room = NULL;
+    }
+    __atomic_store_n(&annex->is_busy, false, __ATOMIC_RELEASE);
+    return room;
+}
+
+void cordon_annex_release(struct slot parent) {
+    struct annex **link = link_of(parent), *annex = link ? *link : NULL;
+    if (!annex) return;
+    struct slot slot = slot_at(annex);
+    cordon_undo_save((void *)link, sizeof(void *));
+    *link = NULL;
+    unsigned roles = 0;
+    for (size_t left = cordon_mode ? annex->count : 0; left--;) roles |= *origin_roles(piece_at(annex, left)->origin);
+    bool is_held = roles & (NAMED_FOR_FREED | HELD_FOR_SITE);
+    if (UNLIKELY(is_held || annex->has_marks)) {
+        cordon_undo_save(slot_tag(slot), sizeof(uint32_t));
+        set_tag(slot, block_bytes(slot), (is_held ? HELD_ANNEX_ORIGIN : ANNEX_ORIGIN) << CORDON_ORIGIN_SHIFT, BLOCK_MARKED);
+        cordon_shadow_clear((char *)annex, annex->bytes);
+    }
+    cordon_release(slot);
+}
+
+/* Another thread may have taken the slot, and not yet have written this header. */
+static struct annex *annex_in(struct slot slot) {
+    struct annex *annex = (struct annex *)slot_start(slot);
+    bool is_whole = annex->bytes < slot.region->slot_bytes && annex->count * sizeof(struct piece) < annex->bytes;
+    return is_whole && annex->count ? annex : NULL;
+}
+
+struct piece *cordon_annex_find(struct slot slot, const char *address) {
+    struct annex *annex = annex_in(slot);
+    if (!annex) return NULL;
+    struct piece *last = piece_at(annex, annex->count - 1);
+    return address >= (char *)annex + last->offset ? last : piece_at(annex, search(annex, address - (char *)annex, false));
+}
+
+void cordon_annex_watch(struct slot slot) {
+    struct annex *annex = annex_in(slot);
+    for (size_t left = annex ? annex->count : 0; left--;) watch(annex, piece_at(annex, left));
+}

@@ -1,0 +1,48 @@
+/* An annex is a heap block that holds the stand-ins for many pieces of one parent, the heap block that a pool carves
+ * up. It is filled in order, with padding between the pieces, and is freed with its parent. That is cheap enough for
+ * a dormant server. No room in it is used twice, so a rewind need not take a piece back. */
+#ifndef CORDON_CHECKS_ANNEXES_H
+#define CORDON_CHECKS_ANNEXES_H
+
+#include "heap.h"
+
+#pragma GCC visibility push(hidden)
+
+/* An annex has the second origin once it has been freed with a piece that a use after free names. */
+enum { ANNEX_ORIGIN = 2, HELD_ANNEX_ORIGIN = 3, RESERVED_ORIGINS = 4 };
+enum { PIECE_PADDING = CORDON_GRANULE };
+
+struct piece {
+    uint16_t offset, bytes, offset_in_parent;
+    bool is_freed; /* The pool has handed its memory out again. */
+    uint32_t origin;
+};
+
+static inline bool is_annex(struct slot slot) { return (*slot_tag(slot) >> CORDON_ORIGIN_SHIFT | 1) == HELD_ANNEX_ORIGIN; }
+
+/* Takes each block that is carved from `parent`. It returns room for a stand-in, if that is wanted and there is some. */
+char *cordon_annex_add(struct slot parent, const char *block, size_t bytes, size_t alignment, uint32_t origin,
+                       bool wants_room);
+void cordon_annex_release(struct slot parent);
+/* The piece whose bytes or padding include `address`, or null if the annex has none. */
+struct piece *cordon_annex_find(struct slot slot, const char *address);
+/* Marks the surroundings of the pieces that have become watched. */
+void cordon_annex_watch(struct slot slot);
+
+/* What the program takes for one allocation: a slot's block, or a piece of an annex. */
+struct allocation {
+    char *start;
+    size_t bytes;
+    uint32_t origin;
+    enum block_state state;
+};
+
+static inline struct allocation allocation_at(struct slot slot, const char *address) {
+    const struct piece *piece = is_annex(slot) ? cordon_annex_find(slot, address) : NULL;
+    if (!piece) return (struct allocation){slot_start(slot), block_bytes(slot), slot_origin(slot), slot_state(slot)};
+    enum block_state state = piece->is_freed && is_live(slot_state(slot)) ? BLOCK_HELD : slot_state(slot);
+    return (struct allocation){slot_start(slot) + piece->offset, piece->bytes, piece->origin, state};
+}
+
+#pragma GCC visibility pop
+#endif
