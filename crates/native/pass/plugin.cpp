@@ -14,6 +14,7 @@
 
 #include "checks.h"
 #include "copies.h"
+#include "gaps.h"
 #include "harness.h"
 #include "library.h"
 #include "origins.h"
@@ -82,6 +83,7 @@ public:
         for (Function *function : functions) instrument(*function, waits);
         undo::instrument(module, cloned);
         rooms.offer(names.sites, unit);
+        gaps.offer(unit);
         unit.emit(names.origins);
         names.sites.emitTable(module);
     }
@@ -112,6 +114,7 @@ private:
         if (isHarness()) addTrace(copy);
         cloned.push_back({&original, {&copy}, {}});
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
+        Function *below = gaps.note(copy, frame, names.sites, unit);
         addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
         rooms.note(copy, frame);
         joinFrame(copy, frame);
@@ -126,6 +129,7 @@ private:
             joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
+        if (below) cloned.back().clones.push_back(below);
         if (livesLong) {
             publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit,
                          /*isChecked=*/false);
@@ -148,6 +152,7 @@ private:
     Unit unit;
     Variables globals;
     Rooms rooms;
+    Gaps gaps;
     MapVector<Function *, Function *> checked;
     std::vector<undo::Cloned> cloned;
 };

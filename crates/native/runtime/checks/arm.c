@@ -171,4 +171,5 @@ void cordon_unit_unloaded(struct cordon_unit *unit) {
     if (*link) *link = unit->next;
     unlock(&cordon_units_lock);
     cordon_globals_remove(unit);
+    cordon_forget_finished();
 }

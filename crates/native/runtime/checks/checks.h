@@ -19,6 +19,8 @@ void cordon_check_write(const struct cordon_site *site, const char *address, siz
 void cordon_check_string(const struct cordon_site *site, const char *text, size_t limit, const char *base);
 /* How many of `count` items fit in the buffer and its padding. */
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes);
+COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const char *storage, size_t bytes,
+                                 const void *frame, uint64_t mask);
 
 #pragma GCC visibility push(hidden)
 
@@ -45,11 +47,18 @@ struct variable_frame {
      * layout has none. */
     uint64_t ended_or_bytes;
 };
-enum { THREAD_FRAMES_MAX = 8192 };
+struct finished_frame {
+    const char *storage;
+    const struct cordon_variable *layout;
+    uint64_t number;
+};
+enum { THREAD_FRAMES_MAX = 8192, FINISHED_FRAMES_MAX = 1024 };
 struct variables {
     uint32_t count;
     uint32_t doubted; /* This many of the oldest are not to be relied on. */
+    uint64_t finished_count;
     struct variable_frame list[THREAD_FRAMES_MAX];
+    struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */
 };
 extern __thread struct variables *cordon_variables;
 /* While a fault is being raised, the start of the freed block that it uses, or of the object that it overruns by at
@@ -118,6 +127,7 @@ enum role {
     HELD_FOR_SITE = 64, /* Only for an origin: a site of a use after free has been given its blocks. */
     SITE_OF_WILD = 128,
     SITE_OF_STALE = 256,
+    NAMED_FOR_STALE = 512,
 };
 
 struct name_table {
@@ -254,11 +264,24 @@ extern cordon_lock cordon_globals_lock;
 void cordon_watch_variables(void);
 /* In the child of a fork, drops the variables of the threads that are gone. */
 void cordon_forget_other_threads(void);
+/* Whether the thread runs on its own stack, and this much more would fit in the top of that many equal parts. */
+bool cordon_stack_can_spare(size_t bytes, unsigned parts);
 bool cordon_find_variable(const char *address, struct object *found);
 bool cordon_find_in_any_thread(const char *address, struct object *found);
 bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);
 void cordon_globals_remove(const struct cordon_unit *unit);
+
+/* ---- gaps.c */
+
+extern const struct cordon_variable cordon_gap_layout;
+static inline bool is_gap(const struct variable_frame *record) { return record->layout == &cordon_gap_layout; }
+
+void cordon_note_finished(const struct cordon_variable *layout, const char *storage);
+/* Takes a marked address that belongs to no variable on record. */
+bool cordon_find_finished(const char *address, struct object *found);
+/* Comes before a unit's layouts are unmapped. */
+void cordon_forget_finished(void);
 
 /* ---- guesses.c, poison.c and request.c */
 

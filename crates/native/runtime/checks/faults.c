@@ -17,7 +17,7 @@ bool cordon_find_object(const char *address, struct object *found) {
     if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
     if (cordon_find_request(address, found)) return true;
     /* There may be thousands of threads, so they are searched only with a reason. */
-    return *shadow_of(address) && cordon_find_in_any_thread(address, found);
+    return *shadow_of(address) && (cordon_find_in_any_thread(address, found) || cordon_find_finished(address, found));
 }
 
 void cordon_raise(struct cordon_fault fault, bool intact) {

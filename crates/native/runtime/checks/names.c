@@ -40,7 +40,7 @@ void cordon_names_replace(const struct cordon_fault *names, size_t count) {
         add_roles(name->site, NAMED_SITE | roles << SITE_ROLES_SHIFT);
         if (name->kind == CORDON_WILD) add_roles(name->site, SITE_OF_WILD);
         if (name->kind == CORDON_STALE) add_roles(name->site, SITE_OF_STALE);
-        add_roles(name->object, NAMED_OBJECT | roles);
+        add_roles(name->object, NAMED_OBJECT | roles | (name->kind == CORDON_STALE ? NAMED_FOR_STALE : 0));
     }
     for (size_t at = 0; at <= cordon_names->mask; at++) {
         struct name_entry *entry = &cordon_names->entries[at];

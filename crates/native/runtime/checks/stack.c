@@ -30,6 +30,14 @@ static __attribute__((noinline)) COLD_ENTRY void mark_watched(const struct varia
     }
 }
 
+/* Finished calls may have left their marks here. */
+static __attribute__((noinline)) COLD_ENTRY void mark_afresh(const struct variable_frame *record) {
+    const struct cordon_variable *last = record->layout;
+    while (last[1].key) last++;
+    cordon_shadow_clear(record->storage, last->offset + object_of(record, last).bytes);
+    mark_watched(record);
+}
+
 static __attribute__((noinline)) COLD_ENTRY void unmark(const struct variable_frame *record) {
     cordon_shadow_clear(record->storage, CORDON_GRANULE);
     for (const struct cordon_variable *variable = record->layout; variable->key; variable++) {
@@ -67,7 +75,7 @@ COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const cha
     record->frame = frame;
     record->ended_or_bytes = bytes;
     __atomic_store_n(&record->storage, storage, __ATOMIC_RELEASE);
-    if (UNLIKELY(mask & CORDON_FOLLOWS_SCOPES)) mark_watched(record);
+    if (UNLIKELY(mask & CORDON_FOLLOWS_SCOPES)) mark_afresh(record);
 }
 
 static void switch_scope(struct variable_frame *record, unsigned number) {
@@ -102,15 +110,19 @@ static bool is_on_record(const struct cordon_variable *layout) {
     return false;
 }
 
-/* Checked code asks this before it moves an array. Rooms use only the top of the stack, so that they do not exhaust it,
- * and those of unnamed arrays only half of that, and once in a recursion. A coroutine's small stack may be an array in
- * that same part. */
-bool cordon_stack_wants_room(const struct cordon_variable *array) {
+/* A coroutine's small stack may be an array on the thread's own. */
+bool cordon_stack_can_spare(size_t bytes, unsigned parts) {
     const char *here = __builtin_frame_address(0);
+    return !switches_stacks && cordon_is_shallow(here, 1) && cordon_is_shallow(here - bytes, parts) &&
+           !cordon_find_variable(here, &(struct object){0});
+}
+
+/* Checked code asks this before it moves an array. Rooms use only the top of the stack, so that they do not exhaust it,
+ * and those of unnamed arrays only half of that, and once in a recursion. */
+bool cordon_stack_wants_room(const struct cordon_variable *array) {
     bool is_named = roles_of(array->key) & NAMED_FOR_BOUNDS;
-    return cordon_contain_enabled && (is_named || cordon_mode & WATCHES_EVERYTHING) && !switches_stacks &&
-           cordon_is_shallow(here, 1) && cordon_is_shallow(here - array->bytes - CORDON_ROOM_BYTES, is_named ? 8 : 16) &&
-           (is_named || !is_on_record(array)) && !cordon_find_variable(here, &(struct object){0});
+    return cordon_contain_enabled && (is_named || cordon_mode & WATCHES_EVERYTHING) &&
+           cordon_stack_can_spare(array->bytes + CORDON_ROOM_BYTES, is_named ? 8 : 16) && (is_named || !is_on_record(array));
 }
 
 bool cordon_stack_enlarge(void) {
@@ -136,13 +148,19 @@ static __attribute__((noinline)) COLD_ENTRY void leave_any(const void *frame) {
     while (kept && own->list[kept - 1].frame != frame) kept--;
     if (!kept) return;
     while (kept && own->list[kept - 1].frame == frame) kept--;
-    keep_only(own, kept);
+    while (own->count > kept) {
+        struct variable_frame top = own->list[own->count - 1];
+        keep_only(own, own->count - 1);
+        bool is_fixed = top.storage && top.frame == frame && top.layout->bytes != CORDON_VARIABLE_SIZE;
+        if (is_fixed && kept && is_gap(&own->list[kept - 1])) cordon_note_finished(top.layout, top.storage);
+    }
 }
 
 COLD_ENTRY void cordon_stack_leave(const void *frame) {
     struct variables *own = cordon_variables;
     struct variable_frame *top = own && own->count > 1 ? &own->list[own->count - 1] : NULL;
-    if (!top || top->frame != frame || top[-1].frame == frame || *shadow_of(top->storage)) return leave_any(frame);
+    if (!top || top->frame != frame || top[-1].frame == frame || is_gap(top - 1) || *shadow_of(top->storage))
+        return leave_any(frame);
     top->storage = NULL;
     own->count--;
 }

@@ -81,7 +81,7 @@ fn working_programs_never_fault() {
 #[test]
 fn a_signature_covers_its_variants() {
     let program = Program::build("-O2 variants.c allocators.c");
-    for first in ["overrun", "dangling", "pool_overrun", "pool_dangling"] {
+    for first in ["overrun", "dangling", "pool_overrun", "pool_dangling", "returned"] {
         let signature = program.name_of(first);
         for case in program.cases().iter().filter(|case| case.starts_with(first)) {
             let fault = program.run(case, Armed::For(signature));

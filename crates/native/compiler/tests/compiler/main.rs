@@ -2,6 +2,5 @@
 
 mod builds;
 mod faults;
-mod known_bugs;
 mod names;
 mod rig;

@@ -146,6 +146,25 @@ CASE(dangling_into_a_pool) {
     peek(block, 0);
 }
 
+APART static char *finished_call(const char *earlier) {
+    char name[32];
+    if (earlier) peek(earlier, 0);
+    return opaque(name);
+}
+APART static void peek_below_a_buffer(const char *bytes) {
+    char buffer[8192];
+    opaque(buffer);
+    peek(bytes, 0);
+}
+APART static char *another_finished_call(void) {
+    int count;
+    return opaque(&count);
+}
+CASE(returned) { poke(finished_call(NULL), 0); }
+CASE(returned_and_used_below_a_large_frame) { peek_below_a_buffer(finished_call(NULL)); }
+CASE(returned_and_used_by_the_next_call) { opaque(finished_call(finished_call(NULL))); }
+CASE(returned_from_another_function) { poke(another_finished_call(), 0); }
+
 /* The optimiser merges the two stores into one. */
 APART static void either(char *left, char *right, long which) {
     if (which) {

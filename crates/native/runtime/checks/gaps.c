@@ -1,0 +1,91 @@
+/* Variables whose function has returned. A watched call runs below a gap in the stack, and its variables stay marked
+ * afterwards. An access to one is a fault only where no frame can be: below the stack pointer, or in another gap. */
+#include "checks.h"
+
+enum { GAP_BYTES = 2 << 10, GAP_STEP = 64, GAP_STEPS = 32, NAMED_GAP_BYTES = 32 << 10, NAMED_GAP_STEP = 1 << 10 };
+
+const struct cordon_variable cordon_gap_layout = {.bytes = CORDON_VARIABLE_SIZE};
+
+static bool has_named(const struct cordon_variable *layout) {
+    while (layout->key && !(roles_of(layout->key) & NAMED_FOR_STALE)) layout++;
+    return layout->key;
+}
+
+static bool is_running(const struct variables *own, uint64_t key) {
+    for (const struct variable_frame *record = own->list; record < own->list + own->count; record++) {
+        for (const struct cordon_variable *each = record->storage ? record->layout : NULL; each && each->key; each++)
+            if (each->key == key) return true;
+    }
+    return false;
+}
+
+/* Gaps use only the top of the stack. An unnamed variable gets one only once in a recursion. */
+bool cordon_stack_wants_gap(const struct cordon_variable *layout) {
+    cordon_thread_attach();
+    const struct variables *own = cordon_variables;
+    if (!own || own->count == THREAD_FRAMES_MAX || (own->count && is_gap(&own->list[own->count - 1]))) return false;
+    bool is_named = has_named(layout);
+    return (is_named || cordon_mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING)) &&
+           cordon_stack_can_spare(GAP_BYTES + GAP_STEP * GAP_STEPS, is_named ? 8 : 32) &&
+           (is_named || !is_running(own, layout->key));
+}
+
+/* Calls with a named variable take turns at many depths. Any other's gap is fixed, so that all replays agree. */
+size_t cordon_stack_gap_bytes(const struct cordon_variable *layout) {
+    static __thread size_t turn;
+    if (has_named(layout)) {
+        size_t bytes = NAMED_GAP_BYTES + turn++ * 13 % GAP_STEPS * NAMED_GAP_STEP;
+        if (cordon_stack_can_spare(bytes, 8)) return bytes;
+    }
+    return GAP_BYTES + layout->key % GAP_STEPS * GAP_STEP;
+}
+
+void cordon_stack_add_gap(const char *start, size_t bytes, const void *frame) {
+    cordon_stack_add(&cordon_gap_layout, start, bytes, frame, 0);
+}
+
+void cordon_note_finished(const struct cordon_variable *layout, const char *storage) {
+    struct variables *own = cordon_variables;
+    size_t place = (((uintptr_t)storage ^ layout->key) * 0x9e3779b97f4a7c15 >> 32) % FINISHED_FRAMES_MAX;
+    own->finished[place] = (struct finished_frame){storage, layout, ++own->finished_count};
+    for (; layout->key; layout++) cordon_shadow_mark(storage + layout->offset, layout->bytes);
+}
+
+static bool is_vacant(const struct variables *own, const char *address) {
+    if (address < (char *)__builtin_frame_address(0)) return true;
+    for (const struct variable_frame *record = own->list; record < own->list + own->count; record++) {
+        if (is_gap(record) && (size_t)(address - record->storage) < record->ended_or_bytes) return true;
+    }
+    return false;
+}
+
+__attribute__((noinline)) bool cordon_find_finished(const char *address, struct object *found) {
+    const struct variables *own = cordon_variables;
+    if (!own || !own->finished_count || own->doubted) return false;
+    if (!cordon_is_shallow(address, 1) || !cordon_stack_can_spare(0, 1)) return false;
+    if (!is_vacant(own, address)) {
+        cordon_shadow_clear((char *)round_down((uintptr_t)address, CORDON_GRANULE), 1);
+        return false;
+    }
+    /* Of the variables that have been there, a named one is blamed, or else the latest. */
+    uint64_t best = 0;
+    for (const struct finished_frame *frame = own->finished; frame < own->finished + FINISHED_FRAMES_MAX; frame++) {
+        for (const struct cordon_variable *each = frame->layout; each && each->key; each++) {
+            const char *start = frame->storage + each->offset;
+            if ((size_t)(address - start) >= each->bytes) continue;
+            uint64_t rank = roles_of(each->key) & NAMED_FOR_STALE ? UINT64_MAX : frame->number;
+            if (rank <= best) continue;
+            best = rank;
+            *found = (struct object){start, each->bytes, each->key, BLOCK_FREE};
+        }
+    }
+    return best;
+}
+
+static bool forget_finished(struct variables *variables, void *unused) {
+    (void)unused;
+    for (size_t at = 0; variables->finished_count && at < FINISHED_FRAMES_MAX; at++) variables->finished[at].layout = NULL;
+    return false;
+}
+
+void cordon_forget_finished(void) { cordon_threads_visit(forget_finished, NULL); }
