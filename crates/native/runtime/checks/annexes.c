@@ -5,13 +5,18 @@ enum { PARENT_BYTES_MIN = 128, PARENT_BYTES_MAX = 48 << 10, PARENTS_MAX = (1UL <
 
 /* The pieces follow this, and their records grow downwards from `bytes`. */
 struct annex {
-    uint16_t bytes, used, count;
+    uint16_t bytes, used, count, parent_bytes;
     uint16_t carved; /* No piece reaches beyond this offset in the parent. */
     bool is_busy, has_marks;
 };
 
 /* By the parent's region and index. */
 static struct annex **annexes;
+/* The slot that this thread last carved. It may have had other blocks since. */
+static __thread struct {
+    const char *parent;
+    struct annex **link;
+} latest;
 
 static struct piece *piece_at(struct annex *annex, size_t number) {
     return (struct piece *)((char *)annex + annex->bytes) - 1 - number;
@@ -33,13 +38,15 @@ static struct annex **link_of(struct slot parent) {
     return &annexes[(parent.region - cordon_regions) * PARENTS_MAX + parent.index];
 }
 
-static __attribute__((noinline)) COLD_ENTRY void open_annex(struct slot parent, struct annex **link) {
+static __attribute__((noinline)) void open_annex(struct slot parent, struct annex **link) {
     size_t bytes = round_down(block_bytes(parent) * 5 / 4 + 64, 16);
     struct annex *annex = cordon_allocate(bytes, 16, ANNEX_ORIGIN << CORDON_ORIGIN_SHIFT), *none = NULL;
     if (!annex) return;
-    *annex = (struct annex){.bytes = bytes, .used = sizeof *annex};
+    *annex = (struct annex){.bytes = bytes, .used = sizeof *annex, .parent_bytes = block_bytes(parent)};
     cordon_undo_save((void *)link, sizeof(void *));
-    if (!__atomic_compare_exchange_n(link, &none, annex, false, __ATOMIC_RELEASE, __ATOMIC_RELAXED)) {
+    if (__libc_single_threaded) {
+        *link = annex;
+    } else if (!__atomic_compare_exchange_n(link, &none, annex, false, __ATOMIC_RELEASE, __ATOMIC_RELAXED)) {
         cordon_release(slot_at(annex));
     }
 }
@@ -74,29 +81,52 @@ static __attribute__((noinline)) COLD_ENTRY void free_pieces(struct annex *annex
     }
 }
 
-char *cordon_annex_add(struct slot parent, const char *block, size_t bytes, size_t alignment, uint32_t origin,
-                       bool wants_room) {
-    if (UNLIKELY(!annexes && wants_room)) reserve_annexes();
-    struct annex **link = link_of(parent);
-    if (UNLIKELY(link && !*link && wants_room)) open_annex(parent, link);
-    struct annex *annex = link ? __atomic_load_n(link, __ATOMIC_ACQUIRE) : NULL;
-    /* Threads may share a pool. None waits here, since a stand-in can be had elsewhere. */
-    if (!annex || (!__libc_single_threaded && __atomic_exchange_n(&annex->is_busy, true, __ATOMIC_ACQUIRE))) return NULL;
+/* Threads may share a pool. None waits here, since a stand-in can be had elsewhere. */
+static bool enter(struct annex *annex) {
+    return __libc_single_threaded || !__atomic_exchange_n(&annex->is_busy, true, __ATOMIC_ACQUIRE);
+}
+static void leave(struct annex *annex) { __atomic_store_n(&annex->is_busy, false, __ATOMIC_RELEASE); }
 
-    size_t from = block - slot_start(parent);
-    char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, alignment < 8 ? 8 : alignment);
-    struct piece *piece = piece_at(annex, annex->count);
-    if (UNLIKELY(from < annex->carved)) free_pieces(annex, from, from + bytes);
-    if (LIKELY(wants_room && from >= annex->carved && room + bytes + PIECE_PADDING <= (char *)piece)) {
-        *piece = (struct piece){room - (char *)annex, bytes, from, false, origin};
+char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
+    struct annex *annex = latest.link ? __atomic_load_n(latest.link, __ATOMIC_ACQUIRE) : NULL;
+    if (UNLIKELY(!annex)) return NULL;
+    size_t from = block - latest.parent;
+    if (from >= annex->parent_bytes) {
+        /* One listed allocator often calls another. */
+        const struct piece *last = piece_at(annex, annex->count - 1);
+        bool is_last = annex->count && block == (char *)annex + last->offset;
+        return is_last && bytes == last->bytes && origin == last->origin ? block : NULL;
+    }
+    if (UNLIKELY(bytes - 1 >= annex->parent_bytes - from || !enter(annex))) return NULL;
+    size_t count = annex->count;
+    char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, stand_in_alignment(block, bytes));
+    if (LIKELY(from >= annex->carved && room + bytes + PIECE_PADDING <= (char *)piece_at(annex, count))) {
+        *piece_at(annex, count) = (struct piece){room - (char *)annex, bytes, from, false, origin};
         annex->used = room + bytes - (char *)annex;
-        annex->carved = from + bytes;
-        __atomic_store_n(&annex->count, annex->count + 1, __ATOMIC_RELEASE);
+        __atomic_store_n(&annex->count, count + 1, __ATOMIC_RELEASE);
     } else {
         room = NULL;
     }
-    __atomic_store_n(&annex->is_busy, false, __ATOMIC_RELEASE);
+    if (annex->carved < from + bytes) annex->carved = from + bytes;
+    leave(annex);
     return room;
+}
+
+void cordon_annex_prepare(struct slot parent, const char *block, size_t bytes, bool wants_room) {
+    bool may_open = !(cordon_mode & WATCHES_EVERYTHING) && !is_annex(parent);
+    if (UNLIKELY(!annexes && may_open)) reserve_annexes();
+    struct annex **link = link_of(parent);
+    if (!link) return;
+    if (!*link && may_open) open_annex(parent, link);
+    latest.parent = slot_start(parent);
+    latest.link = link;
+    struct annex *annex = __atomic_load_n(link, __ATOMIC_ACQUIRE);
+    size_t from = block - latest.parent;
+    if (annex && UNLIKELY(from < annex->carved)) free_pieces(annex, from, from + bytes);
+    if (annex && !wants_room && enter(annex)) {
+        if (annex->carved < from + bytes) annex->carved = from + bytes;
+        leave(annex);
+    }
 }
 
 void cordon_annex_release(struct slot parent) {

@@ -20,9 +20,17 @@ struct piece {
 
 static inline bool is_annex(struct slot slot) { return (*slot_tag(slot) >> CORDON_ORIGIN_SHIFT | 1) == HELD_ANNEX_ORIGIN; }
 
-/* Takes each block that is carved from `parent`. It returns room for a stand-in, if that is wanted and there is some. */
-char *cordon_annex_add(struct slot parent, const char *block, size_t bytes, size_t alignment, uint32_t origin,
-                       bool wants_room);
+/* A stand-in is as well aligned as its block could need to be. */
+static inline size_t stand_in_alignment(const char *block, size_t bytes) {
+    uintptr_t bits = round_down((uintptr_t)block, CORDON_GRANULE) | ((uintptr_t)block % CORDON_GRANULE ? CORDON_GRANULE : 0);
+    bits |= bytes % 64 ? 16 : 64;
+    return bits & -bits;
+}
+
+/* Turns the thread to the annex of `parent`, and frees the pieces whose memory the pool is handing out as `block`. */
+void cordon_annex_prepare(struct slot parent, const char *block, size_t bytes, bool wants_room);
+/* Returns room for the block's stand-in in that annex, or null. If the block is its latest piece, it returns that. */
+char *cordon_annex_add(char *block, size_t bytes, uint32_t origin);
 void cordon_annex_release(struct slot parent);
 /* The piece whose bytes or padding include `address`, or null if the annex has none. */
 struct piece *cordon_annex_find(struct slot slot, const char *address);

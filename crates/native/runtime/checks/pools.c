@@ -5,7 +5,7 @@
 #include "cordon_copy.h"
 #include "cordon_undo.h"
 
-enum { ALIGNMENT_MAX = 64, HEADER_BYTES_MAX = 64, SMALLEST_CLASS_MAX = 32, STAND_IN_SIGN = 0x5a };
+enum { HEADER_BYTES_MAX = 64, SMALLEST_CLASS_MAX = 32, STAND_IN_SIGN = 0x5a };
 
 /* The lists are by the page of the original block, from the highest address down, as a pool mostly counts up. */
 struct stand_in {
@@ -94,11 +94,10 @@ void cordon_pools_release(const char *start, size_t bytes) {
     if (stand_in_count && bytes) replace_range(start, bytes, NULL);
 }
 
-static FLAT __attribute__((noinline)) char *add_heap_block(char *block, size_t kept, size_t bytes, size_t alignment,
-                                                           uint32_t origin) {
+static char *add_heap_block(char *block, size_t kept, size_t bytes, uint32_t origin) {
     struct slot record = take_slot(PLAIN_REGIONS + class_for(sizeof(struct stand_in) - 1));
     if (!record.index) return NULL;
-    char *copy = cordon_allocate(bytes, alignment, origin);
+    char *copy = cordon_allocate(bytes, stand_in_alignment(block, bytes), origin);
     if (!copy) {
         recycle_slot(record);
         return NULL;
@@ -117,13 +116,9 @@ static bool is_recycled(struct slot slot, struct allocation parent, const char *
     return block == parent.start && fits && (is_annex(slot) || *last_byte(slot) == STAND_IN_SIGN);
 }
 
-/* A listed allocator returns this function's result in place of `block`. */
-FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
-    size_t added = cordon_mode ? cordon_undo_enlargement(origin_key(origin)) : 0, kept = bytes;
-    if (added == CORDON_UNDO_REFUSED) return NULL;
+static FLAT __attribute__((noinline)) void *stand_in_for(char *block, size_t bytes, uint32_t origin, bool is_plain) {
     if (!bytes || bytes > BLOCK_BYTES_MAX || (uintptr_t)block < NULL_BYTES) return block;
-    bool is_plain = !cordon_mode || !(added || cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin));
-    size_t alignment = smaller((uintptr_t)block & -(uintptr_t)block, bytes % ALIGNMENT_MAX ? 16 : ALIGNMENT_MAX);
+    size_t kept = bytes;
     char *copy = NULL;
     if (LIKELY(in_heap(block))) {
         struct slot slot = slot_at(block);
@@ -138,9 +133,24 @@ FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
         }
         if (is_plain && UNLIKELY(is_recycled(slot, parent, block, bytes))) return block;
         if (slot_state(slot) == BLOCK_LIVE) set_state(slot, BLOCK_MARKED);
-        if (kept == bytes) copy = cordon_annex_add(slot, block, bytes, alignment, origin, is_plain && !is_annex(slot));
+        bool wants_room = is_plain && kept == bytes;
+        cordon_annex_prepare(slot, block, kept, wants_room);
+        if (wants_room) copy = cordon_annex_add(block, bytes, origin);
     }
-    if (UNLIKELY(!copy) && !(kept && (copy = add_heap_block(block, kept, bytes, alignment, origin)))) return block;
+    if (UNLIKELY(!copy) && !(kept && (copy = add_heap_block(block, kept, bytes, origin)))) return block;
     cordon_copy(copy, block, kept);
+    return copy;
+}
+
+/* A listed allocator returns this function's result in place of `block`. */
+FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
+    if (cordon_mode) {
+        size_t added = cordon_undo_enlargement(origin_key(origin));
+        if (UNLIKELY(added == CORDON_UNDO_REFUSED)) return NULL;
+        if (added || cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin)) return stand_in_for(block, bytes, origin, false);
+    }
+    char *copy = cordon_annex_add(block, bytes, origin);
+    if (UNLIKELY(!copy)) return stand_in_for(block, bytes, origin, true);
+    if (copy != block) cordon_copy(copy, block, bytes);
     return copy;
 }
