@@ -36,11 +36,10 @@ static bool contains(const struct object *object, const char *address, size_t by
 
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
                          bool write, bool far) {
-    uint64_t extent = (uintptr_t)object->start - (uintptr_t)address;
-    if (address >= object->start) {
-        if (__builtin_add_overflow((uintptr_t)address - (uintptr_t)object->start, bytes, &extent)) extent = UINT64_MAX;
-        extent -= object->bytes;
-    }
+    uintptr_t end, own_end = (uintptr_t)object->start + object->bytes;
+    if (__builtin_add_overflow((uintptr_t)address, bytes, &end)) end = UINTPTR_MAX;
+    uint64_t before = address < object->start ? (uintptr_t)object->start - (uintptr_t)address : 0;
+    uint64_t after = end > own_end ? end - own_end : 0, extent = before > after ? before : after;
     struct cordon_fault fault = {
         .kind = CORDON_BOUNDS, .site = site->key, .object = object->key, .extent = extent, .write = write, .far = far};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);

@@ -119,6 +119,7 @@ fn a_fault_says_how_far_outside_it_reaches() {
         ("heap_one_past", 1, true),
         ("heap_one_before", 1, true),
         ("heap_read_past", 1, false),
+        ("read_on_both_sides", 89, false),
         ("undersized_struct", 8, true),
         ("stack_in_place", 291, true),
     ];

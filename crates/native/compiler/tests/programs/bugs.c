@@ -120,6 +120,8 @@ CASE(global_in_place) { global_table[number(24)] = 1; }
 /* Bounds . . */
 CASE(in_memcpy) { memcpy(opaque(malloc(16)), long_text, number(17)); }
 /* Bounds . . */
+CASE(read_on_both_sides) { memcpy(opaque(malloc(100)), (char *)opaque(malloc(10)) - 1, number(100)); }
+/* Bounds . . */
 CASE(in_short_memcpy) {
     int value;
     memcpy(&value, opaque(calloc(1, 3)), sizeof value);
