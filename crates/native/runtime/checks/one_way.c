@@ -30,8 +30,11 @@ static struct cycle {
     uint32_t next_slot, open_end;
     size_t retiring_first, retiring_count;
 } cycles[ONE_WAY_COUNT];
+/* It leaves out the chunks that only wait for the rest of their run. */
 static size_t resident_bytes;
+/* It is filled only as it is needed, because all at once would hold up a request for milliseconds. */
 static char *marks;
+static size_t marks_filled;
 /* The pages of retired runs. Moving them to new runs spares the kernel from freeing, finding and zeroing them. */
 static void *spares[SPARES_MAX];
 static size_t spare_count;
@@ -56,7 +59,7 @@ static bool start_cycle(struct region *region, struct cycle *cycle) {
     if (!marks) {
         void *shared = mmap(NULL, MARKS_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
         if (shared == MAP_FAILED) return false;
-        marks = memset(shared, SHADOW_MARK, MARKS_BYTES);
+        marks = shared;
     }
     /* The first chunk is never used, but a stray address may lead to its tags. */
     if (mprotect(tag_page((struct slot){region, 0}), PAGE_BYTES, PROT_READ)) return false;
@@ -81,11 +84,12 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
     size_t first = cycle->retiring_first, count = cycle->retiring_count, bytes = count * chunk_bytes(region);
     if (!count) return;
     cycle->retiring_count = 0;
-    resident_bytes -= bytes;
     uintptr_t start = (uintptr_t)slot_start(first_slot(region, first));
+    size_t offset = start / CORDON_GRANULE % MARKS_BYTES;
+    for (; marks_filled < offset + bytes / CORDON_GRANULE; marks_filled += PAGE_BYTES)
+        memset(marks + marks_filled, SHADOW_MARK, PAGE_BYTES);
     /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
-    mremap(marks + start / CORDON_GRANULE % MARKS_BYTES, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED,
-           shadow_of((void *)start));
+    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow_of((void *)start));
     if (bytes == RUN_BYTES && spare_count < SPARES_MAX) {
         spares[spare_count] = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
         spare_count += spares[spare_count] != MAP_FAILED;
@@ -116,16 +120,12 @@ static bool map_run(const struct region *region, char *start, size_t bytes) {
 /* Opens the next chunks that have no block left from the last time round. */
 static __attribute__((noinline)) bool open_run(struct region *region, struct cycle *cycle) {
     size_t each = chunk_bytes(region), total = CYCLE_BYTES >> __builtin_ctzl(each), count = 1;
-    if (cycle->retiring_count && resident_bytes + RUN_BYTES + each > RESIDENT_BYTES_MAX) retire_run(region, cycle);
     if (resident_bytes + each > RESIDENT_BYTES_MAX || (!cycle->chunks && !start_cycle(region, cycle))) return false;
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
     /* A size that is seldom asked for gets only one chunk, as there are many sizes. */
-    while (cycle->next_slot && (first + count) * each % RUN_BYTES &&
-           !(cycle->chunks[first + count] & UNFINISHED_MASK) &&
-           resident_bytes + (count + 1) * each <= RESIDENT_BYTES_MAX) {
+    while (cycle->next_slot && (first + count) * each % RUN_BYTES && !(cycle->chunks[first + count] & UNFINISHED_MASK))
         count++;
-    }
     /* The addresses may have come round to chunks that are still to be retired. */
     if (cycle->retiring_first * each / RUN_BYTES == first * each / RUN_BYTES) retire_run(region, cycle);
     struct slot begin = first_slot(region, first), end = first_slot(region, first + count);
@@ -159,6 +159,7 @@ void cordon_one_way_finish(struct slot slot) {
     set_state(slot, BLOCK_FREE);
     cycle->chunks[chunk] = slot_origin(slot) | unfinished;
     if (unfinished) return;
+    resident_bytes -= chunk_bytes(slot.region);
     if (chunk != cycle->retiring_first + cycle->retiring_count) retire_run(slot.region, cycle);
     if (!cycle->retiring_count++) cycle->retiring_first = chunk;
     if ((chunk + 1) * chunk_bytes(slot.region) % RUN_BYTES == 0) retire_run(slot.region, cycle);
