@@ -23,11 +23,12 @@ Function *Gaps::note(Function &copy, const Variables &frame, Sites &sites, Unit 
     // Unoptimised code would spill the arguments, and its frames would outgrow AddressSanitizer's.
     if (copy.hasOptNone() || copy.isVarArg() || copy.getAttributes().hasAttrSomewhere(Attribute::ByVal)) return nullptr;
     SmallVector<cordon_variable> variables;
+    bool isCaptured = false;
     for (const auto &[storage, variable] : frame) {
-        if (variable.escapes && PointerMayBeCaptured(storage, true, true))
-            variables.push_back({sites.publish(variable.site), 0, 0});
+        if (variable.isPublished) variables.push_back({sites.publish(variable.site), 0, 0});
+        isCaptured |= variable.escapes && PointerMayBeCaptured(storage, true, true);
     }
-    if (variables.empty()) return nullptr;
+    if (!isCaptured) return nullptr;
     variables.push_back({});
     Constant *layout = unit.addLayout(variables);
 

@@ -13,8 +13,7 @@ static bool has_named(const struct cordon_variable *layout) {
 
 static bool is_running(const struct variables *own, uint64_t key) {
     for (const struct variable_frame *record = own->list; record < own->list + own->count; record++) {
-        for (const struct cordon_variable *each = record->storage ? record->layout : NULL; each && each->key; each++)
-            if (each->key == key) return true;
+        if (record->storage && record->layout->key == key) return true;
     }
     return false;
 }
