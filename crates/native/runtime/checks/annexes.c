@@ -162,5 +162,8 @@ struct piece *cordon_annex_find(struct slot slot, const char *address) {
 
 void cordon_annex_watch(struct slot slot) {
     struct annex *annex = annex_in(slot);
-    for (size_t left = annex ? annex->count : 0; left--;) watch(annex, piece_at(annex, left));
+    bool everything = cordon_mode & WATCHES_EVERYTHING;
+    for (size_t left = annex ? annex->count : 0; left--;) {
+        if (UNLIKELY(everything || *origin_roles(piece_at(annex, left)->origin))) watch(annex, piece_at(annex, left));
+    }
 }

@@ -104,7 +104,7 @@ static inline bool shadow_allows(const char *address, size_t bytes) {
 
 void cordon_shadow_start(void);
 /* Makes a range ready to be marked without a system call. */
-void cordon_shadow_map(const char *start, size_t bytes);
+bool cordon_shadow_map(const char *start, size_t bytes);
 /* Both take a range whose start is a multiple of CORDON_GRANULE, and round its end up. */
 void cordon_shadow_mark(const char *start, size_t bytes);
 void cordon_shadow_clear(const char *start, size_t bytes);

@@ -44,7 +44,7 @@ static inline void fill(int8_t *shadow, int8_t value, size_t count) {
 
 static size_t granules(size_t bytes) { return (bytes + CORDON_GRANULE - 1) / CORDON_GRANULE; }
 
-void cordon_shadow_map(const char *start, size_t bytes) { make_writable(shadow_of(start), granules(bytes)); }
+bool cordon_shadow_map(const char *start, size_t bytes) { return make_writable(shadow_of(start), granules(bytes)); }
 
 void cordon_shadow_mark(const char *start, size_t bytes) {
     if (bytes && make_writable(shadow_of(start), granules(bytes))) fill(shadow_of(start), SHADOW_MARK, granules(bytes));

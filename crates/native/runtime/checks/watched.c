@@ -9,6 +9,7 @@
 enum {
     /* Only this much of a huge freed block is marked, because the marks take an eighth as much memory. */
     MARKED_BYTES_MAX = 16 << 20,
+    MAPPED_STEP_BYTES = 64 << 10,
 };
 
 uint8_t cordon_harness;
@@ -31,8 +32,9 @@ static size_t padding_for(size_t bytes) {
 
 static void mark_surroundings(struct slot slot) {
     const char *start = slot_start(slot), *end = start + usable_bytes(slot);
-    /* In a plain region, only the last byte before the block is sure to belong to no other. */
-    cordon_shadow_mark_after(start - (in_watched_region(slot) ? padding_for(end - start) : 1), start);
+    /* In a plain region, only the last byte before the block is sure to belong to no other, whose own marks must stay. */
+    if (in_watched_region(slot) || !shadow_of(start)[-1])
+        cordon_shadow_mark_after(start - (in_watched_region(slot) ? padding_for(end - start) : 1), start);
     cordon_shadow_mark_after(end, end + smaller(start + slot.region->slot_bytes - end, PAGE_BYTES));
 }
 
@@ -190,17 +192,34 @@ FLAT void cordon_release(struct slot slot) {
     finish_at_commit(slot);
 }
 
+/* This is `mark_surroundings` for a plain block with little slack, of which there may be millions. */
+static void mark_tight_block(char *start, size_t slot_bytes, unsigned slack) {
+    int8_t *before = shadow_of(start) - 1, *last = before + slot_bytes / CORDON_GRANULE;
+    int8_t partial = (int8_t)(~slack % CORDON_GRANULE ?: SHADOW_MARK);
+    *last = SHADOW_MARK;
+    last[-(long)(slack / CORDON_GRANULE)] = partial;
+    *before = (int8_t)(*before ?: CORDON_GRANULE - 1);
+}
+
 /* Another thread may be freeing a block meanwhile, which only leaves a stale mark. */
-FLAT void cordon_watch_older_blocks(void) {
+void cordon_watch_older_blocks(void) {
     uint8_t everything = cordon_mode & WATCHES_EVERYTHING ? NAMED_FOR_BOUNDS : 0;
-    for (unsigned number = PLAIN_REGIONS; number < ONE_WAY_REGIONS; number++) {
+    for (unsigned number = PLAIN_REGIONS; number < WATCHED_REGIONS; number++) {
         struct region region = cordon_regions[number];
+        const char *mapped_end = NULL;
         for (uint32_t index = 1; index < region.used; index++) {
-            uint32_t tag = *slot_tag((struct slot){&region, index});
+            uint32_t tag = *slot_tag((struct slot){&region, index}), slack = tag >> SLACK_SHIFT & SLACK_MASK;
             struct slot slot = {&cordon_regions[number], index};
             if (UNLIKELY(tag >> CORDON_ORIGIN_SHIFT == ANNEX_ORIGIN) && is_live(tag & STATE_MASK)) cordon_annex_watch(slot);
-            bool watched = (*origin_roles(tag) | everything) & NAMED_FOR_BOUNDS;
-            if (watched && number < WATCHED_REGIONS && is_live(tag & STATE_MASK)) mark_surroundings(slot);
+            if (!((*origin_roles(tag) | everything) & NAMED_FOR_BOUNDS) || !is_live(tag & STATE_MASK)) continue;
+            char *start = slot_start((struct slot){&region, index});
+            if (UNLIKELY(start >= mapped_end) && cordon_shadow_map(start - CORDON_GRANULE, 2 * MAPPED_STEP_BYTES))
+                mapped_end = start + MAPPED_STEP_BYTES;
+            if (region.tag_words == 1 && slack < smaller(16, region.slot_bytes - 1) && start < mapped_end) {
+                mark_tight_block(start, region.slot_bytes, slack);
+            } else {
+                mark_surroundings(slot);
+            }
         }
     }
 }

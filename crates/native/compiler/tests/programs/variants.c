@@ -13,6 +13,12 @@ static char table[8];
 
 CASE(overrun) { poke(make(10), 10); }
 CASE(overrun_at_another_site) { memset(make(10), 0, number(11)); }
+LATE_CASE(overrun_of_an_older_block_beside_another) {
+    char *first = make(10);
+    make(10);
+    probe_arm();
+    peek(first, 10);
+}
 CASE(overrun_of_another_block) { poke(opaque(malloc(20)), 20); }
 CASE(overrun_of_a_global) { poke(opaque(table), 8); }
 CASE(overrun_of_a_variable) {
