@@ -77,6 +77,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
 - [Checks that sleep inside the real server](native-checks.md): a shadow that marks only watched objects covers them at every site, and misses the targets for speed.
 - [Crashes, scopes, small variables and older pool blocks](closing-the-checks-gaps.md): four gaps in the checks are closed, by rules that no working program trips.
+- [Older pool blocks, and variables of finished calls](annexes-and-gaps.md): every pool block has bounds even while dormant, and a watched call runs below a gap.
 - [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
 - [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
@@ -151,6 +152,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | checks-3, checks-6 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
+| checks-6 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
+| committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |

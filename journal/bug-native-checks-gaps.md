@@ -1,13 +1,12 @@
 # Faults that the checks inside a server miss
 
-Ids: checks-3, checks-6. Open.
+Id: checks-6. Open.
 
-AddressSanitizer reports each of these. The tests are in `crates/native/compiler/tests/compiler/known_bugs.rs`. [Four others are fixed](closing-the-checks-gaps.md).
+AddressSanitizer reports each of these. The tests are in `crates/native/compiler/tests/compiler/known_bugs.rs`. [Four others](closing-the-checks-gaps.md) and [checks-3](annexes-and-gaps.md) are fixed.
 
 | Id | How it shows | Cause | A fix |
 |---|---|---|---|
-| checks-3 | A pool block that is older than the signature is overrun unnoticed, if the overrun reaches no later block of that pool, or its pointer has itself moved there. The same goes for any older block of a pool that carves up more than 64 KB at a time, memory that is not from `malloc`, or more than one block for each 32 bytes | A dormant pool's blocks have no padding. A pool may also let its latest block grow in place, which looks just like an overrun | Give every pool block a stand-in even while dormant. Stand-ins took nginx from 0.68 of a plain build's speed to 0.57 |
-| checks-6 | A use of a stack variable after its function has returned is missed. If the function is inlined, it is caught as a use after scope, so one build may get a signature that another cannot enforce | Later frames use the same addresses | Put watched frames on the heap, as AddressSanitizer does |
+| checks-6 | A use of a stack variable after its function has returned is missed if the function is unoptimised, variadic or takes a struct in memory, if the call began before arming or deep in the stack, if another thread makes the use, or if a later frame covers the variable | Such a call has [no gap](annexes-and-gaps.md), or the address is in use again | Put watched frames on the heap, as AddressSanitizer does |
 
 These narrower gaps have no test:
 

@@ -616,6 +616,7 @@ That refuses members' reports where it accepted any.
 | The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
 | In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |
 | The simulator's checker follows a revocation to the shared builds, and asks a ready host for the module that it uses | Only seeds from 24000000000 have several builds at once. With one build, both checks are as before |
+| `grown_in_place` grows its array only if it ends where the pool does. The expected failures of checks-3 and checks-6 became cases in `variants.c`, and checks-6 keeps one at `-O0` | A dormant pool's blocks now have stand-ins too. nginx makes the same test before it grows an array |
 | The simulator holds a member that has been told to leave to its answer, and not to its sync | In seed 8000000009 such a member detected a bug, was removed 0.26 s later, and rightly answered `Busy` without `kept`. 388460d0 held every host only to its answer |
 | `forgotten_rival`, `forgotten_seal`, `forgotten_list`, `rival_start`, `two_polkas`, `lost_data` and `full_batches` give members vouchers | They need a member that seals or votes by itself, which now takes a voucher. No assertion changed. Traitors who feed a bug now also vouch for it |
 | The simulator's checks of lists, precommits and `Holds` | A seal needs a voucher on the disk, and a replay for each signature that it does not name. New checks: a part of a voucher needs a synced candidate, and each installed signature needs 2f+1 signers that replayed it. The excuse for committee-26 is gone |

@@ -2,5 +2,6 @@
 
 mod builds;
 mod faults;
+mod known_bugs;
 mod names;
 mod rig;
