@@ -1,5 +1,6 @@
 #include "harness.h"
 
+#include "llvm/IR/GetElementPtrTypeIterator.h"
 #include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
@@ -14,14 +15,17 @@ namespace {
 
 SmallVector<Value *> decidingNumbers(Instruction &instruction) {
     SmallVector<Value *> numbers;
-    if (isa<CmpInst, SwitchInst, GetElementPtrInst, CallBase>(instruction)) append_range(numbers, instruction.operands());
+    // A carry can pick out one value as a comparison does, and the C library may compare what is stored.
+    if (isa<CmpInst, SwitchInst, GetElementPtrInst, CallBase, StoreInst>(instruction) ||
+        is_contained({Instruction::Add, Instruction::Sub, Instruction::Mul}, instruction.getOpcode()))
+        append_range(numbers, instruction.operands());
     if (instruction.isIntDivRem() || instruction.isShift()) numbers.push_back(instruction.getOperand(1));
     // Addresses differ between forks, so only the results of comparing them count.
     for (Value *operand : instruction.operands()) {
         auto *comparison = dyn_cast<CmpInst>(operand);
         if (comparison && !comparison->getOperand(0)->getType()->isIntegerTy()) numbers.push_back(comparison);
     }
-    erase_if(numbers, [](Value *number) { return isa<Constant>(number) || !number->getType()->isIntegerTy(); });
+    erase_if(numbers, [](Value *it) { return isa<Constant, PtrToIntInst>(it) || !it->getType()->isIntegerTy(); });
     return numbers;
 }
 
@@ -72,24 +76,46 @@ void nameRequest(Function &function, Sites &sites) {
     Value *key = entry.CreateSelect(isMisled(function, entry), callersKey, entry.getInt64(sites.publish(site)));
     for (Instruction &instruction : instructions(function)) {
         auto *call = dyn_cast<CallInst>(&instruction);
-        if (call && !call->getIntrinsicID() && !call->isMustTailCall()) places.push_back(call->getNextNode());
+        if (call && !call->getIntrinsicID() && !call->isInlineAsm() && !call->isMustTailCall())
+            places.push_back(call->getNextNode());
     }
     for (Instruction *place : places) bookkeeping(IRBuilder<>(place).CreateStore(key, name, /*isVolatile=*/true));
 }
 
+// Returns a copy of a number, about which the optimiser knows nothing.
+Value *hide(Value *number, Instruction *before) {
+    Type *type = number->getType();
+    if (!type->isIntegerTy(32) && !type->isIntegerTy(64)) return number;
+    InlineAsm *copy = InlineAsm::get(FunctionType::get(type, {type}, false), "", "=r,0", /*hasSideEffects=*/true);
+    return IRBuilder<>(before).CreateCall(copy, {number});
+}
+
 // The optimiser assumes that no divisor is zero, and drops a division whose result is unused.
 void keepDivision(Instruction &division) {
-    Type *type = division.getType();
-    if (isa<Constant>(division.getOperand(1)) || !(type->isIntegerTy(32) || type->isIntegerTy(64))) return;
-    InlineAsm *opaque = InlineAsm::get(FunctionType::get(type, {type}, false), "", "=r,0", /*hasSideEffects=*/true);
-    division.setOperand(1, IRBuilder<>(&division).CreateCall(opaque, {division.getOperand(1)}));
-    IRBuilder<>(division.getNextNode()).CreateCall(opaque, {&division});
+    if (isa<Constant>(division.getOperand(1))) return;
+    division.setOperand(1, hide(division.getOperand(1), &division));
+    hide(&division, division.getNextNode());
+}
+
+// The optimiser drops even a volatile access, if it can work out that the index is outside a variable.
+void keepIndexes(GetElementPtrInst &address) {
+    unsigned operand = 1;
+    for (auto step = gep_type_begin(address); step != gep_type_end(address); ++step, ++operand) {
+        auto *constant = dyn_cast<Constant>(step.getOperand());
+        if (step.isSequential() && !(constant && constant->isNullValue()))
+            address.setOperand(operand, hide(step.getOperand(), &address));
+    }
 }
 
 // A harness uses few of its results, so the optimiser would remove accesses that a server makes.
 void keepAccesses(Function &function) {
     for (Instruction &instruction : instructions(function)) {
         if (instruction.isIntDivRem()) keepDivision(instruction);
+        if (auto *address = dyn_cast<GetElementPtrInst>(&instruction)) keepIndexes(*address);
+        // A helper's buffer must not become part of each frame of a recursion.
+        auto *variable = dyn_cast<AllocaInst>(&instruction);
+        if (variable && variable->getAllocatedType()->isArrayTy() && !function.hasFnAttribute(Attribute::AlwaysInline))
+            function.addFnAttr(Attribute::NoInline);
         if (isa_and_present<AllocaInst, GlobalVariable>(getLoadStorePointerOperand(&instruction))) continue;
         if (auto *load = dyn_cast<LoadInst>(&instruction)) load->setVolatile(true);
         if (auto *store = dyn_cast<StoreInst>(&instruction)) store->setVolatile(true);

@@ -271,14 +271,28 @@ fn a_tolerated_read_neither_hides_a_bug_nor_invents_one() {
         if (*data == 'm' && (unknown << 8 & 0xff)) boom();
         if (*data == 'c' && unknown == 7) puts(\"seven\");
         if (*data == 'h' && unknown == 7) boom();
+        if (*data == 's' && (unknown ^ 7) - 1 >> 8 & size) boom();
+        if (*data == '!') boom();
+        if (*data == 'o' && unknown != 7) boom();
         if (*data == 'i' && !unknown) boom()";
     let (program, _cache) = load(harness("", body, &[b"x"]).path());
     for harmless in [b"x", b"m", b"c"] {
         assert_eq!(program.screen(harmless).unwrap(), Outcome::default());
     }
-    assert!(program.screen(b"h").unwrap().depends_on_guess);
-    let invented = program.screen(b"i").unwrap();
-    assert_eq!((invented.bugs.len(), invented.reportable.len()), (1, 0));
+    assert!([b"h", b"s"].iter().all(|hidden| program.screen(*hidden).unwrap().depends_on_guess));
+    for invented in [b"i", b"o"].map(|request| program.screen(request).unwrap()) {
+        assert_eq!((invented.bugs.len(), invented.reportable.len()), (1, 0));
+    }
+    assert_eq!(program.screen(b"!").unwrap().reportable.len(), 1);
+}
+
+#[test]
+fn a_signature_for_a_use_after_free_does_not_rename_a_read_before_the_block() {
+    let body = "char *block = malloc(8); if (*data == 'f') free(block); return block[*data == 'f' ? 0 : -1]";
+    let (program, _cache) = load(harness("", body, &[]).path());
+    let unarmed = program.run(b"r").unwrap();
+    arm(&program, &program.run(b"f").unwrap().bugs);
+    assert_eq!((unarmed.bugs.len(), program.run(b"r").unwrap()), (1, unarmed));
 }
 
 #[test]
@@ -296,10 +310,11 @@ fn the_optimiser_hides_no_fault_and_keeps_frames_small() {
         if (*data == 'c') memcpy(unused, data, size);
         if (*data == 'l') strlen((char *)data);
         if (*data == 'w') sink = *(uint32_t *)data;
+        if (*data == 'i') unused[size < 2 ? 0 : 4] = 1;
         if (*data == 'd') 100 / (size < 2);
         if (*data == 'r') deep(size == 1 ? 100000 : -1)";
     let (program, _cache) = load(harness(before, body, &[]).path());
-    for (requests, bugs) in [("c234 d r", 0), ("c2345 l w23 dd rr", 1)] {
+    for (requests, bugs) in [("c234 d i r", 0), ("c2345 l w23 dd ii rr", 1)] {
         for request in requests.split(' ') {
             assert_eq!(program.run(request.as_bytes()).unwrap().bugs.len(), bugs, "{request}");
         }

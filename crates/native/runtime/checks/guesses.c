@@ -20,6 +20,8 @@ void cordon_guess_bytes(const char *address, size_t bytes) {
         cordon_guess.bytes = 1;
         return;
     }
+    /* The C library reads such a range, and keeps no trace of what it does with the bytes. */
+    if (bytes > sizeof(uint64_t) || bytes & (bytes - 1)) cordon_trace += (uint8_t)cordon_guess.value;
     for (const char *at = address; at < address + bytes && cordon_guess.bytes < GUESSED_BYTES_MAX; at++) {
         struct object near;
         bool is_known = cordon_find_object(at, &near);

@@ -63,6 +63,10 @@ static bool start_cycle(struct region *region, struct cycle *cycle) {
     }
     /* The first chunk is never used, but a stray address may lead to its tags. */
     if (mprotect(tag_page((struct slot){region, 0}), PAGE_BYTES, PROT_READ)) return false;
+    /* A read just before the first block must be judged as one before any other is. */
+    char *before_first = region->slots + chunk_bytes(region) - PAGE_BYTES;
+    if (mprotect(before_first, PAGE_BYTES, PROT_READ | PROT_WRITE)) return false;
+    cordon_shadow_mark(before_first, PAGE_BYTES);
     cycle->chunks = reserve(CYCLE_BYTES / CHUNK_BYTES_MIN * sizeof *cycle->chunks, PROT_READ | PROT_WRITE);
     return cycle->chunks;
 }

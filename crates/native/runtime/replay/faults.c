@@ -4,6 +4,7 @@
 #include "cordon_runtime.h"
 
 #pragma weak cordon_arm
+#pragma weak cordon_trace
 #pragma weak cordon_write_is_harmless
 
 enum { REMEMBERED_MAX = 256, EXACT_EXTENT_MAX = 256 };
@@ -55,7 +56,8 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
         fault->far || (!fault->write && fault->kind != CORDON_OVERLAP) || (changes_nothing && novelty != FARTHER);
     const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->mode == MODE_PAST_WRITES || !replaying);
     if (goes_ahead && novelty == KNOWN) return;
-    const struct message message = {.kind = MESSAGE_FAULT, .number = !goes_ahead, .fault = *fault};
+    const uint32_t ending = goes_ahead ? 0 : answer_number(REQUEST_FAULTED);
+    const struct message message = {.kind = MESSAGE_FAULT, .number = ending, .id = cordon_trace, .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
     if (!goes_ahead) RAW(exit_group, 0);
 }

@@ -228,6 +228,8 @@ extern bool waiting_for_client;
 /* ---- requests.c and undoing.c: a harness, which is called with each request. */
 
 extern bool serves_requests;
+/* Returns a `struct answer` as a message carries it. */
+uint32_t answer_number(enum request_end end);
 /* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
 long note_if_missing(const char *path, long result);
 /* This process's `/proc/self/maps`, if it was forked to run many requests. Otherwise it is negative. */

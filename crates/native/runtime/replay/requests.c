@@ -15,13 +15,15 @@ static void (*handle_request)(const uint8_t *bytes, size_t size);
 static long serving_process;
 static uint64_t request_bytes, first_uptime_ns;
 
-static void answer(enum request_end end) {
+uint32_t answer_number(enum request_end end) {
     const union {
         struct answer fields;
         uint32_t number;
     } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.bytes}};
-    tell(MESSAGE_ANSWER, it.number, cordon_trace, -1);
+    return it.number;
 }
+
+static void answer(enum request_end end) { tell(MESSAGE_ANSWER, answer_number(end), cordon_trace, -1); }
 
 /* A server would end here too, so the request has done all that it can. */
 static _Noreturn void end_program(long status) {

@@ -14,7 +14,7 @@ enum { WAKE_SIGNAL = 64 };
 
 enum message_kind {
     /* From the library. */
-    MESSAGE_FAULT = 1,
+    MESSAGE_FAULT = 1,     /* `number` is zero if the access goes ahead. Otherwise this is an answer too. */
     MESSAGE_SOCKET = 2,    /* Carries the far end of the new socket `id`. `number` is its family. */
     MESSAGE_LISTENER = 3,  /* The socket `id` is the next listener. `number` stands for its address. */
     MESSAGE_DATAGRAMS = 4, /* The same, for a bound datagram socket. */
@@ -40,7 +40,7 @@ enum message_kind {
 };
 
 /* A reusable replay abandons a request at its first fault that is not tolerated. */
-enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_ABANDONED };
+enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_ABANDONED, REQUEST_FAULTED };
 
 struct answer {
     uint8_t end, read_clock;

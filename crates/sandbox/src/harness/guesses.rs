@@ -37,8 +37,8 @@ impl Harness {
         Ok(true)
     }
 
-    /// Completes the outcome of a request that faults after it has read outside. A fault that some guess
-    /// avoids is not reported, and one that some guess leads to is among the `guesses`.
+    /// Completes the outcome of a request that faults after it has read outside. A fault is reported only
+    /// if no value of those bytes avoids it. One that some guess leads to is among the `guesses`.
     pub(super) fn weigh_guesses(
         &self,
         request: Request,
@@ -48,13 +48,27 @@ impl Harness {
         if !reads_outside(called) {
             return Ok(());
         }
-        let request = Request { processor: request.processor / GUESSES.len() as u32, ..request };
-        let tries: Vec<_> = self.guess(request)?.iter().map(bugs).collect();
+        let processor = request.processor / GUESSES.len() as u32;
+        let tries = self.guess(Request { processor, ..request })?;
+        outcome.guesses =
+            distinct(tries.iter().flat_map(bugs).filter(|bug| !outcome.bugs.contains(bug)));
+
         let first = faults(&called.verdict, false).next().filter(|_| called.tolerated.is_empty());
         let is_first = |bug: &BugId| first.is_some_and(|fault| fault.name.id() == *bug);
-        outcome.reportable.retain(|bug| is_first(bug) || tries.iter().all(|it| it.contains(bug)));
-        outcome.guesses =
-            distinct(tries.into_iter().flatten().filter(|bug| !outcome.bugs.contains(bug)));
+        let reportable = &mut outcome.reportable;
+        let has_one_byte = |it: &Called| it.trace.is_some() && it.unknown_bytes <= 1;
+        let can_try_all = tries.iter().all(has_one_byte);
+        let can_tell = can_try_all || have_one_trace(&tries);
+        let always_occurs = |bug: &BugId| tries.iter().all(|it| bugs(it).contains(bug));
+        reportable.retain(|bug| is_first(bug) || (can_tell && always_occurs(bug)));
+        let mut others = self.try_every_value(request);
+        while can_try_all
+            && !reportable.iter().all(is_first)
+            && let Some(other) = others.next().transpose()?
+        {
+            let found = if has_one_byte(&other) { bugs(&other) } else { BTreeSet::new() };
+            reportable.retain(|bug| is_first(bug) || found.contains(bug));
+        }
         Ok(())
     }
 

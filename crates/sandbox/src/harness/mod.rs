@@ -217,6 +217,12 @@ impl Harness {
         {
             return Ok(called);
         }
+        let undated = self.sandbox().call(Request { date: FIXED_DATE, ..request })?.verdict;
+        let needs_date =
+            |fault: &NativeFault| !faults(&undated, false).any(|it| it.name.covers(fault.name));
+        if !faults(&called.verdict, false).any(needs_date) {
+            return Ok(called);
+        }
         let samples = self.sandbox().bundle().benign().into_iter().map(|it| evidence::split(it).0);
         let benign = samples
             .map(|it| Request { mode: Mode::PastWrites, ..self.request(it, date, Role::Member) });
@@ -229,11 +235,9 @@ impl Harness {
         };
         called = calls.pop().unwrap_or(called);
 
-        let undated = self.sandbox().call(Request { date: FIXED_DATE, ..request })?.verdict;
         let is_excused = |fault: &mut NativeFault| {
             let mut harmless = calls.iter().flat_map(|call| faults(&call.verdict, false));
-            harmless.any(|it| Tolerated(*it).excuses(fault))
-                && !faults(&undated, false).any(|it| it.name.covers(fault.name))
+            harmless.any(|it| Tolerated(*it).excuses(fault)) && needs_date(fault)
         };
         if let Verdict::Faulted(found) = &mut called.verdict {
             called.tolerated.extend(found.extract_if(.., is_excused));

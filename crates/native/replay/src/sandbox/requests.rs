@@ -140,6 +140,7 @@ fn play(watch: &mut Watch, request: Request) -> Result<(), Stop> {
     // Only a harness that sleeps or has threads needs watching through `/proc`, which is slow.
     let waited = watch.await_answer().and_then(|()| watch.run_until(TIME_MAX_NS, |_| false));
     match waited {
+        Err(Stop::Faulted) => Err(Stop::Faulted),
         _ if watch.heard.answer.is_some() => Ok(()),
         Ok(()) => Err(Stop::Hung),
         Err(stop) => Err(stop),

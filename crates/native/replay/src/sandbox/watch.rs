@@ -302,7 +302,10 @@ impl Watch {
             listeners.extend((trusted && listeners.len() < LISTENERS_MAX).then_some((id, number)));
         };
         match (kind, descriptor) {
-            (Kind::Fault, _) => return self.hear_fault(Fault::decode(&fault), number != 0),
+            (Kind::Fault, _) => {
+                self.heard.answer = Answer::decode(number, id).filter(|_| number != 0);
+                return self.hear_fault(Fault::decode(&fault), number != 0);
+            }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
             (Kind::Exec, _) if !trusted && self.harness.is_some() => return Err(Stop::Ended),

@@ -56,6 +56,7 @@ pub enum RequestEnd {
     Returned,
     Exited,
     Abandoned,
+    Faulted,
 }
 
 /// How a harness ended a request.
