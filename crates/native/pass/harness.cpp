@@ -15,8 +15,8 @@ namespace {
 
 SmallVector<Value *> decidingNumbers(Instruction &instruction) {
     SmallVector<Value *> numbers;
-    // A carry can pick out one value as a comparison does, and the C library may compare what is stored.
-    if (isa<CmpInst, SwitchInst, GetElementPtrInst, CallBase, StoreInst>(instruction) ||
+    // A carry can pick out one value as a comparison does.
+    if (isa<CmpInst, SwitchInst, GetElementPtrInst, CallBase>(instruction) ||
         is_contained({Instruction::Add, Instruction::Sub, Instruction::Mul}, instruction.getOpcode()))
         append_range(numbers, instruction.operands());
     if (instruction.isIntDivRem() || instruction.isShift()) numbers.push_back(instruction.getOperand(1));

@@ -46,12 +46,18 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn load(module: &Path, code_cache: &Path) -> Result<Server, Error> {
-        let copy = TrustedCopy::of(module, code_cache)?;
+        let bad = |cause| Error::BadBundle { path: module.into(), cause };
+        let head = |whole: Vec<u8>| Ok(Bundle::head(whole.into()).map_err(bad)?.into());
+        let whole = fs::File::open(module).map_err(Error::file(module))?;
+        let copy = TrustedCopy::of_part(module, code_cache, "head", head)?;
         let (digest, cached_files) = (copy.digest(), with_note(copy.path().into()).to_vec());
-        let bundle = Bundle::open(Bytes::from_owner(copy))
+        let bundle = Bundle::open_on_disk(Bytes::from_owner(copy), whole)
             .inspect_err(|_| cached_files.iter().for_each(|path| _ = fs::remove_file(path)))
-            .map_err(|cause| Error::BadBundle { path: module.into(), cause })?;
-        Ok(Server { digest, cached_files, sandbox: Sandbox::new(Arc::new(bundle), code_cache) })
+            .map_err(bad)?;
+        let sandbox = Sandbox::new(Arc::new(bundle), code_cache);
+        // A host enforces signatures without these files, and the first replay tries again.
+        _ = sandbox.unpack();
+        Ok(Server { digest, cached_files, sandbox })
     }
 
     pub fn sandbox(&self) -> &Sandbox {

@@ -296,6 +296,22 @@ fn a_signature_for_a_use_after_free_does_not_rename_a_read_before_the_block() {
 }
 
 #[test]
+fn a_loaded_build_keeps_its_program_on_the_disk_and_survives_the_loss_of_either_copy() {
+    let service = harness("", "boom()", &[]);
+    for loses_module in [false, true] {
+        let (program, cache) = load(service.path());
+        let size = |path: &Path| path.metadata().unwrap().len();
+        let in_memory: u64 = program.cached_files().iter().map(|path| size(path)).sum();
+        assert!(in_memory < size(&cache.path().join("module")) / 100);
+        match loses_module {
+            true => fs::write(cache.path().join("module"), "").unwrap(),
+            false => fs::remove_dir_all(&cache).unwrap(),
+        }
+        assert_eq!(program.run(b"x").unwrap().bugs.len(), 1);
+    }
+}
+
+#[test]
 fn a_detection_has_one_bug_for_one_object() {
     let (program, _cache) = load(harness("char counts[4];", "counts[size]++", &[]).path());
     assert_eq!(program.run(b"1234").unwrap().bugs.len(), 2);

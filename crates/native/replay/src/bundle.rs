@@ -5,7 +5,9 @@
 //! The manifest and the contents are compressed separately, so that a host which only enforces signatures
 //! never unpacks the program.
 
+use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Component, Path};
 
 use bytes::{Buf, Bytes};
@@ -84,7 +86,27 @@ pub struct Bundle {
     pub(crate) sites: SiteTable,
     /// An encoded list of byte strings. A server has none, since its samples may be recordings of real clients.
     pub(crate) benign: Bytes,
-    pub(crate) contents: Bytes,
+    pub(crate) contents: Contents,
+}
+
+/// The packed files, compressed.
+pub(crate) enum Contents {
+    InMemory(Bytes),
+    /// They are the rest of a file, from this offset.
+    OnDisk(File, u64),
+}
+
+impl Contents {
+    pub fn read(&self) -> io::Result<Bytes> {
+        match self {
+            Self::InMemory(bytes) => Ok(bytes.clone()),
+            Self::OnDisk(file, offset) => {
+                let end = file.metadata()?.len().min(BUNDLE_BYTES_MAX as u64);
+                let mut bytes = vec![0; end.saturating_sub(*offset) as usize];
+                file.read_exact_at(&mut bytes, *offset).map(|()| bytes.into())
+            }
+        }
+    }
 }
 
 impl Bundle {
@@ -109,7 +131,19 @@ impl Bundle {
         if !manifest.launch.is_sound() {
             return Err(damaged("its list of files is too large, or names a path outside it"));
         }
-        Ok(Self { manifest, sites, benign, contents: bytes })
+        Ok(Self { manifest, sites, benign, contents: Contents::InMemory(bytes) })
+    }
+
+    /// Returns a bundle's *head*, which is all of it but the packed files.
+    pub fn head(whole: Bytes) -> Result<Bytes, Error> {
+        let contents = Self::open(whole.clone())?.contents.read()?;
+        Ok(whole.slice(..whole.len() - contents.len()))
+    }
+
+    /// Like [`Bundle::open`], but the packed files stay in the file `whole`, and take no memory.
+    pub fn open_on_disk(head: Bytes, whole: File) -> Result<Self, Error> {
+        let contents = Contents::OnDisk(whole, head.len() as u64);
+        Ok(Self { contents, ..Self::open(head)? })
     }
 
     pub(crate) fn encode(&self) -> io::Result<Vec<u8>> {
@@ -120,7 +154,7 @@ impl Bundle {
             encoded.extend((part.len() as u32).to_le_bytes());
             encoded.extend(part);
         }
-        encoded.extend(&self.contents[..]);
+        encoded.extend(&self.contents.read()?[..]);
         Ok(encoded)
     }
 

@@ -33,19 +33,26 @@ pub struct TrustedCopy {
 impl TrustedCopy {
     /// Copies a file into the cache in `folder`, unless that has its contents already.
     pub fn of(original: &Path, folder: &Path) -> Result<TrustedCopy, Error> {
+        let copy = Self::of_part(original, folder, "copy", Ok)?;
+        if copy.map.ends_with(copy.digest.as_bytes()) { Ok(copy) } else { Err(changed(original)) }
+    }
+
+    /// Like [`TrustedCopy::of`], but keeps only what `part` returns. The digest is that of the whole file.
+    pub(crate) fn of_part(
+        original: &Path,
+        folder: &Path,
+        extension: &str,
+        part: impl FnOnce(Vec<u8>) -> Result<Vec<u8>, Error>,
+    ) -> Result<TrustedCopy, Error> {
         let hash = || Ok(blake3::Hasher::new().update_reader(File::open(original)?)?.finalize());
         let digest = hash().map_err(Error::file(original))?;
-        let path = folder.join(format!("{digest}.copy"));
-        let changed = || Error::file(original)(io::Error::other("it changed while it was read"));
+        let path = folder.join(format!("{digest}.{extension}"));
         let file = open(&path, || {
             let bytes = fs::read(original).map_err(Error::file(original))?;
-            if blake3::hash(&bytes) == digest { Ok(bytes) } else { Err(changed()) }
+            if blake3::hash(&bytes) == digest { part(bytes) } else { Err(changed(original)) }
         })?;
         let map = map(&file).map_err(Error::file(&path))?;
-        match map.ends_with(digest.as_bytes()) {
-            true => Ok(TrustedCopy { map, _file: file, path, digest }),
-            false => Err(changed()),
-        }
+        Ok(TrustedCopy { map, _file: file, path, digest })
     }
 
     pub(crate) fn digest(&self) -> blake3::Hash {
@@ -55,6 +62,10 @@ impl TrustedCopy {
     pub(crate) fn path(&self) -> &Path {
         &self.path
     }
+}
+
+fn changed(original: &Path) -> Error {
+    Error::file(original)(io::Error::other("it changed while it was read"))
 }
 
 impl AsRef<[u8]> for TrustedCopy {

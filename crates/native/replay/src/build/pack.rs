@@ -9,7 +9,7 @@ use super::config::Config;
 use super::tree::{Packed, Tree, absolute, is_same_file};
 use super::{elf, harness};
 use crate::bundle::{
-    BUNDLE_BYTES_MAX, Bundle, Entry, LIBRARIES, LOADER, Launch, Manifest, REPLAY_LIBRARY,
+    BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch, Manifest, REPLAY_LIBRARY,
     Transport, compress,
 };
 use crate::{Error, SiteTable};
@@ -99,7 +99,7 @@ fn pack(
         manifest,
         sites: SiteTable::new(&sites),
         benign: Default::default(),
-        contents: contents.into(),
+        contents: Contents::InMemory(contents.into()),
     })
 }
 

@@ -42,10 +42,13 @@ pub fn unpack(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
         guard.lock()?;
     }
     if !is_whole(&copy, launch) {
-        if blake3::hash(&bundle.contents) != launch.contents {
+        let contents = bundle.contents.read()?;
+        if blake3::hash(&contents) != launch.contents {
             return Err(Error::Bundle("its files are damaged".into()));
         }
-        sweep(&cache, &boot).and_then(|()| replace(&copy, bundle)).map_err(Error::file(&copy))?;
+        sweep(&cache, &boot)
+            .and_then(|()| replace(&copy, launch, &contents))
+            .map_err(Error::file(&copy))?;
     }
     let lock = File::open(&copy)?;
     lock.lock_shared()?;
@@ -99,7 +102,7 @@ fn sweep(cache: &Path, boot: &str) -> io::Result<()> {
 }
 
 /// Puts each file in place by a rename, so that it also mends a copy that other sandboxes are using.
-fn replace(copy: &Path, bundle: &Bundle) -> io::Result<()> {
+fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
     let root = copy.join("root");
     let folders = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
     let write = |path: &str, mode: u32, contents: &mut dyn Read| {
@@ -118,8 +121,8 @@ fn replace(copy: &Path, bundle: &Bundle) -> io::Result<()> {
     };
     let mut random = blake3::Hasher::new_derive_key("cordon sandbox urandom 1").finalize_xof();
     write("/dev/urandom", 0o600, &mut (&mut random).take(URANDOM_BYTES))?;
-    let mut contents = zstd::Decoder::with_buffer(&bundle.contents[..])?;
-    for entry in &bundle.manifest.launch.entries {
+    let mut contents = zstd::Decoder::with_buffer(contents)?;
+    for entry in &launch.entries {
         let mode = if entry.path == LOADER { 0o700 } else { 0o600 };
         match entry.size {
             Some(size) => write(&entry.path, mode, &mut (&mut contents).take(size))?,

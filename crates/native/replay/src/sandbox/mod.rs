@@ -89,6 +89,11 @@ impl Sandbox {
         &self.0.bundle
     }
 
+    /// Writes the bundle's files to the cache now, so that the first replay need not.
+    pub fn unpack(&self) -> Result<(), Error> {
+        cache::unpack(&self.0.bundle, &self.0.cache).map(drop)
+    }
+
     /// Starts the server unless it is running, or says why replays will abstain.
     pub fn start(&self) -> Result<(), Error> {
         self.0.snapshot().map(drop)
