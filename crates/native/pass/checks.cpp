@@ -10,6 +10,7 @@
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Support/KnownBits.h"
 
+#include "harness.h"
 #include "library.h"
 
 using namespace llvm;
@@ -283,6 +284,7 @@ bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *b
 void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool writes) {
     if (checkAgainstVariable(access, address, bytes, writes ? CORDON_SITE_WRITES : 0)) return;
     Value *base = baseOf(address);
+    if (isHarness()) labelForCrashes(access);
     IRBuilder<> builder(&access);
     runtime.call(builder, writes ? "cordon_check_write" : "cordon_check_read", {siteOf(access), address, bytes, base});
     labelForCrashes(access);
@@ -304,6 +306,8 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
     }
 
     Value *anchor = neighbours.front()->anchor, *base = baseOf(anchor);
+    // In a harness, a pointer into the shadow crashes its check. See `forbid_shadow` in the runtime.
+    if (isHarness()) labelForCrashes(*neighbours.front()->instruction);
     IRBuilder<> builder(neighbours.front()->instruction);
     Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
     Value *masked = builder.CreateAnd(builder.CreatePtrToInt(anchor, builder.getInt64Ty()), mask);

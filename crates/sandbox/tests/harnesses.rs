@@ -253,9 +253,11 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
         if (*data == 'h') block[48] = 1;
         if (*data == 'n') block[32] = 1;
         if (*data == 'g') *row = 1;
+        if (*data == 'w') return *(char *)(size << 32);
+        if (*data == 'l') memcpy(block, (char *)(size << 40), size);
         if (*data == 'c') block[next - block] = after[size]";
     let (program, _cache) = load(harness(before, body, &[]).path());
-    for (requests, bugs) in [("pdhg", 1), ("xuc", 0)] {
+    for (requests, bugs) in [("pdhgwl", 1), ("xuc", 0)] {
         for request in requests.as_bytes().chunks(1) {
             assert_eq!(program.run(request).unwrap().bugs.len(), bugs, "{request:?}");
         }

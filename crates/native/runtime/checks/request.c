@@ -12,7 +12,15 @@ const char *cordon_request_end;
 static char *lowest, *limit, *start;
 static size_t request_bytes;
 
+/* A wild pointer, such as a null one plus a 32-bit offset that has wrapped, would otherwise read the shadow's zeros. */
+static void forbid_shadow(void) {
+    uintptr_t from = round_up((uintptr_t)shadow_of((char *)CORDON_SHADOW_OFFSET), PAGE_BYTES);
+    uintptr_t to = round_down((uintptr_t)shadow_of((char *)shadow_of((char *)CORDON_ADDRESS_MASK)), PAGE_BYTES);
+    if (mprotect((void *)from, to - from, PROT_NONE)) cordon_give_up("cordon: cannot protect the shadow\n");
+}
+
 void cordon_request_prepare(void) {
+    forbid_shadow();
     const size_t usable = MARKED_BEFORE + REQUEST_BYTES_MAX + MARKED_AFTER;
     lowest = reserve(usable + UNUSED_BYTES, PROT_NONE);
     if (!lowest || mprotect(lowest, usable, PROT_READ | PROT_WRITE)) cordon_give_up("cordon: no room for requests\n");
