@@ -17,11 +17,12 @@ void Rooms::note(Function &copy, const Variables &frame) {
     if (copy.hasOptNone()) return;
     for (const auto &[value, variable] : frame) {
         auto *storage = cast<AllocaInst>(value);
-        if (!variable.isOpenArray || storage->getAlign() > CORDON_PAD_BEFORE) continue;
+        if (!variable.isOpenArray) continue;
         IRBuilder<> builder(&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
         auto *handle = builder.Insert(GetElementPtrInst::Create(builder.getInt8Ty(), storage, builder.getInt64(0)));
         storage->replaceUsesWithIf(handle, [&](Use &use) { return use.getUser() != handle && !describesFrame(use); });
-        arrays[&copy].push_back({handle, variable.site, uint32_t(variable.offset), uint32_t(variable.bytes)});
+        arrays[&copy].push_back({handle, variable.site, uint32_t(variable.offset), uint32_t(variable.bytes),
+                                 std::max(storage->getAlign(), Align(CORDON_PAD_BEFORE))});
     }
 }
 
@@ -60,9 +61,10 @@ Value *Rooms::offer(const Array &array, Instruction *body, Sites &sites, Unit &u
     asking->eraseFromParent();
 
     builder.SetInsertPoint(moving);
-    AllocaInst *roomy =
-        builder.CreateAlloca(builder.getInt8Ty(), builder.getInt64(CORDON_PAD_BEFORE + cordon_padded_bytes(grown)));
-    roomy->setAlignment(Align(CORDON_PAD_BEFORE));
+    AllocaInst *aligned = builder.CreateAlloca(builder.getInt8Ty(),
+                                               builder.getInt64(array.alignment.value() + cordon_padded_bytes(grown)));
+    aligned->setAlignment(array.alignment);
+    Value *roomy = builder.CreateConstGEP1_64(builder.getInt8Ty(), aligned, array.alignment.value() - CORDON_PAD_BEFORE);
     runtime.callSparingly(builder, "cordon_stack_add", {layouts, roomy, builder.getInt64(0), frameOf(builder), watched});
     Value *moved = builder.CreateConstGEP1_64(builder.getInt8Ty(), roomy, CORDON_PAD_BEFORE - uint64_t(array.offset));
     builder.CreateBr(next);

@@ -19,6 +19,7 @@ private:
         llvm::Instruction *storage;
         Site site;
         uint32_t offset, bytes;
+        llvm::Align alignment;
     };
 
     static llvm::Value *offer(const Array &array, llvm::Instruction *body, Sites &sites, Unit &unit);

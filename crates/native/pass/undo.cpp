@@ -294,7 +294,7 @@ private:
     void logOutput(ArrayRef<Value *> arguments, const Effects &effects) {
         auto sizeIn = [&](int index) { return index == NoArgument ? builder.getInt64(UINT64_MAX) : asSize(arguments[index]); };
         if (effects.effect == Effect::WritesCounted) return save(arguments[effects.pointer], arguments[effects.amount]);
-        if (effects.effect == Effect::Scans) return saveWholeVariables(arguments.drop_front(2));
+        if (effects.effect == Effect::Scans) return void(callRuntime(builder, "save_scan", arguments, 2));
         if (effects.effect == Effect::Sorts) {
             if (arguments.size() != 4) return commit();
             save(arguments[0], builder.CreateMul(arguments[1], arguments[2]));
@@ -310,14 +310,6 @@ private:
             append_range(passed, arguments.drop_front(effects.amount));
             if (effects.effect == Effect::FormatsList) return void(callRuntime(builder, "save_vformat", passed));
             callRuntime(builder, "save_format", passed, 3);
-        }
-    }
-
-    void saveWholeVariables(ArrayRef<Value *> pointers) {
-        for (Value *pointer : pointers) {
-            auto *variable = dyn_cast<AllocaInst>(getUnderlyingObject(pointer, 0));
-            if (!variable || !variable->isStaticAlloca()) return commit();
-            save(variable, sizeOf(*variable));
         }
     }
 

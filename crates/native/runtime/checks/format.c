@@ -113,15 +113,22 @@ static const char *end_of_conversion(const char *format, char *conversion) {
     return close ? close + 1 : NULL;
 }
 
-/* To learn how long each string will be, this scans the text with a format that stores nothing. */
-void cordon_check_sscanf(const struct cordon_site *site, const char *text, const char *base, const char *format, ...) {
+static size_t number_bytes(const char *modifier, char conversion) {
+    bool is_long = strchr("lLqjzt", *modifier), is_doubled = is_long && (*modifier != 'l' || modifier[1] == 'l');
+    if (strchr("aAeEfFgG", conversion)) return is_doubled ? sizeof(long double) : is_long ? sizeof(double) : sizeof(float);
+    if (is_long || conversion == 'p') return sizeof(long);
+    return *modifier != 'h' ? sizeof(int) : modifier[1] == 'h' ? sizeof(char) : sizeof(short);
+}
+
+/* Checks the strings that `sscanf` will store, or with no site puts all that it will overwrite in the undo log.
+ * To learn how long each string will be, this scans the text with a format that stores nothing.
+ * It returns whether it could follow the whole format. */
+static bool foresee_scan(const struct cordon_site *site, const char *text, const char *format, va_list arguments) {
     enum { FORMAT_BYTES_MAX = 256 };
-    cordon_check_string(site, text, SIZE_MAX, base);
-    if (strlen(format) > FORMAT_BYTES_MAX) return;
+    if (strlen(format) > FORMAT_BYTES_MAX) return false;
     char trial[2 * FORMAT_BYTES_MAX + 16], *end = trial, conversion;
     int saved_errno = errno;
-    va_list arguments;
-    va_start(arguments, format);
+    bool has_wide_text = false;
     while (*format) {
         if (*format != '%' || format[1] == '%') {
             size_t literal = *format == '%' ? 2 : 1;
@@ -132,17 +139,36 @@ void cordon_check_sscanf(const struct cordon_site *site, const char *text, const
         bool stores = format[1] != '*';
         const char *start = format + 2 - stores;
         if (!(format = end_of_conversion(start, &conversion))) break;
-        const char *to = stores ? va_arg(arguments, const char *) : NULL;
+        const char *to = stores ? va_arg(arguments, const char *) : NULL, *modifier = start + strspn(start, "0123456789");
         if (to && strchr("sc[", conversion)) {
             int first = 0, last = 0;
             strcpy(mempcpy(stpcpy(end, conversion == 's' ? " %n%*" : "%n%*"), start, format - start), "%n");
             (void)sscanf(text, trial, &first, &last);
-            if (last > first) cordon_check_write(site, to, last - first + (conversion != 'c'), to);
+            if (last > first && site) cordon_check_write(site, to, last - first + (conversion != 'c'), to);
+            if (last > first && !site) cordon_undo_save(to, last - first + (conversion != 'c'));
+            has_wide_text |= *modifier != conversion;
+        } else if (to && !site) {
+            cordon_undo_save(to, number_bytes(modifier, conversion));
         }
         if (conversion != 'n') end = mempcpy(stpcpy(end, "%*"), start, format - start);
     }
-    va_end(arguments);
     errno = saved_errno;
+    return format && !has_wide_text;
+}
+
+void cordon_check_sscanf(const struct cordon_site *site, const char *text, const char *base, const char *format, ...) {
+    cordon_check_string(site, text, SIZE_MAX, base);
+    va_list arguments;
+    va_start(arguments, format);
+    foresee_scan(site, text, format, arguments);
+    va_end(arguments);
+}
+
+void cordon_undo_save_scan(const char *text, const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    if (cordon_undo_open() && !foresee_scan(NULL, text, format, arguments)) cordon_undo_commit();
+    va_end(arguments);
 }
 
 /* A conversion that stores something. */

@@ -129,10 +129,14 @@ static struct lock *find(const void *address) {
     return NULL;
 }
 
+/* Other processes' releases are not counted. So a rewind may give up a shared lock, but can never take one back. */
+static bool is_private(const void *address, enum lock_kind kind) {
+    return kind == MUTEX ? !(((const pthread_mutex_t *)address)->__data.__kind & SPECIAL_MUTEX_KINDS)
+                         : !((const pthread_rwlock_t *)address)->__data.__shared;
+}
+
 static struct lock *add(void *address, enum lock_kind kind) {
-    bool is_private = kind == MUTEX ? !(((pthread_mutex_t *)address)->__data.__kind & SPECIAL_MUTEX_KINDS)
-                                    : !((pthread_rwlock_t *)address)->__data.__shared;
-    if (!is_private || cordon_undo.lock_count == LOCKS_MAX) return NULL;
+    if (cordon_undo.lock_count == LOCKS_MAX) return NULL;
     cordon_undo.locks[cordon_undo.lock_count] = (struct lock){.address = address, .kind = kind};
     return &cordon_undo.locks[cordon_undo.lock_count++];
 }
@@ -183,6 +187,10 @@ void cordon_release_kept_locks(void) {
 }
 
 static int taken(void *address, enum lock_kind kind, int error) {
+    if (error == EOWNERDEAD) {
+        cordon_undo.locks_held++;
+        cordon_undo_abandon();
+    }
     if (error) return error;
     cordon_undo.locks_held++;
     if (!cordon_undo_open()) return 0;
@@ -212,6 +220,7 @@ static void releasing(void *address, enum lock_kind kind) {
         *lock = cordon_undo.locks[--cordon_undo.lock_count];
         return;
     }
+    if (!is_private(address, kind)) return cordon_undo_abandon();
     if (lasts(&claiming_until_ms)) {
         __atomic_store_n(&claims[index_of(address)], &cordon_undo, __ATOMIC_RELAXED);
         cordon_undo.has_claims = true;

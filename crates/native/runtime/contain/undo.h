@@ -178,8 +178,6 @@ extern __thread struct undo cordon_undo;
 
 /* Gives up the checkpoint. Unlike `cordon_undo_commit`, it is safe in a signal handler and in the allocator. */
 void cordon_undo_abandon(void);
-/* Gives up the checkpoint, and does what was waiting for that. */
-void cordon_undo_commit(void);
 /* Commits, and starts an empty log. It returns false if there is no memory for one. */
 bool cordon_undo_begin(void);
 /* Returns null, and gives up the checkpoint, if the log is closed or full. */

@@ -37,6 +37,8 @@ void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *));
 /* Calls `action(argument)` once this call can no longer be undone, and never if it is undone. `bytes` is
  * the memory that stays in use until then. If it returns false, the caller must act at once. */
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes);
+/* Gives up the checkpoint, and does what was waiting for that. */
+void cordon_undo_commit(void);
 /* How many zeroed bytes to add to a block from this site, because it was overrun before a rewind. Or it
  * returns CORDON_UNDO_REFUSED, which is more than any allocation can get. */
 #define CORDON_UNDO_REFUSED ((size_t)1 << 48)

@@ -2,6 +2,7 @@
 
 mod enlarging;
 mod recording;
+mod resuming;
 mod rewinding;
 mod rig;
 mod sharing;
