@@ -13,7 +13,8 @@ use anyhow::{Context, Result};
 use cordon_native::Table;
 use cordon_native::link::{self, Armed, Detect, Hello, ToAgent, ToSidecar};
 use nix::sys::signal::SigSet;
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::last_table::LastTable;
 use crate::layout::REPORTS;
@@ -24,6 +25,8 @@ use crate::table::TableWriter;
 
 /// How long a server's start waits for a stuck agent. It then starts with the table on the disk.
 const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it waits for an agent that is catching up, and whose table may lack any signature.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_EVERY: Duration = Duration::from_millis(50);
 /// How often the counts are sent, if the doorbell does not ring.
 const TICK: Duration = Duration::from_secs(1);
@@ -191,6 +194,7 @@ impl Shared {
         let met = self.connect().and_then(|stream| {
             stream.set_read_timeout(Some(FIRST_TABLE_TIMEOUT))?;
             self.receive(&stream)?;
+            self.await_catching_up(&stream)?;
             // The agent's status thus has the server by the time that it listens.
             let (_, news) = self.news(&mut 0);
             news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;
@@ -204,12 +208,29 @@ impl Shared {
                 api.display(),
                 table.enforced().count(),
             ),
-            Ok(_) if table.tolerated.is_none() && !table.provisional => eprintln!(
+            Ok(_) if table.provisional => eprintln!(
+                "cordon: the agent has not caught up; {name} starts with {} signatures, and gets the \
+                 rest when it has",
+                table.enforced().count(),
+            ),
+            Ok(_) if table.tolerated.is_none() => eprintln!(
                 "cordon: the fleet has no server named {name}; it is protected once it is enrolled"
             ),
             Ok(_) => {}
         }
         met.inspect_err(|_| self.disconnect()).ok()
+    }
+
+    fn await_catching_up(&self, stream: &UnixStream) -> io::Result<()> {
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        while self.state().table.provisional && Instant::now() < deadline {
+            // A timeout in the middle of a message would cost the connection, so this only looks.
+            match rustix::net::recv(stream, &mut [0], RecvFlags::PEEK) {
+                Err(Errno::AGAIN) => {}
+                _ => self.receive(stream)?,
+            }
+        }
+        Ok(())
     }
 
     fn connect(&self) -> io::Result<Arc<UnixStream>> {

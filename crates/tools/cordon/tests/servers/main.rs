@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod fleet;
+mod known_bugs;
 mod recording;
 mod upgrades;
 

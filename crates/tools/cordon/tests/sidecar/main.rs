@@ -182,6 +182,21 @@ fn a_server_starts_with_the_saved_table_if_the_agent_is_dead_or_stuck() {
 }
 
 #[test]
+fn a_server_waits_for_an_agent_that_is_catching_up() {
+    let host = Host::new();
+    let listener = host.listen();
+    std::thread::scope(|scope| {
+        let starting = scope.spawn(|| host.start(""));
+        let mut agent = Agent::accept(&listener);
+        agent.publish(&Table { provisional: true, ..certified([]) }, false);
+        agent.publish(&certified([name(1, 2)]), false);
+        // The sidecar sends its first count just before it lets the server start.
+        assert_eq!(agent.armed().signatures, 1);
+        assert!(starting.join().unwrap().stops(write(1, 2)));
+    });
+}
+
+#[test]
 fn a_daemon_is_followed_and_the_sidecar_ends_with_it() {
     let host = Host::new();
     let (mut server, mut agent) = host.linked("", &certified([]));
@@ -293,6 +308,27 @@ fn a_server_that_executes_itself_stays_protected_and_no_other_program_gets_its_m
 
 mod known_bugs {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "replay-4: a report waits for the answer to an earlier one")]
+    fn a_report_does_not_wait_behind_a_long_search() {
+        let (host, table) = (Host::new(), certified([]));
+        let (mut server, mut agent) = host.linked("--detect always", &table);
+        assert!(server.stops(write(1, 2)));
+        assert_eq!(agent.report().0, write(1, 2));
+        assert!(server.stops(write(3, 4)));
+        // The sidecar makes a whole round between two counts of one fault.
+        let mut is_reported = false;
+        for _ in 0..2 {
+            agent.wait_for(|message| {
+                is_reported |= matches!(message, ToAgent::Report(_));
+                let ToAgent::Counts(counts) = message else { return None };
+                counts.into_iter().find(|count| count.fault == write(3, 4))
+            });
+            assert!(server.stops(write(3, 4)));
+        }
+        assert!(is_reported, "replay-4: a report waits for the answer to an earlier one");
+    }
 
     #[test]
     #[should_panic(expected = "sidecar-2: nothing links the server to its agent again")]
