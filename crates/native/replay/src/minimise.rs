@@ -154,6 +154,23 @@ impl Search<'_> {
     /// which the live server survived, so an event that stops the replay is left out from then on.
     fn widen(&self, recent: &[Owner]) -> Result<Option<Kept>, GaveUp> {
         let mut left_out = BTreeSet::new();
+        let found = self.widen_without(recent, &mut left_out)?;
+        if found.is_some() || left_out.is_empty() {
+            return Ok(found);
+        }
+        // Such an attack may have come in pieces, of which the first would garble its client's next request.
+        let stops: BTreeMap<_, _> = left_out.iter().map(|at| (self.owners[*at], *at)).collect();
+        let is_before_stop =
+            |at: &usize| stops.get(&self.owners[*at]).is_some_and(|stop| at < stop);
+        left_out.extend((0..self.events.len()).filter(|at| is_before_stop(at) && !self.opens(*at)));
+        self.widen_without(recent, &mut left_out)
+    }
+
+    fn widen_without(
+        &self,
+        recent: &[Owner],
+        left_out: &mut BTreeSet<usize>,
+    ) -> Result<Option<Kept>, GaveUp> {
         let mut count = 1;
         loop {
             let owners = [&recent[..count], &[Owner::Nobody]].concat();
