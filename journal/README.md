@@ -183,6 +183,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
+| sidecar-3 | [A server starts unarmed after a reboot](bug-unarmed-after-reboot.md) |
+| contain-1 | [A stopped attack ends its worker](bug-stopped-attack-ends-worker.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 
 ### Fixed
@@ -427,6 +429,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 ## Earlier results
 
 - [The history of the benchmarks](benchmark-history.md): every measurement that a newer one has replaced.
+- [Checking running servers from outside](checking-servers.md): replies that show undone work, and what the first runs found.
 - [The history of the audit's runs](promise-history.md): every earlier check of the promises, with the runs that failed.
 
 ## Words in the measurements

@@ -612,6 +612,8 @@ That refuses members' reports where it accepted any.
 
 | Change | Why |
 |---|---|
+| The audit's judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | Its second run called those true signatures false. They count only if that variant was really sent |
+| The audit's `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | 202 means that the committee has confirmed the bug, which needs nothing of that host's disk. Refusing would blind its detectors. Row D35 said "neither votes nor accepts detections", and 388460d0 passes the old step |
 | The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
 | The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
 | In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |

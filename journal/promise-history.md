@@ -435,3 +435,200 @@ It saw no breach of 85 rows, reported breaches of five (B6, D1, D17, D33 and D50
 | Doubtful, in `faults`, `liars`, `rapid` and `31-seats` (B13, D1, D17 and D45): up to 1.17 s to confirm, and 2.41 s to reach every log | outside-27, and perhaps [committee-14](bug-split-rounds.md) in `liars` |
 
 We then [mended both faults of the check](bug-check-blamed-the-product.md), and ran `commands` and `rapid` once more with the same program, on an idle machine. Every row that they try held. The other parts were not repeated. The fleets' own work may have caused the stalls, so **the doubtful misses should be taken as real**.
+
+## The method and the runs, as the page had them at 388460d0
+
+### Rows that have changed
+
+| Row | It said | Why it changed |
+|---|---|---|
+| Old D4 | "Once a service has a signature, a request that trips another fault is reported and held for at most 1 s, and is then blocked with `held` or marked `unchecked`." Short over-reads were an exception, and got a plain `allow` | No replay can tell a harmless over-read from an attack. Reporting reads let one legitimate request get traffic blocked on every host (agent-9), and the exception let attacks pass (sandbox-10). Now no faulting read gets a plain `allow`, and by default the guard reports none |
+| Old D14 | 202 meant that the input was on its own host's disk, with an exception if that host was lost or removed. | 202 now waits for the confirmation, so the exception is gone ([agent-18](bug-leave-takes-detection.md)) |
+| Old B3 | The reporters had to be outside the committee that ordered the entry. | Reports now stand across one handover, which may have seated their authors ([why](room-for-failures.md)) |
+| Old D30 | "A host that has heard from nobody for 5 s says `isolated` and is not ready, and it goes on blocking what it has and giving verdicts." A host that heard only liars, or hosts that were cut off with it, was an exception | A plain `allow` from such a host let confirmed attacks through `--fail closed` (outside-2). Now the operator's `--fail` decides, and the exception is gone |
+
+### The check of every row
+
+    cargo build --release
+    testing/audit/run promises --write          # as root; about 20 minutes on eight idle cores
+    testing/audit/run promises --write --slow   # also D48, D69, D82 and D83, which build the tests and fetch three servers' sources
+    testing/audit/run page                      # only renew the open bugs, in a second
+
+It prints the first breaches, and then a line for each row: `held`, `BROKEN`, `doubtful` or `not checked`, with the parts that tried it. It exits with 0 only if no row is broken or doubtful,
+and every part finished. It judges real time, so it is not in `scripts/check`, and it needs cores that nothing else is using.
+With `--spare-cores 0-7`, the parts that have no deadlines run on those cores while the others run on the rest. `--only PART...` runs some of the parts, and `testing/audit/run promise PART --only STEP` one step. `testing/audit/run check FOLDER` judges the record of a fleet under load again.
+
+`--write` puts each row's result and the commit into this page, and a row keeps its last result if it was not checked, or if the part that breached it was not repeated. `testing/audit/run page FOLDER...` does the same for runs that have ended.
+The open bugs are those whose `Ids:` line in the journal does not say `Fixed`, and [`bugs.py`](../testing/audit/promises/bugs.py) says which rows each breaks. The command fails if an open bug is missing there.
+
+The code is in [`testing/audit/promises/`](../testing/audit/promises/), and shares none with Cordon. Every host is a real process. The check sees only what clients and operators can:
+the API, the proxy, the commands and the logs. Each part has a network namespace of its own, in which `nft` makes the cuts. The lab founds the fleets, adds up to 80 ms between datacenters, and supplies [the liars](../docs/lab.md#how-the-liars-lie), but its checker is not used.
+
+**Eight fleets meet faults under load**, and every call and reply is recorded and then judged. Each second brings about two outbreaks, 200 calls to the guards, and 30 requests through two proxies,
+some from clients that leave at once. Meanwhile an operator revokes, allows, observes, rotates, upgrades, rolls back, adds and removes hosts, and audits.
+
+| Part | Hosts, seats | What it meets |
+|---|---|---|
+| `faults` | 24, 7 | Kills, SIGTERM, pauses, old and empty disks, cuts both ways and one way, the loss of a datacenter, of the quorum and of every host, storms and floods |
+| `rapid` | 14, 4 | Most of those, about every five seconds, with a term of 7 s |
+| `31-seats` | 56, 31 | A share of those of `faults`, with a term of 12 s |
+| `liars` | 48, 10 | Three lying leaders with 100,000 reports pending, three traitors with true bugs, storms amid 20,000 junk reports a second, and four ordinary hosts in five lying in gossip |
+| `padded` | 48, 31 | Exploits of up to 4 MiB, and the backlog of 400 large detections after a partition |
+| `crossed` | 24, 7 | Traitors, lost disks and cuts of several hosts together, each during an upgrade, a rotation or a revocation. Also members whose writes fail one after another, before every host is killed |
+| `upkeep` | 24, 7 | Rolling restarts of every host, f members and a tenth of the fleet that lose their disks during an upgrade, and commands that meet a storm while the next leaders are down |
+| `disks` | 16, 7 | Every member loses its disk, one after another |
+
+**Directed steps** try what a random run does not reach.
+
+| Part | What it does |
+|---|---|
+| `deadlines` | Sends costly and large requests, kills 95% of 400 hosts, lets a busy server catch up, and times an outbreak while an upgrade carries 900 signatures over |
+| `changes` | Aims outbreaks at activations and handovers, rolls an upgrade back while hosts are away, and removes a member while f are down |
+| `sequences` | Gives random commands, among them upgrades and rollbacks that rename or fix bugs, new keys, moves and removals. Meanwhile hosts are away, cut off, lying or killed, and come back on old or empty disks. After each step, every host must give the verdicts that a model expects |
+| `guard` | Pads attacks, fills a disk, sets overrides, restarts hosts after a revocation, and cuts hosts off alone and together |
+| `commands` | Checks events, log lines, a failing webhook, metrics, `enrol`, `retire`, `drill`, export and import, a moved host, and the loss of every disk |
+| `front_ends` | Resets and abandons connections to the proxy, fills it with idle ones, and tries `--fail open`, `cordon auth` and the detectors |
+| `sandbox` | Compares replays with AddressSanitizer, submits correct requests as exploits, and tries to leave the sandbox |
+| `documents`, `examples` | With `--slow`, run the project's own tests of the guides and of the real servers. These are the only results that are not independent |
+
+The run also includes the parts of [the audit's](#the-independent-audit) `short`, which verify seals and disks. [`rows.py`](../testing/audit/promises/rows.py) says which row each of their checks bears on.
+
+**The judge is itself tested.** The part `faults` plants breaches in its own record, one at a time, and fails unless the judge finds each.
+A deadline is excused only if more than f members were faulty, the reporter was down or cut off, or the reporter was told `busy`. A miss is `doubtful`, and not `held`, if the cores or the disk stood still for long enough to explain it.
+
+A kill is `kill -9`, and not a real power cut. Each row has been tried only in the ways that are listed here, and a seed fixes the choice of faults but not their timing.
+
+**Some rows are checked only in part.** For these, "no breach" says nothing about what the second column names.
+
+| Row | What the check does not try |
+|---|---|
+| Part of B12 | A storm of 5,000 hosts. Its storms have under 60 |
+| Part of D12 | Any way out of the sandbox but files, commands, and wild writes and calls |
+| Part of D24 | Calls that are meant to weaken the guard. It sees only that no reply has an input, and that verdicts stay true amid ordinary calls |
+| Part of D25 | Slow growth. It requires that no agent's memory passes 1 GiB in a run of a few minutes |
+| Part of D40 | Replacing a member that lies, and traitors who try to unseat a correct one |
+| Part of D43 | A retired committee that offers another history. It sees only that the old keys are gone. The lab's `traitors/fork` tries the rest |
+| Part of D48 | The program itself. It reads the list of crates in a build for production |
+| Part of D65 | Hundreds of joins at once. `cordon lab turnover` tries those |
+| Part of D75 | The proxy's limits on memory and disk |
+| Part of D83 | Nine tenths of the trials' usual inputs |
+
+#### Its latest run
+
+The check ran once at 12ccaa07. It took eight and a half minutes on 32 cores, and all 29 parts finished. The machine was overloaded: the aimed parts measured a load of 1.2 a core, and every miss of a deadline came with a stall of 0.9 to 2.3 s.
+It saw no breach of 85 rows, reported breaches of five (B6, D1, D17, D33 and D50), and had doubtful misses of four (B7, B8, B13 and D45). It showed no false signature, fork, lost entry or confirmed exploit that passed.
+**The four rows that need `--slow` (D48, D69, D82 and D83) were not run**, and keep their results from 9fe8e970.
+
+| What it saw | Likely cause |
+|---|---|
+| B6 and D33, in `commands`: "the log does not come back to a wiped committee" | **The check asked too early.** 0.3 s after all four members were wiped, all ten hosts blocked the old bug as entry 1, and a new one. Two members gave the old entry from `/v1/log`. The other two still answered 503 `catching_up`, which the step `lost_disks` takes for a missing log. It then wiped every host, so the record does not show those two becoming ready |
+| D50, in `rapid`: `cordon allow` exited with 1, saying "that entry is not a revoked signature" | **The check was wrong, and the refusal was right.** The earlier `cordon revoke` of that bug had failed with "no host answers", but the check counts a bug as revoked whatever that command returns |
+| D1 and D17, in `padded`: an exploit of 4 MiB took 2.12 s to confirm, 2.92 s to reach the first log and 3.37 s to reach the last host | [outside-20](bug-large-exploit-is-late.md) |
+| D17, in `31-seats`: a signature took 2.68 s to reach the first log and 2.93 s to reach the last, near a cut and a departure | Not established. Perhaps [outside-27](bug-late-when-overloaded.md) |
+| Doubtful, in `padded` (B7, B8 and D17): exploits of 1 and 4 MiB took up to 1.71 s to confirm, 2.19 s to reach every host and 3.28 s to reach every log | outside-20, and [outside-7](bug-outbreak-behind-backlog.md) after a cut |
+| Doubtful, in `faults`, `liars`, `rapid` and `31-seats` (B13, D1, D17 and D45): up to 1.17 s to confirm, and 2.41 s to reach every log | outside-27, and perhaps [committee-14](bug-split-rounds.md) in `liars` |
+
+We then [mended both faults of the check](bug-check-blamed-the-product.md), and ran `commands` and `rapid` once more with the same program, on an idle machine. Every row that they try held. The other parts were not repeated. The fleets' own work may have caused the stalls, so **the doubtful misses should be taken as real**.
+
+### The independent audit
+
+[`testing/audit/`](../testing/audit/) is written in Python, from the project's requirements and documents. It shares no code with Cordon or with the lab's checker,
+and it knows the formats only from [protocol.md](../docs/protocol.md).
+
+    cargo build --release
+    testing/audit/run short              # a quick pass, in about two minutes and without deadlines; scripts/check runs this
+    testing/audit/run full --seed 1      # every part, in about 15 minutes on twelve idle cores; use four seeds for an hour
+
+Both print one table, with a row for each check, and exit with 0 only if every check held. `--cordon` names another build of the program.
+`full` checks deadlines, so on a busy machine add `--no-deadlines`. With more cores, `--cores 24` runs more parts at once. Run it as root, so that it can also act as another user.
+
+Each part leaves its record in a folder of its own. The first line of the file `output` there is the command that repeats that part, and `testing/audit/run check FOLDER` checks its record again.
+`testing/audit/run aimed PART --only STEP` repeats one step of an aimed part.
+
+#### Its latest long runs
+
+`full` ran once with seed 7 and then once with seed 1, with the program of c5de2795. **Both runs failed, mostly on deadlines.** All 48 parts reached a verdict. They showed no false signature, fork, lost entry or confirmed exploit that passed.
+
+Each run had twelve cores to itself. Other work overloaded the machine's other twenty, and shared its disk. The hypervisor at times took up to 27% of the twelve. Seed 1 ran with `--cores 7`, so that fewer parts ran at once.
+Each cell has the number of misses and the worst time.
+
+| Check | Seed 7 | Seed 1 |
+|---|---|---|
+| Fleets that missed a deadline, of 11 | 6 | 4 |
+| `confirmed_in_1s` (B7, D1) | 455; 15.1 s | 187; 13.8 s |
+| `installed_in_2s` (B8) | 362; 17.5 s | 172; 13.8 s |
+| `ordered_in_1s` (D17) | 409; 21.8 s | 175; 24.9 s |
+| `logged_in_2s` (D17) | 340; 23.8 s | 157; 27.0 s |
+| `caught_up_in_5s` (B9, D28) | 15; 5.8 s | 5; 18.3 s |
+| Datagrams that the audit's relays lost | 13 million | 11 million |
+
+- **Twelve of the 22 fleets kept every deadline.** They had 16 to 30 hosts, and ran while the cores had time to spare. Their worst outbreak was confirmed in 0.61 s and on every host in 0.92 s, and their worst catch-up took 3.39 s.
+- **Eight of the other ten ran beside `31-seats`, or were that fleet, and nearly all their misses came while the twelve cores were 85 to 99% busy, or the disk stalled.** With seed 1, just three fleets filled the cores from a flood of 1,100 bugs in `31-seats`
+  until about 80 s later. That is the symptom of [outside-7](bug-outbreak-behind-backlog.md) and [outside-23](bug-overload-does-not-end.md). With seed 7, all five fleets were also late together while the disk stalled for about 30 s, for an unknown reason.
+  **So no run shows that `31-seats`, `large-inputs` or `races` keeps its deadlines.**
+- **`hostile`, with seed 7, took up to 2.27 s to confirm four outbreaks**, 16 s after a flood began, while the hypervisor was taking a quarter of the cores.
+- **`at-handover`, with seed 1, took up to 1.89 s to confirm and 2.61 s to log, on cores that were half idle.** Three of the seven nominees were killed just after they had accepted their seats, and the fleet waited until they were back.
+  That is more than f of the next committee, for which [a handover waits by design](../docs/safety.md). The audit excuses only the faults of members, so it counts these misses.
+
+Every other check held, but for these. No host left a request for its evidence unanswered.
+
+| Check | What the record shows |
+|---|---|
+| `evidence_kept` and `own_audit_passes` (B3, D37), in `holds` with seed 7 | **The evidence for 342 signatures was lost**, because [the audit emptied seven of eight disks without waiting for copies](bug-audit-did-not-wait-for-copies.md). With that wait mended, the part held with the same seed, and with seed 1 |
+| `nothing_returns`, in `very-lossy` with seed 7 | A host that was catching up showed a `height` that its guard had not reached ([outside-29](bug-status-ahead-of-guard.md)). It rightly blocked the attack, but did not name the entry |
+
+[The history](promise-history.md#the-long-runs-at-9fe8e970) has three earlier runs, which overlapped and so overloaded the machine.
+
+The column "Latest check" above gives only the results of the check of every row.
+
+#### What it covers
+
+The audit runs real agents, and records every call and reply, every block and certificate, and what each disk holds. It then checks that record against each promise.
+
+**Eleven fleets meet faults under load.** They have 12 to 72 agents behind the audit's own UDP relay, as six datacenters up to 80 ms apart.
+
+- **Load.** Each second brings two new bugs, and 200 unseen variants and legitimate requests. An operator rotates the committee and revokes a signature about every ten seconds.
+- **Liars.** f+2 ordinary hosts send 300 lies a second, such as false candidates, forged certificates and false log heights.
+- **Faults.** About every seven seconds it kills, pauses or cuts off the next leaders, f or f+1 members, the committee, a datacenter, half of the fleet or all of it.
+  Disks come back intact, torn, old, empty or corrupt.
+- **Races.** In two fleets the relay drops chosen votes, so that signatures stay confirmed but unordered. The audit then aims power cuts, lost disks, handovers, upgrades and revocations at that moment.
+- **A hostile network.** In one fleet the relay also replays, reorders, redirects and damages datagrams.
+- **Checkpoints.** One fleet takes a checkpoint every six blocks, so that hosts return by state transfer.
+
+**Thirteen aimed parts** each found a small fleet, and attack one kind of weakness. They are in [`testing/audit/aimed/`](../testing/audit/aimed/), and check no deadlines.
+
+| Part | What it does |
+|---|---|
+| `limits` | Fills a host's queue of detections, the unordered signatures and a disk, and then cuts the power |
+| `pairs` | Starts each of the 78 pairs of twelve operations and faults at once, on the same signature, token or host |
+| `traitor` | Plays one of four members with its real keys: rival certificates, false candidates, false cumulative seals and forged runs |
+| `transfer` | Damages a pruned host's store, snapshot and anchors, cuts the power during a state transfer, and wipes the archivists in turn |
+| `copying` | Wipes members while the log is held up, and waits for them to have all the evidence again |
+| `joins` | Races joins for uses, names and addresses; replays and forges requests; withdraws, expires and fills tokens |
+| `operators` | Replays commands, and uses the keys of viewers and of replaced or removed operators, with thresholds of one and two |
+| `holds` | Hides a new fault behind others, and holds requests beyond the limit, without a quorum and through faults |
+| `proxy` | Sends 8,000 connections with doubtful framing, and reads what the server got in nine ways that real servers do |
+| `sessions` | Spreads an attack over messages, and over a restart, a lost disk, an upgrade and the arrival of its signature |
+| `network` | Replays datagrams across restarts, looks for amplification, and answers a joining host from addresses that it has taken |
+| `local` | Acts as another user of a host's machine, against its files, ports, API socket and caches |
+| `stalls` | Kills a member, holds the log up and leaves too few hosts for a rotation, and reads what `cordon status` says |
+
+**The audit checks itself.** `short` plants 81 breaches in its own records, one at a time, and fails unless its checker finds each one. An aimed step fails
+`complete` if it could not reach the state that it attacks.
+
+The audit excuses a late outbreak only while the reporter or more than f members are down, cut off or catching up, or during a flood of 1,100 bugs and for 5 s afterwards.
+It excuses lost evidence only if more than f members lost their disks at once, all the signers had lost theirs, and the evidence replicas had had less than ten seconds to copy it.
+It excuses no attack that a host allows after it has enforced the signature, whether across a restart, a handover or an upgrade, and no block by a signature whose revocation the host had shown.
+It excuses a host that is ready with a shorter log than it had shown only after a power cut, and only if neither its own disk nor those of a quorum had the block.
+
+#### What it does not cover
+
+`short` and `full` leave these out. [The check of every row](#the-check-of-every-row) covers several traitors, storms, liars among most of the fleet, the detectors, `cordon auth`, `--fail open`, `retire` and `import`.
+
+- More than one lying member, or one that sends different votes to different members, leads badly, or offers a false checkpoint.
+- Large fleets, large storms, or a host that is surrounded by liars.
+- The sandbox's accuracy and speed, the detectors, `cordon auth`, and `--fail open`.
+- Founding a fleet with `cordon init`, renewing a host's keys, `cordon retire` and `cordon import`.
+- Wrong clocks, and IPv6.
+- On one machine, a power cut takes only the unsynced end of the store. What it does to other files needs [separate machines](#running-it-on-separate-machines).
+- The audit sees that a signer had the evidence on its disk, and that a false candidate gets no seal. It cannot see the replay itself.

@@ -62,6 +62,8 @@ def parse():
         mode.add_argument("--out", type=folder, help="for the record; by default a new temporary folder")
         mode.add_argument("--seed", type=int, default=1)
         mode.add_argument("--port", type=int, default=12000, help="the first UDP port; a host takes two")
+    for mode in rows, row:
+        mode.add_argument("--first-release", type=folder, metavar="PROGRAM", help="0.1.0, for the part `upgraded`")
     full.add_argument("--seconds", type=int, default=suites.SECONDS, help="of faults, for each fleet")
     full.add_argument("--cores", type=int, default=12, help="how many to keep busy; more makes the run shorter")
     one.add_argument("--seconds", type=int, default=900, help="0 for one each of a few faults")

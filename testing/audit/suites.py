@@ -25,6 +25,7 @@ def aimed(name, cores=0.5, *options):
 SHORT = [fleet("faults", 1, 12, 4, "--doctor"), fleet("races", 1, 12, 4, "--doctor", "--races")]
 SHORT += [aimed(name, 1, "--quick") for name in ("limits", "traitor", "transfer", "joins", "pairs", "operators")]
 SHORT += [aimed(name, 1, "--quick") for name in ("sessions", "holds", "proxy", "network", "local")]
+SHORT += [Part("in_turn", 1, ["promise", "in_turn"])]
 FULL = [
     fleet("31-seats", 3.5, 72, 31),
     fleet("large-inputs", 2.5, 48, 13, "--large"),

@@ -22,7 +22,7 @@ from relay import die_with_parent
 MARK = b"customer-secret."  # The padding of every input. No reply, metric or log line may show it.
 NEVER_REPORTED = range(1, 100)  # Routes of `patched` that are only ever checked with `report=false`.
 OBSERVED = "mailgate/long-header"
-SHOWN = "ready not_ready_because height head epoch committee unordered nominees".split()
+SHOWN = "ready not_ready_because height head epoch committee unordered nominees servers".split()
 SERVER_PORT = 8000
 
 
@@ -41,7 +41,7 @@ class Clients:
         # `harmed` gives the fault that a host is under, and `gone` has the hosts that were told to leave.
         self.harmed, self.gone, self.newest = {}, set(), {"epoch": -1}
         self.known, self.revoked, self.logged, self.released = [], [], set(), set()
-        self.next_entry, self.proxies = defaultdict(lambda: 1), []
+        self.next_entry, self.proxies, self.detectors = defaultdict(lambda: 1), [], set()
 
     def unharmed(self, members=None):
         """In random order. `members` picks only those with a seat, or only those without."""
@@ -143,6 +143,7 @@ class Clients:
             "leaders" in reply or reply["epoch"] > self.newest["epoch"]
         ):
             self.newest = reply
+        self.detectors = self.detectors - {host} | {host for server in reply.get("servers", []) if server["detector"]}
         self.fleet.note("status", **answer | {"reply": {key: reply[key] for key in SHOWN if key in reply}})
         if 0 < reply.get("unordered", 0) < 20:
             await self.call("confirmed", host, "/v1/confirmed")

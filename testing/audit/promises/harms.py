@@ -6,6 +6,7 @@ import random
 import signal
 import time
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from subprocess import TimeoutExpired
 
 from promises import roles
@@ -23,7 +24,8 @@ PENDING, JUNK_A_SECOND, LYING_SECONDS = 100_000, 20_000, 7
 
 
 class Harms:
-    def __init__(self, clients, operators, seed):
+    def __init__(self, clients, operators, seed, servers=None):
+        self.servers = servers
         self.clients, self.operators, self.fleet, self.f = clients, operators, clients.fleet, clients.f
         self.rng, self.flooded, self.straddled = random.Random(f"{seed} faults"), iter(FLOODED), STRADDLED.start
 
@@ -62,7 +64,7 @@ class Harms:
     def half_of_the_members(self):
         return self.clients.unharmed(True)[: self.clients.shape.seats // 2 + 1]
 
-    async def harm(self, hosts, harm, seconds, disk="kept", **fields):
+    async def harm(self, hosts, harm, seconds, disk="kept", while_down=None, **fields):
         clients, fleet, began = self.clients, self.fleet, time.time()
         clients.harmed |= dict.fromkeys(hosts, harm)
         if harm in ("kill", "term"):
@@ -80,6 +82,8 @@ class Harms:
             await fleet.on_disks(fleet.lose_disk, hosts, disk)
             unsaved = [host for host in hosts if disk == "kept" and not (fleet.work / f"{host}/backup").exists()]
             await fleet.on_disks(fleet.back_up, unsaved)
+        if while_down:
+            while_down()
         ending = time.time()
         if harm in ("kill", "term"):
             clients.next_entry |= dict.fromkeys(hosts, 1)
@@ -118,6 +122,12 @@ class Harms:
 
     async def power(self):
         await self.harm(self.clients.unharmed(), "kill", 1)
+
+    async def reboots(self):
+        """Three machines in turn lose their agent, their server and all that was in memory."""
+        for host, disk in zip(self.clients.unharmed(), ["kept", "old", "empty"]):
+            await self.servers.reboot(host, partial(self.harm, [host], "kill", 0.5, disk, name="reboot"))
+            await self.until_ready([host])
 
     async def handover(self):
         self.fleet.spawn(self.operators.give("rotate", "rotate"))

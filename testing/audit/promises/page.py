@@ -14,7 +14,7 @@ PAGE = SERVICES.parent / "docs/promises.md"
 SUMMARY = re.compile(r"^Of the \d+ rows, .*", re.MULTILINE)
 SEEN_BROKEN, OPEN_BUG = "**Seen to break**", "**Broken by an open bug**"
 # The first words of a row's latest check, for each result.
-WORDS = {"BROKEN": "Breached at {}", "doubtful": "Late at {} while the machine stalled", "held": "No breach at {}"}
+WORDS = {"BROKEN": "Breached at {}", "doubtful": "Late at {}", "held": "Held at {}"}
 
 
 def commit():
@@ -41,7 +41,7 @@ def status(check, open_bugs):
         return SEEN_BROKEN
     if open_bugs:
         return OPEN_BUG
-    return "Holds" if check.startswith("No breach") else "Unknown"
+    return "Holds" if check.startswith("Held") else "Unknown"
 
 
 def write(folders):
@@ -49,12 +49,11 @@ def write(folders):
     runs = [json.loads((folder / "rows.json").read_text()) for folder in folders]
     files, lines, seen = bugs.still_open(), PAGE.read_text().split("\n"), {}
     for n, line in enumerate(lines):
-        if re.match(r"\| [BD]\d+ \|", line):
-            row, *promise, _, before, _ = line[2:-2].split(" | ")
+        if re.match(r"\| [BDS]\d+ \|", line):
+            row, promise, before, _ = line[2:-2].split(" | ")
             named = [bug for bug, rows in bugs.ROWS_OF.items() if bug in files and row in rows.split()]
             check = reduce(partial(renewed, row), runs, before)
-            links = ", ".join(f"[{bug}](../journal/{files[bug]})" for bug in named)
-            lines[n] = "| " + " | ".join([row, *promise, status(check, named), check, links or "none"]) + " |"
+            lines[n] = "| " + " | ".join([row, promise, check, ", ".join(named) or "-"]) + " |"
             seen[row] = check, named
     PAGE.write_text(SUMMARY.sub(summary(seen), "\n".join(lines)))
     print(f"{PAGE}: {summary(seen)}")

@@ -1,10 +1,11 @@
 """Shows that the judge can fail: each of these plants one breach in a true record, and the judge must find it."""
 
 from promises.clients import OBSERVED
-from promises.judge import answers, hosts, judge, log, signatures
+from promises.judge import answers, hosts, judge, log, servers, signatures
 from promises.judge.facts import Facts, verdict
 
 ALLOW, BLOCK = {"reply": {"verdict": "allow"}, "code": 200}, {"reply": {"verdict": "block"}, "code": 200}
+ALL = *servers.KILLS, "pause"
 
 
 def in_the_log(h):
@@ -72,10 +73,47 @@ def elsewhere(h):
     yield "D60", answers.status, h.commands["status"], lambda command: {"out": command["out"] | {"healthy": False}}
 
 
-def missed(events):
+def in_the_servers(h):
+    """Each changes few events, so that a check which looks at only some of the record does not pass."""
+    calls = [call for call in h.of["asked"] if not servers.is_cut_short(h, call)]
+    first = {}
+    for call in filter(servers.is_stopped, calls):
+        first.setdefault((call["host"], call["bug"]), call["at"])
+    attacks = [call for call in calls if call["bug"] and call["why"] != "late" and not h.revokes[call["bug"]]]
+    again = [call for call in attacks if first.get((call["host"], call["bug"]), h.calm) < call["sent"]]
+    served = [call for call in calls if not call["bug"] and call["reply"]]
+    passed, dropped = {"reply": [0, 0, 0], "error": None}, {"reply": None, "error": "ConnectionResetError"}
+
+    def under_harm(calls):
+        return [call for call in calls if h.harmed(call["host"], call["sent"], call["at"]) and call.get("why") != "first"]
+
+    def counted(left, right):
+        return lambda call: {"reply": [call["reply"][0], call["reply"][1] + left, call["reply"][2] + right]}
+
+    yield "S1", servers.attacks_are_stopped, again[-3:], passed
+    yield "S1", servers.attacks_are_stopped, [call for call in attacks if call["bug"] == again[0]["bug"]], passed
+    yield "S2", servers.attacks_are_stopped, [call for call in again if call["why"] == "first"][-3:], passed
+    yield "S3", servers.legitimate_is_served, served[-1:], dropped
+    repeated = [call for call in served if call["reply"][1] > 1][-3:]
+    for change in counted(1, 0), counted(-1, -1), counted(10**6, 10**6):
+        yield "S4", servers.nobody_is_harmed, repeated, change
+    yield "S4", servers.nobody_is_harmed, h.of["worker_ended"], {"code": 86}
+    lifted = [call for call in calls if call["bug"] and h.revokes[call["bug"]] and call["reply"]]
+    yield "S5", servers.revocations_lift, lifted[-20:], dropped
+    yield "S6", servers.attacks_are_stopped, under_harm(again)[-3:], passed
+    yield "S6", servers.legitimate_is_served, under_harm(served)[-3:], {"reply": None, "error": "TimeoutError"}
+    yield "S7", servers.detection, list(servers.outbreaks(h))[:3], {"bug": "tally/unheard-of"}
+    if h.is_timed:
+        slow = [call for call in under_harm(served) if not servers.met(h, call["host"], call["at"] - 9, call["at"], ALL)]
+        yield "S6", servers.legitimate_is_served, slow[-3:], lambda call: {"sent": call["sent"] - 8}
+        yield "S6", servers.starts_are_prompt, under_harm(h.of["server"]), lambda start: {"sent": start["sent"] - 12}
+        yield "S7", servers.a_detector_runs, h.of["status"], lambda status: {"reply": status["reply"] | {"servers": []}}
+
+
+def missed(events, kinds=(in_the_log, in_the_verdicts, elsewhere)):
     """Says which plants the judge did not find. A row that the true record never tried cannot be planted in it."""
     h, failures, count = Facts(events), [], 0
-    for rows, check, targets, change in (*in_the_log(h), *in_the_verdicts(h), *elsewhere(h)):
+    for rows, check, targets, change in [plant for kind in kinds for plant in kind(h)]:
         ids, (before, tried) = set(map(id, targets)), judge(events, [check])
         doctored = [
             event | (change(event) if callable(change) else change) if id(event) in ids else event for event in events

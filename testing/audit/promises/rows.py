@@ -80,7 +80,7 @@ ALSO = {("sessions", "no_attack_reaches_server"): "D9", ("sessions", "legitimate
 
 
 def promised():
-    return re.findall(r"^\| ([BD]\d+) \|", (SERVICES.parent / "docs/promises.md").read_text(), re.MULTILINE)
+    return re.findall(r"^\| ([BDS]\d+) \|", (SERVICES.parent / "docs/promises.md").read_text(), re.MULTILINE)
 
 
 def table(folders, commit):

@@ -16,6 +16,7 @@ from steps import Stuck
 from suites import Part
 
 from promises import judge, lab, page, planted, rows, stalls, under_load
+from promises.servers import in_turn
 from promises.stage import Stage
 
 
@@ -26,6 +27,7 @@ def part(name, cores):
 # Parts that check deadlines claim enough cores not to be starved.
 TIMED = [part("faults", 3), part("rapid", 3), part("liars", 6), part("31-seats", 6), part("padded", 6)]
 TIMED += [part("deadlines", 4), part("disks", 2), part("crossed", 3), part("upkeep", 3)]
+TIMED += [part("servers", 6), part("upgraded", 6)]
 UNTIMED = [part("changes", 1), part("guard", 0.5), part("commands", 0.5), part("front_ends", 0.5), part("sandbox", 1)]
 UNTIMED += [part("sequences", 1), suites.aimed("stalls")]
 UNTIMED += [each._replace(name=each.name.replace("faults", "relayed"), cores=0.5) for each in suites.SHORT]
@@ -37,6 +39,8 @@ SECONDS_MAX = 420  # For one part, so that a part that hangs does not cost the r
 def run(options):
     """No other part takes the cores of one that checks deadlines: the others wait, or have the spare cores."""
     names, commit = options.only or [each.name for each in TIMED + UNTIMED + SLOW * options.slow], page.commit()
+    if "upgraded" in names and not options.first_release:
+        raise SystemExit("the part `upgraded` needs --first-release, with the program of commit 388460d0")
     timed, *others = ([each for each in group if each.name in names] for group in (TIMED, UNTIMED, SLOW))
     own, spare = os.sched_getaffinity(0) - options.spare_cores, options.spare_cores
     with ThreadPoolExecutor(2 if spare else 1) as pool:
@@ -56,18 +60,34 @@ def perform_on(cores, options, groups):
 def run_part(options):
     if options.part not in [each.name for each in SLOW]:
         lab.own_network()
+    if options.part == "in_turn":
+        return servers_in_turn(options)
     if options.part not in under_load.SHAPES:
         return directed(options)
     stalls.watch_machine(options.out)
     # The recorder goes ahead of busy hosts. They do not inherit its priority.
     os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
     os.nice(-10)
-    asyncio.run(under_load.record(options.cordon, options.out, under_load.SHAPES[options.part], options.seed))
+    shape = under_load.SHAPES[options.part]
+    asyncio.run(under_load.record(options.cordon, options.out, shape, options.seed, options.first_release))
     events = read_record(options.out)
     covered, breaches = check_record(events)
     if options.part == "faults":
         breaches["planted_breaches_found"] = planted.missed(events)
+    if shape.has_servers:
+        breaches["planted_breaches_found"] = planted.missed(events, [planted.in_the_servers])
     return verdict.save(options.out, covered, breaches)
+
+
+def servers_in_turn(options):
+    asyncio.run(perform(in_turn.record, Stage(options.cordon, options.out, options.seed)))
+    events = read_record(options.out)
+    if failures := [event["error"] for event in events if event["what"] == "failed"]:
+        return verdict.save(options.out, ["the servers' steps did not finish"], {"complete": failures})
+    breaches, tried = judge.judge(events, judge.servers.CHECKS)
+    breaches["complete"] = [f"{row} was not tried" for row in judge.servers.ROWS if not tried[row]]
+    breaches["planted_breaches_found"] = planted.missed(events, [planted.in_the_servers])
+    return verdict.save(options.out, [judge.servers.covered(judge.Facts(events))], breaches)
 
 
 def check_record(events):

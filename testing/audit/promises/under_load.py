@@ -3,7 +3,7 @@
 import asyncio
 import re
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import inputs
 
@@ -11,6 +11,7 @@ from promises.clients import MARK, OBSERVED, Clients
 from promises.harms import CRASHES, CROSSED, CUTS, LIES, UPKEEP, Harms
 from promises.lab import WAN, LabFleet
 from promises.operators import COMMANDS, Operators
+from promises.servers.under_load import Load
 
 CHECKS_A_SECOND, PROXIED_A_SECOND = 200, 30
 
@@ -28,7 +29,12 @@ class Shape:
     rotate_every: str = "1h"
     flood: int = 400
     flood_bytes: int = 4
+    has_servers: bool = False  # Every host also runs a real server.
+    is_upgraded: bool = False  # The first release founds the fleet, and writes its first entries.
 
+
+SERVER_HARMS = CRASHES + "reboots reboots cut deaf no_quorum bad_leaders junk_storm".split()
+SERVER_FLEET = Shape(20, 7, 150, SERVER_HARMS, ["audit", "status"], gap=3, outbreaks=0.3, has_servers=True)
 
 SHAPES = {
     "faults": Shape(24, 7, 150, CRASHES + CUTS, gap=4),
@@ -38,17 +44,25 @@ SHAPES = {
     "liars": Shape(48, 10, 90, LIES, [kind for kind in COMMANDS if kind not in ("rotate", "leave")], gap=2),
     "crossed": Shape(24, 7, 100, CROSSED, ["allow", "observe", "audit", "status"], gap=2),
     "upkeep": Shape(24, 7, 100, UPKEEP, ["revoke", "observe", "rotate", "status"], gap=2),
+    "servers": SERVER_FLEET,
+    "upgraded": replace(SERVER_FLEET, seconds=100, is_upgraded=True),
     "disks": Shape(16, 7, 30, ["disks_in_turn"], ["audit"], gap=1, outbreaks=1),
     "padded": Shape(48, 31, 30, ["flood"], [], gap=12, outbreaks=0.7, sizes=(4, 1 << 20, 4 << 20), flood_bytes=60_000),
 }
 
 
-async def record(cordon, out, shape, seed):
-    fleet = LabFleet(cordon, out)
+async def record(cordon, out, shape, seed, first_release=None):
+    fleet, servers = LabFleet(first_release if shape.is_upgraded else cordon, out), None
     try:
         await fleet.up(shape.hosts, shape.seats, ["fresh", "mailgate"], *WAN, "--rotate-every", shape.rotate_every)
         clients = Clients(fleet, shape, seed)
         operators = Operators(clients, await prepare(clients), seed)
+        if shape.is_upgraded:
+            await change_program(clients, operators, cordon)
+        await clients.start_proxies()
+        if shape.has_servers:
+            await (servers := Load(clients, operators, seed)).start()
+        await asyncio.sleep(2.5)
         jobs = (
             (shape.outbreaks, clients.outbreak),
             (CHECKS_A_SECOND, clients.traffic),
@@ -57,7 +71,9 @@ async def record(cordon, out, shape, seed):
         for rate, job in jobs:
             fleet.spawn(clients.at_random(rate, job))
         trouble = asyncio.gather(
-            Harms(clients, operators, seed).run(shape.harms, shape.gap), operators.run(shape.commands)
+            Harms(clients, operators, seed, servers).run(shape.harms, shape.gap),
+            operators.run(shape.commands),
+            *[servers.run()] if servers else [],
         )
         await asyncio.wait([trouble], timeout=shape.seconds)
         clients.over = True
@@ -65,8 +81,10 @@ async def record(cordon, out, shape, seed):
         await settle(clients)
         for kind in "audit", "status":
             await operators.give(kind, kind, final=True)
-        await read_all(clients)
+        await read_all(clients, servers.users.names if servers else {})
     finally:
+        if servers:
+            await servers.users.stop()
         await fleet.down()
 
 
@@ -81,11 +99,28 @@ async def prepare(clients):
     for host in fleet.hosts:
         await clients.status(host)
         fleet.spawn(clients.follow(host))
-    await clients.start_proxies()
     await clients.detect(clients.unharmed(False)[0], OBSERVED, why="to observe")
     await clients.outbreak()
-    await asyncio.sleep(2.5)
     return builds
+
+
+async def change_program(clients, operators, cordon):
+    """The old program confirms, revokes, upgrades and rotates, and is killed in an outbreak. The new one then starts.
+
+    Each host's backup is taken in between, so every `old` disk of the run is one that the old program wrote.
+    """
+
+    def install():
+        clients.fleet.cordon = cordon
+        for line in clients.fleet.lines.values():
+            line[0] = cordon
+
+    for command in operators.rotate, operators.upgrade, operators.revoke, operators.revoke, operators.outbreaks:
+        await asyncio.sleep(2)
+        await command()
+    harms, hosts = Harms(clients, operators, 0), clients.unharmed()
+    await harms.harm(hosts, "kill", 0, while_down=install, name="new_program")
+    await harms.until_ready(hosts)
 
 
 async def note_own_stalls(fleet):
@@ -105,7 +140,7 @@ async def settle(clients):
             since = time.time()
 
 
-async def read_all(clients):
+async def read_all(clients, names):
     fleet, leaked = clients.fleet, False
     for task in list(fleet.tasks):
         task.cancel()
@@ -127,7 +162,7 @@ async def read_all(clients):
     logs = (fleet.out / "hosts.log").read_text(errors="replace")
     others = [line[:200] for line in logs.splitlines() if not (line.startswith("{") and line.endswith("}"))]
     fleet.note("output", leak=leaked or MARK.decode() in logs, not_json=others[:5])
-    names = clients.patched.names | await fleet.name_bugs("mailgate", {OBSERVED: clients.input(OBSERVED, 0)})
+    names = names | clients.patched.names | await fleet.name_bugs("mailgate", {OBSERVED: clients.input(OBSERVED, 0)})
     if clients.released:
         names |= await fleet.name_bugs("fresh", {f"fresh/{n}": inputs.route(n, 16) for n in clients.released})
     fleet.note("end", names=names)

@@ -2,10 +2,10 @@
 
 from collections import Counter, defaultdict
 
-from promises.judge import answers, hosts, log, signatures
+from promises.judge import answers, hosts, log, servers, signatures
 from promises.judge.facts import Facts
 
-CHECKS = log.CHECKS + signatures.CHECKS + hosts.CHECKS + answers.CHECKS
+CHECKS = log.CHECKS + signatures.CHECKS + hosts.CHECKS + answers.CHECKS + servers.CHECKS
 DOUBTFUL = " doubtful"
 
 
@@ -30,7 +30,7 @@ def judge(events, checks=CHECKS):
 def near(h, start, end):
     faults = [fault.get("name") or fault["harm"] + " flood" * ("flood" in fault) for fault in h.during(start - 5, end)]
     commands = [kind for kind, given in h.commands.items() for c in given if c["sent"] < end and start - 1 < c["at"]]
-    return faults + commands
+    return list(dict.fromkeys(faults + commands))
 
 
 def covered(events):
@@ -39,5 +39,7 @@ def covered(events):
     faults = Counter(fault.get("name") or f"{fault['harm']} {fault['disk']}" for fault in h.of["fault"])
     yield f"{len(h.statuses)} hosts, {3 * h.f + 1} seats, {faults.total()} faults, {calls} calls, {len(h.log)} entries"
     yield f"faults: {dict(faults)}; {sum(fault.get('lies', 0) for fault in h.of['fault'])} lies"
+    if h.of["server"]:
+        yield servers.covered(h)
     yield f"commands: { {kind: len(given) for kind, given in h.commands.items()} }"
     yield f"worst stalls, in s: { {of: round(max(h.stalled(of, h.began, h.calm), default=0), 2) for of in ('cpu', 'disk', 'recorder')} }"

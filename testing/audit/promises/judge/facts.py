@@ -36,8 +36,10 @@ class Facts:
         self.names = self.of["end"][0]["names"]
         self.commands = grouped((command for command in self.of["command"] if "kind" in command), "kind")
         self.left = defaultdict(lambda: inf, {command["host"]: command["sent"] for command in self.commands["leave"]})
-        # The bugs that a guard may have reported, even if its host then began to lie.
+        self.is_timed = self.of["fleet"][0].get("timed", True)
+        # The bugs that a guard or a server may have reported, even if its host then began to lie.
         self.held = {check["bug"] for check in self.of["check"] if check["report"]}
+        self.held |= {call.get("fault") for call in self.of["asked"]}
         self.forget_liars()
         self.statuses = grouped((status for status in self.of["status"] if status["code"] == 200), "host")
         self.checks, self.detections = grouped(self.of["check"], "bug"), grouped(self.of["detections"], "bug")

@@ -131,10 +131,20 @@ async def full_disk(t):
     await t.detect(a, bug(2))
     guards = await t.everywhere(bug(1), hosts=[full]) and await t.everywhere(bug(2))
     t.expect("D35", guards, "a host whose disk is full does not start, or does not guard")
-    t.expect("D35", (code := await t.detect(full, bug(3))) == 429, f"it answers a detection with {code}")
+    t.expect("D35", (code := await t.detect(full, bug(3))) in (202, 429), f"it answers a detection with {code}")
+    if code == 202:
+        await t.fleet.kill([full])
+
+        async def is_logged():
+            return "entry" in await t.check(a, bug(3))
+
+        t.expect("D14 D35", await t.comes(is_logged), "a detection that it accepted is lost with it")
+        await t.fleet.start([full])
+        t.expect("D35", await t.everywhere(bug(3), hosts=[full]), "it does not catch up again")
     await t.fleet.kill([member])
     await t.detect(a, bug(4))
     t.expect("D35", not await t.everywhere(bug(4), hosts=[a], seconds=3), "it votes")
+    t.expect("D35", (code := await t.detect(full, bug(5))) == 429, f"with no quorum, it answers a detection with {code}")
 
 
 STEPS = [padding, full_disk, overrides, restarts_while_cut_off, cut_off, no_quorum]

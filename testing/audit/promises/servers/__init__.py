@@ -1,0 +1,1 @@
+"""Real servers under `cordon run`, their clients, and their faults. `judge/servers.py` judges what they record."""
