@@ -1,6 +1,6 @@
 # Faults that the checks inside a server miss
 
-Id: checks-6. Open.
+Ids: checks-6. Open.
 
 AddressSanitizer reports each of these. The tests are in `crates/native/compiler/tests/compiler/known_bugs.rs`. [Four others](closing-the-checks-gaps.md) and [checks-3](annexes-and-gaps.md) are fixed.
 

@@ -13,4 +13,6 @@ Ids: contain-1. Partly fixed.
 With all three, one worker ended in the next run's 4,825 attacks. Each has a test in `containment/resuming.rs`.
 
 **What is left.** With nothing to rewind to, an overrun of an object that cannot grow still ends the worker. [The entry on room](stack-room.md) lists those. That one attack had released a lock and was held for its signature, so its call had begun with no room.
+In a later run three workers ended together. Each attack overran a global, came in one packet behind a request that had released a lock, and was held for 0.4 to 0.8 s. A claim on a lock lasts only 50 ms, and each server had other requests meanwhile.
+A claim that lasts through the hold would stall those instead. We did not try that.
 The test is `a_worker_survives_an_overrun_of_a_global_after_work_that_cannot_be_undone`.

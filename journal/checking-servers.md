@@ -27,6 +27,7 @@ Each had 20 hosts and 7 seats on eight cores of a busy machine. The first two sh
 | `upgraded`, 102, with those four fixes | 29,881, 4,825 | One worker ended, and one legitimate request was lost with it. One outbreak of 42 took 2.3 s, in a storm of junk. One detection was lost, as below |
 | `servers`, 103, with the fifth fix | 68,982, 8,355 | Every row held. 65 outbreaks were confirmed in 0.10 to 0.61 s from the attack, with a median of 0.20 s |
 | `upgraded`, 102 again | 47,080, 5,853 | Every row held. Nothing was done about the ended worker or the late outbreak, so either can recur |
+| `servers`, 104, at aad4af0f | 67,720, 8,478 | Three workers ended, and nine legitimate requests were lost with them, which breaches B4, S3 and S4. [That stays open](bug-stopped-attack-ends-worker.md). Every other row held |
 
 No run showed acknowledged work undone, work half done, or a signature for anything but a planted bug.
 
