@@ -16,6 +16,8 @@ static bool is_writable(uintptr_t chunk) {
 static uintptr_t chunk_of(const int8_t *shadow) { return ((uintptr_t)shadow - CORDON_SHADOW_OFFSET) >> CHUNK_SHIFT; }
 
 static __attribute__((noinline)) bool unprotect(uintptr_t first, uintptr_t last) {
+    while (first <= last && is_writable(first)) first++;
+    if (first > last) return true;
     void *start = (void *)(CORDON_SHADOW_OFFSET + (first << CHUNK_SHIFT));
     if (mprotect(start, (last - first + 1) << CHUNK_SHIFT, PROT_READ | PROT_WRITE)) return false;
     for (; first <= last; first++) __atomic_or_fetch(&writable_chunks[first / 8], 1 << first % 8, __ATOMIC_RELEASE);
