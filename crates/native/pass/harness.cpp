@@ -15,6 +15,8 @@ namespace {
 
 SmallVector<Value *> decidingNumbers(Instruction &instruction) {
     SmallVector<Value *> numbers;
+    auto *call = dyn_cast<CallBase>(&instruction);
+    if (call && call->getCalledFunction() && !call->getCalledFunction()->isDeclarationForLinker()) return numbers;
     // A carry can pick out one value as a comparison does.
     if (isa<CmpInst, SwitchInst, GetElementPtrInst, CallBase>(instruction) ||
         is_contained({Instruction::Add, Instruction::Sub, Instruction::Mul}, instruction.getOpcode()))

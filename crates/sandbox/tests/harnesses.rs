@@ -251,7 +251,7 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
         block[9] = block[10] = 1;
         if (*data == 'd') return strlen(next);
         if (*data == 'h') block[48] = 1;
-        if (*data == 'n') block[32] = 1;
+        if (*data == 'n') block[size > 1 ? (1L << 42) - (long)block : 32] = 1;
         if (*data == 'g') *row = 1;
         if (*data == 'w') return *(char *)(size << 32);
         if (*data == 'l') memcpy(block, (char *)(size << 40), size);
@@ -264,7 +264,7 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
     }
     let near = program.run(b"n").unwrap().bugs;
     arm(&program, &near);
-    assert!(blocks(&program, &near, b"h"));
+    assert!(blocks(&program, &near, b"h") && blocks(&program, &near, b"nn"));
 }
 
 #[test]

@@ -12,10 +12,16 @@ enum { SCANNED_BYTES_MAX = 1024 };
 
 __thread const char *cordon_misused;
 
+/* Only a wild pointer leads there. In a harness, the shadow of such an address cannot be read. */
+static bool in_shadow(const char *address) {
+    return ((uintptr_t)address & CORDON_ADDRESS_MASK) - CORDON_SHADOW_OFFSET <= CORDON_ADDRESS_MASK / CORDON_GRANULE;
+}
+
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
     if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
     if (cordon_find_request(address, found)) return true;
+    if (in_shadow(address)) return false;
     /* There may be thousands of threads, so they are searched only with a reason. */
     return *shadow_of(address) && (cordon_find_in_any_thread(address, found) || cordon_find_finished(address, found));
 }
@@ -115,7 +121,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     } else if (!known && in_heap(address) && cordon_find_block(address + slot_at(address).region->slot_bytes, &meant)) {
         /* The address is in a slot that was never used, just before a block. */
         report_misuse(site, &meant, address, bytes, write);
-    } else if ((uintptr_t)address < NULL_BYTES || (uintptr_t)address > CORDON_ADDRESS_MASK) {
+    } else if ((uintptr_t)address < NULL_BYTES || (uintptr_t)address > CORDON_ADDRESS_MASK || in_shadow(address)) {
         cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, false);
     }
 }
@@ -154,10 +160,11 @@ static COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cor
 /* Checked code calls this when a load or a store finds a mark in or beside its shadow. */
 COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base,
                                     unsigned bytes) {
+    if (may_be_named(site)) return look_at_access(site, address, base);
     size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
     const int8_t *shadow = shadow_of(address);
     for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
-    if (may_be_named(site) || (*shadow && *shadow < (int)end)) look_at_access(site, address, base);
+    if (*shadow && *shadow < (int)end) look_at_access(site, address, base);
 }
 
 /* Checked code calls this when an access leaves the variable that the source says it is meant for. */
