@@ -316,7 +316,7 @@ components:
             properties:
               service: { type: string }
               pid: { type: integer, description: "Its oldest process, as its own namespace numbers it" }
-              build: { type: [integer, "null"], description: "The active or staged build that has the same executable, if any" }
+              build: { type: [integer, "null"], description: "The newest enrolled build that has the same executable, if any" }
               detector: { type: boolean, description: Whether all its checks are armed }
               signatures: { type: integer, description: How many signatures are armed in it now }
         overrides: { $ref: "#/components/schemas/Overrides" }

@@ -106,6 +106,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The operator is a peer](operator-as-peer.md): the command line verifies the log itself, and believes no host. *Superseded in part.*
 - [An upgrade lifts no signature by itself](watched-signatures.md): one that looks fixed stays watched, and one in doubt must be named.
 - [Monitoring](monitoring.md): where events, descriptions of faults and times come from.
+- [Saying whether servers are protected](servers-in-status.md): gaps beside health, and records of stopped attacks.
 - [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.
 
 ## The code and its libraries

@@ -67,3 +67,30 @@ groups:
         for: 24h
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has had a local override for a day" }
+      - alert: CordonNoServer
+        expr: sum by (service) (cordon_servers_running{service!=""}) == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "No server of {{ $labels.service }} runs under Cordon" }
+      - alert: CordonNoDetector
+        expr: sum by (service) (cordon_servers_detecting{service!=""}) == 0 and sum by (service) (cordon_servers_running) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.service }} has no detector, so a new exploit goes unnoticed" }
+      - alert: CordonServerNotArmed
+        expr: >
+          cordon_servers_running{build!="not_enrolled"} > cordon_servers_armed
+          unless on (job, instance, service) cordon_service_observed == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A server of {{ $labels.service }} on {{ $labels.instance }} is not armed" }
+      - alert: CordonBuildNotEnrolled
+        expr: cordon_servers_running{build="not_enrolled"} > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A server on {{ $labels.instance }} runs a program that is not enrolled" }
+      - alert: CordonOnlyObserving
+        expr: avg by (service) (cordon_service_observed) > 0.5
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.service }} is only observed, so no attack on it is stopped" }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cordon_host::committee::{self, Ballot, Equivocation, Polka, Proof, Vote};
-use cordon_host::{Message, Presence, freshness, gossip, intake, restoration};
+use cordon_host::{Census, Message, Presence, freshness, gossip, intake, restoration};
 use cordon_ledger::{
     Accept, Applicant, Approval, Batch, Block, BlockCommittee, BuildId, Candidate, Certificate,
     Chain, Command, Committee, Confirmation, Digest, Entry, Epoch, Handover, Height, HostId, Join,
@@ -329,6 +329,10 @@ fn looking_ahead(member: HostId) -> Conversation {
         restoration::Message::Wanted(candidate(1).signature).into(),
         restoration::Message::Check { signature: candidate(1).signature, input: vec![1].into() }
             .into(),
+        Message::WantCensus(1),
+        Message::Census(1, Census { version: "1".into(), rows: vec![Default::default()] }),
+        Message::WantStops { started_us: 1, first: 0 },
+        Message::Stops { started_us: 1, first: 0, stops: Vec::new() },
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),
     ];

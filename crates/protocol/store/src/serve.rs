@@ -63,6 +63,8 @@ impl<D: Disk> Store<D> {
             | Query::ModuleHashes(_)
             | Query::Timeline(_)
             | Query::Activity
+            | Query::Census(_)
+            | Query::Stops { .. }
             | Query::Times(_) => {
                 return None;
             }

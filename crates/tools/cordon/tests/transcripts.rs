@@ -171,6 +171,11 @@ fn prometheus_events_and_a_webhook_see_an_outbreak() {
 }
 
 #[test]
+fn an_operator_sees_each_gap_in_protection_and_each_stopped_attack() {
+    run_with_loopback("crates/tools/cordon/tests/transcripts/servers.md");
+}
+
+#[test]
 fn the_dashboard_answers_an_operators_questions() {
     run("crates/tools/cordon/tests/transcripts/dashboard.md");
 }

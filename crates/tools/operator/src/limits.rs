@@ -240,6 +240,16 @@ pub const UNCONFIRMED_EVENTS_MAX: usize = 10;
 /// detected them. It bounds the memory that liars can use up.
 pub const UNCONFIRMED_TRACKED_MAX: usize = 4096;
 
+/// How much of the version that a host claims is shown.
+pub const VERSION_BYTES_MAX: usize = 32;
+
+/// How many hosts `cordon events` asks for records of attacks at once. The others wait for a later turn.
+pub const ATTACKED_HOSTS_PER_POLL: usize = 256;
+
+/// Records of attacks are posted only while fewer lines than this wait, so that a flood of them delays
+/// other events by about 5 s at most.
+pub const WEBHOOK_ATTACKS_WAITING_MAX: usize = 100;
+
 /// How many lines wait while the webhook is down. Further lines are printed, but never posted.
 pub const WEBHOOK_QUEUE_MAX: usize = 10_000;
 

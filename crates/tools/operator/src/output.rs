@@ -17,3 +17,18 @@ pub(crate) fn command_line(subcommand: &str, path: &std::path::Path) -> String {
     let path = path.to_string_lossy();
     format!("cordon {subcommand} {}", shlex::try_quote(&path).unwrap_or_default())
 }
+
+/// The start of a text that a host chose, without anything that could begin a line or steer a terminal.
+pub(crate) fn printable(text: &str, bytes_max: usize) -> String {
+    let plain =
+        |c: char| if c == ' ' || c.is_ascii_graphic() || c.is_alphanumeric() { c } else { '?' };
+    text[..text.floor_char_boundary(bytes_max)].chars().map(plain).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_hosts_text_is_one_short_line() {
+        assert_eq!(super::printable("a b\n\x1b[2J\u{202e}éé", 14), "a b??[2J?é");
+    }
+}

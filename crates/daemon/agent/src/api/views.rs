@@ -14,6 +14,7 @@ use crate::files::overrides::{Guarded, Overrides};
 use crate::limits::LOG_PAGE_ENTRIES;
 use crate::locks::lock_mutex;
 use crate::monitoring::stage_times::Stages;
+use crate::servers::census::census;
 use crate::servers::{self, ServerView};
 use crate::shared::Agent;
 
@@ -130,7 +131,7 @@ pub(crate) fn metrics(agent: &Agent) -> String {
             blocks.collect::<Vec<_>>(),
         )
     };
-    agent.metrics.render(&status, member, &blocks)
+    agent.metrics.render(&status, member, &blocks, (&agent.guard.services(), &census(agent)))
 }
 
 #[derive(Serialize)]

@@ -8,6 +8,7 @@ use cordon_ledger::{Chain, Height, LogIndex};
 
 use crate::guard::programs::chunk_of;
 use crate::locks::lock_mutex;
+use crate::servers::census::census;
 use crate::shared::Agent;
 
 /// The answer to `query`, or `None` if this host does not have what it asks for.
@@ -21,7 +22,16 @@ pub(super) fn answer(agent: &Agent, chain: &Chain, query: Query) -> Option<Messa
         Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
         Query::ModuleHashes(digest) => agent.programs.hashes(digest),
         Query::Timeline(index) => timeline(agent, index),
-        Query::Activity => Some(Message::Activity(agent.event_log.activity())),
+        Query::Activity => {
+            let stops = lock_mutex(&agent.servers.stops).closed(agent.started.elapsed());
+            Some(Message::Activity(agent.event_log.activity(stops)))
+        }
+        Query::Census(nonce) => Some(Message::Census(nonce, census(agent))),
+        Query::Stops { started_us, first } => {
+            let page = || lock_mutex(&agent.servers.stops).page(agent.started.elapsed(), first);
+            let stops = if started_us == agent.event_log.started_us { page() } else { Vec::new() };
+            Some(Message::Stops { started_us, first, stops })
+        }
         Query::Times(first) => Some(times(agent, chain, first)),
         query => lock_mutex(&agent.store).serve(query),
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cordon_host::Status;
-use cordon_ledger::Signature;
+use cordon_host::{Census, CensusRow, Status};
+use cordon_ledger::{Services, Signature};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -101,6 +101,7 @@ impl Metrics {
         status: &Status,
         member: bool,
         blocks: &[(String, Signature, u64)],
+        (services, census): (&Services, &Census),
     ) -> String {
         let mut registry = Registry::with_prefix("cordon");
         let traffic = &self.traffic;
@@ -160,6 +161,7 @@ impl Metrics {
         }
         registry.register("signature_blocks", "Requests that a signature blocked", by_signature);
         register_protocol(&mut registry, status, member);
+        register_servers(&mut registry, services, census);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("a string takes any text");
@@ -176,6 +178,42 @@ fn as_prometheus_text(open_metrics: &str) -> String {
     let rename =
         |text: String, name| text.replace(&format!(" {name} "), &format!(" {name}_total "));
     counters.fold(open_metrics.replace("# EOF\n", ""), rename)
+}
+
+fn register_servers(registry: &mut Registry, services: &Services, census: &Census) {
+    let [version, observed, running, armed, detecting] =
+        std::array::from_fn(|_| Family::<Vec<(&str, String)>, Gauge>::default());
+    version.get_or_create(&vec![("version", census.version.clone())]).set(1);
+    for (name, service) in services.iter() {
+        observed.get_or_create(&vec![("service", name.into())]).set(service.observe_only.into());
+    }
+    // The empty row is for servers of no known service. With it, every host has these metrics.
+    for row in [CensusRow::default()].iter().chain(&census.rows) {
+        let service =
+            row.service.and_then(|it| services.build(it)).map(|it| it.module.name.clone());
+        let build = row.build.map_or("not_enrolled".into(), |it| it.0.to_string());
+        let labels = vec![("service", service.unwrap_or_default()), ("build", build)];
+        running.get_or_create(&labels).set(row.running.into());
+        armed.get_or_create(&labels).set(row.armed.into());
+        detecting.get_or_create(&labels).set(row.detecting.into());
+    }
+    for (name, help, family) in [
+        ("agent_version", "Always 1, with the agent's version as a label", version),
+        ("service_observed", "Whether the service is only observed", observed),
+        ("servers_running", "Servers that are linked to this agent", running),
+        (
+            "servers_armed",
+            "Servers of an enrolled build that stop all that this host enforces",
+            armed,
+        ),
+        (
+            "servers_detecting",
+            "Servers of an enrolled build that have every check armed",
+            detecting,
+        ),
+    ] {
+        registry.register(name, help, family);
+    }
 }
 
 fn register_protocol(registry: &mut Registry, status: &Status, member: bool) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use cordon_host::{Containment, Stop, StopDetail};
 use cordon_ledger::{RateLimiter, Signature};
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{BugName, Fault, SiteKey};
@@ -30,7 +31,7 @@ impl Group {
 pub(super) struct CountLog(BTreeSet<(BugName, Outcome)>);
 
 impl CountLog {
-    pub fn record(&mut self, agent: &Agent, group: &Group, counts: &[Count]) {
+    pub fn record(&mut self, agent: &Agent, server: u64, group: &Group, counts: &[Count]) {
         let mut table = None;
         for count @ &Count { fault, outcome, times, .. } in counts.iter().take(COUNTS_MAX) {
             agent.metrics.on_server_fault(
@@ -62,12 +63,50 @@ impl CountLog {
             };
             let key = (fault.name, outcome);
             let is_once = matches!(outcome, Outcome::ShortRead | Outcome::Undecided);
-            if (!is_once || !self.0.contains(&key)) && group.may_log(agent) {
+            let has_line = (!is_once || !self.0.contains(&key)) && group.may_log(agent);
+            let bug = signature.unwrap_or(fault.name);
+            if matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector) {
+                keep_stop(agent, group, has_line.then_some(server), bug, count);
+            }
+            if has_line {
                 self.0.extend((is_once && self.0.len() < SERVER_NAMES_LOGGED_MAX).then_some(key));
-                write_line(agent, group, (event, message), signature.unwrap_or(fault.name), count);
+                write_line(agent, group, (event, message), bug, count);
+            }
+        }
+        // A message may list a containment before the stop that it follows.
+        for &Count { fault, outcome, .. } in counts.iter().take(COUNTS_MAX) {
+            if let Some(how) = containment(outcome) {
+                let mut stops = lock_mutex(&agent.servers.stops);
+                stops.contain(agent.started.elapsed(), (server, fault.name), how);
             }
         }
     }
+}
+
+fn containment(outcome: Outcome) -> Option<Containment> {
+    match outcome {
+        Outcome::Rewound => Some(Containment::Rewound),
+        Outcome::Recovered => Some(Containment::Recovered),
+        Outcome::Quarantined => Some(Containment::Quarantined),
+        Outcome::WorkerEnded => Some(Containment::WorkerEnded),
+        _ => None,
+    }
+}
+
+/// Records a stopped attack. Without its `server`, it is only counted, as part of a flood.
+fn keep_stop(agent: &Agent, group: &Group, server: Option<u64>, bug: BugName, count: &Count) {
+    let Some(signature) = signature_of(agent, group, bug) else { return };
+    let detail = server.map(|_| {
+        let cut = |text: String| text[..text.floor_char_boundary(Stop::TEXT_BYTES_MAX)].to_owned();
+        let [fault, function, source] = describe(agent, group, &count.fault).map(|it| it.map(cut));
+        let by_detector = count.outcome == Outcome::StoppedByDetector;
+        let client = count.client.map(|it| it.ip().to_canonical());
+        StopDetail { signature, by_detector, client, contained: None, fault, function, source }
+    });
+    let stop =
+        Stop { at_us: wall_clock_us(), service: signature.build, count: count.times, detail };
+    let origin = server.map(|server| (server, count.fault.name));
+    lock_mutex(&agent.servers.stops).add(agent.started.elapsed(), origin, stop);
 }
 
 pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why: &str) {
@@ -97,6 +136,19 @@ fn build_with(agent: &Agent, group: &Group, name: BugName) -> Option<Arc<Program
     programs.find(|it| it.has_site_of(name.id()))
 }
 
+/// The fault's kind, its function, and its file and line.
+fn describe(agent: &Agent, group: &Group, fault: &Fault) -> [Option<String>; 3] {
+    let program = build_with(agent, group, fault.name).or_else(|| agent.program(&group.service));
+    let fault = program.and_then(|it| it.describe(fault));
+    // The server may run a program that is not enrolled, and has other sites.
+    let place = fault.as_ref().filter(|fault| !fault.function.is_empty());
+    [
+        fault.as_ref().map(|fault| fault.kind.into()),
+        place.map(|fault| fault.function.clone()),
+        place.map(cordon_sandbox::Fault::source),
+    ]
+}
+
 fn write_line(
     agent: &Agent,
     group: &Group,
@@ -104,18 +156,14 @@ fn write_line(
     bug: BugName,
     count: &Count,
 ) {
-    let program = build_with(agent, group, count.fault.name);
-    let fault =
-        program.or_else(|| agent.program(&group.service)).and_then(|it| it.describe(&count.fault));
-    // The server may run a program that is not enrolled, and has other sites.
-    let place = fault.as_ref().filter(|fault| !fault.function.is_empty());
+    let [fault, function, source] = describe(agent, group, &count.fault);
     tracing::info!(
         event,
         service = group.service,
         bug = signature_of(agent, group, bug).map(|signature| signature.short_name()),
-        fault = fault.as_ref().map(|fault| fault.kind),
-        function = place.map(|fault| &fault.function),
-        source = place.map(cordon_sandbox::Fault::source),
+        fault,
+        function,
+        source,
         host = agent.servers.host_name,
         client = count.client.map(|client| client.ip().to_string()),
         count = count.times,

@@ -44,3 +44,9 @@ pub const SERVER_NAMES_LOGGED_MAX: usize = 1024;
 /// The pause after the tables' files are brought up to date, and after a failure to do so.
 pub const TABLE_SAVE_PAUSE: Duration = Duration::from_millis(100);
 pub const TABLE_SAVE_RETRY: Duration = Duration::from_secs(1);
+
+/// How many records of stopped attacks are kept, which takes about 1 MB.
+pub const STOPS_KEPT_MAX: usize = 4096;
+
+/// How long such a record waits to hear how the fault was contained. A sidecar reports each second.
+pub const STOP_OPEN_FOR: Duration = Duration::from_millis(1500);

@@ -153,7 +153,7 @@ async fn read_from_sidecar(
             ToAgent::Armed(armed) => {
                 lock_mutex(&agent.servers.linked).entry(id).and_modify(|it| it.armed = Some(armed));
             }
-            ToAgent::Counts(counts) => log.record(agent, group, &counts),
+            ToAgent::Counts(counts) => log.record(agent, id, group, &counts),
             ToAgent::Report(fault) => {
                 let (ask, asked) = oneshot::channel();
                 // This drops any earlier report that still waits for its turn.

@@ -2,13 +2,15 @@
 //!
 //! Each server has a sidecar, which `link` talks to. `tables` tells the servers what to enforce,
 //! `reports` turns their faults into detections, and `counts` shows the operator what they have
-//! stopped. `election` decides which hosts run a detector.
+//! stopped, of which `stops` keeps records. `census` counts them, and `election` decides which hosts run a detector.
 
+pub mod census;
 mod counts;
 pub mod election;
 mod limits;
 mod link;
 mod reports;
+mod stops;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -65,6 +67,7 @@ pub(crate) struct Servers {
     /// The tables in the agent's folder, which an earlier agent may have written.
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
+    pub stops: Mutex<stops::Stops>,
     /// Signalled when the tables may have changed for a reason that the guard does not know.
     changed: watch::Sender<()>,
     replays: Lane,
@@ -88,6 +91,7 @@ impl Servers {
             linked: Mutex::default(),
             groups: Mutex::default(),
             log_lines: Mutex::default(),
+            stops: Mutex::default(),
             saved: Mutex::new(tables::load(config)),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),

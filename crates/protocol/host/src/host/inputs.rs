@@ -202,6 +202,10 @@ impl Host {
 
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
             Message::WantActivity if operator => self.serve(from, Query::Activity),
+            Message::WantCensus(nonce) if operator => self.serve(from, Query::Census(nonce)),
+            Message::WantStops { started_us, first } if operator => {
+                self.serve(from, Query::Stops { started_us, first })
+            }
             Message::WantTimes(first) if operator => self.serve(from, Query::Times(first)),
             Message::FindOriginal(it) if operator => self.serve(from, Query::FindOriginal(it)),
             Message::FindCaptures { nonce, signatures } if operator => {
@@ -214,7 +218,9 @@ impl Host {
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             Message::FindOriginal(_) | Message::WantOriginal(_) | Message::FindCaptures { .. } => {}
+            Message::WantCensus(_) | Message::WantStops { .. } => {}
             // These are meant for an operator, or for the shell.
+            Message::Census(..) | Message::Stops { .. } => {}
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
             Message::HasOriginal { .. } | Message::Original(_) | Message::Captures { .. } => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}

@@ -201,6 +201,12 @@ pub enum Query {
     ModuleHashes(Digest),
     Timeline(LogIndex),
     Activity,
+    /// The version and the servers, in an answer with this nonce.
+    Census(u64),
+    Stops {
+        started_us: u64,
+        first: u64,
+    },
     Times(Height),
     /// The manifest of the snapshot.
     Offer,

@@ -13,7 +13,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{freshness, restoration, transfer};
+use super::{Census, Stop, freshness, restoration, transfer};
 use crate::limits::{CHUNK_BYTES, LISTS_BYTES_MAX};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::From)]
@@ -105,6 +105,20 @@ pub enum Message {
     Restoration(restoration::Message),
     /// Says that some host detects for each of these services. The shell sends and reads this.
     Beacons(Vec<Beacon>),
+    /// An operator asks, with a nonce, for the receiver's version and servers.
+    WantCensus(u64),
+    Census(u64, Census),
+    /// An operator asks the agent that started at this time for its records of stopped attacks.
+    WantStops {
+        started_us: u64,
+        first: u64,
+    },
+    /// The records from the number `first` on. There are none if the sender does not have that one.
+    Stops {
+        started_us: u64,
+        first: u64,
+        stops: Vec<Stop>,
+    },
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.
@@ -157,6 +171,8 @@ pub struct Activity {
     pub started_us: u64,
     /// The most recently active signatures, newest first.
     pub tallies: Vec<(Signature, Tally)>,
+    /// How many records of stopped attacks it has made.
+    pub stops: u64,
 }
 
 impl Activity {

@@ -4,7 +4,7 @@
 //! - With peers: [`message`], and the messages of three exchanges, in [`freshness`], [`transfer`] and [`restoration`].
 //! - With the disk: [`record`], the index of the evidence among the records, in [`candidates`], and
 //!   the note that shows whether votes are missing from them, in [`last_vote`].
-//! - With operators: [`status`].
+//! - With operators: [`status`] and [`servers`].
 
 mod candidates;
 mod checkpoint;
@@ -17,6 +17,7 @@ mod message;
 mod page;
 mod record;
 pub mod restoration;
+mod servers;
 mod status;
 pub mod transfer;
 
@@ -29,4 +30,5 @@ pub use lifts::{Lift, Lifts};
 pub use message::{Activity, Beacon, Message, Presence, Stage, Tally, TermAge, Timeline};
 pub use page::{CheckedPage, Page};
 pub use record::{Detection, LoggedBlock, Record};
+pub use servers::{Census, CensusRow, Containment, Stop, StopDetail};
 pub use status::{Status, Waiting};

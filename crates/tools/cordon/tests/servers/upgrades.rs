@@ -116,7 +116,7 @@ fn an_upgrade_under_attack_lets_nothing_through_and_blocks_nothing_legitimate() 
     }
 
     // The signatures outlive the build that they were proved on.
-    fleet.operate("retire depot --older");
+    fleet.operate("retire depot --older --force");
     fleet.operate("status --wait");
     eventually(|| fleet.view(&old)["build"].is_null());
     assert!(stops(&new, "long-value") && stops(&fleet.run(host, NEW_ORDINARY), "long-value"));
@@ -182,7 +182,7 @@ fn a_bug_that_is_found_on_either_build_is_stopped_in_both() {
 
     // A rollback needs no new build, and no signature.
     fleet.operate("upgrade depot");
-    fleet.operate("retire depot --build 1");
+    fleet.operate("retire depot --build 1 --force");
     fleet.operate("status --wait");
     assert_eq!(kinds(&fleet)[8..], ["add_build", "retire_builds"]);
     assert_eq!(fleet.view(&servers[0])["build"], 0);
@@ -217,7 +217,7 @@ fn a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet() {
     assert_eq!(kinds(&other), ["bar", "signature"]);
 
     // A service that is retired and enrolled again gets its decisions back too.
-    ["retire depot", "enrol new", "status --wait"].iter().for_each(|it| fleet.operate(it));
+    ["retire depot --force", "enrol new", "status --wait"].iter().for_each(|it| fleet.operate(it));
     assert_eq!(kinds(&fleet)[4..], ["retire", "enrol", "bar", "signature"]);
 }
 

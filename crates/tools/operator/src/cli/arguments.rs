@@ -106,7 +106,7 @@ pub enum ReadSubcommand {
         #[command(flatten)]
         options: FleetOptions,
     },
-    /// Follow the fleet's detections, confirmations, blocks and revocations, a line for each
+    /// Follow the fleet's detections, confirmations, stopped attacks and commands, a line for each
     Events {
         /// Also report what the log holds from this entry on
         #[arg(long, value_name = "INDEX")]
@@ -123,8 +123,9 @@ pub enum ReadSubcommand {
     },
     /// Say why an entry is in the log, or why a request is blocked
     Explain {
-        /// An entry's number or a bug, as `cordon log` shows them, or the service that REQUEST is for
-        #[arg(value_name = "INDEX|BUG|SERVICE")]
+        /// An entry's number or a bug, as `cordon log` shows them, an attack's id from `cordon events`,
+        /// or the service that REQUEST is for
+        #[arg(value_name = "INDEX|BUG|ID|SERVICE")]
         subject: String,
         /// A file that holds the whole request, byte for byte as the service would receive it
         request: Option<PathBuf>,
@@ -199,6 +200,9 @@ pub enum WriteSubcommand {
         /// Retire only the builds other than the newest
         #[arg(long, conflicts_with = "build")]
         older: bool,
+        /// Retire even what servers still run
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         options: FleetOptions,
     },

@@ -17,7 +17,7 @@ use crate::cli::arguments::{
 use crate::client::lookup::{await_entry, latest_entry};
 use crate::client::session::Session;
 use crate::commands::builds::siblings::still_blocking;
-use crate::commands::builds::{NativeBuild, retire};
+use crate::commands::builds::{NativeBuild, ensure_unused, retire};
 use crate::commands::carry::check_activation;
 use crate::commands::drill::drill;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
@@ -35,10 +35,11 @@ use crate::founding::init;
 use crate::founding::inventory::found_from_inventory;
 use crate::founding::keys::{make_host_keys, make_operator_key};
 use crate::founding::roster::seal_roster;
+use crate::monitoring::attacks::AttackId;
 use crate::monitoring::dashboard;
 use crate::monitoring::draft::describe_draft;
 use crate::monitoring::events::EventPoller;
-use crate::monitoring::explain::{explain_entry, explain_request};
+use crate::monitoring::explain::{explain_attack, explain_entry, explain_request};
 use crate::monitoring::log::{entry_row, list_entries};
 use crate::monitoring::status::{await_settled, fleet_status};
 use crate::monitoring::webhook::Webhook;
@@ -89,18 +90,17 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
             options.show(|session| Ok(list_entries(session, LogIndex(from))))
         }
         ReadSubcommand::Events { from, every, webhook, options } => {
-            let webhook = webhook.map(Webhook::start).transpose()?;
+            let mut webhook = webhook.map(|url| Webhook::start(url, options.json)).transpose()?;
             let mut poller = EventPoller::new(options.read_log()?, from.map(LogIndex));
             eprintln!("following the fleet's events");
             loop {
-                for event in poller.poll() {
+                let events = poller.poll();
+                for event in &events {
                     // This loop must end when its reader does, so it does not use `print`, which
                     // ignores a closed pipe.
-                    std::io::stdout().write_all(options.render(&event)?.as_bytes())?;
-                    webhook
-                        .iter()
-                        .for_each(|webhook| webhook.post(event.to_string().trim_end().into()));
+                    std::io::stdout().write_all(options.render(event)?.as_bytes())?;
                 }
+                webhook.iter_mut().for_each(|webhook| webhook.post(&events));
                 std::thread::sleep(every);
             }
         }
@@ -109,7 +109,10 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
             options.show(|session| explain_request(session, &subject, &request))
         }
         ReadSubcommand::Explain { subject, request: None, options } => {
-            options.show(|session| explain_entry(session, &subject))
+            match AttackId::parse(&subject) {
+                Some(id) => options.show(|session| explain_attack(session, id)),
+                None => options.show(|session| explain_entry(session, &subject)),
+            }
         }
         ReadSubcommand::Audit { offline, export, options } => {
             let audit = match offline {
@@ -166,14 +169,17 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             );
             Ok(())
         }
-        WriteSubcommand::Retire { service, build, older, options }
+        WriteSubcommand::Retire { service, build, older, force, options }
             if older || !build.is_empty() =>
         {
-            options.saved(|session| retire(session, &service, &build))
+            options.saved(|session| retire(session, &service, &build, force))
         }
-        WriteSubcommand::Retire { service, options, .. } => {
-            options.command(|_| Ok(Command::Retire { service }))
-        }
+        WriteSubcommand::Retire { service, force, options, .. } => options.saved(|session| {
+            if !force {
+                ensure_unused(session, &service, |_| true)?;
+            }
+            submit_command(session, Command::Retire { service })
+        }),
         WriteSubcommand::Import { export, options } => {
             let imported = import(&mut options.connect()?, Export::load(&export)?)?;
             options.print(&imported)?;
@@ -231,7 +237,7 @@ fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Repo
 
 fn host(command: Host) -> Result<()> {
     match command {
-        Host::List(options) => options.show(|session| Ok(Lines(list_hosts(session.chain())))),
+        Host::List(options) => options.show(|session| Ok(Lines(list_hosts(session)))),
         Host::Join(WithFleetOptions { args, options }) => options.command(|fleet| {
             let (first, datacenters) =
                 (HostId(fleet.ids()), fleet.datacenter_names().map(Into::into));

@@ -17,6 +17,17 @@ impl Session {
         hosts: &[HostId],
         question: &Message,
         passes: u32,
+        read: impl FnMut(HostId, Message) -> Option<T>,
+    ) -> BTreeMap<HostId, T> {
+        self.survey_each(hosts, |_| question.clone(), passes, read)
+    }
+
+    /// Like [`Self::survey`], with a question of its own for each host.
+    pub(crate) fn survey_each<T>(
+        &mut self,
+        hosts: &[HostId],
+        question: impl Fn(HostId) -> Message,
+        passes: u32,
         mut read: impl FnMut(HostId, Message) -> Option<T>,
     ) -> BTreeMap<HostId, T> {
         let mut answers = BTreeMap::new();
@@ -25,7 +36,7 @@ impl Session {
             let to: Vec<HostId> = silent.iter().copied().collect();
             let mut bursts = to.chunks(limits::SURVEY_BURST_HOSTS).peekable();
             while let Some(burst) = bursts.next() {
-                self.send(burst.iter().copied(), question.clone());
+                burst.iter().for_each(|&host| self.send([host], question(host)));
                 let gap = if bursts.peek().is_some() {
                     limits::SURVEY_BURST_GAP
                 } else {

@@ -6,10 +6,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cordon_agent::setup::{HostPublicKeys, read_toml};
-use cordon_ledger::{Chain, Fleet, HostId, HostRecord};
+use cordon_ledger::{Fleet, HostId, HostRecord};
 use serde::Serialize;
 
+use crate::client::session::Session;
 use crate::founding::inventory::check_distinct;
+use crate::limits;
+use crate::monitoring::servers::FleetCensus;
 
 #[derive(Serialize)]
 pub(crate) struct HostRow {
@@ -19,10 +22,14 @@ pub(crate) struct HostRow {
     datacenter: String,
     eligible: bool,
     member: bool,
+    /// What the host says. It is null if the host does not answer.
+    version: Option<String>,
 }
 
-pub(crate) fn list_hosts(chain: &Chain) -> Vec<HostRow> {
-    let fleet = chain.fleet();
+pub(crate) fn list_hosts(session: &mut Session) -> Vec<HostRow> {
+    let hosts = session.hosts();
+    let census = FleetCensus::take(session, &hosts, limits::QUICK_PASSES);
+    let (chain, fleet) = (session.chain(), session.chain().fleet());
     let line = |id| {
         Some(HostRow {
             id,
@@ -31,6 +38,7 @@ pub(crate) fn list_hosts(chain: &Chain) -> Vec<HostRow> {
             datacenter: fleet.datacenter_name_of(id)?.into(),
             eligible: fleet.get(id)?.eligible(),
             member: chain.committee().has(id),
+            version: census.version(id).map(Into::into),
         })
     };
     fleet.hosts().filter_map(line).collect()
@@ -38,13 +46,14 @@ pub(crate) fn list_hosts(chain: &Chain) -> Vec<HostRow> {
 
 impl fmt::Display for HostRow {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { id, name, address, datacenter, eligible, member } = self;
+        let Self { id, name, address, datacenter, eligible, member, version } = self;
+        let (address, version) = (address.to_string(), version.as_deref().unwrap_or("no answer"));
         let role = match (member, eligible) {
             (true, _) => "member",
             (_, true) => "eligible",
             _ => "ordinary",
         };
-        writeln!(f, "{id:>6}  {name:24}  {:21}  {datacenter:12}  {role}", address.to_string())
+        writeln!(f, "{id:>6}  {name:24}  {address:21}  {datacenter:12}  {role:8}  {version}")
     }
 }
 

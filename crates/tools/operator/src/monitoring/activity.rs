@@ -11,6 +11,7 @@ use cordon_sandbox::Fault;
 use crate::client::evidence::{load_program, sweep_for_candidates, try_module_file};
 use crate::client::session::Session;
 use crate::limits;
+use crate::monitoring::attacks::AttackId;
 
 /// Turns hosts' running totals into increments. A host's totals start from zero whenever its agent
 /// starts.
@@ -18,6 +19,7 @@ use crate::limits;
 pub(crate) struct ActivityTracker {
     /// For each host, when its agent started, and its highest totals since then.
     hosts: BTreeMap<HostId, (u64, BTreeMap<Signature, Tally>)>,
+    next_attacks: BTreeMap<HostId, AttackId>,
 }
 
 impl ActivityTracker {
@@ -34,10 +36,17 @@ impl ActivityTracker {
         let is_logged = |signature| session.chain().services().ordered_at(signature).is_some();
         let mut news = Vec::new();
         for (host, activity) in answers {
+            let next = AttackId { host, started_us: activity.started_us, number: activity.stops };
+            self.next_attacks.insert(host, next);
             let new = self.update(host, &activity, is_logged);
             news.extend(new.into_iter().map(|(signature, tally)| (signature, host, tally)));
         }
         news
+    }
+
+    /// The id that each host's next record of an attack will get.
+    pub fn next_attacks(&self) -> impl Iterator<Item = AttackId> {
+        self.next_attacks.values().copied()
     }
 
     fn update(
@@ -120,6 +129,7 @@ mod tests {
         let mut new_blocks = |started_us, blocks| {
             let activity = Activity {
                 started_us,
+                stops: 0,
                 tallies: vec![(signature, Tally { blocks, ..Tally::default() })],
             };
             tallies.update(HostId(0), &activity, |_| true).first().map(|(_, new)| new.blocks)

@@ -1,5 +1,5 @@
-//! `cordon events`: follows the fleet's detections, confirmations, blocked requests and
-//! revocations.
+//! `cordon events`: follows the fleet's detections, confirmations, blocked requests, stopped attacks,
+//! revocations and commands.
 //!
 //! Confirmations and revocations are proved by certificates. Detections and blocked requests are
 //! only what hosts report.
@@ -18,6 +18,35 @@ use crate::client::session::Session;
 use crate::client::unordered::list_unordered;
 use crate::limits;
 use crate::monitoring::activity::{ActivityTracker, FaultCache};
+use crate::monitoring::attacks::{Attack, AttackFeed};
+use crate::monitoring::log::{EntryRow, list_entries};
+
+/// One line of output.
+#[derive(Serialize, derive_more::Display)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub(crate) enum Line {
+    Attack(Attack),
+    /// So many records of attacks came too fast to be listed.
+    #[display("{time}  {count} more records of stopped attacks are left out\n")]
+    AttacksOmitted {
+        time: String,
+        count: u64,
+    },
+    #[display("{}  command {}\n", _0.time.as_deref().unwrap_or("-"), _0.to_string().trim())]
+    Command(EntryRow),
+    #[serde(untagged)]
+    Signature(Event),
+}
+
+impl Line {
+    pub fn omitted(count: u64) -> Option<Self> {
+        (count > 0).then(|| Self::AttacksOmitted { time: now(), count })
+    }
+}
+
+fn now() -> String {
+    humantime::format_rfc3339_seconds(SystemTime::now()).to_string()
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -54,6 +83,7 @@ pub(crate) struct Event {
 pub(crate) struct EventPoller {
     session: Session,
     activity: ActivityTracker,
+    attacks: AttackFeed,
     faults: FaultCache,
     /// The last entry that has been reported.
     read_to: LogIndex,
@@ -74,7 +104,8 @@ impl EventPoller {
         let read_to =
             from.map_or(session.chain().last().0, |from| LogIndex(from.0.saturating_sub(1)));
         let (faults, unordered, detectors) = Default::default();
-        Self { session, activity, faults, read_to, unordered, detectors, is_stale: false }
+        let attacks = AttackFeed::after(activity.next_attacks());
+        Self { session, activity, attacks, faults, read_to, unordered, detectors, is_stale: false }
     }
 
     /// Silence would look like a quiet fleet, so each loss of contact is reported, and so is its end.
@@ -88,12 +119,13 @@ impl EventPoller {
     }
 
     /// Asks the fleet, and returns the events since the last call.
-    pub fn poll(&mut self) -> Vec<Event> {
+    pub fn poll(&mut self) -> Vec<Line> {
         // The log is read before the hosts are asked, so that no confirmation comes before its
         // detection. It is read again afterwards, so that any signature that has blocked a request
         // is known.
         self.session.catch_up();
-        let logged = self.read_log();
+        let (unread, logged) = (self.read_to.next(), self.read_log());
+        let commands = self.commands_from(unread);
         let mut reported: BTreeMap<_, Hosts> = BTreeMap::new();
         let hosts = self.session.hosts();
         for (signature, host, Tally { detections, blocks, unreproduced, .. }) in
@@ -142,9 +174,24 @@ impl EventPoller {
                 Kind::Confirmation => hosts = self.detectors.remove(&signature).unwrap_or_default(),
                 Kind::Block | Kind::Revocation => {}
             }
-            events.extend(self.describe(kind, signature, &hosts, count));
+            events.extend(self.describe(kind, signature, &hosts, count).map(Line::Signature));
         }
+        let (attacks, omitted) = self.attacks.poll(&mut self.session, self.activity.next_attacks());
+        events.extend(attacks.into_iter().map(Line::Attack).chain(Line::omitted(omitted)));
+        events.extend(commands);
         events
+    }
+
+    /// The operators' commands, from the entry `first` to the last that has been read.
+    fn commands_from(&mut self, first: LogIndex) -> Vec<Line> {
+        let history = self.session.history();
+        let is_command =
+            |&at: &LogIndex| history.entry(at).is_some_and(|it| it.1.command().is_some());
+        let wanted =
+            BTreeSet::from_iter((first.0..=self.read_to.0).map(LogIndex).filter(is_command));
+        let Some(&first) = wanted.first() else { return Vec::new() };
+        let rows = list_entries(&mut self.session, first).entries.into_iter();
+        rows.filter(|row| wanted.contains(&row.index)).map(Line::Command).collect()
     }
 
     /// Returns the confirmations and revocations that have not been reported yet.
@@ -185,7 +232,7 @@ impl EventPoller {
         let fault = self.faults.get(signature);
         let service = self.session.history().service_name(signature.build)?.to_owned();
         Some(Event {
-            time: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
+            time: now(),
             event,
             drill: service == fresh::NAME,
             service,

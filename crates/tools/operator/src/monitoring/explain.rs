@@ -1,5 +1,5 @@
-//! `cordon explain`: says why an entry is in the log, or why a request is blocked. It replays the
-//! evidence on this machine, and never shows a captured input.
+//! `cordon explain`: says why an entry is in the log, or why a request or an attack is stopped. It
+//! replays the evidence on this machine, and never shows a captured input.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -14,6 +14,7 @@ use crate::client::lookup::{FoundSignature, find_signature};
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered, unordered_candidates};
+use crate::monitoring::attacks::{Attack, AttackId};
 use crate::monitoring::log::{EntryRow, entry_row};
 
 #[derive(Serialize)]
@@ -37,6 +38,23 @@ struct Explained<Subject> {
     reporters: Vec<HostId>,
     /// The names of the reporters and the signers.
     names: HostNames,
+}
+
+/// A host's record of an attack, and the entry for its bug if the log has one.
+#[derive(Serialize, derive_more::Display)]
+#[display("{attack}{why}")]
+pub(crate) struct ExplainedAttack {
+    attack: Attack,
+    #[serde(flatten)]
+    why: Explanation,
+}
+
+pub(crate) fn explain_attack(session: &mut Session, id: AttackId) -> Result<ExplainedAttack> {
+    let attack = Attack::find(session, id)?;
+    let entries = Vec::from_iter(attack.entry.map(|it| explained_entry(session, it)).transpose()?);
+    let why =
+        Explanation { verdict: None, entries, unordered: Vec::new(), uncertified: Vec::new() };
+    Ok(ExplainedAttack { attack, why })
 }
 
 pub(crate) fn explain_entry(session: &mut Session, name: &str) -> Result<Explanation> {

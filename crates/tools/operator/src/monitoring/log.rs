@@ -16,7 +16,7 @@ pub(crate) struct EntryRow {
     pub index: LogIndex,
     /// When the entry was installed, by the hosts' clocks.
     #[serde(skip_serializing_if = "Option::is_none")]
-    time: Option<String>,
+    pub time: Option<String>,
     hash: String,
     pub kind: &'static str,
     summary: String,

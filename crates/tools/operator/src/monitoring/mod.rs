@@ -5,6 +5,7 @@
 
 pub mod activity;
 pub mod archivists;
+pub mod attacks;
 pub mod dashboard;
 pub mod draft;
 pub mod events;
@@ -12,6 +13,7 @@ pub mod explain;
 pub mod health;
 pub mod log;
 pub mod lost_evidence;
+pub mod servers;
 pub mod status;
 pub mod times;
 pub mod webhook;

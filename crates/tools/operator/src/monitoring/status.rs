@@ -17,6 +17,7 @@ use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
 use crate::monitoring::health::{LAGGING, OTHER_VERSION, OVERRIDDEN, Unprotected, why_not_current};
 use crate::monitoring::lost_evidence::find_lost_evidence;
+use crate::monitoring::servers::{BuildServers, FleetCensus, Servers, gaps};
 
 /// The fleet's state, as `cordon status --json` prints it.
 #[derive(Debug, Serialize)]
@@ -37,6 +38,14 @@ pub struct Status {
     pub healthy: bool,
     /// Why the fleet is not healthy.
     pub problems: Vec<String>,
+    /// The fleet is healthy, and there are no gaps.
+    pub protected: bool,
+    /// Why services are not fully protected, however healthy the hosts are.
+    pub gaps: Vec<String>,
+    /// The hosts that run a server under a name that no service has.
+    pub stray_servers: Vec<HostId>,
+    /// The hosts that run each version of Cordon.
+    pub versions: BTreeMap<String, Vec<HostId>>,
     /// The current log could not be read, so the rest of this status may be of an earlier time.
     pub stale: bool,
     /// Fewer than f+1 hosts outside the committee are up, so no exploit can get its reports.
@@ -101,6 +110,8 @@ pub struct Service {
     pub observe_only: bool,
     /// A new build is enrolled, and not yet active.
     pub upgrading: bool,
+    /// It is null for a service with a harness, whose guards Cordon cannot count.
+    pub servers: Option<Servers>,
 }
 
 pub fn fleet_status(session: &mut Session) -> Status {
@@ -129,6 +140,10 @@ fn survey_fleet(session: &mut Session) -> Status {
     }
     let (archive, lost_evidence) =
         (survey_archivists(session), find_lost_evidence(session, &answers));
+    let up = Vec::from_iter(answers.keys().copied());
+    let census = FleetCensus::take(session, &up, limits::STATUS_PASSES);
+    let (services, stray_servers) = (service_rows(session, &census), census.strays());
+    let uncounted = up.iter().filter(|&&host| census.version(host).is_none()).count();
     let (chain, fleet) = (session.chain(), session.chain().fleet());
     let is_current = |host| why_not_current(answers.get(&host), height, certificate).is_none();
     let unprotected = |&host: &HostId| {
@@ -177,17 +192,26 @@ fn survey_fleet(session: &mut Session) -> Status {
         datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
         archive,
         lost_evidence,
-        services: service_rows(session),
+        gaps: all_gaps(&services, &stray_servers, uncounted),
+        services,
+        stray_servers,
+        versions: census.versions(),
+        protected: false,
         unordered,
         unprotected: hosts.iter().filter_map(unprotected).collect(),
         healthy: false,
         problems: Vec::new(),
         names: HostNames::default(),
     };
-    let Status { behind, overridden, committee, awaited, .. } = &status;
+    let Status { behind, overridden, committee, awaited, stray_servers, .. } = &status;
+    let builds = status.services.iter().flat_map(|it| &it.servers).flat_map(|it| &it.builds);
+    let reporting = builds.map(|it| &it.hosts).chain(status.versions.values());
     status.names = HostNames::of(
         session.history(),
-        [behind, overridden, committee, awaited].into_iter().flatten(),
+        [behind, overridden, committee, awaited, stray_servers]
+            .into_iter()
+            .chain(reporting)
+            .flatten(),
     );
     status.note_other_versions(session.query_other_versions(&status.unreachable));
     status.assess(0)
@@ -236,7 +260,20 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
     session.members().into_iter().map(member).collect()
 }
 
-fn service_rows(session: &Session) -> Vec<Service> {
+/// `uncounted` is how many hosts are up, and did not say what they run.
+fn all_gaps(services: &[Service], strays: &[HostId], uncounted: usize) -> Vec<String> {
+    let of_service = |it: &Service| gaps(&it.name, it.observe_only, it.servers.as_ref());
+    let mut gaps = Vec::from_iter(services.iter().flat_map(of_service));
+    if !strays.is_empty() {
+        gaps.push("a server runs under a name that no service has".into());
+    }
+    if uncounted > 0 && services.iter().any(|it| it.servers.is_some()) {
+        gaps.push(format!("the servers of {uncounted} of the hosts could not be counted"));
+    }
+    gaps
+}
+
+fn service_rows(session: &Session, census: &FleetCensus) -> Vec<Service> {
     let services = session.chain().services();
     let view = |(name, service): (&str, &cordon_ledger::Service)| {
         let build = services.build(service.active)?;
@@ -255,6 +292,7 @@ fn service_rows(session: &Session) -> Vec<Service> {
             watched: Vec::from_iter(BTreeSet::from_iter(services.watched(name).map(|it| it.1))),
             observe_only: service.observe_only,
             upgrading: service.staged.is_some(),
+            servers: census.servers(session, name),
         })
     };
     services.iter().filter_map(view).collect()
@@ -289,7 +327,8 @@ impl Status {
     /// fleet.
     pub(crate) fn assess(mut self, tolerated: usize) -> Self {
         self.problems = self.problems_beyond(tolerated);
-        Self { healthy: self.problems.is_empty(), ..self }
+        let healthy = self.problems.is_empty();
+        Self { healthy, protected: healthy && self.gaps.is_empty(), ..self }
     }
 
     fn problems_beyond(&self, tolerated: usize) -> Vec<String> {
@@ -338,8 +377,25 @@ impl Status {
         problems.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()).collect()
     }
 
+    fn write_servers(&self, f: &mut fmt::Formatter, servers: &Servers) -> fmt::Result {
+        writeln!(f, "  servers    {}", servers.counts)?;
+        for BuildServers { build, counts, hosts, unarmed_hosts } in &servers.builds {
+            let [hosts, unarmed] = [hosts, unarmed_hosts].map(|it| self.names.abridged(it));
+            let Some(build) = build else {
+                writeln!(f, "  NOT ENROLLED: {} running, on {hosts}", counts.running)?;
+                continue;
+            };
+            writeln!(f, "  build {:<4} {counts}, on {hosts}", build.0)?;
+            if !unarmed.is_empty() {
+                writeln!(f, "             NOT ARMED on {unarmed}")?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn summary(&self) -> String {
         match (self.healthy, self.hosts - self.unprotected.len()) {
+            (true, _) if !self.protected => "The fleet is healthy, but NOT FULLY PROTECTED.".into(),
             (true, protected) => format!(
                 "The fleet is healthy: {protected} of {} hosts are protected, and the committee can confirm new exploits.",
                 self.hosts
@@ -352,6 +408,7 @@ impl Status {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}", self.summary())?;
+        self.gaps.iter().try_for_each(|gap| writeln!(f, "gap          {gap}"))?;
         let entries = if self.height.0 == 1 { "entry" } else { "entries" };
         writeln!(f, "log          {} {entries}, head {}", self.height, &self.head[..16])?;
         if self.stalled {
@@ -424,8 +481,26 @@ impl fmt::Display for Status {
         for Datacenter { name, hosts, current } in &self.datacenters {
             writeln!(f, "datacenter   {name}: {current} of {hosts} current")?;
         }
+        for (version, hosts) in self.versions.iter().take(limits::LISTED_MAX) {
+            write!(f, "version      {version}: {} of {} hosts", hosts.len(), self.hosts)?;
+            if self.versions.len() > 1 {
+                write!(f, ", {}", self.names.abridged(hosts))?;
+            }
+            writeln!(f)?;
+        }
+        if let Some(more @ 1..) = self.versions.len().checked_sub(limits::LISTED_MAX) {
+            writeln!(f, "version      and {more} more")?;
+        }
         for Service {
-            name, builds, signatures, revoked, watched, observe_only, upgrading, ..
+            name,
+            builds,
+            servers,
+            signatures,
+            revoked,
+            watched,
+            observe_only,
+            upgrading,
+            ..
         } in &self.services
         {
             let watched = match watched.len() {
@@ -442,6 +517,10 @@ impl fmt::Display for Status {
                 f,
                 "service      {name}: {signatures} in force, {revoked} revoked{watched}{mode}{staged}{builds}"
             )?;
+            servers.iter().try_for_each(|servers| self.write_servers(f, servers))?;
+        }
+        if !self.stray_servers.is_empty() {
+            writeln!(f, "no service   servers on {}", self.names.abridged(&self.stray_servers))?;
         }
         Ok(())
     }

@@ -1,23 +1,37 @@
 //! Posts lines of text to a webhook, in the `{"text": ...}` form that Slack and similar services
-//! accept.
+//! accept. With `--json`, a post also has the same events as `"events": [...]`.
 //!
 //! `curl` makes the request. It uses the machine's own certificates and proxy settings, and keeps a
 //! TLS library out of the program that runs on every host.
 
 use std::io::Write;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
 
 use crate::limits;
+use crate::monitoring::events::Line;
 
-pub(crate) struct Webhook(SyncSender<String>);
+/// An event as text, and as JSON if that is wanted.
+type Queued = (String, Option<Value>);
+
+pub(crate) struct Webhook {
+    queue: SyncSender<Queued>,
+    waiting: Arc<AtomicUsize>,
+    with_json: bool,
+    /// The records of attacks that were left out, and that no post has counted yet.
+    omitted: u64,
+}
 
 impl Webhook {
     /// Starts the thread that posts. The URL is a secret, so it appears in no message and on no
     /// command line.
-    pub fn start(url: String) -> Result<Self> {
+    pub fn start(url: String, with_json: bool) -> Result<Self> {
         let is_web = url.starts_with("https://") || url.starts_with("http://");
         ensure!(
             is_web && !url.contains(|c: char| c.is_whitespace() || c.is_control()),
@@ -27,27 +41,58 @@ impl Webhook {
             .arg("--version")
             .output()
             .context("a webhook needs curl; install it")?;
-        let (sender, lines) = sync_channel(limits::WEBHOOK_QUEUE_MAX);
-        std::thread::Builder::new().spawn(move || deliver(&url, &lines))?;
-        Ok(Self(sender))
+        let (queue, lines) = sync_channel(limits::WEBHOOK_QUEUE_MAX);
+        let waiting = Arc::<AtomicUsize>::default();
+        let webhook = Self { queue, waiting: waiting.clone(), with_json, omitted: 0 };
+        std::thread::Builder::new().spawn(move || deliver(&url, &lines, &waiting))?;
+        Ok(webhook)
     }
 
-    pub fn post(&self, line: String) {
-        if self.0.try_send(line).is_err() {
+    pub fn post(&mut self, lines: &[Line]) {
+        for line in lines {
+            match line {
+                Line::Attack(_) if self.is_busy() => self.omitted = self.omitted.saturating_add(1),
+                Line::AttacksOmitted { count, .. } => {
+                    self.omitted = self.omitted.saturating_add(*count)
+                }
+                _ => self.enqueue(line),
+            }
+        }
+        if !self.is_busy()
+            && let Some(summary) = Line::omitted(std::mem::take(&mut self.omitted))
+        {
+            self.enqueue(&summary);
+        }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.waiting.load(SeqCst) >= limits::WEBHOOK_ATTACKS_WAITING_MAX
+    }
+
+    fn enqueue(&self, line: &Line) {
+        let queued = (line.to_string().trim_end().into(), self.with_json.then(|| json!(line)));
+        self.waiting.fetch_add(1, SeqCst);
+        if self.queue.try_send(queued).is_err() {
+            self.waiting.fetch_sub(1, SeqCst);
             eprintln!("warning: too many events wait for the webhook, so one will not be posted");
         }
     }
 }
 
 /// Posts lines in order. A post is retried until the webhook accepts it or refuses it for good.
-fn deliver(url: &str, lines: &Receiver<String>) {
+fn deliver(url: &str, lines: &Receiver<Queued>, waiting: &AtomicUsize) {
     while let Ok(first) = lines.recv() {
-        let batch: Vec<_> = [first]
+        let (batch, events): (Vec<_>, Vec<_>) = [first]
             .into_iter()
             .chain(lines.try_iter())
             .take(limits::WEBHOOK_LINES_PER_POST)
             .collect();
-        let (body, mut gap) = (slack_message(&batch.join("\n")), limits::WEBHOOK_GAP);
+        waiting.fetch_sub(batch.len(), SeqCst);
+        let mut body = slack_message(&batch.join("\n"));
+        if let Some(events) = events.into_iter().collect() {
+            body["events"] = Value::Array(events);
+        }
+        let (body, mut gap) = (body.to_string(), limits::WEBHOOK_GAP);
         loop {
             match request(url, &body) {
                 Some(200..300) => break,
@@ -71,9 +116,9 @@ fn deliver(url: &str, lines: &Receiver<String>) {
 }
 
 /// Escapes Slack's markup, in which a name such as `<!channel>` would notify people.
-fn slack_message(text: &str) -> String {
+fn slack_message(text: &str) -> Value {
     let text = text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
-    serde_json::json!({ "text": text }).to_string()
+    json!({ "text": text })
 }
 
 /// Posts `body`, and returns the HTTP status if there was a response.
@@ -96,7 +141,7 @@ mod tests {
     #[test]
     fn a_name_cannot_notify_a_channel() {
         assert_eq!(
-            super::slack_message("<!here> & \"x\""),
+            super::slack_message("<!here> & \"x\"").to_string(),
             r#"{"text":"&lt;!here&gt; &amp; \"x\""}"#
         );
     }

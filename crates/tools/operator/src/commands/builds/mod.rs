@@ -12,17 +12,21 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
-use cordon_ledger::{BuildId, Command, Digest, LogIndex, MOVED_BUGS_MAX, Module, Moved, Signature};
+use cordon_ledger::{
+    BuildId, Command, Digest, HostId, LogIndex, MOVED_BUGS_MAX, Module, Moved, Signature,
+};
 use cordon_sandbox::Program;
 
 use crate::audit::export::OpenExport;
 use crate::client::evidence::module_file;
+use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::commands::exploits::submit;
 use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
 use crate::commands::submit::{submit_command, submit_with_module};
-use crate::file;
+use crate::monitoring::servers::FleetCensus;
+use crate::{file, limits};
 use findings::Findings;
 use plan::Plan;
 
@@ -158,7 +162,12 @@ fn twins(session: &mut Session, service: &str) -> Result<BTreeSet<BuildId>> {
 }
 
 /// Retires the `named` builds of a service, or with none named, all but its newest.
-pub(crate) fn retire(session: &mut Session, service: &str, named: &[u32]) -> Result<LogIndex> {
+pub(crate) fn retire(
+    session: &mut Session,
+    service: &str,
+    named: &[u32],
+    force: bool,
+) -> Result<LogIndex> {
     let newest = newest(session, service)?;
     let mut builds =
         BTreeSet::from_iter(session.chain().services().enrolled(service).map(|it| it.0));
@@ -167,5 +176,32 @@ pub(crate) fn retire(session: &mut Session, service: &str, named: &[u32]) -> Res
     }
     ensure!(builds.len() > 1, "{service} has only one build");
     builds.retain(|&it| named.contains(&it.0) || (named.is_empty() && it != newest));
+    if !force {
+        ensure_unused(session, service, |build| build.is_some_and(|it| builds.contains(&it)))?;
+    }
     submit_command(session, Command::RetireBuilds(builds))
+}
+
+/// Fails if a host says that a server of `service` runs a build that `is_retired`.
+pub(crate) fn ensure_unused(
+    session: &mut Session,
+    service: &str,
+    is_retired: impl Fn(Option<BuildId>) -> bool,
+) -> Result<()> {
+    let mut hosts = session.hosts();
+    let census = FleetCensus::take(session, &hosts, limits::THOROUGH_PASSES);
+    let names = |hosts: &[HostId]| HostNames::of(session.history(), hosts).abridged(hosts);
+    let builds = census.servers(session, service).unwrap_or_default().builds.into_iter();
+    let users =
+        BTreeSet::from_iter(builds.filter(|it| is_retired(it.build)).flat_map(|it| it.hosts));
+    ensure!(
+        users.is_empty(),
+        "servers still run what this would retire, on {}; replace or stop them, or add --force",
+        names(&Vec::from_iter(users))
+    );
+    hosts.retain(|&host| census.version(host).is_none());
+    if !hosts.is_empty() {
+        eprintln!("warning: these hosts did not say what their servers run: {}", names(&hosts));
+    }
+    Ok(())
 }

@@ -169,8 +169,11 @@ impl Collector {
 
     fn hosts(&self, status: &Status) -> Vec<HostRow> {
         let fleet = self.session.chain().fleet();
-        let problems: BTreeMap<_, _> =
-            status.unprotected.iter().map(|it| (it.host, it.why)).collect();
+        let builds = status.services.iter().flat_map(|it| &it.servers).flat_map(|it| &it.builds);
+        let unarmed = builds.flat_map(|it| &it.unarmed_hosts).chain(&status.stray_servers);
+        let mut problems =
+            BTreeMap::from_iter(unarmed.map(|&host| (host, "a server is not armed")));
+        problems.extend(status.unprotected.iter().map(|it| (it.host, it.why)));
         let row = |host| {
             Some(HostRow {
                 name: self.session.history().name(host),
@@ -209,9 +212,12 @@ impl Snapshot {
             matches(&[&row.service, &row.bug, &row.state.replace('_', " "), fault, source])
         });
         let status = &self.status;
+        let versions = status.versions.iter().map(|(version, hosts)| (version, hosts.len()));
         json!({
             "taken_us": self.taken_us,
             "problems": status.problems,
+            "gaps": status.gaps,
+            "versions": BTreeMap::from_iter(versions.take(limits::LISTED_MAX)),
             "enrolled": status.hosts,
             "protected": status.hosts - status.unprotected.len(),
             "paused": status.paused,

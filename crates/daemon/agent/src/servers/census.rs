@@ -1,0 +1,35 @@
+//! Counts this host's servers by service and build, for the metrics and for `cordon status`.
+
+use std::collections::BTreeMap;
+
+use cordon_host::{Census, CensusRow};
+
+use crate::locks::lock_mutex;
+use crate::shared::Agent;
+
+pub(crate) fn census(agent: &Agent) -> Census {
+    let (services, mut rows) = (agent.guard.services(), BTreeMap::<_, CensusRow>::new());
+    for (name, service) in services.iter() {
+        if agent.program(name).is_some_and(|it| it.takes_transcripts()) {
+            rows.entry((Some(service.active), Some(service.active))).or_default();
+        }
+    }
+    for server in lock_mutex(&agent.servers.linked).values() {
+        let (name, Some(armed)) = (&server.group.service, server.armed) else { continue };
+        let build = agent.builds(name, Some(server.program)).own;
+        let enforces = server.outbox.borrow().as_ref().is_some_and(|(table, _)| {
+            let is_on = table.tolerated.is_some() && !table.observed && !table.switched_off;
+            is_on && armed.signatures as usize >= table.enforced().count()
+        });
+        let row = rows.entry((services.get(name).map(|it| it.active), build)).or_default();
+        row.running += 1;
+        // Any other program may have no checks at all, or other names for its bugs.
+        row.armed += u16::from(build.is_some() && enforces);
+        row.detecting += u16::from(build.is_some() && armed.detector);
+    }
+    let rows = rows.into_iter().map(|((service, build), row)| CensusRow { service, build, ..row });
+    Census {
+        version: env!("CARGO_PKG_VERSION").into(),
+        rows: rows.take(Census::ROWS_MAX).collect(),
+    }
+}

@@ -1,0 +1,72 @@
+//! What a host tells operators about its servers. None of it can be verified.
+
+use std::net::IpAddr;
+
+use cordon_ledger::{BuildId, Signature};
+use serde::{Deserialize, Serialize};
+
+/// The version of a host's agent, and the servers that are linked to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    pub version: String,
+    /// A service whose newest build is a server has a row even if none runs.
+    pub rows: Vec<CensusRow>,
+}
+
+impl Census {
+    /// This leaves room for each of a host's 512 servers to have a row of its own.
+    pub const ROWS_MAX: usize = 1024;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CensusRow {
+    /// The service's newest build. Absent if no service has the name that the servers were given.
+    pub service: Option<BuildId>,
+    /// Absent if their program is not that of an enrolled build.
+    pub build: Option<BuildId>,
+    pub running: u16,
+    /// Those that run an enrolled build, and stop all that their host enforces.
+    pub armed: u16,
+    pub detecting: u16,
+}
+
+/// The record of an attack that a server stopped, or of several within about a second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    pub at_us: u64,
+    /// Any of the service's builds.
+    pub service: BuildId,
+    pub count: u32,
+    /// Absent if the record sums up a flood.
+    pub detail: Option<StopDetail>,
+}
+
+impl Stop {
+    /// The most records in one answer.
+    pub const PAGE_MAX: usize = 64;
+    /// Each text is cut to this many bytes.
+    pub const TEXT_BYTES_MAX: usize = 160;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopDetail {
+    /// The signature that stopped it, or the one that a detector's report asks for.
+    pub signature: Signature,
+    pub by_detector: bool,
+    /// The last client, if there were several.
+    pub client: Option<IpAddr>,
+    pub contained: Option<Containment>,
+    pub fault: Option<String>,
+    pub function: Option<String>,
+    pub source: Option<String>,
+}
+
+/// How a server went on after it stopped a fault. A record keeps the last of these that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Containment {
+    Rewound,
+    Recovered,
+    Quarantined,
+    WorkerEnded,
+}

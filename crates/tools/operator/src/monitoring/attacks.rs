@@ -1,0 +1,170 @@
+//! Fetches hosts' records of the attacks that their servers have stopped. A host can falsify its own.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::IpAddr;
+
+use anyhow::{Context, Result};
+use cordon_host::{Containment, Message, Stop, StopDetail};
+use cordon_ledger::{HostId, LogIndex};
+use rand::seq::IteratorRandom;
+use serde::Serialize;
+
+use crate::client::session::Session;
+use crate::limits;
+use crate::monitoring::times::format_time;
+use crate::output::printable;
+
+/// Names a record by its host, when that host's agent started, and its number since then.
+#[derive(Clone, Copy, derive_more::Display)]
+#[display("{host}-{started_us:x}-{number}")]
+pub(crate) struct AttackId {
+    pub host: HostId,
+    pub started_us: u64,
+    pub number: u64,
+}
+
+impl AttackId {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (host, rest) = text.split_once('-')?;
+        let (started, number) = rest.split_once('-')?;
+        let started_us = u64::from_str_radix(started, 16).ok()?;
+        Some(Self { host: HostId(host.parse().ok()?), started_us, number: number.parse().ok()? })
+    }
+}
+
+/// A record as it is printed. That of a flood has nulls after `count`.
+#[derive(Serialize)]
+pub(crate) struct Attack {
+    id: String,
+    /// By the host's clock.
+    time: Option<String>,
+    host: String,
+    service: String,
+    count: u32,
+    client: Option<IpAddr>,
+    stopped_by: Option<&'static str>,
+    contained: Option<Containment>,
+    pub entry: Option<LogIndex>,
+    bug: Option<String>,
+    fault: Option<String>,
+    function: Option<String>,
+    source: Option<String>,
+}
+
+impl Attack {
+    fn new(session: &Session, id: AttackId, stop: &Stop) -> Option<Self> {
+        let (detail, services) = (stop.detail.as_ref(), session.chain().services());
+        let text = |field: fn(&StopDetail) -> &Option<String>| {
+            Some(printable(field(detail?).as_ref()?, Stop::TEXT_BYTES_MAX))
+        };
+        Some(Self {
+            id: id.to_string(),
+            time: format_time(stop.at_us),
+            host: session.history().name(id.host),
+            service: session.history().service_name(stop.service)?.into(),
+            count: stop.count,
+            client: detail.and_then(|it| it.client),
+            stopped_by: detail.map(|it| if it.by_detector { "detector" } else { "signature" }),
+            contained: detail.and_then(|it| it.contained),
+            entry: detail.and_then(|it| services.ruling(it.signature)).map(|it| it.entry),
+            bug: detail.map(|it| it.signature.short_name()),
+            fault: text(|it| &it.fault),
+            function: text(|it| &it.function),
+            source: text(|it| &it.source),
+        })
+    }
+
+    pub fn find(session: &mut Session, id: AttackId) -> Result<Self> {
+        session.chain().fleet().get(id.host).context("that id is of no enrolled host")?;
+        let name = session.history().name(id.host);
+        let page = fetch(session, &[id], limits::THOROUGH_PASSES).remove(&id.host);
+        let page =
+            page.with_context(|| format!("{name} keeps that record, and does not answer"))?;
+        page.first().and_then(|stop| Self::new(session, id, stop)).with_context(|| {
+            format!("{name} has no such record; it keeps only its latest, until its agent restarts")
+        })
+    }
+}
+
+/// Asks each host for a page of records, from its one of `firsts` on.
+fn fetch(session: &mut Session, firsts: &[AttackId], passes: u32) -> BTreeMap<HostId, Vec<Stop>> {
+    let hosts = Vec::from_iter(firsts.iter().map(|it| it.host));
+    let asked = BTreeMap::from_iter(firsts.iter().map(|it| (it.host, (it.started_us, it.number))));
+    let question = |host| Message::WantStops { started_us: asked[&host].0, first: asked[&host].1 };
+    session.survey_each(&hosts, question, passes, |host, message| match message {
+        Message::Stops { started_us, first, stops } if stops.len() <= Stop::PAGE_MAX => {
+            (asked.get(&host) == Some(&(started_us, first))).then_some(stops)
+        }
+        _ => None,
+    })
+}
+
+/// Follows every host's records. It holds the id of the next that each is to give.
+pub(crate) struct AttackFeed(BTreeMap<HostId, AttackId>);
+
+impl AttackFeed {
+    /// `ends` has the id that each host's next record will get.
+    pub fn after(ends: impl Iterator<Item = AttackId>) -> Self {
+        Self(ends.map(|end| (end.host, end)).collect())
+    }
+
+    /// Returns new records in order of time, and how many were passed over because they came too fast.
+    pub fn poll(
+        &mut self,
+        session: &mut Session,
+        ends: impl Iterator<Item = AttackId>,
+    ) -> (Vec<Attack>, u64) {
+        let first_wanted = |end: AttackId| {
+            let number = self.next(end).max(end.number.saturating_sub(Stop::PAGE_MAX as u64));
+            (number < end.number).then_some(AttackId { number, ..end })
+        };
+        let firsts =
+            ends.filter_map(first_wanted).sample(&mut rand::rng(), limits::ATTACKED_HOSTS_PER_POLL);
+        let pages = fetch(session, &firsts, limits::QUICK_PASSES);
+        let (mut attacks, mut omitted) = (Vec::new(), 0_u64);
+        for mut id in firsts {
+            let Some(page) = pages.get(&id.host) else { continue };
+            omitted = omitted.saturating_add(id.number - self.next(id));
+            for stop in page {
+                attacks.extend(Attack::new(session, id, stop));
+                id.number = id.number.saturating_add(1);
+            }
+            self.0.insert(id.host, id);
+        }
+        attacks.sort_by(|a, b| a.time.cmp(&b.time));
+        (attacks, omitted)
+    }
+
+    /// The number of the first unread record of the agent that gave `id`.
+    fn next(&self, id: AttackId) -> u64 {
+        self.0.get(&id.host).filter(|it| it.started_us == id.started_us).map_or(0, |it| it.number)
+    }
+}
+
+impl fmt::Display for Attack {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { id, host, service, count, .. } = self;
+        let (time, plural) =
+            (self.time.as_deref().unwrap_or("-"), if *count == 1 { "" } else { "s" });
+        write!(f, "{time}  {service}: {count} attack{plural} stopped on {host}")?;
+        let contained = self.contained.map(|how| match how {
+            Containment::Rewound => "rewound",
+            Containment::Recovered => "recovered",
+            Containment::Quarantined => "quarantined",
+            Containment::WorkerEnded => "worker ended",
+        });
+        for (label, value) in [
+            (" by a ", self.stopped_by),
+            (", client ", self.client.map(|it| it.to_string()).as_deref()),
+            (", entry ", self.entry.map(|it| it.to_string()).as_deref()),
+            (", ", self.fault.as_deref()),
+            (" in ", self.function.as_deref()),
+            (" at ", self.source.as_deref()),
+            (", ", contained),
+        ] {
+            value.map_or(Ok(()), |value| write!(f, "{label}{value}"))?;
+        }
+        writeln!(f, ", id {id}")
+    }
+}

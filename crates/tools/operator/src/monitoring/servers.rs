@@ -1,0 +1,168 @@
+//! Adds up what hosts say of their versions and their servers, and finds the gaps in a service's protection.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cordon_host::{Census, CensusRow, Message};
+use cordon_ledger::{BuildId, HostId};
+use serde::Serialize;
+
+use crate::client::session::Session;
+use crate::limits;
+use crate::output::printable;
+
+/// The servers of one service, or of one of its builds.
+#[derive(Debug, Default, Serialize, derive_more::Display)]
+#[display("{running} running, {armed} armed, {detecting} detecting")]
+pub struct Counts {
+    pub running: u64,
+    pub armed: u64,
+    pub detecting: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct BuildServers {
+    /// It is null for the servers whose program is not enrolled.
+    pub build: Option<BuildId>,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub hosts: Vec<HostId>,
+    /// The hosts on which one of them is not armed.
+    pub unarmed_hosts: Vec<HostId>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Servers {
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub not_enrolled: u64,
+    /// Only the builds that run.
+    pub builds: Vec<BuildServers>,
+}
+
+/// The answer of each host that gave one.
+pub(crate) struct FleetCensus(BTreeMap<HostId, Census>);
+
+impl FleetCensus {
+    pub fn take(session: &mut Session, hosts: &[HostId], passes: u32) -> Self {
+        let asked = rand::random();
+        Self(session.survey(
+            hosts,
+            &Message::WantCensus(asked),
+            passes,
+            |_, message| match message {
+                Message::Census(nonce, Census { version, rows }) if nonce == asked => {
+                    Some(Census {
+                        version: printable(&version, limits::VERSION_BYTES_MAX),
+                        rows: rows[..rows.len().min(Census::ROWS_MAX)].to_vec(),
+                    })
+                }
+                _ => None,
+            },
+        ))
+    }
+
+    pub fn version(&self, host: HostId) -> Option<&str> {
+        self.0.get(&host).map(|it| it.version.as_str())
+    }
+
+    pub fn versions(&self) -> BTreeMap<String, Vec<HostId>> {
+        let mut versions = BTreeMap::<_, Vec<_>>::new();
+        for (&host, census) in &self.0 {
+            versions.entry(census.version.clone()).or_default().push(host);
+        }
+        versions
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (HostId, CensusRow)> {
+        self.0.iter().flat_map(|(&host, census)| census.rows.iter().map(move |&row| (host, row)))
+    }
+
+    /// The hosts that run a server under a name that no service has.
+    pub fn strays(&self) -> Vec<HostId> {
+        let rows = self.rows().filter(|(_, row)| row.service.is_none() && row.running > 0);
+        Vec::from_iter(BTreeSet::from_iter(rows.map(|it| it.0)))
+    }
+
+    /// Returns `None` if the service has a harness, and no server runs under its name.
+    pub fn servers(&self, session: &Session, service: &str) -> Option<Servers> {
+        let (history, chain) = (session.history(), session.chain());
+        let name = |row: &CensusRow| history.service_name(row.service?);
+        let mut rows = Vec::from_iter(self.rows().filter(|it| name(&it.1) == Some(service)));
+        for (_, row) in &mut rows {
+            row.build.take_if(|build| chain.services().enrolled(service).all(|it| it.0 != *build));
+        }
+        // The word of f+1 hosts saves fetching the build to see what kind it is.
+        let hosts = BTreeSet::from_iter(rows.iter().map(|it| it.0));
+        let is_server = hosts.len() >= chain.committee().weak_quorum();
+        Some(Servers::sum(&rows)).filter(|it| is_server || it.counts.running > 0)
+    }
+}
+
+impl Counts {
+    /// No claim of one host can make up for another's unarmed server.
+    fn add(&mut self, row: &CensusRow) {
+        let enrolled = if row.build.is_some() { row.running } else { 0 };
+        self.running += u64::from(row.running);
+        self.armed += u64::from(row.armed.min(enrolled));
+        self.detecting += u64::from(row.detecting.min(enrolled));
+    }
+}
+
+impl Servers {
+    /// `rows` must be in order of host.
+    fn sum(rows: &[(HostId, CensusRow)]) -> Self {
+        let (mut counts, mut builds) = (Counts::default(), BTreeMap::<_, BuildServers>::new());
+        for (host, row) in rows.iter().filter(|it| it.1.running > 0) {
+            let of_build = builds.entry(row.build).or_default();
+            of_build.build = row.build;
+            of_build.counts.add(row);
+            counts.add(row);
+            let note =
+                |hosts: &mut Vec<_>| hosts.extend((hosts.last() != Some(host)).then_some(*host));
+            note(&mut of_build.hosts);
+            if row.armed < row.running || row.build.is_none() {
+                note(&mut of_build.unarmed_hosts);
+            }
+        }
+        let not_enrolled = builds.get(&None).map_or(0, |it| it.counts.running);
+        Self { counts, not_enrolled, builds: builds.into_values().rev().collect() }
+    }
+}
+
+/// Each reason why a service is not fully protected, even if every host is current.
+pub(crate) fn gaps(name: &str, observe_only: bool, servers: Option<&Servers>) -> Vec<String> {
+    let observed = format!("{name} is only observed, so no attack on it is stopped");
+    let mut gaps = Vec::from_iter(observe_only.then_some(observed));
+    if let Some(&Servers { counts: Counts { running, armed, detecting }, not_enrolled, .. }) =
+        servers
+    {
+        let unarmed = running - armed - not_enrolled;
+        let found = [
+            (running == 0, "no running server".into()),
+            (running > 0 && detecting == 0, "no detector".into()),
+            (unarmed > 0 && !observe_only, format!("{unarmed} of {running} servers not armed")),
+            (
+                not_enrolled > 0,
+                format!("{not_enrolled} of {running} servers on a build that is not enrolled"),
+            ),
+        ];
+        gaps.extend(found.iter().filter(|it| it.0).map(|it| format!("{name} has {}", it.1)));
+    }
+    gaps
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_cannot_hide_the_unarmed_server_of_another_host() {
+        let build = Some(BuildId(0));
+        let honest = CensusRow { service: build, build, running: 1, armed: 0, detecting: 1 };
+        let lie = CensusRow { armed: u16::MAX, ..honest };
+        let servers = Servers::sum(&[(HostId(0), honest), (HostId(1), lie), (HostId(1), lie)]);
+        assert_eq!(gaps("web", false, Some(&servers)), ["web has 1 of 3 servers not armed"]);
+        assert_eq!(servers.builds[0].hosts, [HostId(0), HostId(1)]);
+        assert_eq!(servers.builds[0].unarmed_hosts, [HostId(0)]);
+    }
+}
