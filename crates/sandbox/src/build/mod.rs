@@ -113,7 +113,7 @@ pub fn build_with_progress(service_dir: &Path, progress: Progress) -> Result<Bui
 /// The temporary switch `CORDON_NATIVE_HARNESS=1`, which builds a service with `sources` for the native engine.
 ///
 /// It gains the real C library, C++, and names that outlive a build, and lets the twin be deleted. It is off
-/// because a fleet's signatures from the twin cannot be migrated yet. Turn it on for good once they can, and
+/// because it lets more variants through than the twin does. Turn it on for good once
 /// the gate in `journal/native-harnesses.md` passes.
 fn builds_harnesses_natively() -> bool {
     std::env::var_os("CORDON_NATIVE_HARNESS").is_some_and(|value| value == "1")
