@@ -8,6 +8,7 @@ mod api;
 mod files;
 mod fleet;
 mod host;
+mod native;
 mod proxy;
 mod samples;
 mod wire;
@@ -43,6 +44,16 @@ pub const TARGETS: &[Target] = &[
     Target { name: "api", samples: api::requests, feed: api::request, heap_kib: 8 << 10 },
     Target { name: "proxy", samples: proxy::requests, feed: proxy::proxy, heap_kib: 1 << 10 },
     Target { name: "response", samples: proxy::responses, feed: proxy::response, heap_kib: 64 },
+    Target {
+        name: "transcript",
+        samples: native::transcripts,
+        feed: native::transcript,
+        heap_kib: 1 << 10,
+    },
+    Target { name: "sidecar", samples: native::messages, feed: native::message, heap_kib: 64 },
+    Target { name: "table", samples: native::tables, feed: native::table, heap_kib: 64 },
+    Target { name: "sites", samples: native::objects, feed: native::sites, heap_kib: 64 },
+    Target { name: "bundle", samples: native::bundles, feed: native::bundle, heap_kib: 1 << 10 },
 ];
 
 impl Target {
