@@ -47,8 +47,9 @@ void cordon_end_worker(const struct cordon_fault *fault) {
 
 /* A library may have closed the connection, and another thread may have given its number to a new client. */
 static void drop_owner(void) {
-    if (cordon_undo.owned && cordon_descriptor(cordon_undo.owner)->connection == cordon_undo.owner_connection)
-        cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
+    if (!cordon_undo.owned || cordon_descriptor(cordon_undo.owner)->connection != cordon_undo.owner_connection) return;
+    cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
+    cordon_serving.is_dropped = true;
 }
 
 /* The access touches memory that nothing else uses. What it reads there must not reach the client. */

@@ -113,6 +113,15 @@ void cordon_drop(int number, uint64_t input_ns) {
     syscall(SYS_shutdown, number, SHUT_RDWR);
 }
 
+bool cordon_is_sender(const void *address, socklen_t bytes) {
+    const struct sockaddr_in *four = address, *sender_four = (const void *)&cordon_serving.sender;
+    const struct sockaddr_in6 *six = address, *sender_six = (const void *)&cordon_serving.sender;
+    if (bytes < sizeof *four || !cordon_serving.sender_bytes) return false;
+    if (four->sin_family != sender_four->sin_family || four->sin_port != sender_four->sin_port) return false;
+    if (four->sin_family == AF_INET) return four->sin_addr.s_addr == sender_four->sin_addr.s_addr;
+    return bytes >= sizeof *six && IN6_ARE_ADDR_EQUAL(&six->sin6_addr, &sender_six->sin6_addr);
+}
+
 bool cordon_current_client(struct sockaddr_storage *address) {
     const struct descriptor *entry = cordon_descriptor(cordon_serving.descriptor);
     if (!entry || !cordon_serving.connection || entry->connection != cordon_serving.connection) return false;

@@ -44,6 +44,8 @@ struct serving {
     int descriptor;
     uint32_t connection; /* Zero if the thread has read nothing. */
     uint64_t recorded_ns;
+    bool has_peeked; /* That input is still queued. */
+    bool is_dropped; /* It has tripped a fault, but its handler runs on. */
     socklen_t sender_bytes;
     struct sockaddr_storage sender; /* Only for a datagram. */
 };
@@ -65,5 +67,7 @@ uint32_t cordon_new_connection_number(void);
 void cordon_drop(int number, uint64_t input_ns);
 /* Whether the descriptor is still the connection that was cut. */
 bool cordon_is_dropped(int number);
+/* Whether this thread's last datagram came from this address. */
+bool cordon_is_sender(const void *address, socklen_t bytes);
 
 #endif

@@ -30,6 +30,15 @@ static void note_random(const struct iovec *parts, ssize_t length) {
 static void serve(int descriptor, const struct descriptor *entry) {
     cordon_serving.descriptor = descriptor;
     cordon_serving.connection = entry->connection;
+    cordon_serving.has_peeked = false;
+    cordon_serving.is_dropped = false;
+}
+
+static void note_peek(int descriptor, const struct descriptor *entry, const struct iovec *parts, ssize_t length) {
+    if (!is_connection(entry) || entry->tls || length <= 0) return;
+    serve(descriptor, entry);
+    cordon_serving.has_peeked = true;
+    cordon_record(RECORD_PEEKED, descriptor, parts, length);
 }
 
 static void note_stream(int descriptor, struct descriptor *entry, const struct iovec *parts, ssize_t length) {
@@ -45,14 +54,16 @@ static void note_stream(int descriptor, struct descriptor *entry, const struct i
 
 /* Notes the result of a read into the buffers of `message`, whose name is the sender's, if it has one. */
 static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssize_t result) {
-    if (!cordon_contain_enabled || flags & (MSG_PEEK | MSG_OOB | MSG_ERRQUEUE)) return result;
+    if (!cordon_contain_enabled || flags & (MSG_OOB | MSG_ERRQUEUE)) return result;
     if (result < 0 && errno != ECONNRESET) return result;
     struct descriptor *entry = cordon_descriptor_classified(descriptor);
     if (!entry) return result;
     size_t capacity = 0;
     for (size_t i = 0; i < message->msg_iovlen; i++) capacity += message->msg_iov[i].iov_len;
     ssize_t length = result > 0 && (size_t)result > capacity ? (ssize_t)capacity : result;
-    if (entry->role == ROLE_RANDOM) {
+    if (flags & MSG_PEEK) {
+        if (!(flags & MSG_TRUNC)) note_peek(descriptor, entry, message->msg_iov, length);
+    } else if (entry->role == ROLE_RANDOM) {
         note_random(message->msg_iov, length);
     } else if (entry->role == ROLE_DATAGRAM && length >= 0) {
         serve(descriptor, entry);

@@ -74,6 +74,7 @@ char *cordon_staging_for_read(int descriptor, size_t capacity) {
     /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
     bool same_client = cordon_undo.kind == AT_CLIENT && is_owner(descriptor) && is_live_client(descriptor);
     if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
+    if (same_client && cordon_serving.has_peeked) return NULL;
     if (!same_client && !cordon_opened_since_checkpoint(descriptor)) return NULL;
     cordon_undo.repeatable &= !same_client;
     return cordon_staging(capacity);
@@ -112,7 +113,7 @@ static bool may_read_again(int descriptor, int flags) {
     for (;;) {                                                                                                  \
         cordon_undo_commit();                                                                                   \
         ssize_t length = (call);                                                                                \
-        bool received = length > 0 && !((flags) & MSG_PEEK);                                                    \
+        bool received = length > 0 && (!((flags) & MSG_PEEK) || is_live_client(descriptor));                    \
         if (!cordon_input_rewound(descriptor, received, CALLER)) return cordon_redo_input(length);              \
         if (!may_read_again(descriptor, flags)) return 0;                                                       \
     }
@@ -207,6 +208,12 @@ static ssize_t after_write(int descriptor, ssize_t sent, struct frame *caller) {
     return -1;
 }
 
+/* A datagram has no connection to cut, so its reply is lost, as any may be. A null address means the connected peer. */
+static bool answers_dropped_datagram(int descriptor, const void *to, socklen_t to_bytes) {
+    return cordon_serving.is_dropped && is_owner(descriptor) && has_role(descriptor, ROLE_DATAGRAM) &&
+           (!to || cordon_is_sender(to, to_bytes));
+}
+
 #define SEND(descriptor, parts, count, call)                                                                    \
     const struct iovec *reply = (parts);                                                                        \
     ssize_t sent = cordon_redo_swallow(descriptor, reply, count);                                               \
@@ -229,15 +236,22 @@ ssize_t cordon_logged_writev(int descriptor, const struct iovec *parts, int coun
 }
 
 ssize_t cordon_logged_send(int descriptor, const void *bytes, size_t length, int flags) {
+    if (answers_dropped_datagram(descriptor, NULL, 0)) return (ssize_t)length;
     SEND(descriptor, ONE_PART(bytes, length), 1, send(descriptor, bytes, length, flags))
 }
 
 ssize_t cordon_logged_sendto(int descriptor, const void *bytes, size_t length, int flags, const struct sockaddr *to,
                              socklen_t to_bytes) {
+    if (answers_dropped_datagram(descriptor, to, to_bytes)) return (ssize_t)length;
     SEND(descriptor, ONE_PART(bytes, length), 1, sendto(descriptor, bytes, length, flags, to, to_bytes))
 }
 
 ssize_t cordon_logged_sendmsg(int descriptor, const struct msghdr *message, int flags) {
+    if (answers_dropped_datagram(descriptor, message->msg_name, message->msg_namelen)) {
+        size_t length = 0;
+        for (size_t index = 0; index < message->msg_iovlen; index++) length += message->msg_iov[index].iov_len;
+        return (ssize_t)length;
+    }
     size_t count = message->msg_controllen ? 0 : message->msg_iovlen;
     SEND(descriptor, message->msg_iov, count, sendmsg(descriptor, message, flags))
 }

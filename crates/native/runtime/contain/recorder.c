@@ -201,8 +201,8 @@ void cordon_record_withdraw(int descriptor, uint64_t input_ns) {
     for (struct records *list = &lists[NEWER]; ; list--) {
         for (size_t offset = 0; offset < list->used; offset += record_bytes(record_at(list, offset)->length)) {
             struct record *record = record_at(list, offset);
-            bool matches = record->kind == CORDON_DATA ? record->time_ns >= input_ns
-                                                       : record->kind == CORDON_DATAGRAM && record->time_ns == input_ns;
+            bool matches = is_stream_input(record) ? record->time_ns >= input_ns
+                                                   : record->kind == CORDON_DATAGRAM && record->time_ns == input_ns;
             if (!matches || record->descriptor != descriptor) continue;
             record->kind = RECORD_WITHDRAWN;
             offender = record->connection;

@@ -20,6 +20,8 @@ enum {
     RECORD_SUPERSEDED = 255,
     /* Input that tripped a fault which was contained. In a replay it would hide any later fault. */
     RECORD_WITHDRAWN = 254,
+    /* Input that was looked at and left queued. It counts only until the connection's next read, which has it again. */
+    RECORD_PEEKED = 253,
 };
 
 /* `length` bytes of payload follow. */
@@ -29,7 +31,7 @@ struct record {
     uint32_t length;
     int descriptor;
     uint16_t listener;
-    uint8_t kind; /* An `enum cordon_event_kind`, or one of the two above. */
+    uint8_t kind; /* An `enum cordon_event_kind`, or one of the three above. */
     bool tls : 1;
     bool dialled : 1;
 };
@@ -42,6 +44,10 @@ struct records {
 static inline size_t record_bytes(size_t payload_bytes) {
     size_t bytes = (sizeof(struct record) + payload_bytes + 7) & ~(size_t)7;
     return bytes < RECORD_BYTES_MIN ? RECORD_BYTES_MIN : bytes;
+}
+
+static inline bool is_stream_input(const struct record *record) {
+    return record->kind == CORDON_DATA || record->kind == RECORD_PEEKED;
 }
 
 static inline struct record *record_at(const struct records *records, size_t offset) {

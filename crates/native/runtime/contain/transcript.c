@@ -18,6 +18,7 @@ struct name {
     uint32_t sender : 1;
     uint32_t superseded : 1;
     uint32_t introduced : 1;
+    const struct record *last_input;
 };
 
 struct writer {
@@ -50,9 +51,9 @@ static void put_event(struct writer *writer, struct cordon_event event, const vo
 
 static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
-    struct cordon_event event = {.kind = record->kind, .length = record->length};
+    struct cordon_event event = {.kind = is_stream_input(record) ? CORDON_DATA : record->kind, .length = record->length};
     struct name *name = record->kind == CORDON_RANDOM ? NULL : name_of(writer, record);
-    if (name && name->superseded) return;
+    if (name && (name->superseded || (record->kind == RECORD_PEEKED && record != name->last_input))) return;
     uint64_t pause_ns = record->time_ns - writer->time_ns;
     if (pause_ns >= PAUSE_NS_MIN) {
         put_event(writer, (struct cordon_event){.kind = CORDON_PAUSE, .length = sizeof pause_ns}, &pause_ns);
@@ -77,6 +78,8 @@ static void put_record(struct writer *writer, const struct record *record) {
 static void note_record(struct writer *writer, const struct record *record) {
     if (!writer->time_ns) writer->time_ns = record->time_ns;
     if (record->kind == RECORD_SUPERSEDED) name_of(writer, record)->superseded = 1;
+    if (is_stream_input(record)) name_of(writer, record)->last_input = record;
+    if (record->kind == RECORD_WITHDRAWN) name_of(writer, record)->last_input = NULL;
 }
 
 static void for_each_record(const struct records *lists, size_t count, struct writer *writer,

@@ -1,6 +1,7 @@
 //! Tests of `runtime/contain`, on small servers with planted bugs.
 
 mod enlarging;
+mod leaking;
 mod recording;
 mod resuming;
 mod rewinding;

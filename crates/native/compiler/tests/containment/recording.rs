@@ -115,3 +115,15 @@ fn a_program_may_define_a_wrapped_name_or_link_openssl_statically() {
     assert!(output.status.success());
     Transcript::decode(output.stdout.into()).unwrap();
 }
+
+#[test]
+fn input_that_was_only_peeked_at_is_recorded_once_and_can_be_rewound_to() {
+    let mut server = Server::start(&build("peeks", Language::C, &["peeks.c", "-O2"]), &[]);
+    assert_eq!(server.connect().ask("hello"), "ok");
+    assert_eq!(server.attack("!"), (String::new(), How::Rewound));
+    let transcript = server.connect().transcript();
+    assert_eq!(inputs(&transcript), ["hello\n", "", "record\n"]);
+    // A replay would give the server each piece of a request by itself.
+    let pieces = transcript.events.iter().filter(|event| matches!(event, Event::Data { .. }));
+    assert_eq!(pieces.count(), 2);
+}
