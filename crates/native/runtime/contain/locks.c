@@ -8,7 +8,9 @@
  * also claims the locks that it has released, and others wait a bounded time for its commit.
  *
  * Two threads may each want what the other has claimed, and then one loses its checkpoint. So once a fault has come
- * after the release of a lock, threads take turns for a while: one at a time, from its first lock to its commit. */
+ * after the release of a lock, threads take turns for a while: one at a time, from its first lock to its commit.
+ *
+ * No thread waits for a claim or a turn while it holds a lock on which a claimant is blocked. */
 #include <errno.h>
 #include <pthread.h>
 #include <sched.h>
@@ -32,6 +34,8 @@ enum {
 static uint32_t counters[1 << COUNTER_BITS];
 /* The claiming thread's `cordon_undo`, which is only compared. */
 static const struct undo *claims[1 << COUNTER_BITS];
+/* How many threads with claims are blocked on each lock. */
+static uint32_t blocked_claimants[1 << COUNTER_BITS];
 /* It grows at each start and end of a turn, and is odd during one. */
 static uint64_t turn;
 /* Zero if threads make no claims, or take no turns. */
@@ -60,6 +64,21 @@ static bool is_claimed_by_other(const void *lock) {
     return claimant && claimant != &cordon_undo;
 }
 
+static bool blocks_claimant(void) {
+    for (unsigned index = 0; index < cordon_undo.holding_count; index++)
+        if (__atomic_load_n(&blocked_claimants[index_of(cordon_undo.holding[index])], __ATOMIC_RELAXED)) return true;
+    return false;
+}
+
+static void forget_holding(const void *lock) {
+    struct undo *undo = &cordon_undo;
+    for (unsigned index = undo->holding_count; index--;) {
+        if (undo->holding[index] != lock) continue;
+        undo->holding[index] = undo->holding[--undo->holding_count];
+        return;
+    }
+}
+
 /* A turn that outlasts the wait is taken away, so that only one wait is lost to it. */
 static void await_turn(void) {
     struct undo *undo = &cordon_undo;
@@ -68,7 +87,7 @@ static void await_turn(void) {
         uint64_t seen = __atomic_load_n(&turn, __ATOMIC_RELAXED), own = (seen + 1) | 1;
         if (seen != awaited) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
         awaited = seen;
-        if (seen & 1 && now_ms() < deadline_ms)
+        if (seen & 1 && now_ms() < deadline_ms && !blocks_claimant())
             sched_yield();
         else if (__sync_bool_compare_and_swap(&turn, seen, own))
             undo->turn = own;
@@ -97,11 +116,13 @@ static void count_release(const void *lock) {
 
 WRAPPER int pthread_mutex_unlock(pthread_mutex_t *mutex) {
     count_release(mutex);
+    forget_holding(mutex);
     return NEXT(pthread_mutex_unlock)(mutex);
 }
 
 WRAPPER int pthread_rwlock_unlock(pthread_rwlock_t *lock) {
     count_release(lock);
+    forget_holding(lock);
     return NEXT(pthread_rwlock_unlock)(lock);
 }
 
@@ -164,6 +185,7 @@ static int release(void *lock, enum lock_kind kind) {
     struct kept_lock *kept = find_kept(lock);
     if (!kept) return kind == MUTEX ? pthread_mutex_unlock(lock) : pthread_rwlock_unlock(lock);
     count_release(lock);
+    forget_holding(lock);
     kept->is_holding = false;
     return 0;
 }
@@ -193,6 +215,7 @@ static int taken(void *address, enum lock_kind kind, int error) {
     }
     if (error) return error;
     cordon_undo.locks_held++;
+    if (cordon_undo.holding_count < LOCKS_MAX) cordon_undo.holding[cordon_undo.holding_count++] = address;
     if (!cordon_undo_open()) return 0;
     struct lock *lock = find(address);
     if (!lock && (lock = add(address, kind)))
@@ -230,9 +253,21 @@ static void releasing(void *address, enum lock_kind kind) {
     lock->releases = __atomic_load_n(releases_of(address), __ATOMIC_RELAXED) + 1;
 }
 
-static int acquire(void *lock, enum lock_kind kind) {
+static int block_on(void *lock, enum lock_kind kind) {
     if (kind == MUTEX) return pthread_mutex_lock(lock);
     return kind == READ_LOCK ? pthread_rwlock_rdlock(lock) : pthread_rwlock_wrlock(lock);
+}
+
+static int acquire(void *lock, enum lock_kind kind) {
+    if (!cordon_undo.has_claims) return block_on(lock, kind);
+    int error = kind == MUTEX       ? pthread_mutex_trylock(lock)
+                : kind == READ_LOCK ? pthread_rwlock_tryrdlock(lock)
+                                    : pthread_rwlock_trywrlock(lock);
+    if (error != EBUSY) return error;
+    __atomic_add_fetch(&blocked_claimants[index_of(lock)], 1, __ATOMIC_RELAXED);
+    error = block_on(lock, kind);
+    __atomic_sub_fetch(&blocked_claimants[index_of(lock)], 1, __ATOMIC_RELAXED);
+    return error;
 }
 
 /* The kept locks break the program's order of locking, so a long wait means a deadlock. */
@@ -264,7 +299,7 @@ static int take(void *lock, enum lock_kind kind) {
     int error = acquire(lock, kind);
     for (uint64_t deadline_ms = 0; !error && is_claimed_by_other(lock); error = acquire(lock, kind)) {
         if (!deadline_ms) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
-        if (now_ms() >= deadline_ms) {
+        if (now_ms() >= deadline_ms || blocks_claimant()) {
             __atomic_store_n(&claims[index_of(lock)], NULL, __ATOMIC_RELAXED);
             break;
         }
@@ -272,7 +307,7 @@ static int take(void *lock, enum lock_kind kind) {
         /* Two threads may each want what the other has claimed. The one with the lower address gives way. */
         if (cordon_undo.has_claims && &cordon_undo < __atomic_load_n(&claims[index_of(lock)], __ATOMIC_RELAXED))
             cordon_withdraw_claims();
-        while (is_claimed_by_other(lock) && now_ms() < deadline_ms) sched_yield();
+        while (is_claimed_by_other(lock) && now_ms() < deadline_ms && !blocks_claimant()) sched_yield();
     }
     return taken(lock, kind, error);
 }

@@ -75,6 +75,8 @@ char *cordon_staging_for_read(int descriptor, size_t capacity) {
     bool same_client = cordon_undo.kind == AT_CLIENT && is_owner(descriptor) && is_live_client(descriptor);
     if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
     if (same_client && cordon_serving.has_peeked) return NULL;
+    /* Other threads wait for a claimant's commit, so it must not wait for its client. */
+    if (same_client && cordon_undo.has_claims && !(fcntl(descriptor, F_GETFL) & O_NONBLOCK)) return NULL;
     if (!same_client && !cordon_opened_since_checkpoint(descriptor)) return NULL;
     cordon_undo.repeatable &= !same_client;
     return cordon_staging(capacity);

@@ -166,6 +166,9 @@ struct undo {
     struct redo redo;
     struct attempt *attempt;
     int locks_held;
+    /* The first few of those. */
+    const void *holding[LOCKS_MAX];
+    unsigned holding_count;
     /* It lasts from a rewind until the next commit. */
     struct enlargement enlargement;
     /* An allocation has been made to fail, and the thread has not yet waited or read again. */

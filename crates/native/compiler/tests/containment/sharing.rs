@@ -93,3 +93,27 @@ fn a_reply_on_an_inherited_standard_output_is_not_sent_twice() {
     let output = Server::start(&NEIGHBOURS, &["output"]).connect().rest();
     assert_eq!(output.matches("ok").count(), 1, "{output}");
 }
+
+/// The server's bounded waits never run out, so one that could end in no other way would hang it.
+#[test]
+fn no_thread_waits_for_the_commit_of_one_that_needs_its_lock() {
+    for takes_turns in [false, true] {
+        let mut server = Server::start(&NEIGHBOURS, &[]);
+        if takes_turns {
+            let (_, how) = server.attack("lock add unlock write-lock add rw-unlock overrun");
+            assert_eq!(how, How::Rewound);
+        }
+        let (mut holder, mut claimant) = (server.connect(), server.connect());
+        assert_eq!(holder.ask("lock ok"), "ok");
+        assert_eq!(claimant.ask("write-lock add rw-unlock ok lock unlock"), "ok");
+        assert_eq!(holder.ask("write-lock rw-unlock unlock ok"), "ok");
+    }
+}
+
+#[test]
+fn no_thread_waits_for_the_commit_of_one_that_waits_for_its_client() {
+    let server = Server::start(&NEIGHBOURS, &[]);
+    let (mut silent, mut other) = (server.connect(), server.connect());
+    silent.send("lock add unlock");
+    while other.ask("lock unlock get").starts_with("total=0 ") {}
+}
