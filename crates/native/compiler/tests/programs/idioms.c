@@ -272,6 +272,22 @@ CASE(threads_forks_and_arming) {
     for (int at = 0; at < 4; at++) pthread_join(threads[at], NULL);
 }
 
+APART static void *nest_arrays(void *depth) {
+    char first[40], second[40], third[100];
+    opaque(first), opaque(second), opaque(third);
+    return opaque(depth ? nest_arrays((void *)((uintptr_t)depth - 1)) : NULL);
+}
+/* A plain build needs at most 272 bytes for each call. */
+CASE(small_stacks_that_are_well_used) {
+    for (size_t bytes = 16 << 10; bytes <= 256 << 10; bytes *= 4) {
+        pthread_t thread;
+        pthread_attr_t small;
+        EXPECT(pthread_attr_init(&small) == 0 && pthread_attr_setstacksize(&small, bytes) == 0);
+        EXPECT(pthread_create(&thread, &small, nest_arrays, (void *)((bytes - 6000) / 272)) == 0);
+        EXPECT(pthread_join(thread, NULL) == 0);
+    }
+}
+
 /* Every kind of value survives the move into a checked copy. */
 struct wide { long values[6]; };
 APART static struct wide carry(struct wide given, long double precise, float rough, __int128 big, bool flag) {
