@@ -136,6 +136,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The review of cumulative certificates](cumulative-review.md): two defects that a second reader found, and why no test had.
 - [The review of looking ahead](lookahead-review.md): three ways for liars to hinder it, and a failed sync that lost earlier writes.
 - [Trying to break the fixes for wrong answers](review-of-wrong-answers.md): two faults that those fixes brought in, and what held.
+- [Using the native engine from its manual](review-of-native-engine.md): a stall, a leak, a missed attack and a crash, and what held.
 - [Tests that were changed](changed-tests.md): every change to an existing test, with a second reader's verdict.
 - [The last long checks](last-checks.md): the models, fresh seeds, the planted bugs and the fuzzers, with their commits.
 - [The review's first reproductions, run again](first-reproductions.md): which of an outside review's scripts hold since the fixes, and which could not be run.
@@ -187,6 +188,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | sidecar-3 | [A server starts unarmed after a reboot](bug-unarmed-after-reboot.md) |
 | contain-1 | [A stopped attack ends its worker](bug-stopped-attack-ends-worker.md) |
+| contain-2 | [A confirmed use after free could show the attacker the freed block](bug-freed-block-is-shown.md) |
+| contain-3 | [A stream on a connection takes no wide characters](bug-wide-streams.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 
 ### Fixed

@@ -26,8 +26,8 @@ fn a_datagram_that_reads_a_freed_block_gets_no_reply_but_its_senders_next_does()
 
 /// `journal/bug-freed-block-is-shown.md` describes this bug.
 #[test]
-#[should_panic(expected = "contain-1: the attacker gets a freed block")]
+#[should_panic(expected = "contain-2: the attacker gets a freed block")]
 fn a_thread_that_did_not_read_the_request_sends_nothing_of_a_freed_block() {
     let (reply, _) = Server::start(&NOTES, &[]).attack("show");
-    assert!(!reply.contains("secret"), "contain-1: the attacker gets a freed block");
+    assert!(!reply.contains("secret"), "contain-2: the attacker gets a freed block");
 }

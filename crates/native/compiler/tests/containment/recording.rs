@@ -130,10 +130,10 @@ fn input_that_was_only_peeked_at_is_recorded_once_and_can_be_rewound_to() {
 
 /// `journal/bug-wide-streams.md` describes this bug.
 #[test]
-#[should_panic(expected = "contain-2: a wide stream fails")]
+#[should_panic(expected = "contain-3: a wide stream fails")]
 fn a_stream_on_a_connection_takes_wide_characters() {
     let program = build("wide", Language::C, &["wide.c", "-O2"]);
     assert_eq!(Server::start(&program, &[]).connect().rest(), "hello");
     let greeting = Server::start(&program, &["wide"]).connect().rest();
-    assert!(greeting == "hello", "contain-2: a wide stream fails");
+    assert!(greeting == "hello", "contain-3: a wide stream fails");
 }
