@@ -589,9 +589,23 @@ Four changes are this reader's own, and nobody else has read them. The simulator
 `dashboard.md` waits for the drill before it looks at the page. The audit's `verified` accepts any key that the log has given a reporter, and not only the roster's.
 `session_keeps_retired_build.py` failed its control on 388460d0 too, because the active build's copies in memory count as deleted files. It now allows as many as one build has, and fails if retired sessions are never ended.
 
+## The native engine
+
+Someone who wrote none of these changes judged each by reading it.
+
+| Change | Verdict |
+|---|---|
+| The audit's judge of servers lets the signature of a bug's second place block after the first is revoked | **Looser than it need be.** Such a signature is true if that variant was sent before the revocation. The judge does not ask when it was sent, so it would miss a revoked bug that came back under its second name |
+| The trial of Redis's suite requires one fault, a crash in `debugCommand`, where it required none | As strict. The suite sends `DEBUG SEGFAULT`. A fault at any second site still fails it, and so does missing that one |
+| The examples' trial counts a variant as missed if any of its faults is undecided | Stricter. An earlier change leaves out variants that trip another bug first, which is **a smaller workload, and accepted**: they do not test their own bug's signature |
+| The expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both`, and the upgrade under attack empties the host's disk | Stricter: the old assertion is made in both directions |
+| The test of an exploit in `benign/` goes on to enrol that build with `--lift` | As strict. The old build's server must still stop the bug, now beside a build that tolerates it |
+| `grown_in_place` grows its array only if it ends where the pool does | **Looser, and accepted.** With stand-ins it never grows in place. A program that grows its latest block without comparing addresses worked while dormant, and now overruns that block, so the manual says to list no such pool |
+| The expected failures of checks-3 and checks-6 became cases in `variants.c` | As strict for a server that has the signature. No case has the old set-up of checks-3, a detector that is armed after a pool's only block was made |
+
 ## A killed sidecar
 
-Unread. The expected failure `a_killed_sidecar_is_replaced` became a regression test that kills the sidecar six times, and checks a revocation and a new signature after each.
+Stricter, by a second reading. The expected failure `a_killed_sidecar_is_replaced` became a regression test that kills the sidecar six times, and checks a revocation and a new signature after each.
 It waits for the successor, where the old one looked once. The old check remains as an expected failure, for a kill of both the sidecar and its standby.
 
 ### A second reading of those four
@@ -615,11 +629,7 @@ That refuses members' reports where it accepted any.
 | Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
 | The audit's judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | Its second run called those true signatures false. They count only if that variant was really sent |
 | The audit's `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | 202 means that the committee has confirmed the bug, which needs nothing of that host's disk. Refusing would blind its detectors. Row D35 said "neither votes nor accepts detections", and 388460d0 passes the old step |
-| The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
-| The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
-| In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |
 | The simulator's checker follows a revocation to the shared builds, and asks a ready host for the module that it uses | Only seeds from 24000000000 have several builds at once. With one build, both checks are as before |
-| `grown_in_place` grows its array only if it ends where the pool does. The expected failures of checks-3 and checks-6 became cases in `variants.c`, and checks-6 keeps one at `-O0` | A dormant pool's blocks now have stand-ins too. nginx makes the same test before it grows an array |
 | The simulator holds a member that has been told to leave to its answer, and not to its sync | In seed 8000000009 such a member detected a bug, was removed 0.26 s later, and rightly answered `Busy` without `kept`. 388460d0 held every host only to its answer |
 | `forgotten_rival`, `forgotten_seal`, `forgotten_list`, `rival_start`, `two_polkas`, `lost_data` and `full_batches` give members vouchers | They need a member that seals or votes by itself, which now takes a voucher. No assertion changed. Traitors who feed a bug now also vouch for it |
 | The simulator's checks of lists, precommits and `Holds` | A seal needs a voucher on the disk, and a replay for each signature that it does not name. New checks: a part of a voucher needs a synced candidate, and each installed signature needs 2f+1 signers that replayed it. The excuse for committee-26 is gone |
