@@ -22,6 +22,8 @@ ROWS_OF = {
     "committee-14": "D17",
     "committee-22": "B7 B8 D1 D17 D45",
     "contain-1": "B4 S3 S4",
+    "contain-2": "S1",
+    "contain-3": "S3",
     "crowded-1": "B8 B9 D28",
     "ledger-3": "B15 D40",
     "ledger-4": "B9",

@@ -9,7 +9,7 @@
 
 static int sink;
 
-static void save(void) {
+__attribute__((unused)) static void save(void) {
     if (write(sink, "x", 1) != 1) abort();
 }
 
