@@ -23,6 +23,12 @@ pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 /// A member's is lowered by 10.
 pub const NICENESS_PER_URGENCY: i32 = 5;
 
+/// The engine's lag is reported in whole steps, so that of a machine with cores to spare is zero. It counts as this
+/// long at most, and fades by one part in this many of the time that passes, so one stall is forgotten within a second.
+pub const LAG_STEP_MS: u64 = 5;
+pub const LAG_MAX: Duration = Duration::from_millis(50);
+pub const LAG_FADES_ONE_IN: u32 = 16;
+
 /// A page of blocks is checked at a niceness this much higher than usual. Each checked page makes more
 /// work for the engines of a machine, so this keeps their queue for a core short, and a new certificate
 /// does not wait behind a catch-up. The check still gets a twenty-fourth of a core beside a busy server.
@@ -115,15 +121,6 @@ pub const UNCACHED_SENDER_BURST: Duration = Duration::from_millis(250);
 /// A message of up to this many bytes, such as a vote or a certificate, is sent at once. A longer
 /// one joins the bulk queue, so that it cannot hold up the engine's other work.
 pub const IMMEDIATE_BYTES_MAX: usize = 11 << 10;
-
-/// A member repeats a vote no sooner than this many times its own recent lag. The lag counts as this long at
-/// most, and fades by one part in this many of the time that passes, so one stall is forgotten within a second.
-pub const LAGS_PER_REPEAT: u32 = 3;
-pub const LAG_MAX: Duration = Duration::from_millis(50);
-pub const LAG_FADES_ONE_IN: u32 = 16;
-
-/// It sends an amended list no sooner than this many lags after the last.
-pub const LAGS_PER_AMENDMENT: u32 = 2;
 
 /// The engine sends this many frames of the bulk queue, about 34 KB, before it reads again.
 pub const BULK_FRAMES_PER_TURN: usize = 29;

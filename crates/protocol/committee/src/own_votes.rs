@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 
 use cordon_ledger::{Batch, Context, Phase, Signature, Time};
 
-use crate::config::{BALLOT_BYTES_PER_MS, BALLOT_RESEND_MS, BALLOT_VOTES_MAX, ONE_PACKET_BYTES};
+use crate::config::{
+    BALLOT_BYTES_PER_MS, BALLOT_RESEND_MS, BALLOT_VOTES_MAX, LAGS_PER_REPEAT, ONE_PACKET_BYTES,
+};
 use crate::message::{Ballot, Vote};
 use crate::pool::Pool;
 use crate::wal::UnsealedVote;
@@ -63,7 +65,7 @@ impl OwnVotes {
     }
 
     /// Returns the ballot, which the caller must send, and schedules its next repeat.
-    pub fn ballot_to_send(&mut self, cx: Context, missed: u128) -> Ballot {
+    pub fn ballot_to_send(&mut self, cx: Context, lag: Time, missed: u128) -> Ballot {
         let (mut batches, mut votes) = (Vec::new(), Vec::new());
         for (vote, batch) in &self.sealed {
             let place = |batch: &Batch| {
@@ -77,7 +79,7 @@ impl OwnVotes {
         let bulk = batches.iter().map(Batch::bytes).sum::<usize>().saturating_sub(ONE_PACKET_BYTES);
         let wait = BALLOT_RESEND_MS[self.sent.min(BALLOT_RESEND_MS.len() - 1)]
             + (bulk / BALLOT_BYTES_PER_MS) as u64;
-        self.resend = Some(cx.now + Time::from_millis(wait));
+        self.resend = Some(cx.now + Time::from_millis(wait) + lag * LAGS_PER_REPEAT);
         self.sent += 1;
         Ballot { height: cx.chain.height().next(), batches, votes, missed }
     }

@@ -16,8 +16,8 @@ use cordon_ledger::{
 };
 
 use crate::config::{
-    LEAVER_NEEDED_AFTER, Limits, REPLAYED_SEALS_MAX, STAGE_EVERY, STAGED_FOR, STAGED_MAX,
-    list_resend_wait, size_class,
+    LAGS_PER_LONG_REPEAT, LAGS_PER_UPDATE, LEAVER_NEEDED_AFTER, Limits, REPLAYED_SEALS_MAX,
+    STAGE_EVERY, STAGED_FOR, STAGED_MAX, list_resend_wait, size_class,
 };
 use crate::message::{Message, Proof};
 use crate::output::Output;
@@ -38,6 +38,7 @@ struct Staged {
 
 pub(crate) struct Vouching {
     me: Seat,
+    pub lag: Time,
     limits: Limits,
     staged: BTreeMap<Signature, Staged>,
     /// The total sizes of the inputs in `staged`: the small ones, and then the large ones.
@@ -64,6 +65,7 @@ impl Vouching {
         let seals = vec![BTreeMap::new(); seats];
         Self {
             me,
+            lag: Time::ZERO,
             limits,
             staged,
             bytes,
@@ -163,8 +165,10 @@ impl Vouching {
     pub fn needs_sync(&mut self, now: Time) -> bool {
         let is_due = self.next_sync().is_some_and(|at| at <= now);
         if is_due {
-            (self.syncing, self.sync_from) =
-                (Some(std::mem::take(&mut self.unsynced)), now + STAGE_EVERY);
+            (self.syncing, self.sync_from) = (
+                Some(std::mem::take(&mut self.unsynced)),
+                now + STAGE_EVERY + self.lag * LAGS_PER_UPDATE,
+            );
         }
         is_due
     }
@@ -197,7 +201,7 @@ impl Vouching {
 
     /// There is a new seal or voucher. Seals are repeated promptly again, so that members which lack a backlog learn of it.
     pub fn on_progress(&mut self, cx: Context) {
-        let at = cx.now + repeat_wait(cx, 0);
+        let at = cx.now + repeat_wait(cx, self.lag, 0);
         self.repeat = Some((self.repeat.map_or(at, |it| it.0.min(at)), 0));
     }
 
@@ -252,9 +256,11 @@ impl Vouching {
     pub fn repeat(&mut self, cx: Context, out: &mut Vec<Output>) {
         let Some((_, repeats)) = self.repeat.take_if(|it| it.0 <= cx.now) else { return };
         let live = self.staged.iter().filter(|it| cx.now < it.1.until);
-        self.repeat =
-            live.clone().next().map(|_| (cx.now + repeat_wait(cx, repeats + 1), repeats + 1));
-        let overdue = live.filter(|it| it.1.since + repeat_wait(cx, 0) <= cx.now);
+        self.repeat = live
+            .clone()
+            .next()
+            .map(|_| (cx.now + repeat_wait(cx, self.lag, repeats + 1), repeats + 1));
+        let overdue = live.filter(|it| it.1.since + repeat_wait(cx, self.lag, 0) <= cx.now);
         let own = overdue.filter_map(|(&signature, staged)| Some((signature, staged.seal?)));
         let (sent, unsent): (Vec<_>, Vec<_>) = own.partition(|it| Some(it.0) <= self.last_repeated);
         let seals = Vec::from_iter(unsent.into_iter().chain(sent).take(REPLAYED_SEALS_MAX));
@@ -295,6 +301,7 @@ impl Vouching {
 }
 
 /// With f members silent a voucher needs every seal, and those take only one way, so they are repeated sooner than lists.
-fn repeat_wait(cx: Context, repeats: u32) -> Time {
+fn repeat_wait(cx: Context, lag: Time, repeats: u32) -> Time {
     list_resend_wait(cx.chain.fleet().genesis().round_trip / 2, repeats)
+        + lag * LAGS_PER_LONG_REPEAT
 }

@@ -52,6 +52,7 @@ pub(crate) struct Agreement {
     decision: Decision,
     /// Whether this member has replayed every signature in the log, and has written each candidate down.
     pub has_all_evidence: bool,
+    pub lag: Time,
     /// Whether this height has seen a nil vote, a second batch or another member's polka.
     contested: bool,
     /// When the current step's wait runs out.
@@ -89,6 +90,7 @@ impl Agreement {
             own_votes: OwnVotes::default(),
             decision: Decision::default(),
             has_all_evidence: false,
+            lag: Time::ZERO,
             contested: false,
             wake: None,
             decided: false,
@@ -342,7 +344,10 @@ impl Agreement {
         }
         let missed = self.missed(cx);
         self.suspects.on_missed(cx.chain.committee(), self.me, missed);
-        out.push(Output::to_others(cx, Message::Ballot(self.own_votes.ballot_to_send(cx, missed))));
+        out.push(Output::to_others(
+            cx,
+            Message::Ballot(self.own_votes.ballot_to_send(cx, self.lag, missed)),
+        ));
     }
 
     /// See [`Ballot::missed`].

@@ -87,7 +87,7 @@ impl Copies {
             out.push(Output::SyncCopies(signatures));
             self.is_syncing = true;
         }
-        self.pool.ask(cx, out);
+        self.pool.ask(cx, Time::ZERO, out);
     }
 
     pub fn next_tick(&self) -> Option<Time> {

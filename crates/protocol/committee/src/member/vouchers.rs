@@ -93,7 +93,7 @@ impl Member {
             let is_staged = |signature| self.vouching.replayed(signature).is_some();
             self.pool.candidates.forget(|entry, _| entry.signature().is_some_and(is_staged));
         }
-        self.pool.ask(cx, out);
+        self.pool.ask(cx, self.lag, out);
     }
 
     /// A member that was told to leave may have been broken into. It votes on vouchers, and gets an exploit only

@@ -6,7 +6,8 @@ use cordon_ledger::{Batch, Context, Entry, Seat, Time};
 
 use super::lateness::Lateness;
 use crate::config::{
-    ASK_AFTER, LATENESS_FACTOR, PROOFS_PER_ASK_MAX, SOURCE_DOUBLINGS, proof_resend_wait,
+    ASK_AFTER, LAGS_PER_LONG_REPEAT, LAGS_PER_REPEAT, LATENESS_FACTOR, PROOFS_PER_ASK_MAX,
+    SOURCE_DOUBLINGS, proof_resend_wait,
 };
 use crate::message::Message;
 use crate::output::Output;
@@ -20,6 +21,8 @@ struct Wanted {
     /// When the wait for its proof began.
     since: Time,
     ask_at: Time,
+    /// When it was last asked for, or else first proposed.
+    asked_at: Time,
     /// Until then its proof may be waiting in a queue, so only [`Wanted::idle_sources`] are asked.
     patient_until: Time,
     /// How often it has been asked for, which decides how many sources are asked at once.
@@ -106,6 +109,7 @@ impl Fetcher {
                 sources,
                 since,
                 ask_at,
+                asked_at: cx.now,
                 patient_until,
                 asks,
                 repeats,
@@ -189,6 +193,7 @@ impl Fetcher {
     pub(super) fn ask(
         &mut self,
         cx: Context,
+        lag: Time,
         request: fn(Vec<Entry>) -> Message,
         out: &mut Vec<Output>,
     ) {
@@ -200,6 +205,14 @@ impl Fetcher {
         let patience = self.lateness.of_weak_quorum(cx) * LATENESS_FACTOR;
         for (entry, wanted) in self.wanted.iter_mut().filter(|(_, wanted)| wanted.ask_at <= cx.now)
         {
+            let soonest = match wanted.asks {
+                0 => wanted.asked_at + lag * LAGS_PER_REPEAT,
+                _ => wanted.asked_at + lag * LAGS_PER_LONG_REPEAT,
+            };
+            if cx.now < soonest && !wanted.urgent {
+                wanted.ask_at = soonest;
+                continue;
+            }
             if cx.now < wanted.patient_until && !wanted.urgent {
                 let is_busy = |seat| match asks.get(&seat).map_or(0, Vec::len) {
                     asked if self.lateness.is_prompt(cx, seat) => asked >= PROOFS_PER_ASK_MAX,
@@ -225,6 +238,7 @@ impl Fetcher {
             chosen.iter().for_each(|&seat| asks.entry(seat).or_default().push(entry.clone()));
             // The sources that have just been asked go to the back.
             wanted.sources.sort_by_key(|seat| chosen.contains(seat));
+            wanted.asked_at = cx.now;
             (wanted.asks, wanted.repeats) = (wanted.asks + 1, wanted.repeats + 1);
             wanted.ask_at = cx.now + proof_resend_wait(round_trip, wanted.repeats);
             wanted.patient_until =

@@ -358,12 +358,12 @@ impl Pool {
     }
 
     /// Sends the requests that are due.
-    pub fn ask(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.fetcher.ask(cx, Message::WantProofs, out);
+    pub fn ask(&mut self, cx: Context, lag: Time, out: &mut Vec<Output>) {
+        self.fetcher.ask(cx, lag, Message::WantProofs, out);
         let request = |entries: Vec<Entry>| {
             Message::WantCandidates(entries.iter().filter_map(Entry::signature).collect())
         };
-        self.candidates.ask(cx, request, out);
+        self.candidates.ask(cx, lag, request, out);
     }
 
     /// Writes the proofs of the batch's entries for the block at `height`, unless they are written already.

@@ -94,6 +94,8 @@ pub enum Input {
     Overridden(bool),
     /// Writes of the store have begun to fail, or work again. This changes only what the host reports.
     DiskFailing(bool),
+    /// How long inputs have lately waited for the shell, for want of processor time. It is zero until this says otherwise.
+    Lag(Time),
     /// The time since 1970, by the wall clock. Tokens and commands expire by it, and nothing else depends on it.
     /// The host counts on from here, so this is needed only at a start and when that clock is set.
     Date(Time),

@@ -49,6 +49,8 @@ pub(crate) struct Membership {
     known_traitors: Vec<HostId>,
     /// The time since 1970 at which the host's own clock read zero.
     date_at_zero: Time,
+    /// See [`crate::Input::Lag`].
+    pub lag: Time,
     /// Limits the time that is spent on requests to join, which any host may send.
     joins: RateLimiter,
 }
@@ -72,6 +74,7 @@ impl Membership {
             wal_records: saved.wal_records,
             known_traitors: Vec::new(),
             date_at_zero: Time::ZERO,
+            lag: Time::ZERO,
             joins: RateLimiter::new(JOINS_BURST),
         }
     }
@@ -274,6 +277,7 @@ impl Membership {
         self.clock.advance(cx, self.member.is_some(), &mut out.actions);
         if let Some(member) = &mut self.member {
             member.set_clocks(self.clock.age(cx.now), self.date_at_zero + cx.now);
+            member.lag = self.lag;
             member.set_has_all_evidence(has_all_evidence);
             member.advance(cx, &mut out.committee);
         }
