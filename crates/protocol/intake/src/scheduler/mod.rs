@@ -228,6 +228,14 @@ impl Scheduler {
             && lane.waiting.last().is_some_and(|last| last.price <= price)
     }
 
+    /// Whether this host is replaying as an assigned witness, and has no reason to expect junk.
+    pub fn is_witnessing(&self, now: Time) -> bool {
+        let is_awaited = |(_, lane, job): &(Time, LaneId, ReplayJob)| {
+            lane.0 == Standing::Trusted as usize && matches!(job.task, Task::Check { .. })
+        };
+        now >= self.junk_until && self.running.values().any(is_awaited)
+    }
+
     /// Whether trusted jobs are waiting for a place.
     pub fn is_behind(&self) -> bool {
         !self.lanes[Standing::Trusted as usize].waiting.is_empty()
@@ -320,5 +328,36 @@ impl Scheduler {
             self.strikes.add(now, liar);
         }
         self.charge(now, liar, LIE_CHARGE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn neither_a_stranger_nor_junk_gets_a_witnesss_priority() {
+        let (mut scheduler, now) =
+            (Scheduler::new(Limits::default(), StdRng::seed_from_u64(0)), Time::ZERO);
+        let signature = Signature { build: Default::default(), bug: [1; 16] };
+        let mut check = |from, origin, bugs: &[BugId]| {
+            let task = Task::Check { signature, input: "input".into() };
+            assert!(
+                scheduler
+                    .push(now, ReplayJob { from: HostId(from), origin, task }, false)
+                    .is_empty()
+            );
+            let (job, lane) = scheduler.pop(now).unwrap();
+            let id = scheduler.start(now, job, lane);
+            let was_witnessing = scheduler.is_witnessing(now);
+            scheduler.finish(now, id, Some(bugs));
+            assert!(!scheduler.is_witnessing(now));
+            was_witnessing
+        };
+        assert!(!check(1, Origin::Unassigned, &[signature.bug]));
+        assert!(check(2, Origin::Assigned, &[]));
+        assert!(!check(3, Origin::Assigned, &[]), "the last one was junk");
     }
 }
