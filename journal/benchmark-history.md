@@ -440,7 +440,7 @@ One run each on a busy Xeon, the first on earlier code. The aim was 10 MB.
 
 **Catching up on 10,000 signatures breaks the promises at 40,000 hosts.**
 
-- **Machines and fleet:** as [above](../docs/benchmarks.md#immunity-at-40000-hosts), with 83 hosts to a core.
+- **Machines and fleet:** as [above](benchmarks-before-the-pulse.md#immunity-at-40000-hosts), with 83 hosts to a core.
 - **Command,** on each machine: `cordon lab run testing/scenarios/NAME.toml --hosts 40000 --out DIR --machines A,B,... --place N`.
 - **Commit:** the code just before 629ba27. The exact build was not recorded. Each scenario was run once.
 

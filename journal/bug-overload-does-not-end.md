@@ -65,7 +65,7 @@ One lead is left. On overloaded cores, one run recovered with the priorities of 
 **Two misses from before those fixes.** Both were of crowded fleets whose hypervisor took time from their cores, so they are counted as this bug. Neither cause was established.
 
 - At 105d893, one bug of `thirty-bugs` took [1,315 ms to confirm](cumulative-certificates.md). The expected failure below runs that scenario.
-- At bb516cc, [10,000 hosts on 32 cores](../docs/benchmarks.md#scaling) took 11 s over an outbreak, and broke `explicit_busy`. The record was not kept, and three later runs held.
+- At bb516cc, [10,000 hosts on 32 cores](benchmarks-before-the-pulse.md#scaling) took 11 s over an outbreak, and broke `explicit_busy`. The record was not kept, and three later runs held.
   So we do not know whether a call went unanswered, as happens in this overload, or whether a host died or a detection was lost. The expected failure accepts only the first of those.
 
 **Tests.** [`thirty_bugs_on_shared_cores.py`](../testing/known-bugs/cases/thirty_bugs_on_shared_cores.py) is the expected failure. Run `testing/known-bugs/run outside-23`.

@@ -185,8 +185,8 @@ They are kept for the mechanisms and the checks that they name.
 | An entry that is on the disks of 2f+1 members never changes or vanishes | A member syncs a vote before it seals it, and catches up after every start before it votes | Audit: `durable`, `synced_first`. Lab: `durable`. The simulator and the models | Holds. Real power cuts were tested only on the first version |
 | A real exploit is confirmed within 1 s | Confirmation has no leader and no timeout, and does not wait for the log | Audit: `confirmed_in_1s`. Lab: `deadline`. The simulator | Holds at 40,000 hosts (582 ms at worst). Also see [the exceptions](#where-the-deadlines-do-not-hold) |
 | Every reachable correct host enforces it within 2 s | Gossip floods the certificate, and polls repair what the flood missed | Audit: `installed_in_2s`. Lab: `deadline`. The simulator | Holds at 40,000 hosts (1,928 ms at worst), **except while the whole fleet restarts with 10,000 signatures** (2,357 ms) |
-| A host that reconnects catches up, in log order, within 5 s | It fetches the missing blocks, or a checkpoint, from its peers | Audit: `caught_up_in_5s`, `enforced_in_5s`. Lab: `catch_up` | **Broken at 40,000 hosts with a log of 10,000 signatures**: [up to 6.6 s, at 83 hosts to a core](../docs/benchmarks.md#catching-up). Holds there with a short log (2,850 ms at worst) |
-| Under overload or a partition, Cordon answers "busy" or pauses, and never confirms a conflicting or unverified entry | Every queue is bounded, and nothing is certified without a quorum | Audit and lab: `explicit_busy`, `one_log`, `certified` | Holds. One overloaded run of the first version [broke `explicit_busy`](../docs/benchmarks.md#scaling) for an unknown reason |
+| A host that reconnects catches up, in log order, within 5 s | It fetches the missing blocks, or a checkpoint, from its peers | Audit: `caught_up_in_5s`, `enforced_in_5s`. Lab: `catch_up` | **Broken at 40,000 hosts with a log of 10,000 signatures**: [up to 6.6 s, at 83 hosts to a core](benchmarks-before-the-pulse.md#catching-up). Holds there with a short log (2,850 ms at worst) |
+| Under overload or a partition, Cordon answers "busy" or pauses, and never confirms a conflicting or unverified entry | Every queue is bounded, and nothing is certified without a quorum | Audit and lab: `explicit_busy`, `one_log`, `certified` | Holds. One overloaded run of the first version [broke `explicit_busy`](benchmarks-before-the-pulse.md#scaling) for an unknown reason |
 | No liar can get a legitimate request blocked | A signature names a bug, and each guard replays the request itself | Audit and lab: `no_false_block` | Holds. A legitimate request that trips a real fault [can be blocked](../docs/signatures.md#tolerated-faults) unless `benign/` has an example |
 
 ### What the documents also promise

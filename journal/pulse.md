@@ -10,7 +10,7 @@ A member's load thus grew with the fleet and with its own lateness. In one colla
 
 ## What it gained, and cost
 
-These are counts and virtual times from `crates/protocol/host/tests/host/pulses.rs`, with real hosts, 31 seats and 80 ms between the farthest datacenters. No wall-clock time or CPU was measured.
+These are counts and virtual times from `crates/protocol/host/tests/host/pulses.rs`, with real hosts, 31 seats and 80 ms between the farthest datacenters. [Times and CPU](load.md) were measured later.
 
 | | Before | After |
 |---|---|---|
@@ -57,7 +57,7 @@ Such a pulse is now dropped, and no pulse counts from later than its arrival. Af
 
 ## What is left
 
-- **A lone signature still costs a host far more than 12 datagrams.** Its certificate and its block are each flooded. Blocks of signatures should ride with the pulse instead, which needs the beat to cover the log's head and to vouch for the entries.
+- **A lone signature still costs a host [more than 12 datagrams](load.md).** Its certificate is flooded. Pulses and most blocks have since moved to the tree, and an idle host now gets three messages a second at most.
 - Above 40,000 hosts, polls of members should be thinned. A silent committee of 40,000 hosts gets 2,600 polls a second for each member, and that grows with the fleet.
 - A host whose budget is empty, after a long silence, polls a member only twice a second. Liars can bring that about. They can also feed it true pulses from a member that is cut off.
   The sweep had neither case, and [both have since been fixed](bug-withheld-news.md). [A second reader's attacks](attacking-the-new-protocol.md) found four other faults, which are fixed.
