@@ -11,7 +11,7 @@ One is threaded C, one takes datagrams, and one is C++ with 25 unusual idioms, w
 | A thread kept its claims through a blocking read from its own client, so each piece of a slow request cost the others 50 ms | Found by reading, and shown by a test | Such a read commits, and is the new checkpoint | No wait |
 | Input that was parsed after `MSG_PEEK` was not recorded, and had no checkpoint | The attack was answered, and logged as `unreproduced` | A peek is recorded until a read replaces it, and is a checkpoint | Dropped, and signed |
 | [A confirmed use after free showed the freed block](bug-freed-block-is-shown.md) | Another client's note, by UDP and from a worker thread | A dropped datagram gets no reply | The thread's case is open |
-| Checked frames and 7 KB of thread-local storage overflowed small stacks | Stacks of 16, 64 and 256 KB held 52, 271 and 1,149 calls in a plain build, and 8, 114 and 538 when armed. A legitimate request crashed a detector | A stack whose size the program sets gets three times that and 32 KB, up to 8 MB | At least as many calls as the plain build |
+| Checked frames and 7 KB of thread-local storage overflowed small stacks | Stacks of 16, 64 and 256 KB held 52, 271 and 1,149 calls in a plain build, and 8, 114 and 538 when armed. A legitimate request crashed a detector | A stack whose size the program sets gets three times that and 32 KB, up to 8 MB | 149, 467 and 1,661 when armed |
 | [Wide characters fail on a connection's stream](bug-wide-streams.md) | | None | Open |
 | No fuzzer reached the engine's parsers | | Five targets. One replays each transcript that decodes | 4,000 seeded mutations each found nothing. They have not been run under libFuzzer |
 
@@ -22,10 +22,17 @@ Recording a peek's bytes at once, and skipping them in the next read, would have
 - Near and far variants of overruns of the heap, globals and the stack were dropped. Arrays were enlarged under `sscanf`, `strcat` and `recv`. Past 32 KB the worker ended, as documented.
 - Three builds went through upgrades, a rollback, retirement, three revocations and a wiped agent. After each step, four servers of two builds blocked exactly the bugs that were in force.
 - `cordon service record` saved one sample for a harmless over-read, and the next build tolerated it.
+- Eight threads posed as another service's sidecars, with 490 false reports, odd names and transcripts of 200,000 events. A real attack on that host was still signed within 0.7 s.
+- With its agent stopped and its sidecar killed, a server kept blocking and serving. The standby then obeyed a revocation.
 - About fifty odd or broken `service.toml` files and folders caused no panic or hang. Paths in `files` that clash get a message that names only a temporary file.
 
 ## Weaknesses that are left
 
 - The minimiser keeps or drops whole reads. If a fault needs another client's request, all of that request leaves the host.
 - `sendmsg` with a null message only fails in a plain build, but here it is a fault, and gets a signature.
-- A hostile server was judged only by reading the agent's side of the link. The standby was judged by reading it and its tests.
+- The cheaper checks and the dormant pools were only read, and no name was forged.
+
+## The audit afterwards
+
+With these changes, `in_turn` held. One run of `servers`, with seed 43, broke B4, S3 and S4: in 8,697 attacks one worker ended, and two of 63,221 legitimate requests were lost.
+That attack overran the stack and had been held for 0.46 s, which fits [contain-1](bug-stopped-attack-ends-worker.md). The judge also missed its own planted breach of S1, so that run says little about S1.
