@@ -16,3 +16,17 @@ Only the chosen options were built, and none was timed, since none is on the pat
 | What does fail2ban read? | The host's own log | With the fleet's events, one lying host could have any address banned everywhere |
 
 A server keeps one count and one address for each fault, which its sidecar reads each second. So when two clients trip one fault within a second, the record names only the last.
+
+## A flood
+
+One run on a debug build: 8 hosts, 40 `depot` servers on two of them, and 14,462 attacks in 12 s. One member was killed after 4 s.
+
+| Reader | Records | Attacks in them | Records counted as left out |
+|---|---|---|---|
+| `cordon events` | 447 | 14,462 | 0 |
+| Its webhook | 307 | 10,181 | 140 |
+| `cordon events --every 12s` | 190 | 7,379 | 257 |
+
+## A mistake
+
+At first a detector's records had no containment. A sidecar lists its counts in order of outcome, where `rewound` comes before `stopped_by_detector`. The agent now reads containments last.
