@@ -68,6 +68,7 @@ constexpr Rule Rules[] = {
     {"free realloc reallocarray _ZdlPv _ZdaPv _ZdlPvm _ZdaPvm _ZdlPvSt11align_val_t _ZdaPvSt11align_val_t "
      "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t",
      "release", "p0"},
+    {"__sigsetjmp", "landing", "n1"},
     {"sscanf", "sscanf", "p0 b0 p1 2.."},
     {"printf", "printf", "0 max 0 p0 1.."},
     {"fprintf dprintf asprintf syslog __printf_chk", "printf", "0 max 0 p1 2.."},

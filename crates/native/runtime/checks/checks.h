@@ -296,6 +296,11 @@ extern bool cordon_has_poison;
 /* Takes an access that lies inside a live object. */
 void cordon_check_poison(const struct cordon_site *site, const char *address, size_t bytes, bool write);
 
+/* ---- crashes.c */
+
+/* Takes a fault that is about to cause `signal`. If the program may recover, it waits for `cordon_check_crash`. */
+void cordon_foresee_crash(struct cordon_fault fault, int signal);
+
 /* ---- depth.c */
 
 void cordon_depth_start(void);

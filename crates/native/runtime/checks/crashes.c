@@ -11,6 +11,21 @@ enum { ACCESS_CODE_BYTES_MAX = 512 };
 
 /* The crash that the program's own handler is dealing with. */
 static __thread struct cordon_fault pending;
+/* The thread has saved its signal mask with `sigsetjmp`, so a handler has somewhere to jump to. */
+static __thread bool has_landing;
+
+void cordon_check_landing(const struct cordon_site *site, size_t saves_mask) {
+    (void)site;
+    has_landing |= saves_mask != 0;
+}
+
+void cordon_foresee_crash(struct cordon_fault fault, int signal) {
+    if (has_landing && cordon_has_crash_handler(signal) && !(roles_of(fault.site) & NAMED_SITE)) {
+        pending = fault;
+    } else {
+        cordon_raise(fault, false);
+    }
+}
 
 /* Returns the key of the last access that begins at or before `code`, or 0. */
 static uint64_t site_at(uintptr_t code) {
@@ -46,9 +61,9 @@ static uint64_t site_of_crash(const greg_t *registers) {
 
 /* A program may fault on purpose, and recover in its handler. So unless a signature names the site, the fault is
  * raised only once the signal is about to end the process. */
-void cordon_check_crash(const void *context, bool is_sent, bool is_fatal) {
+void cordon_check_crash(const void *context, bool is_fatal) {
     if (!cordon_mode) return;
-    if (!is_sent) {
+    if (context) {
         enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2 };
         const greg_t *registers = ((const ucontext_t *)context)->uc_mcontext.gregs;
         bool write = registers[REG_ERR] & PAGE_FAULT_WRITES;

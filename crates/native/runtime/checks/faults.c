@@ -4,6 +4,7 @@
  * that lie outside their objects, so the base pointer only says whom to blame. The exception is a site that a
  * signature names, where a jump from the base's object into any other counts too. */
 #include <errno.h>
+#include <signal.h>
 
 #include "checks.h"
 
@@ -121,7 +122,9 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     } else if (!known && in_heap(address) && cordon_find_block(address + slot_at(address).region->slot_bytes, &meant)) {
         /* The address is in a slot that was never used, just before a block. */
         report_misuse(site, &meant, address, bytes, write);
-    } else if ((uintptr_t)address < NULL_BYTES || (uintptr_t)address > CORDON_ADDRESS_MASK || in_shadow(address)) {
+    } else if ((uintptr_t)address < NULL_BYTES) {
+        cordon_foresee_crash((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, SIGSEGV);
+    } else if ((uintptr_t)address > CORDON_ADDRESS_MASK || in_shadow(address)) {
         cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, false);
     }
 }
@@ -191,5 +194,5 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
 
 /* Checked code calls this before an integer division that would trap. */
 void cordon_check_division(const struct cordon_site *site) {
-    cordon_raise((struct cordon_fault){.kind = CORDON_DIVISION, .site = site->key}, false);
+    cordon_foresee_crash((struct cordon_fault){.kind = CORDON_DIVISION, .site = site->key}, SIGFPE);
 }

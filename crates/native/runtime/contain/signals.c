@@ -14,31 +14,40 @@ static handler handlers[NSIG];
 
 static void on_signal(int number, siginfo_t *information, void *context);
 
+static bool is_crash(int number) { return number == SIGSEGV || number == SIGFPE; }
+
 /* The checks must see a crash even if the program has no handler for it. */
-__attribute__((constructor(101))) static void watch_crashes(void) {
+static void watch_crash(int number) {
     struct sigaction action;
-    if (NEXT(sigaction)(SIGSEGV, NULL, &action)) return;
+    if (NEXT(sigaction)(number, NULL, &action)) return;
     if (action.sa_handler == SIG_DFL) {
-        handlers[SIGSEGV] = NULL;
+        handlers[number] = NULL;
         action = (struct sigaction){.sa_sigaction = on_signal};
     }
     action.sa_flags |= SA_SIGINFO;
-    if (action.sa_sigaction == on_signal) NEXT(sigaction)(SIGSEGV, &action, NULL);
+    if (action.sa_sigaction == on_signal) NEXT(sigaction)(number, &action, NULL);
 }
 
+__attribute__((constructor(101))) static void watch_crashes(void) {
+    watch_crash(SIGSEGV);
+    watch_crash(SIGFPE);
+}
+
+bool cordon_has_crash_handler(int number) { return __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE) != NULL; }
+
 /* A faulting instruction runs again once the handler returns. */
-static void crash_by_default(bool is_sent) {
-    NEXT(signal)(SIGSEGV, SIG_DFL);
-    if (is_sent) (void)raise(SIGSEGV);
+static void crash_by_default(int number, bool is_sent) {
+    NEXT(signal)(number, SIG_DFL);
+    if (is_sent) (void)raise(number);
 }
 
 static void on_signal(int number, siginfo_t *information, void *context) {
     handler own = __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE);
-    if (number == SIGSEGV) {
+    if (is_crash(number)) {
         bool is_sent = information->si_code <= 0;
-        watch_crashes(); /* SA_RESETHAND may have just removed this handler. */
-        cordon_check_crash(context, is_sent, !own);
-        if (!own) return crash_by_default(is_sent);
+        watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
+        cordon_check_crash(number == SIGSEGV && !is_sent ? context : NULL, !own);
+        if (!own) return crash_by_default(number, is_sent);
     }
     cordon_undo_abandon();
     if (!cordon_contain_enabled) return own(number, information, context);
@@ -72,7 +81,7 @@ WRAPPER int sigaction(int number, const struct sigaction *action, struct sigacti
     }
     int result = NEXT(sigaction)(number, action ? &installed : NULL, previous);
     if (!result && previous) previous->sa_handler = reveal(previous->sa_handler, enclosed);
-    if (number == SIGSEGV && action) watch_crashes();
+    if (is_crash(number) && action) watch_crash(number);
     return result;
 }
 
@@ -81,7 +90,7 @@ WRAPPER int sigaction(int number, const struct sigaction *action, struct sigacti
         if (number <= 0 || number >= NSIG) return NEXT(name)(number, given);               \
         handler enclosed = handlers[number];                                               \
         sighandler_t previous = NEXT(name)(number, enclose(number, given));                \
-        if (number == SIGSEGV) watch_crashes();                                            \
+        if (is_crash(number)) watch_crash(number);                                         \
         return reveal(previous, enclosed);                                                 \
     }
 WRAP_SIGNAL(signal)

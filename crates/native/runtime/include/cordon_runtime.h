@@ -67,9 +67,10 @@ extern struct cordon_guess {
  * The process then ends if a freed block has to leave quarantine. */
 void cordon_map_ahead(void);
 
-/* Comes first in the handler of SIGSEGV. `is_sent` says that a process sent the signal, and `is_fatal` that the
- * program has no handler for it. */
-void cordon_check_crash(const void *context, bool is_sent, bool is_fatal);
+/* Comes first in the handlers of SIGSEGV and SIGFPE. `context` is null unless the processor has refused an access.
+ * `is_fatal` says that the program has no handler for the signal. */
+void cordon_check_crash(const void *context, bool is_fatal);
+bool cordon_has_crash_handler(int number);
 
 /* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
 extern __thread uint32_t cordon_origin;

@@ -262,6 +262,24 @@ CASE(small_variable) {
 /* Division . - */
 CASE(division_by_zero) { number(number(1) / number(0)); }
 
+static void crash_again(int which) { signal(which, SIG_DFL), raise(which); }
+static void leave_quietly(int unused) { _exit(0); }
+/* Division . - */
+CASE(division_whose_handler_exits) {
+    signal(SIGFPE, leave_quietly);
+    number(number(1) / number(0));
+}
+/* Division . - */
+CASE(division_whose_handler_does_not_recover) {
+    signal(SIGFPE, crash_again);
+    if (!sigsetjmp(landing, 1)) number(number(1) / number(0));
+}
+/* Wild poke - */
+CASE(null_pointer_whose_handler_does_not_recover) {
+    signal(SIGSEGV, crash_again);
+    if (!sigsetjmp(landing, 1)) poke(opaque(NULL), 0);
+}
+
 /* StackOverflow nest - */
 APART static long nest(long depth) {
     char level[100];

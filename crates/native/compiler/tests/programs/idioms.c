@@ -172,6 +172,18 @@ CASE(probing_for_a_mapping) {
     EXPECT(signal(SIGSEGV, give_up_probe) == SIG_DFL);
     if (!sigsetjmp(probing, 1)) last(opaque((char *)(1L << 30)));
 }
+CASE(recovering_from_a_null_pointer) {
+    EXPECT(signal(SIGSEGV, give_up_probe) == SIG_DFL);
+    if (sigsetjmp(probing, 1)) return;
+    number(*(char *)opaque(NULL));
+    EXPECT(false);
+}
+CASE(recovering_from_a_division) {
+    EXPECT(signal(SIGFPE, give_up_probe) == SIG_DFL);
+    if (sigsetjmp(probing, 1)) return;
+    number(number(7) / number(0));
+    EXPECT(false);
+}
 CASE(scopes_in_a_loop) {
     for (long turn = 0; turn < number(6); turn++) {
         if (turn % 3 == 1) continue;
