@@ -94,7 +94,9 @@ static long answer_mkdir(const struct call *call) {
 static long answer_unlink(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
-    return first_path(call, call->number == SYS_unlinkat, path, &rest) ?: remove_path(path);
+    const bool newer = call->number == SYS_unlinkat;
+    const bool wants_folder = newer ? call->args[2] & AT_REMOVEDIR : call->number == SYS_rmdir;
+    return first_path(call, newer, path, &rest) ?: remove_path(path, wants_folder);
 }
 
 static long answer_rename(const struct call *call) {
@@ -119,6 +121,27 @@ static long answer_getdents(const struct call *call) {
     return list_folder((int)call->args[0], (char *)call->args[1], (unsigned)call->args[2]);
 }
 
+/* These calls change nothing here, but a program may rely on their errors. */
+static long pretend_on_descriptor(const struct call *call) {
+    return RAW(fcntl, call->args[0], F_GETFD) < 0 ? -EBADF : 0;
+}
+
+static long pretend_on_path(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    struct stat status;
+    if (call->number == SYS_utimensat && !call->args[1]) return pretend_on_descriptor(call);
+    /* Start-up sets the modes of its sockets and its logs' folders, which have no files here. */
+    if (!replaying) return 0;
+    const bool newer = call->number == SYS_fchmodat || call->number == SYS_fchownat || call->number == SYS_utimensat;
+    return first_path(call, newer, path, &rest) ?: look_up(path, &status);
+}
+
+static long pretend_to_sync(const struct call *call) {
+    struct stat status = {0};
+    return RAW(fstat, call->args[0], &status) ?: S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? 0 : -EINVAL;
+}
+
 /* Locks on the unpacked files would be shared with other replays, so each is only pretended. */
 static long answer_fcntl(const struct call *call) {
     switch ((int)call->args[1]) {
@@ -130,7 +153,7 @@ static long answer_fcntl(const struct call *call) {
     case F_SETFD:
     case F_GETFL:
     case F_SETFL: return pass_on(call);
-    default: return 0;
+    default: return pretend_on_descriptor(call);
     }
 }
 
@@ -189,18 +212,18 @@ const struct diversion file_calls[] = {
     {.number = SYS_fcntl, answer_fcntl},
     {.number = SYS_close, answer_close, .argument = 0, .mask = ~(SERVER_DESCRIPTORS - 1U)},
     {.number = SYS_close_range, answer_close},
-    {.number = SYS_flock, succeed},
-    {.number = SYS_fsync, succeed},
-    {.number = SYS_fdatasync, succeed},
-    {.number = SYS_sync_file_range, succeed},
-    {.number = SYS_fadvise64, succeed},
-    {.number = SYS_chmod, succeed},
-    {.number = SYS_fchmod, succeed},
-    {.number = SYS_fchmodat, succeed},
-    {.number = SYS_chown, succeed},
-    {.number = SYS_lchown, succeed},
-    {.number = SYS_fchown, succeed},
-    {.number = SYS_fchownat, succeed},
-    {.number = SYS_utimensat, succeed},
+    {.number = SYS_flock, pretend_on_descriptor},
+    {.number = SYS_fsync, pretend_to_sync},
+    {.number = SYS_fdatasync, pretend_to_sync},
+    {.number = SYS_sync_file_range, pretend_on_descriptor},
+    {.number = SYS_fadvise64, pretend_on_descriptor},
+    {.number = SYS_chmod, pretend_on_path},
+    {.number = SYS_fchmod, pretend_on_descriptor},
+    {.number = SYS_fchmodat, pretend_on_path},
+    {.number = SYS_chown, pretend_on_path},
+    {.number = SYS_lchown, pretend_on_path},
+    {.number = SYS_fchown, pretend_on_descriptor},
+    {.number = SYS_fchownat, pretend_on_path},
+    {.number = SYS_utimensat, pretend_on_path},
     {0},
 };

@@ -121,9 +121,12 @@ long make_folder(const char *path) {
     return stat_path(path, &status) == 0 ? -EEXIST : record_change(path, FOLDER, -1);
 }
 
-long remove_path(const char *path) {
+long remove_path(const char *path, bool wants_folder) {
     struct stat status;
-    return stat_path(path, &status) ?: record_change(path, REMOVED, -1);
+    const long found = stat_path(path, &status);
+    if (found < 0) return found;
+    if (S_ISDIR(status.st_mode) != wants_folder) return wants_folder ? -ENOTDIR : -EISDIR;
+    return record_change(path, REMOVED, -1);
 }
 
 long rename_path(const char *from, const char *to, bool keep) {

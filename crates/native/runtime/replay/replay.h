@@ -172,7 +172,7 @@ long resolve(long folder, const char *path, char resolved[PATH_BYTES]);
 long open_path(const char *path, int flags);
 long stat_path(const char *path, struct stat *status);
 long make_folder(const char *path);
-long remove_path(const char *path);
+long remove_path(const char *path, bool wants_folder);
 long rename_path(const char *from, const char *to, bool keep);
 long list_folder(int descriptor, char *entries, size_t size);
 long change_folder(const char *path);

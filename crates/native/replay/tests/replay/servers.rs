@@ -190,3 +190,12 @@ fn replays_run_side_by_side() {
         }
     });
 }
+
+#[test]
+fn calls_on_files_fail_where_linux_refuses_them() {
+    let server = Running::shaped("epoll");
+    assert!(server.trips("differs 0\nboom"));
+    for which in 0..7 {
+        assert!(!server.trips(&format!("differs {which}")), "{which}");
+    }
+}

@@ -4,6 +4,7 @@
 
 #include <dirent.h>
 #include <signal.h>
+#include <sys/file.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
@@ -151,12 +152,29 @@ static void touch_files(long count) {
     while (count--) snprintf(path, sizeof path, "/tmp/%ld", count), close(creat(path, 0600));
 }
 
+static bool fails(int result, int error) { return result == -1 && errno == error; }
+
+static bool acts_as_linux(long which) {
+    enum { CLOSED = 900 };
+    switch (which) {
+    case 0: return fails(fsync(CLOSED), EBADF) && fails(fdatasync(notes[1]), EINVAL) && !fsync(log_file);
+    case 1: return fails(flock(CLOSED, LOCK_EX), EBADF) && !flock(log_file, LOCK_EX);
+    case 2: return fails(fchmod(CLOSED, 0600), EBADF) && !fchmod(log_file, 0600) && !futimens(log_file, NULL);
+    case 3: return fails(chmod("absent", 0600), ENOENT) && !chmod("page", 0600);
+    case 4: return fails(utimensat(AT_FDCWD, "absent", NULL, 0), ENOENT) && !utimensat(AT_FDCWD, "page", NULL, 0);
+    case 5: return !mkdir("spool", 0700) && fails(unlink("spool"), EISDIR) && !remove("spool");
+    case 6: return fails(rmdir("page"), ENOTDIR) && !unlink("page");
+    default: return fails(mkdir("absent/spool", 0700), ENOENT);
+    }
+}
+
 static bool condition(const char *name, const char *argument, long number) {
     char bytes[4] = {0};
     if (!strcmp(name, "boom")) return true;
     if (!strcmp(name, "fire")) return armed && time(NULL) - armed_at >= number;
     if (!strcmp(name, "traces")) return count_traces() == number;
     if (!strcmp(name, "exists")) return access(argument, F_OK) == 0;
+    if (!strcmp(name, "differs")) return !acts_as_linux(number);
     if (!strcmp(name, "after")) return time(NULL) >= number;
     if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
     if (!strcmp(name, "dial")) return back_end_says_boom();
