@@ -61,6 +61,10 @@ constexpr Rule Rules[] = {
     {"strncasecmp", "strcasecmp", "p0 p1 n2 b0 b1"},
     {"strchr strchrnul", "strchr", "p0 n1 b0"},
     {"strstr", "strstr", "p0 p1 b0 b1"},
+    {"strcasestr", "strcasestr", "p0 p1 b0 b1"},
+    {"strtok", "strtok", "p0 p1 0 b0"},
+    {"strtok_r", "strtok", "p0 p1 p2 b0"},
+    {"strsep", "strsep", "p0 p1"},
     {"strspn", "strspn", "p0 p1 b0"},
     {"strcspn strpbrk", "strcspn", "p0 p1 b0"},
     {"atoi atol atoll atof strtod strtof strtold", "number", "p0 ten b0"},
@@ -89,6 +93,7 @@ constexpr Rule Rules[] = {
 // These fill a buffer with as much as there is. So they are first limited to what is harmless, and checked afterwards.
 // The result of `cordon_limit_<limit>` takes the place of the argument `limited`. The check's arguments may also be:
 //   limit  that result             result  the call's own
+// A rule with no limit is for a call whose reach cannot be known beforehand.
 struct FillRule {
     StringRef callees, limit, limitArguments;
     std::optional<unsigned> limited;
@@ -111,6 +116,7 @@ constexpr FillRule FillRules[] = {
     {"recvmmsg", "message", "p1", std::nullopt, "batch", "p1 limit result"},
     {"fscanf", "scan", "p1 2..", 1, "scanned", "result p1 2.."},
     {"scanf", "scan", "p0 1..", 0, "scanned", "result p0 1.."},
+    {"strtok", "", "", std::nullopt, "later_token", "p0 result"},
 };
 
 constexpr StringRef Input =
@@ -212,18 +218,24 @@ void apply(const Rule &rule, CallBase &call, Checker &checker) {
     arguments.emitCheck(builder, rule.check);
 }
 
-void apply(const FillRule &rule, CallBase &call, Checker &checker) {
-    Arguments before(call, checker), after(call, checker);
-    if (!call.getType()->isIntOrPtrTy() || call.isMustTailCall()) return;
-    if (!before.parse(rule.limitArguments) || !after.parse(rule.arguments)) return;
+Value *emitLimit(const FillRule &rule, CallBase &call, Arguments &arguments) {
     IRBuilder<> builder(&call);
     Type *replaced = rule.limited ? call.getArgOperand(*rule.limited)->getType() : builder.getPtrTy();
     Type *type = replaced->isPointerTy() ? replaced : builder.getInt64Ty();
-    Value *limit = before.emit(builder, "cordon_limit_" + rule.limit, type);
+    Value *limit = arguments.emit(builder, "cordon_limit_" + rule.limit, type);
     if (rule.limited) call.setArgOperand(*rule.limited, builder.CreateTruncOrBitCast(limit, replaced));
+    return limit;
+}
 
+void apply(const FillRule &rule, CallBase &call, Checker &checker) {
+    Arguments before(call, checker), after(call, checker);
+    if (!call.getType()->isIntOrPtrTy() || call.isMustTailCall() || !after.parse(rule.arguments)) return;
+    if (!rule.limit.empty()) {
+        if (!before.parse(rule.limitArguments)) return;
+        after.fill("limit", emitLimit(rule, call, before));
+    }
+    IRBuilder<> builder(&call);
     builder.SetInsertPoint(afterCall(call));
-    after.fill("limit", limit);
     after.fill("result", call.getType()->isPointerTy() ? &call : builder.CreateSExtOrTrunc(&call, builder.getInt64Ty()));
     after.emitCheck(builder, rule.check);
 }

@@ -94,11 +94,21 @@ void cordon_check_strchr(const struct cordon_site *site, const char *text, size_
     cordon_check_read(site, text, (uintptr_t)text < NULL_BYTES ? 1 : strchrnul(text, (int)byte) - text + 1, base);
 }
 
+static inline void check_search(const struct cordon_site *site, const char *text, const char *part,
+                                const char *text_base, const char *part_base, bool ignores_case) {
+    size_t length = checked_length(site, part, SIZE_MAX, part_base);
+    const char *found = (uintptr_t)text < NULL_BYTES ? NULL : ignores_case ? strcasestr(text, part) : strstr(text, part);
+    checked_length(site, text, found ? (size_t)(found - text) + length : SIZE_MAX, text_base);
+}
+
 void cordon_check_strstr(const struct cordon_site *site, const char *text, const char *part, const char *text_base,
                          const char *part_base) {
-    size_t length = checked_length(site, part, SIZE_MAX, part_base);
-    const char *found = (uintptr_t)text < NULL_BYTES ? NULL : strstr(text, part);
-    checked_length(site, text, found ? (size_t)(found - text) + length : SIZE_MAX, text_base);
+    check_search(site, text, part, text_base, part_base, false);
+}
+
+void cordon_check_strcasestr(const struct cordon_site *site, const char *text, const char *part, const char *text_base,
+                             const char *part_base) {
+    check_search(site, text, part, text_base, part_base, true);
 }
 
 void cordon_check_strspn(const struct cordon_site *site, const char *text, const char *set, const char *base) {
@@ -107,6 +117,32 @@ void cordon_check_strspn(const struct cordon_site *site, const char *text, const
 
 void cordon_check_strcspn(const struct cordon_site *site, const char *text, const char *set, const char *base) {
     cordon_check_read(site, text, (uintptr_t)text < NULL_BYTES ? 1 : strcspn(text, set) + 1, base);
+}
+
+/* A split reads through the byte that ends the token, and overwrites it if it is a delimiter. */
+static void check_split(const struct cordon_site *site, const char *text, const char *delimiters, const char *base,
+                        bool skips_delimiters) {
+    if ((uintptr_t)text < NULL_BYTES) return;
+    const char *end = text + (skips_delimiters ? strspn(text, delimiters) : 0);
+    end += strcspn(end, delimiters);
+    cordon_check_read(site, text, end - text + 1, base);
+    if (*end) cordon_check_write(site, end, 1, base);
+}
+
+/* `strtok` has no `position`. */
+void cordon_check_strtok(const struct cordon_site *site, const char *text, const char *delimiters,
+                         char *const *position, const char *base) {
+    if (!text && position) text = base = *position;
+    check_split(site, text, delimiters, base, true);
+}
+
+/* `strtok` hides its position, which unchecked code may have moved. So this comes after the call. */
+void cordon_check_later_token(const struct cordon_site *site, const char *text, const char *token) {
+    if (!text && token) checked_length(site, token, SIZE_MAX, token);
+}
+
+void cordon_check_strsep(const struct cordon_site *site, char *const *position, const char *delimiters) {
+    check_split(site, *position, delimiters, *position, false);
 }
 
 /* Whatever its radix, a conversion reads at least this far. */

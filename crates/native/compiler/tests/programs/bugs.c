@@ -119,6 +119,23 @@ CASE(global_in_place) { global_table[number(24)] = 1; }
 
 /* Bounds . . */
 CASE(in_memcpy) { memcpy(opaque(malloc(16)), long_text, number(17)); }
+APART static char *unended_words(void) { return opaque(memcpy(opaque(malloc(5)), "ab cd", 5)); }
+/* Bounds . unended_words */
+CASE(in_strtok) { opaque(strtok(unended_words(), ",")); }
+/* Bounds . unended_words */
+CASE(in_a_later_strtok) { opaque(strtok(unended_words(), " ")), opaque(strtok(NULL, " ")); }
+/* Bounds . unended_words */
+CASE(in_a_later_strtok_r) {
+    char *position;
+    opaque(strtok_r(unended_words(), " ", &position)), opaque(strtok_r(NULL, " ", &position));
+}
+/* Bounds . unended_words */
+CASE(in_a_later_strsep) {
+    char *position = unended_words();
+    opaque(strsep(&position, " ")), opaque(strsep(&position, " "));
+}
+/* Bounds . unended_words */
+CASE(in_strcasestr) { opaque(strcasestr(unended_words(), "X")); }
 /* Bounds . . */
 CASE(read_on_both_sides) { memcpy(opaque(malloc(100)), (char *)opaque(malloc(10)) - 1, number(100)); }
 /* Bounds . . */

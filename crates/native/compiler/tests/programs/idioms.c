@@ -118,6 +118,18 @@ CASE(unterminated_but_bounded) {
     EXPECT(strncmp(text, opaque("ab"), number(99)) && memchr(text, 'a', number(99)) && strchr(text, 'a'));
     EXPECT(snprintf(copy, sizeof copy, "%.8s%.*s", text, 2, text) == 10 && strnlen(text, number(8)) == 8);
 }
+CASE(splitting_to_the_very_end) {
+    char *text = block(6), *position;
+    int count = 0;
+    for (char *word = strtok(strcpy(text, " a b "), " "); word; word = strtok(NULL, " ")) count++;
+    for (char *rest = strcpy(text, "ab cd"); strtok_r(rest, " ", &position); rest = NULL) count++;
+    for (position = strcpy(text, "ab c "); strsep(&position, " ");) count++;
+    EXPECT(count == 7);
+}
+CASE(first_token_of_unended_text) {
+    char *text = block(6), *position = memcpy(text, "ab cde", 6);
+    EXPECT(strsep(&position, " ") == text && strtok(memcpy(text, "abcde ", 6), " ") == text);
+}
 
 static jmp_buf landing;
 APART static void descend(int depth) {
