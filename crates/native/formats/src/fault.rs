@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
+use strum::FromRepr;
 
 use crate::name::{BugName, Class, SiteKey};
 
@@ -12,6 +13,23 @@ pub const FAULT_BYTES: usize = 32;
 /// it go ahead and only logs it, until a signature covers it.
 pub const SHORT_READ_BYTES: u64 = 8;
 
+/// Where an access leaves its object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, FromRepr)]
+#[repr(u8)]
+pub enum Sides {
+    /// The class is not `Bounds`, or the side depends on where other objects happen to lie.
+    Unknown,
+    After,
+    Before,
+    Both,
+}
+
+impl Sides {
+    fn may_include(self, other: Self) -> bool {
+        matches!(self, Self::Unknown | Self::Both) || other == Self::Unknown || other == self
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fault {
     pub name: BugName,
@@ -21,6 +39,7 @@ pub struct Fault {
     /// The access lands in another live object, so only its base pointer shows it to be wrong.
     /// Correct programs do that too, so it is a fault only at a site that a signature names.
     pub far: bool,
+    pub sides: Sides,
 }
 
 impl Fault {
@@ -34,7 +53,12 @@ impl Fault {
         for word in [self.name.site.get(), self.name.object.get(), self.extent] {
             rest.put_u64_le(word);
         }
-        rest.put_slice(&[self.name.class as u8, self.write.into(), self.far.into()]);
+        rest.put_slice(&[
+            self.name.class as u8,
+            self.write.into(),
+            self.far.into(),
+            self.sides as u8,
+        ]);
         record
     }
 
@@ -45,7 +69,8 @@ impl Fault {
         let site = SiteKey::new(rest.get_u64_le()).filter(|site| *site != SiteKey::NONE)?;
         let (object, extent) = (SiteKey::new(rest.get_u64_le())?, rest.get_u64_le());
         let name = BugName { class: Class::from_repr(rest.get_u8())?, site, object };
-        let fault = Self { name, extent, write: rest.get_u8() != 0, far: rest.get_u8() != 0 };
+        let (write, far) = (rest.get_u8() != 0, rest.get_u8() != 0);
+        let fault = Self { name, extent, write, far, sides: Sides::from_repr(rest.get_u8())? };
         (fault.encode() == *record).then_some(fault)
     }
 }
@@ -60,6 +85,9 @@ impl Tolerated {
     /// is the distance between two objects and says nothing of how far one may be overrun.
     pub fn excuses(&self, fault: &Fault) -> bool {
         let kind = |fault: &Fault| (fault.name.class, fault.name.site, fault.write);
-        kind(&self.0) == kind(fault) && fault.extent <= self.0.extent && (fault.far || !self.0.far)
+        kind(&self.0) == kind(fault)
+            && fault.extent <= self.0.extent
+            && (fault.far || !self.0.far)
+            && self.0.sides.may_include(fault.sides)
     }
 }

@@ -58,12 +58,23 @@ fn a_signature_covers_its_site_and_its_object_in_its_own_class() {
 
 #[test]
 fn a_tolerated_fault_excuses_only_its_own_site_kind_and_extent() {
-    let known = Fault { name: name(Class::Bounds, 1, 2), write: false, extent: 3, far: false };
+    let known = Fault {
+        name: name(Class::Bounds, 1, 2),
+        write: false,
+        extent: 3,
+        far: false,
+        sides: Sides::Before,
+    };
     let excused = |fault| Tolerated(known).excuses(&fault);
     assert!(excused(Fault { name: name(Class::Bounds, 1, 9), extent: 1, ..known }));
     assert!(!excused(Fault { extent: 4, ..known }));
     assert!(!excused(Fault { write: true, ..known }));
     assert!(!excused(Fault { name: name(Class::Bounds, 5, 2), ..known }));
+    assert!([Sides::After, Sides::Both].iter().all(|&sides| !excused(Fault { sides, ..known })));
+    assert!(excused(Fault { sides: Sides::Unknown, ..known }));
+    for sides in [Sides::Unknown, Sides::Both] {
+        assert!(Tolerated(Fault { sides, ..known }).excuses(&known));
+    }
     let idiom = Tolerated(Fault { far: true, extent: u64::MAX, ..known });
     assert!(
         idiom.excuses(&Fault { far: true, extent: 1 << 40, ..known }) && !idiom.excuses(&known)
@@ -73,7 +84,13 @@ fn a_tolerated_fault_excuses_only_its_own_site_kind_and_extent() {
 #[test]
 fn damaged_bytes_are_refused_or_decode_to_exactly_those_bytes() {
     let mut rng = Rng::with_seed(2);
-    let fault = Fault { name: name(Class::Bounds, 1, 2), write: true, extent: 3, far: false };
+    let fault = Fault {
+        name: name(Class::Bounds, 1, 2),
+        write: true,
+        extent: 3,
+        far: false,
+        sides: Sides::Before,
+    };
     let mut accepted = 0;
     for _ in 0..20_000 {
         let (mut transcript, mut record) = (every_event().encode(), fault.encode());
@@ -117,7 +134,13 @@ fn the_c_header_declares_the_same_layouts() {
         expected.extend(number.to_le_bytes());
     }
     for class in Class::iter() {
-        let fault = Fault { name: name(class, 1, 2), write: true, extent: 3, far: false };
+        let fault = Fault {
+            name: name(class, 1, 2),
+            write: true,
+            extent: 3,
+            far: false,
+            sides: Sides::Before,
+        };
         expected.extend(fault.encode());
     }
     expected.extend(every_event().encode());

@@ -22,6 +22,7 @@ int main(void) {
     put(limits, sizeof limits);
     for (size_t i = 0; i < sizeof classes; i++) {
         struct cordon_fault fault = {.site = 1, .object = 2, .extent = 3, .kind = classes[i], .write = 1};
+        fault.sides = CORDON_BEFORE;
         put(&fault, sizeof fault);
     }
     put(CORDON_TRANSCRIPT_FORMAT, sizeof CORDON_TRANSCRIPT_FORMAT - 1);

@@ -318,9 +318,15 @@ static inline const struct cordon_site *named_site(const struct cordon_site *fir
 }
 /* Asks live/ about a fault, and has it contained if it must stop. */
 void cordon_raise(struct cordon_fault fault, bool intact);
+/* Why an object is blamed. */
+enum blame {
+    BLAME_OWN,    /* The access is known to be meant for it. */
+    BLAME_FAR,    /* So its base says, but it lands in another object. */
+    BLAME_NEARER, /* It has no base, and lies between this object and the one before. */
+};
 /* Reports `bytes` at `address`, which reach outside the live object `object`. */
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
-                         bool write, bool far);
+                         bool write, enum blame blame);
 
 #pragma GCC visibility pop
 #endif

@@ -42,13 +42,15 @@ static bool contains(const struct object *object, const char *address, size_t by
 }
 
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
-                         bool write, bool far) {
+                         bool write, enum blame blame) {
+    bool far = blame == BLAME_FAR;
     uintptr_t end, own_end = (uintptr_t)object->start + object->bytes;
     if (__builtin_add_overflow((uintptr_t)address, bytes, &end)) end = UINTPTR_MAX;
     uint64_t before = address < object->start ? (uintptr_t)object->start - (uintptr_t)address : 0;
     uint64_t after = end > own_end ? end - own_end : 0, extent = before > after ? before : after;
     struct cordon_fault fault = {
         .kind = CORDON_BOUNDS, .site = site->key, .object = object->key, .extent = extent, .write = write, .far = far};
+    if (blame == BLAME_OWN) fault.sides = (after ? CORDON_AFTER : 0) | (before ? CORDON_BEFORE : 0);
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_misused = address >= object->start && extent <= CORDON_ROOM_BYTES ? object->start : NULL;
     cordon_raise(fault, false);
@@ -57,9 +59,9 @@ void cordon_raise_bounds(const struct cordon_site *site, const struct object *ob
 }
 
 static void report_misuse(const struct cordon_site *site, const struct object *object, const char *address,
-                          size_t bytes, bool write) {
+                          size_t bytes, bool write, enum blame blame) {
     if (object->state == BLOCK_LIVE) {
-        cordon_raise_bounds(site, object, address, bytes, write, false);
+        cordon_raise_bounds(site, object, address, bytes, write, blame);
         return;
     }
     uint8_t kind = in_heap(object->start) ? CORDON_FREED : CORDON_STALE;
@@ -109,19 +111,23 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
 
     bool has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
     if (known && !inside) {
+        enum blame blame = BLAME_OWN;
         /* A freed block that the base merely strays into is not the one that was meant. */
         if (has_base && (meant.state == BLOCK_LIVE || touched.state != BLOCK_LIVE)) {
             touched = meant;
         } else {
             prefer_next_object(address, &touched);
+            if (address < touched.start) blame = BLAME_NEARER;
         }
-        report_misuse(site, &touched, address, bytes, write);
+        report_misuse(site, &touched, address, bytes, write, blame);
     } else if (has_base && meant.state == BLOCK_LIVE) {
         bool certain = !known && in_heap(address);
-        if (certain || roles & SITE_OF_BOUNDS) cordon_raise_bounds(site, &meant, address, bytes, write, !certain);
+        if (certain || roles & SITE_OF_BOUNDS) {
+            cordon_raise_bounds(site, &meant, address, bytes, write, certain ? BLAME_OWN : BLAME_FAR);
+        }
     } else if (!known && in_heap(address) && cordon_find_block(address + slot_at(address).region->slot_bytes, &meant)) {
         /* The address is in a slot that was never used, just before a block. */
-        report_misuse(site, &meant, address, bytes, write);
+        report_misuse(site, &meant, address, bytes, write, BLAME_NEARER);
     } else if ((uintptr_t)address < NULL_BYTES) {
         cordon_foresee_crash((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, SIGSEGV);
     } else if ((uintptr_t)address > CORDON_ADDRESS_MASK || in_shadow(address)) {
@@ -188,7 +194,7 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
     }
     far = far && variable->flags & CORDON_SITE_ESCAPES;
     if (!far || roles_of(site->key) & SITE_OF_BOUNDS) {
-        cordon_raise_bounds(site, &meant, address, bytes, site->flags & CORDON_SITE_WRITES, far);
+        cordon_raise_bounds(site, &meant, address, bytes, site->flags & CORDON_SITE_WRITES, far ? BLAME_FAR : BLAME_OWN);
     }
 }
 

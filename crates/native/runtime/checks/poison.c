@@ -51,5 +51,5 @@ void cordon_check_poison(const struct cordon_site *site, const char *address, si
     while (allowed_in(at) == CORDON_GRANULE) at += CORDON_GRANULE;
     at += allowed_in(at);
     object.bytes = (at > address ? at : address) - object.start;
-    cordon_raise_bounds(site, &object, address, bytes, write, false);
+    cordon_raise_bounds(site, &object, address, bytes, write, BLAME_OWN);
 }

@@ -4,6 +4,7 @@
 #ifndef CORDON_FORMATS_H
 #define CORDON_FORMATS_H
 
+#include <stdbool.h>
 #include <stdint.h>
 
 enum { CORDON_SITE_KEY_BITS = 56, CORDON_SHORT_READ_BYTES = 8 };
@@ -19,6 +20,8 @@ enum cordon_class {
     CORDON_STACK_OVERFLOW = 8,
 };
 
+enum cordon_side { CORDON_AFTER = 1, CORDON_BEFORE = 2 };
+
 /* One failed check. `kind`, `site` and `object` are the bug's name. */
 struct cordon_fault {
     uint64_t site;
@@ -27,8 +30,16 @@ struct cordon_fault {
     uint8_t kind; /* An `enum cordon_class`. */
     uint8_t write;
     uint8_t far;
-    uint8_t unused[5];
+    uint8_t sides; /* A set of `enum cordon_side`. */
+    uint8_t unused[4];
 };
+
+/* This is `Tolerated::excuses`. */
+static inline bool cordon_excuses(const struct cordon_fault *tolerated, const struct cordon_fault *fault) {
+    return tolerated->kind == fault->kind && tolerated->site == fault->site && tolerated->write == fault->write &&
+           fault->extent <= tolerated->extent && (fault->far || !tolerated->far) &&
+           (!tolerated->sides || !(fault->sides & ~tolerated->sides));
+}
 
 /* A transcript is this text, a `struct cordon_clock`, and then events, none of which is aligned. */
 #define CORDON_TRANSCRIPT_FORMAT "cordon transcript 1\n"

@@ -12,12 +12,6 @@ static bool covers(const struct cordon_fault *name, const struct cordon_fault *f
     return name->kind == fault->kind && (name->site == fault->site || same_object);
 }
 
-static bool excuses(const struct cordon_fault *tolerated, const struct cordon_fault *fault) {
-    return tolerated->kind == fault->kind && tolerated->site == fault->site &&
-           tolerated->write == fault->write && fault->extent <= tolerated->extent &&
-           (fault->far || !tolerated->far);
-}
-
 static bool any(bool matches(const struct cordon_fault *, const struct cordon_fault *),
                 const struct cordon_fault *entries, size_t count, const struct cordon_fault *fault) {
     for (size_t i = 0; i < count; i++) {
@@ -33,7 +27,7 @@ static enum finding look_up(const struct cordon_rules *rules, const struct cordo
     if (tolerated + lifted + enforced > CORDON_TABLE_ENTRIES_MAX) return EXCUSED;
     const struct cordon_fault *lifted_names = rules->entries + tolerated;
 
-    if (any(excuses, rules->entries, tolerated, fault)) return EXCUSED;
+    if (any(cordon_excuses, rules->entries, tolerated, fault)) return EXCUSED;
     if (any(same_name, lifted_names, lifted, fault)) return EXCUSED;
     if (any(covers, lifted_names + lifted, enforced, fault)) return CERTIFIED;
     if (fault->far) return EXCUSED;

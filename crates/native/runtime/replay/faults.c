@@ -16,13 +16,13 @@ EXPORTED void cordon_replay_arm(void) {
 }
 
 static bool same_kind(const struct cordon_fault *one, const struct cordon_fault *other) {
-    return one->kind == other->kind && one->site == other->site && one->write == other->write;
+    return one->kind == other->kind && one->site == other->site && one->write == other->write &&
+           one->sides == other->sides;
 }
 
-/* This is `Tolerated::excuses` in the crate `cordon-native`. */
 static bool is_tolerated(const struct cordon_fault *fault) {
     for (const struct cordon_fault *it = settings.tolerated; it < settings.tolerated + settings.tolerated_count; it++)
-        if (same_kind(it, fault) && fault->extent <= it->extent && (fault->far || !it->far)) return true;
+        if (cordon_excuses(it, fault)) return true;
     return false;
 }
 
@@ -30,7 +30,8 @@ static bool is_tolerated(const struct cordon_fault *fault) {
  * roughly. */
 static enum novelty { KNOWN, FARTHER, NEW } remember(const struct cordon_fault *fault) {
     static struct cordon_fault reported[2][REMEMBERED_MAX];
-    struct cordon_fault *last = &reported[replaying][(fault->site ^ fault->object ^ fault->far) % REMEMBERED_MAX];
+    const uint64_t hash = fault->site ^ fault->object ^ fault->far ^ (uint64_t)fault->sides << 1;
+    struct cordon_fault *last = &reported[replaying][hash % REMEMBERED_MAX];
     const bool same = same_kind(last, fault) && last->object == fault->object && last->far == fault->far;
     if (same && fault->extent <= last->extent) return KNOWN;
     const bool runs_away = same && !fault->write && !settings.learning && last->extent > EXACT_EXTENT_MAX;

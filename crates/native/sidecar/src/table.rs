@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cordon_native::{Fault, Table};
+use cordon_native::{Fault, Sides, Table};
 use rustix::fs::{SealFlags, fcntl_add_seals};
 
 use crate::layout::{DETECTOR, FORMAT, Mapped, OBSERVE, RECORDED, TableFile};
@@ -33,7 +33,8 @@ impl TableWriter {
             flag(detector, DETECTOR) | flag(observes, OBSERVE) | flag(table.recorded, RECORDED);
         rules.flags.store(flags, SeqCst);
 
-        let of_name = |name| Fault { name, write: false, extent: 0, far: false };
+        let of_name =
+            |name| Fault { name, write: false, extent: 0, far: false, sides: Sides::Unknown };
         let lists: [&mut dyn Iterator<Item = Fault>; 3] = [
             &mut table.tolerated.iter().flatten().map(|tolerated| tolerated.0),
             &mut table.lifted().map(of_name),

@@ -1,6 +1,6 @@
 //! Every planted bug is found, by either half of its name, and nothing else is.
 
-use cordon_native::{BugName, Class, SiteKey};
+use cordon_native::{BugName, Class, Sides, SiteKey};
 
 use crate::rig::{Armed, Folder, INCLUDE, Program, absent_key, source};
 
@@ -127,6 +127,9 @@ fn a_fault_says_how_far_outside_it_reaches() {
         let fault = program.run(case, Armed::Fully).unwrap();
         assert_eq!((fault.extent, fault.write, fault.far), (extent, write, false), "{case}");
     }
+    let sides = ["heap_one_past", "heap_one_before", "read_on_both_sides"]
+        .map(|case| program.run(case, Armed::Fully).unwrap().sides);
+    assert_eq!(sides, [Sides::After, Sides::Before, Sides::Both]);
 }
 
 #[test]

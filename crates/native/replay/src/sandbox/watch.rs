@@ -352,7 +352,7 @@ impl Watch {
         };
         let last = last || (self.wanted == Some(fault.name) && !fault.far);
         let faults = &mut self.heard.faults;
-        let kind = |fault: &Fault| (fault.name, fault.write, fault.far);
+        let kind = |fault: &Fault| (fault.name, fault.write, fault.far, fault.sides);
         match faults.iter().position(|known| kind(known) == kind(&fault)) {
             Some(at) => faults[at].extent = faults[at].extent.max(fault.extent),
             None if last || faults.len() < FAULTS_MAX => faults.push(fault),

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut};
-use cordon_native::{BugName, FAULT_BYTES, Fault, Tolerated};
+use cordon_native::{BugName, FAULT_BYTES, Fault, Sides, Tolerated};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -212,7 +212,13 @@ impl World {
 
     pub fn with_names(names: &[BugName]) -> io::Result<Self> {
         let (world, names) = (Self::new(0)?, &names[..names.len().min(NAMES_MAX)]);
-        let record = |name: &BugName| Fault { name: *name, write: false, extent: 0, far: false };
+        let record = |name: &BugName| Fault {
+            name: *name,
+            write: false,
+            extent: 0,
+            far: false,
+            sides: Sides::Unknown,
+        };
         let records: Vec<_> = names.iter().map(|name| record(name).encode()).collect();
         world.0.write_all_at(records.as_flattened(), world.0.metadata()?.len())?;
         world.set(Word::NameCount, names.len() as u64)?;

@@ -138,6 +138,19 @@ fn faults_of_start_up_and_of_benign_requests_are_tolerated_in_their_extent() {
 }
 
 #[test]
+fn a_tolerated_read_excuses_none_on_the_other_side_of_its_object() {
+    let (three_after, one_before, two_before) = ("peek 3", "peek -16", "peek -17");
+    let service = Service::new("epoll", "").with("benign/a", three_after);
+    let server = service.run();
+    assert!(!server.trips(three_after));
+    assert_eq!(server.functions(&server.request(one_before)), ["over_read"]);
+
+    let server = service.with("benign/a", format!("{three_after}\n{one_before}")).run();
+    assert!(!server.trips(three_after) && !server.trips(one_before));
+    assert_eq!(server.functions(&server.request(two_before)), ["over_read"]);
+}
+
+#[test]
 fn a_forged_name_cannot_turn_a_working_far_access_into_a_fault() {
     for (file, text) in [("benign/a", "far 0"), ("far-at-start", "")] {
         let server = Service::new("epoll", "").with(file, text).run();

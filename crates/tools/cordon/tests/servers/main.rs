@@ -15,7 +15,7 @@ use std::process::{Command, Stdio};
 use std::time::Instant;
 
 use cordon_native::link::{self, Count, Detect, Hello, Outcome, ToAgent, ToSidecar};
-use cordon_native::{BugName, Class, Fault, SiteKey, Sites, Table, Transcript};
+use cordon_native::{BugName, Class, Fault, Sides, SiteKey, Sites, Table, Transcript};
 use fleet::{Depot, Fleet, eventually, inputs};
 use serde_json::{Value, json};
 
@@ -234,7 +234,7 @@ fn a_server_that_lies_to_its_agent_gets_no_signature_and_does_not_hinder_the_oth
     hoarder.read_to_end(&mut Vec::new()).ok();
     for (site, _) in sites.iter().filter(|(_, site)| &*site.function == "sum") {
         let name = BugName { class: Class::Bounds, site, object: SiteKey::NONE };
-        let fault = Fault { name, write: true, extent: 100, far: false };
+        let fault = Fault { name, write: true, extent: 100, far: false, sides: Sides::Unknown };
         assert!(!is_submitted(&mut liar, fault, harmless.clone()));
         assert!(!is_submitted(&mut liar, fault, vec![7; 100_000]));
     }
@@ -259,7 +259,7 @@ fn invented_services_get_no_more_of_the_agents_memory_or_log() {
     let fleet = Fleet::up();
     let site = SiteKey::new(1).unwrap();
     let name = BugName { class: Class::Bounds, site, object: site };
-    let fault = Fault { name, write: true, extent: 100, far: false };
+    let fault = Fault { name, write: true, extent: 100, far: false, sides: Sides::Unknown };
     let count = Count { fault, outcome: Outcome::WorkerEnded, times: 1, client: None };
     let began = Instant::now();
     for number in 0..50 {

@@ -8,7 +8,9 @@ use std::process::Command;
 use std::time::Instant;
 
 use cordon_native::link::{self, COUNTS_MAX, Outcome, ToAgent, ToSidecar};
-use cordon_native::{BugName, Class, Fault, SiteKey, TRANSCRIPT_BYTES_MAX, Table, Tolerated};
+use cordon_native::{
+    BugName, Class, Fault, Sides, SiteKey, TRANSCRIPT_BYTES_MAX, Table, Tolerated,
+};
 use rig::{Agent, Host, PATIENCE};
 
 fn name(site: u64, object: u64) -> BugName {
@@ -17,7 +19,7 @@ fn name(site: u64, object: u64) -> BugName {
 }
 
 fn write(site: u64, object: u64) -> Fault {
-    Fault { name: name(site, object), write: true, extent: 100, far: false }
+    Fault { name: name(site, object), write: true, extent: 100, far: false, sides: Sides::Unknown }
 }
 
 fn read(site: u64, object: u64, extent: u64) -> Fault {

@@ -128,7 +128,7 @@ impl Server {
         self.line()
     }
 
-    pub fn trip(&mut self, Fault { name, write, extent, far }: Fault) {
+    pub fn trip(&mut self, Fault { name, write, extent, far, .. }: Fault) {
         let (class, site, object) = (name.class as u8, name.site.get(), name.object.get());
         self.tell(&format!("judge {class} {site} {object} {} {extent} {}", write as u8, far as u8));
     }

@@ -8,7 +8,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use cordon_native::{BugName, Class, Event, Fault, SiteKey, Tolerated, Transcript};
+use cordon_native::{BugName, Class, Event, Fault, Sides, SiteKey, Tolerated, Transcript};
 
 use super::config::Config;
 use crate::bundle::Transport;
@@ -23,7 +23,7 @@ const NO_BENIGN: &str = "benign/ has no requests, so a harmless fault in legitim
 #[derive(Default)]
 struct Lessons {
     /// For each kind of fault at each site, the one that reached farthest, and what tripped it.
-    faults: BTreeMap<(SiteKey, Class, bool, bool), (Fault, String)>,
+    faults: BTreeMap<(SiteKey, Class, bool, bool, Sides), (Fault, String)>,
     warnings: Vec<String>,
     called_for_help: bool,
 }
@@ -117,7 +117,7 @@ impl Lessons {
     fn learn(&mut self, teacher: &str, faults: &[Fault]) {
         for fault in faults {
             let fault = &lesson(fault).0;
-            let kind = (fault.name.site, fault.name.class, fault.write, fault.far);
+            let kind = (fault.name.site, fault.name.class, fault.write, fault.far, fault.sides);
             if self.faults.get(&kind).is_none_or(|(known, _)| known.extent < fault.extent) {
                 self.faults.insert(kind, (*fault, teacher.into()));
             }
