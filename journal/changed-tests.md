@@ -626,6 +626,7 @@ That refuses members' reports where it accepted any.
 
 | Change | Why |
 |---|---|
+| The control of `blocked_after_restart_of_server` requires the verdict `unchecked`, and its expectation any but `block`. Both required `allow` | 388460d0 gave the control `allow` with `"unchecked": true`, and that answer has been renamed. The bug must still show as `block` |
 | Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
 | The audit's judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | Its second run called those true signatures false. They count only if that variant was really sent |
 | The audit's `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | 202 means that the committee has confirmed the bug, which needs nothing of that host's disk. Refusing would blind its detectors. Row D35 said "neither votes nor accepts detections", and 388460d0 passes the old step |
