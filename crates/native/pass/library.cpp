@@ -65,6 +65,7 @@ constexpr Rule Rules[] = {
     {"strtok", "strtok", "p0 p1 0 b0"},
     {"strtok_r", "strtok", "p0 p1 p2 b0"},
     {"strsep", "strsep", "p0 p1"},
+    {"regexec", "regexec", "p1 n4 b1"},
     {"strspn", "strspn", "p0 p1 b0"},
     {"strcspn strpbrk", "strcspn", "p0 p1 b0"},
     {"atoi atol atoll atof strtod strtof strtold", "number", "p0 ten b0"},

@@ -1,5 +1,6 @@
 /* The checks that come before calls of the C library. Each works out which bytes the call will touch. */
 #include <ctype.h>
+#include <regex.h>
 #include <string.h>
 #include <sys/uio.h>
 
@@ -143,6 +144,10 @@ void cordon_check_later_token(const struct cordon_site *site, const char *text, 
 
 void cordon_check_strsep(const struct cordon_site *site, char *const *position, const char *delimiters) {
     check_split(site, *position, delimiters, *position, false);
+}
+
+void cordon_check_regexec(const struct cordon_site *site, const char *text, size_t flags, const char *base) {
+    if (!(flags & REG_STARTEND)) checked_length(site, text, SIZE_MAX, base);
 }
 
 /* Whatever its radix, a conversion reads at least this far. */

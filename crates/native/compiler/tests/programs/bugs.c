@@ -3,6 +3,7 @@
 // NOLINTBEGIN
 #define _GNU_SOURCE
 #include <pthread.h>
+#include <regex.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdarg.h>
@@ -136,6 +137,11 @@ CASE(in_a_later_strsep) {
 }
 /* Bounds . unended_words */
 CASE(in_strcasestr) { opaque(strcasestr(unended_words(), "X")); }
+/* Bounds . unended_words */
+CASE(in_regexec) {
+    regex_t pattern;
+    EXPECT(regcomp(&pattern, "x", 0) == 0 && regexec(&pattern, unended_words(), 0, NULL, 0));
+}
 /* Bounds . . */
 CASE(read_on_both_sides) { memcpy(opaque(malloc(100)), (char *)opaque(malloc(10)) - 1, number(100)); }
 /* Bounds . . */

@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <malloc.h>
 #include <pthread.h>
+#include <regex.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdint.h>
@@ -125,6 +126,12 @@ CASE(splitting_to_the_very_end) {
     for (char *rest = strcpy(text, "ab cd"); strtok_r(rest, " ", &position); rest = NULL) count++;
     for (position = strcpy(text, "ab c "); strsep(&position, " ");) count++;
     EXPECT(count == 7);
+}
+CASE(matching_unended_text) {
+    regex_t pattern;
+    regmatch_t range = {0, 6};
+    EXPECT(regcomp(&pattern, "cd", 0) == 0);
+    EXPECT(regexec(&pattern, memcpy(block(6), "ab cde", 6), 1, &range, REG_STARTEND) == 0);
 }
 CASE(first_token_of_unended_text) {
     char *text = block(6), *position = memcpy(text, "ab cde", 6);
