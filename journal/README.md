@@ -155,8 +155,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
-| checks-3, checks-6 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
-| checks-6 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
+| checks-6, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
+| checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](bug-native-false-faults.md) |
+| checks-11 | [An armed server's crash reports lose function names](bug-nameless-crash-reports.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |

@@ -32,6 +32,8 @@ The twin's 108 are `offsets/deep-recursion`, which the native engine blocks. A n
 | `metrics/depth`, and behind it | 51 | A call through a partly overwritten pointer had no name in 1 start-up of 40, probably because addresses are random. The run before had 5, and the first had none |
 | `identity/stored-pointer`, `identity/spoiled-pointer`, `offsets/vla-index` | 34 | The replay is clean. We believe that the access lands in valid memory, with no base pointer to show that it is wrong |
 
+Since that run, a fault says on which side of its object it is, and `strtok` is checked. Each has a test, but the trials have not been run again.
+
 ### What each change gained
 
 | Change | Gain |
@@ -89,8 +91,8 @@ A loaded build keeps only its head in memory, once for each machine: 5 to 35 kB 
 ## What stands between this and deleting the twin
 
 1. **The variants above.**
-2. **False faults that the twin does not have**, in `fidelity.rs`. The sandbox lets calls such as `fsync`, `flock`, `chmod` and `mkdir` succeed where Linux would refuse, and a program that relies on the refusal can then fault. So does one that recovers from SIGFPE or a null pointer in its own handler.
-3. **Faults that AddressSanitizer and the twin find**, in `parity.rs`: in `strcasestr`, `regexec`, `iconv`, `inet_pton` and `gmtime_r`, in what `sscanf` writes, and in a huge `alloca`.
+2. **False faults that the twin does not have**, in `fidelity.rs`. Their two causes are [partly fixed](bug-native-false-faults.md).
+3. **Faults that AddressSanitizer and the twin find**, in `parity.rs`: in `iconv`, `inet_pton` and `gmtime_r`, in what `sscanf` writes, and in a huge `alloca`.
 4. **Guesses have no proof**, as the twin's taint run was. Several unknown bytes that decide something through masks alone, or through the length of a string, can hide a bug or get a fault reported (`reads.rs`, `unseen_reads.rs`).
 5. **A blocked request costs ten times as much.** The short audit passed 72 of its 73 checks. In `holds`, 356 new faults at once got the answer `busy` too often for 256 to be held. That was with a load of 2.8 a core.
 6. **The samples' modules.** Those in `services/` are the twin's, so with the switch the lab and `cordon drill` need a compiler, and 45 s for the stock. A native module is 1.6 to 3 MB, and goes stale at each change of the runtime.
