@@ -20,10 +20,12 @@ use crate::{Bundle, Error};
 const NO_BENIGN: &str = "benign/ has no requests, so a harmless fault in legitimate traffic could \
     become a signature. Add some";
 
+type Kind = (SiteKey, Class, bool, bool, Sides);
+
 #[derive(Default)]
 struct Lessons {
     /// For each kind of fault at each site, the one that reached farthest, and what tripped it.
-    faults: BTreeMap<(SiteKey, Class, bool, bool, Sides), (Fault, String)>,
+    faults: BTreeMap<Kind, (Fault, String)>,
     warnings: Vec<String>,
     called_for_help: bool,
 }
