@@ -78,6 +78,10 @@ pub const CLOCK_DRIFT_ONE_IN: i128 = 10_000;
 /// in this range. Drift brings that about after two or three hours.
 pub const CLOCK_SLACK_MS: Range<u64> = 500..1000;
 
+/// After the fleet's clock has been set back, liars have true pulses from the future. Those make a host ask
+/// the members for their clocks only once in this time.
+pub(crate) const FALSE_ALARM_EVERY: Time = Time::from_secs(60);
+
 // Polls.
 
 /// A host may send this many polls at once. The first f+1 go to members, and half of the rest.
@@ -204,6 +208,3 @@ pub const ASK_CERTIFICATE_AGAIN: Time = Time::from_millis(100);
 /// This many certificates may wait unchecked while the host reads its socket. If another arrives,
 /// the newest is checked at once.
 pub const WAITING_CERTIFICATES_MAX: usize = 8;
-
-/// A host remembers this many pulses that seemed to come from the future, which is more than one lease has.
-pub(crate) const EARLY_PULSES_MAX: usize = 16;

@@ -115,3 +115,9 @@ fn liars_who_volunteer_again_and_again_do_not_make_an_outbreak_late() {
 fn a_second_copy_of_a_pulse_does_not_renew_a_lease() {
     RandomRun::new(4, 9_000_002_392).run().unwrap();
 }
+
+/// The members' clocks gain seconds while a host is cut off. It sees a pulse from the future, and later an older one.
+#[test]
+fn a_host_that_has_seen_its_clock_to_be_wrong_renews_no_lease_by_it() {
+    RandomRun::new(4, 23_000_000_104).run().unwrap();
+}

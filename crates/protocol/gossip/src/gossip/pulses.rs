@@ -103,6 +103,12 @@ impl Gossip {
             && pulse.epoch == cx.chain.committee().epoch()
             && pulse.is_well_formed(cx)
         {
+            if self.pulses.clock.is_refuted_by(cx.now, pulse.clock()) {
+                if !pulse.verify(cx) {
+                    return out.push(Output::Forged(from));
+                }
+                self.pulses.clock.doubt(pulse.clock());
+            }
             self.pulses.keep(cx.now, from, pulse);
         }
     }

@@ -10,13 +10,16 @@
 //!
 //! Liars who bring every pulse late would teach a host to expect them late. So it also keeps a *hint*, which is one
 //! member's word, and can only make it poll sooner.
+//!
+//! A true pulse from beyond the upper bound shows that some clock has run at the wrong rate. Old pulses may then look
+//! new, so the bound is *in doubt*, and renews no lease, until f+1 members have answered again.
 
 use std::collections::BTreeMap;
 
 use cordon_ledger::{Context, HostId, Time};
 
 use super::format::millis;
-use crate::config::{CLOCK_DRIFT_ONE_IN, CLOCK_TOLERANCE_MS};
+use crate::config::{CLOCK_DRIFT_ONE_IN, CLOCK_TOLERANCE_MS, FALSE_ALARM_EVERY};
 
 #[derive(Default)]
 pub(crate) struct FleetClock {
@@ -29,6 +32,10 @@ pub(crate) struct FleetClock {
     /// The upper bound as it was at time zero. It rises from there, to allow for drift.
     upper: Option<i128>,
     hint: Option<i128>,
+    /// The clock of the pulse that has put the upper bound in doubt.
+    doubt: Option<u64>,
+    /// No pulse does so before this time.
+    trusted_until: Time,
     /// The upper bound that each member has given, in the host's current pass over the committee.
     answers: BTreeMap<HostId, i128>,
 }
@@ -89,10 +96,24 @@ impl FleetClock {
         self.age_of(now, clock).is_some_and(|age| age.is_zero())
     }
 
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// Whether a pulse with this clock, if it is true, calls for [`FleetClock::doubt`].
+    pub fn is_refuted_by(&self, now: Time, clock: u64) -> bool {
+        !self.is_in_doubt() && self.trusted_until <= now && self.is_in_future(now, clock)
+    }
+
+    pub fn doubt(&mut self, clock: u64) {
+        self.doubt = Some(clock);
+        self.begin_pass();
+    }
+
     /// Whether the host has an upper bound that costs its lease no more than `slack`.
     pub fn is_precise(&self, now: Time, slack: Time) -> bool {
         let is_near = |upper| self.lower.is_none_or(|lower| upper - lower <= millis(slack));
-        self.upper(now).is_some_and(is_near)
+        self.upper(now).is_some_and(is_near) && !self.is_in_doubt()
     }
 
     fn upper(&self, now: Time) -> Option<i128> {
@@ -110,7 +131,11 @@ impl FleetClock {
         let Some(&least) = bounds.get(committee.weak_quorum() - 1) else { return };
         let greatest = bounds[bounds.len() - committee.weak_quorum()];
         let holds = |&upper: &i128| upper < least && greatest < upper + CLOCK_TOLERANCE_MS / 2;
-        self.upper = Some(self.upper.filter(holds).unwrap_or(least));
+        let doubt = self.doubt.take();
+        self.upper = Some(self.upper.filter(|it| holds(it) && doubt.is_none()).unwrap_or(least));
+        if doubt.is_some_and(|clock| self.is_in_future(cx.now, clock)) {
+            self.trusted_until = cx.now + FALSE_ALARM_EVERY;
+        }
         self.lower = self.lower.zip(self.upper(cx.now)).map(|(lower, upper)| lower.min(upper));
     }
 

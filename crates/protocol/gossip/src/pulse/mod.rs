@@ -11,11 +11,11 @@ mod format;
 mod member;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Context, HostId, Time};
 
-use crate::config::{EARLY_PULSES_MAX, LEASE, POLL_COST, PULSE_GRACE, SLOT, SLOT_MS};
+use crate::config::{LEASE, POLL_COST, PULSE_GRACE, SLOT, SLOT_MS};
 use crate::progress::NeighbourProgress;
 pub(crate) use clock::FleetClock;
 pub use format::{Beat, Pulse};
@@ -43,8 +43,6 @@ pub(crate) struct Pulses {
     served: BTreeSet<HostId>,
     /// There is one entry at most for each peer whose pushes are checked, and each recent poll.
     waiting: BTreeMap<HostId, Waiting>,
-    /// The latest pulses that seemed to come from the future, each with the time at which it first came.
-    early: VecDeque<(Time, Pulse)>,
     /// Whether a waiting pulse may have become acceptable.
     pub is_check_due: bool,
     current_until: Time,
@@ -94,16 +92,9 @@ impl Pulses {
     /// Keeps a well-formed pulse of the sitting committee until the host has read its socket.
     pub fn keep(&mut self, now: Time, from: HostId, pulse: Pulse) {
         self.is_check_due = true;
-        // If this host's clock is slow, a second copy looks new. But it is as old as the first.
-        let first_came = self.early.iter().find(|early| early.1 == pulse).map(|early| early.0);
-        if first_came.is_none() && self.clock.is_in_future(now, pulse.clock()) {
-            self.early.truncate(EARLY_PULSES_MAX - 1);
-            self.early.push_front((now, pulse.clone()));
-        }
-        let came = first_came.unwrap_or(now);
         match self.waiting.get_mut(&from) {
-            Some(waiting) => waiting.latest = Some((came, pulse)),
-            None => drop(self.waiting.insert(from, Waiting { first: (came, pulse), latest: None })),
+            Some(waiting) => waiting.latest = Some((now, pulse)),
+            None => drop(self.waiting.insert(from, Waiting { first: (now, pulse), latest: None })),
         }
     }
 
@@ -169,7 +160,7 @@ impl Pulses {
 
     fn renew(&mut self, now: Time) {
         let age = self.newest.as_ref().and_then(|pulse| self.clock.age_of(now, pulse.clock()));
-        if let Some((age, arrived)) = age.zip(self.heard_at) {
+        if let Some((age, arrived)) = age.zip(self.heard_at).filter(|_| !self.clock.is_in_doubt()) {
             let until = (now + LEASE).saturating_sub(age).min(arrived + LEASE);
             self.current_until = self.current_until.max(until);
         }
