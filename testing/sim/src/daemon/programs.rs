@@ -40,6 +40,8 @@ pub(crate) struct Programs {
     pub loaded: BTreeSet<Digest>,
     /// The bugs that no input trips on this machine, if the plan is native.
     pub unseen_bugs: BTreeSet<u32>,
+    /// The inputs that trip nothing on it, although others for the same bug do.
+    pub unseen_inputs: BTreeSet<Bytes>,
 }
 
 impl World {
@@ -59,9 +61,10 @@ impl World {
             note!(self, "h{} cannot replay on build {}", self.machines[at].host, build.0);
             return self.post(at, takes, Input::Replayed { job, bugs: None });
         }
-        let (bugs, unseen) =
-            (sandbox::replay_on(build, input), &self.machines[at].programs.unseen_bugs);
-        if bugs.iter().any(|&bug| unseen.contains(&sandbox::number(Signature { build, bug }))) {
+        let Programs { unseen_bugs, unseen_inputs, .. } = &self.machines[at].programs;
+        let is_unseen = |&bug| unseen_bugs.contains(&sandbox::number(Signature { build, bug }));
+        let bugs = sandbox::replay_on(build, input);
+        if bugs.iter().any(is_unseen) || unseen_inputs.contains(input) {
             return self.post(at, takes, Input::Replayed { job, bugs: None });
         }
         let task = Task::Replayed { job, build, bugs };

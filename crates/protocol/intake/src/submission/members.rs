@@ -76,7 +76,10 @@ impl Submission {
         let mut to = Vec::from_iter(cx.chain.committee().hosts());
         to.retain(|&member| may_see_input(cx, member));
         if is_partial {
-            let first = usize::from(self.signature.bug[15]) % to.len();
+            // Once it is overdue they take turns, since those f+1 may all have staged an input that gets no voucher.
+            let turn = if self.is_overdue(cx.now) { self.members.attempts as usize } else { 0 };
+            let skipped = turn * cx.chain.committee().weak_quorum();
+            let first = (usize::from(self.signature.bug[15]) + skipped) % to.len();
             to.rotate_left(first);
             to.truncate(cx.chain.committee().weak_quorum());
         }
@@ -146,7 +149,8 @@ impl Submission {
             && are_enough(cx, refusing)
     }
 
-    /// A leave needs f+1 members, so that traitors cannot set a storm's detectors to work.
+    /// The first leave needs f+1 members, so that traitors cannot set a storm's detectors to work. After that one is
+    /// enough: the others are silent if they have staged an input, and that may be one that too few can reproduce.
     pub(super) fn on_member_lacks_reports(
         &mut self,
         cx: Context,
@@ -157,7 +161,8 @@ impl Submission {
         if self.members.is_partial {
             return self.members.due = cx.now;
         }
-        if self.members.seeks_leave && are_enough(cx, &self.members.lacking) {
+        let has_leave = self.members.attempts > 1 || are_enough(cx, &self.members.lacking);
+        if self.members.seeks_leave && has_leave {
             self.members.seeks_leave = false;
             if self.is_in_storm {
                 // There is no storm after all, so the long pause does not apply.
