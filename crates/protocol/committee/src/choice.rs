@@ -145,14 +145,12 @@ pub(crate) fn without_early_activation(cx: Context, pool: &Pool, batch: Batch) -
     Batch::select(rest.chain(reason)).map_or(Choice::Nothing, Choice::Propose)
 }
 
-/// Replaces a handover with the signatures that it would leave out, and whose vouchers would not stand across
-/// it. f+1 correct members have had each of those since the term began, so no such handover gets a polka.
+/// Replaces a handover that would leave out an inherited signature. If the outgoing committee confirmed that, f+1
+/// correct members have had it since the term began, so no such handover gets a polka.
 pub(crate) fn without_early_handover(cx: Context, pool: &Pool, batch: Batch) -> Batch {
-    let old = pool.vouchers().filter(|it| it.epoch != cx.chain.committee().epoch());
-    let old = Vec::from_iter(old.map(|it| Entry::Signature(it.signature)));
-    let is_early = old.iter().any(|entry| batch.entries().binary_search(entry).is_err())
+    let is_early = pool.inherited().any(|entry| batch.entries().binary_search(entry).is_err())
         && cx.chain.successor(&batch).is_some();
-    Batch::select(old.iter().filter(|_| is_early)).unwrap_or(batch)
+    Batch::select(pool.inherited().filter(|_| is_early)).unwrap_or(batch)
 }
 
 /// Follows a leader's batch, unless an entry in it has expired.

@@ -9,6 +9,7 @@
 //! 2f+1 of the next committee have its voucher on their disks. It seals the precommit itself only
 //! once the same is true of every signature that it may have sealed before. A voucher stands across only one
 //! handover, so a member that holds one from the last term prevotes no handover without its signature.
+//! Such a voucher is good only for the log. A list or a copy needs a *fresh* one, which is the sitting committee's.
 //!
 //! **An activation.** A member that holds a signature of the old build prevotes the activation only on
 //! a polka (`choice::without_early_activation`). Once it has voted for the activation, it replays each
@@ -22,13 +23,6 @@ use cordon_ledger::{Batch, BugId, BuildId, Committee, Context, Signature};
 
 use crate::agreement::Agreement;
 use crate::pool::Pool;
-
-/// Whether the signature's voucher would not stand across the handover that is under way. It is then left to the log,
-/// because traitors may have kept that voucher back until members had voted for the handover without it.
-pub(crate) fn may_lapse(cx: Context, pool: &Pool, signature: Signature) -> bool {
-    !cx.chain.nominees().is_empty()
-        && pool.voucher(signature).is_some_and(|it| it.epoch != cx.chain.committee().epoch())
-}
 
 /// What this member's votes at one height may bring to an end.
 #[derive(Default)]

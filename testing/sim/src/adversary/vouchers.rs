@@ -49,7 +49,11 @@ impl World {
 
     /// A traitor shows `member` such a voucher, and no candidate. Returns whether it could.
     pub fn reveal_voucher(&mut self, member: HostId, signature: Signature) -> bool {
-        let Some(voucher) = self.secret_voucher(signature) else { return false };
+        self.secret_voucher(signature).map(|voucher| self.show_voucher(member, voucher)).is_some()
+    }
+
+    pub(super) fn show_voucher(&mut self, member: HostId, voucher: Voucher) {
+        let signature = voucher.signature;
         let (height, from) =
             (self.chain().height(), self.traitors(self.chain().height().next())[0]);
         let holds = committee::Holds { height, signatures: vec![signature], wants_answer: false };
@@ -64,7 +68,6 @@ impl World {
                 Input::Message { from, message: Message::Committee(message) },
             );
         }
-        true
     }
 
     /// Gives `member` the voucher for a true bug, as if every member had replayed it earlier, and their parts had

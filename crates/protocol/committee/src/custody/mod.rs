@@ -13,7 +13,8 @@ mod recall;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{
-    Candidate, Chain, Context, Height, HostId, Installed, ReplayedCandidate, Signature, Time,
+    Candidate, Chain, Context, Epoch, Height, HostId, Installed, ReplayedCandidate, Signature,
+    Time, Voucher,
 };
 
 use crate::Member;
@@ -36,6 +37,8 @@ pub struct Custody {
 struct Kept {
     /// Its voucher is checked only when the term begins, since the log may be far behind until then.
     proof: Proof,
+    /// The voucher of an earlier committee that this one has replaced. It shows that the signature is inherited.
+    replaced: Option<Voucher>,
     /// The height of the block for which it was last saved.
     saved_for: Height,
     source: Source,
@@ -59,8 +62,9 @@ impl Custody {
     /// As [`Custody::on_saved`], for a copy from beside the keys. Call it once the whole store has been read.
     pub fn on_copied(&mut self, chain: &Chain, height: Height, proof: &Proof) {
         let stored = proof.signature().and_then(|it| self.kept.get(&it));
-        let stored = stored.map(|it| (it.saved_for, it.proof.candidate().is_some()));
-        if stored < Some((height, proof.candidate().is_some())) {
+        let stored =
+            stored.map(|it| (it.saved_for, epoch(&it.proof), it.proof.candidate().is_some()));
+        if stored < Some((height, epoch(proof), proof.candidate().is_some())) {
             self.add(chain, height, proof.clone(), Source::Keys);
         }
     }
@@ -81,9 +85,20 @@ impl Custody {
         if let Some(signature) = proof.signature()
             && chain.ordered_in(signature) < Some(saved_for)
         {
-            self.kept.insert(signature, Kept { proof, saved_for, source });
+            let replaced = self.kept.remove(&signature).and_then(|old| {
+                old.proof
+                    .voucher()
+                    .filter(|it| Some(it.epoch) < epoch(&proof))
+                    .cloned()
+                    .or(old.replaced)
+            });
+            self.kept.insert(signature, Kept { proof, replaced, saved_for, source });
         }
     }
+}
+
+fn epoch(proof: &Proof) -> Option<Epoch> {
+    proof.voucher().map(|it| it.epoch)
 }
 
 /// The beginning and the end of a term.
@@ -118,7 +133,8 @@ impl Custody {
         out.push(Output::Resubmit(candidates));
         let handed = if has_seat { std::mem::take(&mut self.kept) } else { BTreeMap::new() };
         self.inherited = handed.keys().copied().collect();
-        handed.into_values().map(|kept| kept.proof).collect()
+        let proofs = |it: Kept| [Some(it.proof), it.replaced.map(|it| Proof::Vouched(it, None))];
+        handed.into_values().flat_map(proofs).flatten().collect()
     }
 
     pub fn on_installed(&mut self, cx: Context, installed: &Installed, out: &mut Vec<Output>) {
@@ -159,7 +175,12 @@ impl Custody {
     pub fn may_have_sealed(&self, cx: Context, member: Option<&Member>) -> Vec<Signature> {
         match member {
             Some(member) => member.may_have_sealed().collect(),
-            None if cx.chain.committee().has(cx.me) => self.signatures(cx).collect(),
+            None if cx.chain.committee().has(cx.me) => {
+                let is_old = |it: &Kept| {
+                    epoch(&it.proof).is_some_and(|it| it < cx.chain.committee().epoch())
+                };
+                self.signatures(cx).filter(|it| !self.kept.get(it).is_some_and(is_old)).collect()
+            }
             None => Vec::new(),
         }
     }
@@ -184,7 +205,7 @@ impl Custody {
     ) {
         let is_needed = || cx.chain.is_nominee(cx.me) || cx.chain.committee().has(cx.me);
         if self.copies.is_none() && !cx.chain.nominees().is_empty() && is_needed() {
-            self.copies = Some(Copies::new(limits));
+            self.copies = Some(Copies::new(cx, limits));
         }
         if let Some(copies) = &mut self.copies {
             copies.on_message(cx, from, message, out);

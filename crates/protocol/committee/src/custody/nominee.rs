@@ -21,9 +21,9 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(cx: Context, limits: Limits) -> Self {
         let (unsynced, synced) = Default::default();
-        Self { pool: Pool::new(limits), unsynced, is_syncing: false, synced }
+        Self { pool: Pool::new(cx, limits), unsynced, is_syncing: false, synced }
     }
 
     pub fn on_message(
@@ -43,9 +43,11 @@ impl Copies {
                 if let Some(Proof::Vouched(voucher, _)) =
                     self.pool.on_proof(cx, seat, &entry, proof, out)
                 {
+                    // An older voucher would lapse at the handover.
+                    let is_fresh = voucher.epoch == cx.chain.committee().epoch();
                     match voucher.verify(cx.chain) {
-                        Ok(voucher) => _ = self.pool.admit_voucher(cx, voucher),
-                        Err(_) => self.pool.fetcher.drop_source(&entry, seat),
+                        Ok(voucher) if is_fresh => _ = self.pool.admit_voucher(cx, voucher),
+                        _ => self.pool.fetcher.drop_source(&entry, seat),
                     }
                 }
             }

@@ -8,7 +8,6 @@ use cordon_ledger::{BugId, BuildId, Context, HostId, Signature};
 
 use super::Member;
 use crate::config::{HOLDS_SIGNATURES_MAX, list_resend_wait};
-use crate::crossing;
 use crate::message::{Holds, Message};
 use crate::output::Output;
 
@@ -84,7 +83,6 @@ impl Member {
         for signature in withheld {
             let counterparts = crossing.counterparts.get(&signature).map_or(&[][..], Vec::as_slice);
             if !pool.awaits_candidate(signature)
-                && !crossing::may_lapse(cx, pool, signature)
                 && !crossing.needs_copies(pool, signature)
                 && !crossing.needs_replay(cx, signature)
             {

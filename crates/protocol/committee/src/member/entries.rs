@@ -33,7 +33,8 @@ impl Member {
         proof: Proof,
         out: &mut Vec<Output>,
     ) {
-        if self.pool.has(&entry) || cx.chain.admits(&entry).is_err() {
+        let has_it = entry.signature().map_or(self.pool.has(&entry), |it| self.pool.has_fresh(it));
+        if has_it || cx.chain.admits(&entry).is_err() {
             return;
         }
         let is_valid = match (&entry, &proof) {

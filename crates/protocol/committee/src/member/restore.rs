@@ -30,7 +30,7 @@ impl Member {
             // The member checked each proof before writing it. Proofs therefore skip the queue of replays
             // and every limit, which might otherwise keep it from finishing a height that it has voted on.
             match wal_record {
-                WalRecord::Proof(Entry::Signature(_), proof) => self.inherit(cx, proof),
+                WalRecord::Proof(Entry::Signature(_), proof) => self.inherit(cx, proof, out),
                 WalRecord::Proof(entry, proof) => {
                     if let Entry::Command(signed) = &entry
                         && let Some(module) = signed.command.module()

@@ -15,9 +15,10 @@ impl Member {
         self.pool.has_room_for_a_candidate(from, bytes) || self.pool.has_signature(signature)
     }
 
-    /// Whether this member has replayed a candidate for the signature, and has it pooled or staged.
+    /// Whether this member has replayed a candidate for the signature, and has it staged, or pooled on a fresh voucher.
     pub fn has_pooled(&self, signature: Signature) -> bool {
-        self.pool.has_replayed(signature) || self.vouching.replayed(signature).is_some()
+        (self.pool.has_replayed(signature) && self.pool.has_fresh(signature))
+            || self.vouching.replayed(signature).is_some()
     }
 
     /// Whether the pool has the signature, and its voucher is synced to the disk.

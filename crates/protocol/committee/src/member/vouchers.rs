@@ -1,7 +1,8 @@
 //! How a signature gets into a member's pool, which is always on a voucher. [`crate::vouching`] says why.
 
 use cordon_ledger::{
-    Context, Entry, Height, HostId, ReplayedCandidate, Seal, Seat, Signature, VerifiedVoucher,
+    BackedCandidate, Context, Entry, Height, HostId, ReplayedCandidate, Seal, Seat, Signature,
+    VerifiedVoucher,
 };
 
 use super::Member;
@@ -27,7 +28,8 @@ impl Member {
         }
         self.pool.senders.add(signature, from);
         self.pool.candidates.on_checked(&Entry::Signature(signature));
-        if !self.pool.has_signature(signature) {
+        if !self.pool.has_fresh(signature) {
+            self.pool.attach(replayed.candidate().clone());
             self.vouching.stage(cx, replayed, out);
         } else if self.pool.admit_candidate(cx, replayed, out) {
             self.confirmer.on_pooled(signature);
@@ -45,7 +47,7 @@ impl Member {
                 if !self.vouching.has_staged(signature) {
                     self.pool.want_candidate(cx, seat, signature);
                 }
-                if !self.pool.has_signature(signature) {
+                if !self.pool.has_fresh(signature) {
                     self.vouching.add_seal(cx, seat, signature, seal);
                     self.count_seals(cx, signature);
                 }
@@ -65,10 +67,14 @@ impl Member {
     /// Puts the signature in the pool, with its candidate if this member has staged one.
     pub(super) fn take_voucher(&mut self, cx: Context, voucher: VerifiedVoucher) {
         let signature = voucher.signature();
-        if self.pool.admit_voucher(cx, voucher) {
-            if let Some(replayed) = self.vouching.take(signature) {
-                self.pool.attach(replayed.into_candidate());
-            }
+        if !self.pool.admit_voucher(cx, voucher) {
+            return;
+        }
+        if let Some(replayed) = self.vouching.replayed(signature) {
+            self.pool.attach(replayed.candidate().clone());
+        }
+        if self.pool.has_fresh(signature) {
+            self.vouching.take(signature);
             self.vouching.on_progress(cx);
             self.confirmer.on_pooled(signature);
         }
@@ -76,14 +82,22 @@ impl Member {
 
     /// Takes a signature from this host's disk or its [`crate::Custody`], unless the log has moved past it.
     /// The host replayed the candidate before it kept it, and only it has the key to its records.
-    pub(super) fn inherit(&mut self, cx: Context, proof: Proof) {
+    /// If the voucher is the outgoing committee's, the member vouches again, so that confirmation need not wait for the log.
+    pub(super) fn inherit(&mut self, cx: Context, proof: Proof, out: &mut Vec<Output>) {
         if let Proof::Vouched(voucher, candidate) = proof
             && let Ok(voucher) = voucher.verify(cx.chain)
         {
             let signature = voucher.signature();
             self.take_voucher(cx, voucher);
-            candidate.into_iter().for_each(|it| _ = self.pool.attach(it));
-            self.confirmer.on_restored(signature);
+            candidate.iter().for_each(|it| _ = self.pool.attach(it.clone()));
+            if self.pool.has_fresh(signature) {
+                self.confirmer.on_restored(signature);
+            } else if let Some(Ok(backed)) =
+                candidate.map(|it| BackedCandidate::verify(it, cx.chain))
+                && let Ok(replayed) = backed.replayed(&[signature.bug])
+            {
+                self.vouching.stage(cx, replayed, out);
+            }
         }
     }
 

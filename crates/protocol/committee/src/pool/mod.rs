@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use cordon_ledger::{
-    BATCH_ENTRIES_MAX, Batch, Candidate, Context, Entry, Height, HostId, ReplayedCandidate, Seat,
-    Signature, Time, VerifiedVoucher, Voucher,
+    BATCH_ENTRIES_MAX, Batch, Candidate, Context, Entry, Epoch, Height, HostId, ReplayedCandidate,
+    Seat, Signature, Time, VerifiedVoucher, Voucher,
 };
 
 use crate::config::{
@@ -38,6 +38,8 @@ struct PoolEntry {
     saved: bool,
     /// Whether this host has replayed the signature, even if it had no room to keep the candidate.
     is_replayed: bool,
+    /// Whether the pool has had the outgoing committee's voucher for the signature.
+    is_inherited: bool,
     /// See [`cordon_ledger::Chain::expiry`].
     expires: Option<Time>,
 }
@@ -51,6 +53,8 @@ impl PoolEntry {
 #[derive(Default)]
 pub(crate) struct Pool {
     limits: Limits,
+    /// The sitting committee's. No pool outlasts a handover.
+    epoch: Epoch,
     checked: BTreeMap<Entry, PoolEntry>,
     /// The total sizes of the candidates' inputs: the small ones, and then the large ones.
     bytes: [usize; 2],
@@ -68,9 +72,9 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(cx: Context, limits: Limits) -> Self {
         let (fetcher, candidates) = (Fetcher::new(PROOF_SLACK), Fetcher::new(REPLAY_SLACK));
-        Self { limits, fetcher, candidates, ..Self::default() }
+        Self { limits, epoch: cx.chain.committee().epoch(), fetcher, candidates, ..Self::default() }
     }
 
     pub fn has(&self, entry: &Entry) -> bool {
@@ -184,12 +188,27 @@ impl Pool {
         self.checked.keys()
     }
 
-    /// Adds a signature, which only a voucher can do. Returns whether it is new.
+    /// Whether the pool has the sitting committee's voucher for the signature. [`crate::crossing`] says why that matters.
+    pub fn has_fresh(&self, signature: Signature) -> bool {
+        self.voucher(signature).is_some_and(|it| it.epoch == self.epoch)
+    }
+
+    /// Adds a signature, which only a voucher can do. Returns whether the voucher is the first, or replaces an older one.
     pub fn admit_voucher(&mut self, cx: Context, voucher: VerifiedVoucher) -> bool {
-        let (signature, before) = (voucher.signature(), self.checked.len());
-        self.insert(cx, Entry::Signature(signature), Proof::Vouched(voucher.into_voucher(), None));
-        let is_new = self.checked.len() > before;
-        self.awaited.extend(is_new.then_some((signature, cx.now + ABSTAIN_AFTER)));
+        let (signature, voucher) = (voucher.signature(), voucher.into_voucher());
+        let (entry, held) =
+            (Entry::Signature(signature), self.voucher(signature).map(|it| it.epoch));
+        self.insert(cx, entry.clone(), Proof::Vouched(voucher.clone(), None));
+        let Some(pooled) = self.checked.get_mut(&entry) else { return false };
+        pooled.is_inherited |= voucher.epoch != cx.chain.committee().epoch();
+        let is_new = held < Some(voucher.epoch);
+        if is_new {
+            (pooled.proof, pooled.saved) =
+                (Proof::Vouched(voucher, pooled.proof.candidate().cloned()), false);
+            self.awaited
+                .extend((!pooled.is_replayed).then_some((signature, cx.now + ABSTAIN_AFTER)));
+            self.fetcher.on_checked(&entry);
+        }
         is_new
     }
 
@@ -238,8 +257,9 @@ impl Pool {
         self.awaited.extract_if(.., |_, until| *until <= now).map(|it| it.0).collect()
     }
 
-    pub fn vouchers(&self) -> impl Iterator<Item = &Voucher> {
-        self.checked.values().filter_map(|pooled| pooled.proof.voucher())
+    /// The signatures that the outgoing committee may have confirmed.
+    pub fn inherited(&self) -> impl Iterator<Item = &Entry> {
+        self.checked.iter().filter(|(_, pooled)| pooled.is_inherited).map(|(entry, _)| entry)
     }
 
     /// Adds an entry that is not a signature. The caller has checked its proof.
@@ -268,8 +288,11 @@ impl Pool {
             self.signatures_due.get_or_insert(due);
         }
         let expires = cx.chain.expiry(&entry, cx.me);
-        let (since, saved, is_replayed) = (cx.chain.height(), false, false);
-        self.checked.insert(entry, PoolEntry { proof, due, since, saved, is_replayed, expires });
+        let (since, saved, is_replayed, is_inherited) = (cx.chain.height(), false, false, false);
+        self.checked.insert(
+            entry,
+            PoolEntry { proof, due, since, saved, is_replayed, is_inherited, expires },
+        );
     }
 
     /// The entries that this member would propose now. Acceptances and joins are left out until one of
@@ -305,9 +328,19 @@ impl Pool {
         batch.entries().iter().for_each(|entry| self.want_entry(cx, seat, entry));
     }
 
-    /// `seat` has sealed a list with these signatures, so it must have the voucher for each.
+    /// `seat` has sealed a list with these signatures, so it must have a fresh voucher for each.
     pub fn want_signatures(&mut self, cx: Context, seat: Seat, signatures: &[Signature]) {
-        signatures.iter().for_each(|&each| self.want_entry(cx, seat, &Entry::Signature(each)));
+        for &signature in signatures {
+            self.want_candidate(cx, seat, signature);
+            if !self.has_fresh(signature) {
+                self.fetcher.want(
+                    cx,
+                    seat,
+                    &Entry::Signature(signature),
+                    self.limits.wanted_per_seat,
+                );
+            }
+        }
     }
 
     fn want_entry(&mut self, cx: Context, seat: Seat, entry: &Entry) {
