@@ -57,3 +57,9 @@ fn a_long_backlog_does_not_make_the_log_late() {
         assert!(took <= ms(1000), "committee-8: the log is late, at {took:?}");
     }
 }
+
+#[test]
+fn a_full_pool_does_not_make_the_log_late() {
+    let took = ordered_if_detected_after(ms(6000), 6000, FIRST_OWN_BUG + 100_000).unwrap();
+    assert!(took <= ms(1000), "committee-8: the log is late, at {took:?}");
+}

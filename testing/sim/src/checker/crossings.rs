@@ -8,7 +8,7 @@ use super::{Checker, Promise, Verdict};
 use crate::sandbox;
 
 impl Checker {
-    /// 2f+1 of the sitting committee must have taken the voucher of each open signature that an earlier
+    /// 2f+1 of the sitting committee must have taken a voucher that still stands, for each open signature that an earlier
     /// committee could certify. It is called at each handover, and when a certificate becomes possible.
     pub(super) fn check_handed_over(&mut self) -> Verdict {
         let (epoch, height) = (self.chain.committee().epoch(), self.chain.height().next());
@@ -19,7 +19,9 @@ impl Checker {
             }
             let has_taken = |member: HostId| {
                 self.hosts.get(member.0 as usize).is_some_and(|it| {
-                    it.confirmed.contains(&signature) || it.evidence.has_voucher(signature)
+                    [self.chain.outgoing().epoch(), epoch]
+                        .iter()
+                        .any(|&of| it.vouched.contains(&(signature, of)))
                 })
             };
             Promise::Durable.holds(self.could_be_quorum(height, has_taken), || {

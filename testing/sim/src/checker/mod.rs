@@ -116,6 +116,8 @@ struct HostState {
     found_on_disk: BTreeSet<(Height, Signature)>,
     /// The signatures that it has sealed or has said that it holds, on this disk or an earlier one.
     confirmed: BTreeSet<Signature>,
+    /// The vouchers that it has written, on this disk or an earlier one.
+    vouched: BTreeSet<(Signature, cordon_ledger::Epoch)>,
     /// The handovers that were open when the host last started.
     may_finish: BTreeSet<Height>,
     /// How often each peer has answered this start's recovery query, and the shortest log that it

@@ -65,6 +65,7 @@ impl Checker {
         if let Record::Staged(epoch, candidate) = record
             && let Some(height) = self.first_height_of(*epoch)
             && self.is_backed(height, candidate)
+            && !candidate.reporters().any(|it| self.committee(height).has(it))
         {
             let staged = self.host_state(host).evidence.staged.entry((*epoch, candidate.signature));
             staged.or_default().insert(encode(record));
@@ -241,10 +242,9 @@ impl Checker {
         let again = voter.sealed.contains_key(&(height, round, phase));
         Promise::Consistent.holds(!again, || "and also another vote for that step".into())?;
         let Some(batch) = batch else { return Ok(()) };
-        let is_excused = |it| {
-            host_state.evidence.has_voucher(it)
-                && (phase == Phase::Prevote || unreplayed.contains(&it))
-        };
+        let has_vouchers = batch.signatures().all(|it| host_state.evidence.has_voucher(it));
+        Promise::Verified.holds(has_vouchers, || "without a voucher".into())?;
+        let is_excused = |it| phase == Phase::Prevote || unreplayed.contains(&it);
         for signature in batch.signatures().filter(|&it| !is_excused(it)) {
             let bug = sandbox::number(signature);
             let replayed = host_state.replayed.contains(&signature);

@@ -124,14 +124,18 @@ impl World {
         }
     }
 
-    /// A host that calls itself ready must be able to replay requests on the build that it uses.
+    /// A host that calls itself ready must be able to replay requests on the build that it uses, and on
+    /// each enrolled build that has a signature.
     pub(super) fn check_can_guard(&self, at: usize) -> Verdict {
         let process = self.machines[at].process.as_ref().filter(|_| self.plan.has_module_files);
         let Some(host) = process.map(|it| it.protocol.host()) else { return Ok(()) };
         let build =
             host.build_in_use("toy").unwrap_or(sandbox::active_signature(host.chain(), 0).build);
         let module = host.chain().services().build(build).expect("it is active").module.digest;
-        let is_true = self.has_loaded(at, module) || host.not_ready_because().is_some();
+        let signed = host.chain().services().enrolled("toy").filter(|it| !it.1.ordered.is_empty());
+        let mut needed = signed.map(|it| it.1.module.digest).chain([module]);
+        let is_true =
+            needed.all(|it| self.has_loaded(at, it)) || host.not_ready_because().is_some();
         Promise::CaughtUp.holds(is_true, || format!("h{} is ready without its module", host.id()))
     }
 }

@@ -146,7 +146,7 @@ fn old_evidence_needs_ordinary_reporters_even_after_a_term_with_no_signature() {
         let reported_with =
             |other: HostId| candidate(&chain, &[seated.min(other).0, seated.max(other).0]);
         let (bad, inherited) = (reported_with(outgoing[0]), reported_with(ordinary.unwrap()));
-        assert!(bad.check_reporters(&chain).is_err());
+        assert!(bad.check_reporters(&chain).is_err() && inherited.check_reporters(&chain).is_err());
         assert!(!bad.backs_the_log(&chain) && !bad.backs_the_log_after(&chain, Some(&outgoing)));
         assert!(inherited.backs_the_log_after(&chain, Some(&outgoing)));
         assert_eq!(inherited.backs_the_log(&chain), !ordered_by_first.is_empty());
