@@ -188,6 +188,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         )),
         says(Prove(other.clone(), Proof::Vouched(voucher(2), None))),
         says(committee::Message::WantCandidates(vec![candidate(1).signature])),
+        says(committee::Message::Inherited(vec![candidate(1).signature])),
         says(Prove(other, Proof::Candidate(candidate(2)))),
         step(1, Phase::Precommit, None),
         step(3, phase, Some(2)),

@@ -48,6 +48,9 @@ pub enum Message {
     Replayed(Epoch, Vec<(Signature, Option<Height>, Seal)>),
     /// Asks for the candidates of signatures that the receiver has named and the sender has not replayed.
     WantCandidates(Vec<Signature>),
+    /// Names signatures for which the sender has only the outgoing committee's voucher. No list can name those, and
+    /// nor can the first prevote of a member that has restarted.
+    Inherited(Vec<Signature>),
 }
 
 /// Says that the sender, a member or a nominee, has the voucher of each of these signatures on its disk.

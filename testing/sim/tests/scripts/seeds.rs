@@ -121,3 +121,9 @@ fn a_second_copy_of_a_pulse_does_not_renew_a_lease() {
 fn a_host_that_has_seen_its_clock_to_be_wrong_renews_no_lease_by_it() {
     RandomRun::new(4, 23_000_000_104).run().unwrap();
 }
+
+/// Half of a new committee inherits a signature for which it cannot vouch again, and then every member restarts.
+#[test]
+fn members_that_have_restarted_still_tell_the_others_what_they_inherited() {
+    RandomRun::new(4, 542_801_133).run().unwrap();
+}

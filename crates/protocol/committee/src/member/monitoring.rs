@@ -16,6 +16,7 @@ impl Member {
         self.vouching.expire(cx.now, self.sees_quorum(cx));
         self.pool.forget_senders(|signature| self.vouching.replayed(signature).is_some());
         self.pool.candidates.forget(|_, since| since + STAGED_FOR <= cx.now);
+        self.name_inherited(cx, out);
         if self.syncs.front().is_some_and(|&(asked, _)| cx.now > asked + DISK_STUCK_AFTER) {
             return;
         }

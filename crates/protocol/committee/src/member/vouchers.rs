@@ -1,8 +1,8 @@
 //! How a signature gets into a member's pool, which is always on a voucher. [`crate::vouching`] says why.
 
 use cordon_ledger::{
-    BackedCandidate, Context, Entry, Height, HostId, ReplayedCandidate, Seal, Seat, Signature,
-    VerifiedVoucher,
+    BATCH_ENTRIES_MAX, BackedCandidate, Context, Entry, Height, HostId, ReplayedCandidate, Seal,
+    Seat, Signature, VerifiedVoucher,
 };
 
 use super::Member;
@@ -99,6 +99,14 @@ impl Member {
                 self.vouching.stage(cx, replayed, out);
             }
         }
+    }
+
+    pub(super) fn name_inherited(&self, cx: Context, out: &mut Vec<Output>) {
+        let inherited = self.pool.inherited().filter_map(Entry::signature);
+        let old = Vec::from_iter(
+            inherited.filter(|&it| !self.pool.has_fresh(it)).take(BATCH_ENTRIES_MAX),
+        );
+        out.extend((!old.is_empty()).then(|| Output::to_others(cx, Message::Inherited(old))));
     }
 
     /// Asks for the vouchers and the candidates that are due.
