@@ -646,6 +646,11 @@ That refuses members' reports where it accepted any.
 | The expected failures of network-40, network-41 and network-5's modules became regression tests | The first now allows 2 s and not 5, and the second tries three delays. `ten_thousand_certificates_come_from_afar_in_time` allows 2.5 s and not 3 |
 | The expected failure of committee-8 now fills the pool | Its old backlog of 3,000 is a passing test, with the same limit |
 
+| The six mendings under "Vouchers for every signature, the fetcher and shared builds" | Each adds a check or restores a test. No limit, timing, workload or seed changed |
+| The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
+| The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
+| In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |
+| `grown_in_place` grows its array only if it ends where the pool does. The expected failures of checks-3 and checks-6 became cases in `variants.c`, and checks-6 keeps one at `-O0` | A dormant pool's blocks now have stand-ins too. nginx makes the same test before it grows an array |
 
 ## The pulse, vouchers, half-aggregation and the new intake
 
@@ -671,5 +676,26 @@ Someone who wrote none of these read each diff against the test that it replaced
 | `blocked == 7` became `>= 7` in the servers' test | **Looser than it had to be, and mended.** It asserts exactly 7 again |
 | The three changes under "A second reading of those four" | Stricter. A 202 is kept apart from what `excuse` clears, and evidence is judged by the true outgoing committee |
 
-Unread: network-14's expected failure became a regression test. It calls the new `observe_own`, keeps the old control and times, and adds reboots and 199 more moments.
+## Vouchers for every signature, the fetcher and shared builds
 
+Someone who wrote none of these read each diff against the test that it replaced.
+
+| Change | Verdict |
+|---|---|
+| The simulator's checks of lists, precommits and `Holds` | Mostly stricter. **Three gaps were mended.** A vote passed without a voucher, a staged candidate passed with members as reporters, and a voucher that had lapsed counted as handed over. The last hid [a real loss](attacking-the-vouchers.md) |
+| The checker asks a ready host for the module that it uses | **Looser than it had to be, and mended.** It took the host's word for that module. It now also asks for each enrolled build with a signature. Its model of shared revocations is its own |
+| A test of old evidence no longer expects a new committee to admit an inherited candidate | **Mended.** The assertion had been dropped, and is now reversed |
+| The expected failure of committee-8 fills the pool | Sound. **But its fix deleted it, and that is mended.** It is back as a regression test, with the same backlog and limit |
+| A member that has been told to leave is held to its answer, and not to its sync | As strict as 388460d0. `kept` and 202 still bind it |
+| Seven scripts give members vouchers | As strict. No assertion changed, and each still reaches its set-up |
+| The test of committee-25 asks who signed the entry | **Looser, by design.** It requires that an abstainer signed the block, and that 2f+1 others vouched |
+| `padded_proofs` reads the bytes that a member holds | The same limit and control, with ten times the bugs |
+| The race with an upgrade has 40 more runs | The first 80 are unchanged, and so is the number of races that it requires |
+| A signature that is ordered twice | **Looser, and accepted.** A past member may serve the older evidence, which now verifies. Members and replicas must still have the new |
+| `waiting_requests_take_no_more_of_a_members_time` counts reads | The same bounds on the time that it names. It no longer bounds the pages sent |
+| The planted bugs | Each rewritten patch plants the same fault, or the nearest that is left. The three rules that went have no line to change |
+| The lab's traitors answer `WantCandidates` | As strict. A straddler sends no part of a voucher, so its bugs reach a pool only once the correct members have spread them. The simulator's traitors do vouch |
+| The audit's traitor vouches, and its decoders read abstentions | Stricter. The audit checks each voucher against the committee in its own log |
+| committee-14, network-5, network-14, network-40 and network-41 | As strict or stricter, with the old attacks, controls and seeds |
+| The audit's `full_disk` takes 202 | As strict. That answer must now outlive the host, and 429 is still required with no quorum |
+| The audit's judge of servers lets a variant's own signature block | **Looser, and accepted.** It excuses only a fault that has another name, and that name's own entry in the log |

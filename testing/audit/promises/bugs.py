@@ -41,6 +41,7 @@ ROWS_OF = {
     "network-21": "B7 B8 D1 D45",
     "network-30": "D1 D45",
     "network-31": "D28 D31",
+    "network-42": "D1 D17",
     "operator-4": "D37 D60 D61",
     "operator-9": "D49",
     "operator-20": "D65",

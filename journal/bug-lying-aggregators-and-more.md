@@ -1,0 +1,13 @@
+# A lone detector whose aggregators lie has no time for a second delay
+
+Ids: network-42. Open.
+
+**How it shows.** Two aggregators tell a lone detector that others are submitting its bug. That alone is confirmed in about 0.6 s, in a simulation with seven seats.
+
+- If liars also keep up a stream of true bugs, it is in the log after up to 1.1 s. One of 21,000 fresh seeds found this, at 1.015 s.
+- If they have also [staged an input for that bug](attacking-the-vouchers.md) which too few members can reproduce, it is confirmed after up to 1.7 s.
+
+**Cause.** Such a detector waits for up to half of the deadline, since it cannot tell that it is not one of thousands. The gap between blocks can take most of the other half.
+Its second claim comes up to 1.5 s later. A shorter pause would let one traitor set a whole storm to work as soon as the committee was slow.
+
+**Tests.** `testing/sim/src/adversary/known_bugs/lying_aggregators.rs`, which is expected to fail. `racy_input.rs` bounds the second case at 3 s.
