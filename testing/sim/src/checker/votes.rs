@@ -242,9 +242,15 @@ impl Checker {
         let again = voter.sealed.contains_key(&(height, round, phase));
         Promise::Consistent.holds(!again, || "and also another vote for that step".into())?;
         let Some(batch) = batch else { return Ok(()) };
-        let has_vouchers = batch.signatures().all(|it| host_state.evidence.has_voucher(it));
+        // A member seals its lock again after a start, even if damage has taken a voucher.
+        let has_had =
+            |it| host_state.vouched.range((it, Epoch(0))..).next().is_some_and(|had| had.0 == it);
+        let has_vouchers = batch.signatures().all(has_had);
         Promise::Verified.holds(has_vouchers, || "without a voucher".into())?;
-        let is_excused = |it| phase == Phase::Prevote || unreplayed.contains(&it);
+        let is_excused = |it| {
+            host_state.evidence.has_voucher(it)
+                && (phase == Phase::Prevote || unreplayed.contains(&it))
+        };
         for signature in batch.signatures().filter(|&it| !is_excused(it)) {
             let bug = sandbox::number(signature);
             let replayed = host_state.replayed.contains(&signature);
