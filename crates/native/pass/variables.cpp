@@ -63,9 +63,11 @@ GlobalVariable *withPadding(GlobalVariable &global, uint64_t paddingBytes) {
 }
 
 // A harness can spare the memory to keep any index of one byte from reaching the next variable.
+// In a server, an array that starts as zeros gets room for a stopped overrun, since that adds nothing to the file.
 uint64_t spaceAfter(const GlobalVariable &global) {
     auto *table = dyn_cast<ArrayType>(global.getValueType());
-    if (!table || global.hasPrivateLinkage() || !isHarness()) return 0;
+    if (!table || global.hasPrivateLinkage()) return 0;
+    if (!isHarness()) return !global.isConstant() && global.getInitializer()->isNullValue() ? CORDON_ROOM_BYTES : 0;
     return 256 * std::min<uint64_t>(global.getDataLayout().getTypeAllocSize(table->getElementType()), 16);
 }
 

@@ -6,10 +6,12 @@
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
  *    enlarge the overrun array, if it is on the stack with room after it.
- * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way.
+ * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
+ *    in its variable's padding.
  * 5. Rewind to the last read although its handler has returned. That client may be innocent, but it would
  *    be lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
+ *    Or let a read end in a global's padding. That comes late, because the program may not survive the zeros.
  * 7. End the process.
  *
  * journal/containment.md has the reasons. */
@@ -123,8 +125,10 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
+    if (fault->write && cordon_padding_absorbs(fault)) return let_pass(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
     try_refusing_allocation(fault);
+    if (!fault->write && cordon_padding_absorbs(fault)) return let_pass(fault);
     /* The last signature may have been lifted since the fault was judged, and the checkpoint given up with it. */
     if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }

@@ -7,3 +7,4 @@ mod resuming;
 mod rewinding;
 mod rig;
 mod sharing;
+mod spilling;

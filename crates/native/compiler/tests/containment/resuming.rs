@@ -35,15 +35,11 @@ fn once_that_lock_is_released_its_work_stands_and_an_aligned_array_grows() {
     assert_eq!(outcome("a 24"), (How::Quarantined, "3".into()));
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "contain-1: the worker ends")]
-    fn a_worker_survives_an_overrun_of_a_global_after_work_that_cannot_be_undone() {
-        let mut server = Server::start(&DORMANT, &[]);
-        assert_eq!(server.connect().ask("g 23"), "1");
-        assert_eq!(server.attack("i 24").1, How::Rewound);
-        assert_ne!(server.attack("g 24").1, How::WorkerEnded, "contain-1: the worker ends");
-    }
+#[test]
+fn a_worker_survives_an_overrun_of_a_global_after_work_that_cannot_be_undone() {
+    let mut server = Server::start(&DORMANT, &[]);
+    assert_eq!(server.connect().ask("g 23"), "1");
+    assert_eq!(server.attack("i 24").1, How::Rewound);
+    assert_eq!(server.attack("g 24"), (String::new(), How::Quarantined));
+    assert_eq!(server.connect().ask("g 23"), "3");
 }

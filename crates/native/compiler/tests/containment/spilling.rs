@@ -1,0 +1,45 @@
+//! An overrun that cannot be undone ends in its variable's padding, and the worker lives.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use cordon_compiler::Language;
+
+use crate::rig::{How, Server, build};
+
+static SPILLS: LazyLock<PathBuf> =
+    LazyLock::new(|| build("spills", Language::C, &["spills.c", "-O2"]));
+const ABSORBED: (String, How) = (String::new(), How::Quarantined);
+
+#[test]
+fn other_clients_may_read_what_an_attack_left_after_a_global_and_later_attacks_are_stopped() {
+    let mut server = Server::start(&SPILLS, &[]);
+    assert_eq!(server.connect().ask("t 23"), "1 23");
+    assert_eq!(server.attack("t 30000"), ABSORBED);
+    assert_eq!(server.connect().ask("- 0"), "3 30000");
+    for attack in ["r 30001", "t 30000", "t 24"] {
+        assert_eq!(server.attack(attack), ABSORBED, "{attack}");
+    }
+    assert_eq!(server.connect().ask("t 5"), "7 5");
+}
+
+#[test]
+fn a_variable_with_no_room_absorbs_only_what_fits_its_padding() {
+    for way in ["m", "c"] {
+        let mut server = Server::start(&SPILLS, &[]);
+        assert_eq!(server.attack(&format!("{way} 63")), ABSORBED, "{way}");
+        assert_eq!(server.connect().ask(&format!("{way} 24")), "2 0");
+        assert_ne!(server.attack(&format!("{way} 64")).1, How::Quarantined, "{way}");
+    }
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "contain-1: the worker ends")]
+    fn a_worker_survives_an_overrun_that_passes_the_room() {
+        let how = Server::start(&SPILLS, &[]).attack("t 40000").1;
+        assert_ne!(how, How::WorkerEnded, "contain-1: the worker ends");
+    }
+}
