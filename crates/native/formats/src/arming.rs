@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::fault::Tolerated;
 use crate::name::BugName;
 
-/// The first bytes of a table's file.
 /// The first bytes of a table.
 pub const TABLE_FORMAT: &[u8] = b"cordon table 1\n";
 
@@ -68,7 +67,14 @@ impl Table {
         self.revoked.iter().chain(self.overridden.iter().flatten()).copied()
     }
 
-    /// The contents of the table's file. A checksum ends it, since the file is never synced.
+    /// Whether a revocation or an override lets through something that `earlier` does not.
+    pub fn lifts_more_than(&self, earlier: &Self) -> bool {
+        let observes = |table: &Self| table.observed || table.switched_off;
+        let known = BTreeSet::from_iter(earlier.lifted());
+        (observes(self) && !observes(earlier)) || self.lifted().any(|name| !known.contains(&name))
+    }
+
+    /// The contents of the table's file. A checksum ends it.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, TABLE_FORMAT.to_vec()).expect("it is plain data");
         let checksum = blake3::hash(&bytes);

@@ -66,6 +66,8 @@ pub(crate) struct Servers {
     log_lines: Mutex<BTreeMap<(u32, String), RateLimiter>>,
     /// The tables in the agent's folder, which an earlier agent may have written.
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
+    /// Signalled when one of those has been replaced.
+    saves: watch::Sender<()>,
     pub election: Mutex<Election>,
     pub stops: Mutex<stops::Stops>,
     /// Signalled when the tables may have changed for a reason that the guard does not know.
@@ -93,6 +95,7 @@ impl Servers {
             log_lines: Mutex::default(),
             stops: Mutex::default(),
             saved: Mutex::new(tables::load(config)),
+            saves: watch::Sender::default(),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),
             replays: Lane::new(SERVER_REPORTS_AT_ONCE),

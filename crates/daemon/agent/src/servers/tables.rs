@@ -1,14 +1,16 @@
 //! Keeps each service's arming table current, in its running servers and in a file.
 //!
 //! The file arms a server that starts while the agent is down. It also tells a restarted agent what it
-//! had published, whatever has become of its disk.
+//! had published, whatever has become of its disk. It may outlast a reboot, so a revocation is synced
+//! to it before any server is told.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use cordon_native::Table;
 use cordon_native::link::{Detect, tables_path};
+use tokio::time::{Instant, timeout_at};
 
 use crate::files::config::Config;
 use crate::files::replace::replace_file;
@@ -17,7 +19,7 @@ use crate::guard::tolerance::tolerated;
 use crate::locks::lock_mutex;
 use crate::servers::Server;
 use crate::servers::election::post;
-use crate::servers::limits::{TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
+use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
 use crate::shared::Agent;
 use crate::shared::builds::{Builds, ProgramHash};
 
@@ -35,7 +37,14 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<ProgramHash>
     let bundles = Vec::from_iter(loaded.iter().filter_map(|it| Some(&**it.1.native()?.bundle())));
     table.tolerated = (!bundles.is_empty() && !lacks_module).then(|| tolerated(&bundles));
     let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
-    table.after(&saved.unwrap_or_default())
+    let mut saved = saved.unwrap_or_default();
+    if lacks_module && standing.has_log() && standing.may_block {
+        // A missing module casts no doubt on what the log has lifted.
+        let saved = Arc::make_mut(&mut saved);
+        saved.certified.retain(|name| !table.revoked.contains(name));
+        saved.observed |= table.observed;
+    }
+    table.after(&saved)
 }
 
 /// Calls `update` now, and after every change that may concern a table.
@@ -54,10 +63,26 @@ async fn follow<F: Future<Output = ()>>(agent: &Agent, mut update: impl FnMut() 
 
 /// Sends each server its table whenever that changes, until the process ends.
 pub(crate) async fn keep_publishing(agent: Arc<Agent>) {
-    follow(&agent, || async { publish(&agent) }).await
+    // It lasts until the files are current again, so a disk that hangs costs only one wait.
+    let deadline = Mutex::new(None);
+    follow(&agent, || async {
+        let mut saves = agent.servers.saves.subscribe();
+        let until = lock_mutex(&deadline).unwrap_or_else(|| Instant::now() + LIFT_WAIT_MAX);
+        loop {
+            let may_wait = Instant::now() < until;
+            let has_unsaved = publish(&agent, may_wait);
+            *lock_mutex(&deadline) = has_unsaved.then_some(until);
+            if !has_unsaved || !may_wait {
+                break;
+            }
+            timeout_at(until, saves.changed()).await.ok();
+        }
+    })
+    .await
 }
 
-fn publish(agent: &Agent) {
+/// Returns whether some table lifts more than its file does. If so, and `may_wait`, it sends nothing.
+fn publish(agent: &Agent, may_wait: bool) -> bool {
     let linked = || lock_mutex(&agent.servers.linked);
     let kind = |server: &Server| (server.group.service.clone(), server.program);
     let kinds: BTreeSet<_> = linked().values().map(kind).collect();
@@ -67,6 +92,13 @@ fn publish(agent: &Agent) {
     let table_of =
         |kind: (String, _)| (kind.clone(), Arc::new(current(agent, &kind.0, Some(kind.1))));
     let tables: BTreeMap<_, _> = kinds.into_iter().map(table_of).collect();
+    let has_unsaved = tables.iter().any(|((service, _), table)| {
+        let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
+        saved.is_some_and(|saved| table.lifts_more_than(&saved))
+    });
+    if has_unsaved && may_wait {
+        return true;
+    }
 
     let linked = linked();
     let is_eligible = |server: &&Server| {
@@ -89,6 +121,7 @@ fn publish(agent: &Agent) {
         let news = Some((table.clone(), chosen));
         server.outbox.send_if_modified(|sent| std::mem::replace(sent, news.clone()) != news);
     }
+    has_unsaved
 }
 
 /// Reads the files that an earlier agent wrote. A damaged one counts as absent.
@@ -107,7 +140,7 @@ pub(super) fn load(config: &Config) -> BTreeMap<String, Arc<Table>> {
         .collect()
 }
 
-/// Rewrites each file whose table has changed, until the process ends. A disk that hangs delays only this.
+/// Rewrites each file whose table has changed, until the process ends.
 pub(crate) async fn keep_saving(agent: Arc<Agent>) {
     let lane = Lane::new(1);
     let save_all = || async {
@@ -142,17 +175,31 @@ fn services_to_save(agent: &Agent) -> BTreeSet<String> {
     names
 }
 
+/// Tries every service, even if one fails.
 fn save(agent: &Agent) -> io::Result<()> {
+    let outcomes =
+        Vec::from_iter(services_to_save(agent).into_iter().map(|it| save_one(agent, it)));
+    outcomes.into_iter().collect()
+}
+
+fn save_one(agent: &Agent, service: String) -> io::Result<()> {
+    let table = Arc::new(current(agent, &service, None));
+    let saved = lock_mutex(&agent.servers.saved).get(&service).cloned();
     let folder = tables_path(&agent.config.api);
-    for service in services_to_save(agent) {
-        let table = Arc::new(current(agent, &service, None));
-        if lock_mutex(&agent.servers.saved).get(&service) != Some(&table) {
-            // Whatever the umask, those who may use the socket must not be able to replace a table.
-            fs::create_dir_all(&folder)?;
-            fs::set_permissions(&folder, std::os::unix::fs::PermissionsExt::from_mode(0o755))?;
-            replace_file(&folder.join(&service), &table.encode(), 0o644, false)?;
-            lock_mutex(&agent.servers.saved).insert(service, table);
-        }
+    let file = folder.join(&service);
+    if saved.as_ref() == Some(&table) && file.exists() {
+        return Ok(());
     }
+    // Whatever the umask, those who may use the socket must not be able to replace a table.
+    fs::create_dir_all(&folder)?;
+    fs::set_permissions(&folder, std::os::unix::fs::PermissionsExt::from_mode(0o755))?;
+    replace_file(&file, &table.encode(), 0o644, true).inspect_err(|_| {
+        // No table is better than one that blocks what is revoked, and a full disk still allows this.
+        if saved.is_some_and(|saved| table.lifts_more_than(&saved)) {
+            fs::remove_file(&file).and_then(|()| fs::File::open(&folder)?.sync_all()).ok();
+        }
+    })?;
+    lock_mutex(&agent.servers.saved).insert(service, table);
+    agent.servers.saves.send_replace(());
     Ok(())
 }

@@ -4,7 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod fleet;
-mod known_bugs;
+mod reboots;
 mod recording;
 mod upgrades;
 
