@@ -12,7 +12,18 @@ Ids: contain-1. Partly fixed.
 
 With all three, one worker ended in the next run's 4,825 attacks. Each has a test in `containment/resuming.rs`.
 
-**What is left.** With nothing to rewind to, an overrun of an object that cannot grow still ends the worker. [The entry on room](stack-room.md) lists those. That one attack had released a lock and was held for its signature, so its call had begun with no room.
+**Held attacks.** That one attack had released a lock and was held for its signature, so its call had begun with no room.
 In a later run three workers ended together. Each attack overran a global, came in one packet behind a request that had released a lock, and was held for 0.4 to 0.8 s. A claim on a lock lasts only 50 ms, and each server had other requests meanwhile.
-A claim that lasts through the hold would stall those instead. We did not try that.
-The test is `a_worker_survives_an_overrun_of_a_global_after_work_that_cannot_be_undone`.
+
+| Option | Verdict |
+|---|---|
+| A claim that lasts through the hold | Not built. It stalls the other threads for up to 1 s, even for a harmless fault, and does nothing for a lock that processes share, or a write to a file |
+| Move the global | Its address is in the code and in other objects |
+| Enlarge the global for good | Later attacks would then be answered |
+| **Let the access end in the variable's padding, and drop the client** | A global array that starts as zeros now has 32 KB of padding, which adds nothing to the file. The bounds stay, so each later attack is stopped too |
+
+An overlong string stays in its global, and other clients' `strlen` would trip the signature for ever. So a read of what a stopped write has left there is no fault.
+
+**What is left.** With nothing to rewind to, the worker still ends for an overrun of an older heap block, an access before a variable or beyond its padding, or a read past a stack variable that has [no room](stack-room.md).
+Structs and initialised globals have only 16 to 256 bytes of padding. A loop is judged and counted at each access in the padding, and another client that writes there is dropped.
+The tests are in `containment/spilling.rs`, where `a_worker_survives_an_overrun_that_passes_the_room` is expected to fail.

@@ -622,6 +622,15 @@ Someone else compared each with what it replaced, by reading.
 Three changes are this reader's own, and nobody else has read them. They are the first row's two, and the simulator's check of kept evidence, which now gives `backs_the_log_after` the outgoing committee from the true log.
 That refuses members' reports where it accepted any.
 
+## Two changes to the audit of promises
+
+Someone else read both, and ran neither against a planted breach.
+
+| Change | Verdict |
+|---|---|
+| `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | **Looser, and accepted.** Row D35 said "neither votes nor accepts detections", but a 202 now means that the committee has confirmed the bug, and the step tests that by killing the host. A 429 with `kept` still fails both checks, and the test of its vote is unchanged |
+| The judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | The name is accepted: it is a real fault, and counts only if that variant was sent. The excuse in `revocations_lift` is **wider than it need be**. It asks whether the second signature is ever in the log, so it also excuses a block from before that signature existed. Attacks at the first place are still all judged |
+
 ## Unread
 
 | Change | Why |
@@ -630,6 +639,12 @@ That refuses members' reports where it accepted any.
 | Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
 | The audit's judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | Its second run called those true signatures false. They count only if that variant was really sent |
 | The audit's `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | 202 means that the committee has confirmed the bug, which needs nothing of that host's disk. Refusing would blind its detectors. Row D35 said "neither votes nor accepts detections", and 388460d0 passes the old step |
+| The expected failure of sidecar-3 became a regression test, whose reboot makes the package's link again. It also kills the agent at a revocation | The old test deleted the only copy that a server could read. `package.md` checks the real link, on an empty `/run` |
+| The expected failure of contain-1 became a regression test, with the same requests and two more assertions | That case is fixed. The expected failure now overruns by more than the room |
+| Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
+| The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
+| The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
+| In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |
 | The simulator's checker follows a revocation to the shared builds, and asks a ready host for the module that it uses | Only seeds from 24000000000 have several builds at once. With one build, both checks are as before |
 | The simulator holds a member that has been told to leave to its answer, and not to its sync | In seed 8000000009 such a member detected a bug, was removed 0.26 s later, and rightly answered `Busy` without `kept`. 388460d0 held every host only to its answer |
 | `forgotten_rival`, `forgotten_seal`, `forgotten_list`, `rival_start`, `two_polkas`, `lost_data` and `full_batches` give members vouchers | They need a member that seals or votes by itself, which now takes a voucher. No assertion changed. Traitors who feed a bug now also vouch for it |

@@ -36,5 +36,5 @@ The array keeps its bounds until a fault is stopped, so it is detected and named
 
 ## What is left
 
-With nothing to rewind to, the worker still ends for an overrun of over 32 KB, an access before the array, a struct or a global, an array in unoptimised code,
+Globals and short overruns have since got [their padding](bug-stopped-attack-ends-worker.md). Beyond that, with nothing to rewind to, the worker still ends for an overrun of over 32 KB, an access before the array, a struct or a global, an array in unoptimised code,
 one in a call that began before arming, or one below the top eighth of the stack. A thread that reads no socket has no client to drop, so that request is served with the larger array.

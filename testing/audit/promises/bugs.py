@@ -79,7 +79,7 @@ ROWS_OF = {
     "servers-9": "D2 D10 D70",
     "servers-10": "B4",
     "sidecar-2": "S1 S5",
-    "sidecar-3": "S2",
+    "sidecar-3": "S5",
     "storage-18": "D19 D52",
 }
 

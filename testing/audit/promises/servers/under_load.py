@@ -35,7 +35,7 @@ class Load:
         users = self.users
         if users.known and users.listening():
             number = self.rng.choice(self.rng.choice([users.known, users.known[-4:], users.revoked or users.known]))
-            # Nothing can make room behind a global, so by design a late overrun of one may end its worker.
+            # The compiler's tests of containment cover late overruns of globals.
             is_late = self.rng.random() < 0.2 and tally.kind(number) != "global"
             await users.attack(tally.zipf(self.rng, users.listening()), number, "late" if is_late else "variant")
 

@@ -50,5 +50,6 @@ pub const STOPS_KEPT_MAX: usize = 4096;
 
 /// How long such a record waits to hear how the fault was contained. A sidecar reports each second.
 pub const STOP_OPEN_FOR: Duration = Duration::from_millis(1500);
+
 /// How long a revocation waits for its table's file. It must reach the servers in 2 s, even if the disk hangs.
 pub const LIFT_WAIT_MAX: Duration = Duration::from_millis(500);

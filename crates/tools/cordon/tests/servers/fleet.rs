@@ -147,6 +147,14 @@ impl Fleet {
         Agent(self.lab.command(host).stderr(Stdio::null()).spawn().unwrap())
     }
 
+    /// Each of its writes to a file fails.
+    pub fn start_agent_on_full_disk(&self, host: usize) -> Agent {
+        let (agent, mut limited) = (self.lab.command(host), Command::new("env"));
+        limited.args(["--ignore-signal=XFSZ", "prlimit", "--fsize=0"]);
+        limited.arg(agent.get_program()).args(agent.get_args());
+        Agent(limited.stderr(Stdio::null()).spawn().unwrap())
+    }
+
     /// Waits until the table in the agent's folder is as wanted.
     pub fn saved_table(&self, host: usize, is_wanted: impl Fn(&Table) -> bool) -> Table {
         let (file, mut table) = (link::tables_path(&self.lab.api(host)).join("depot"), None);

@@ -44,11 +44,60 @@ fn a_server_that_starts_before_its_agent_is_armed_after_a_reboot() {
     let depot = fleet.run(host, ORDINARY);
     assert!(depot.answers(attack), "a revoked signature blocks");
     assert!(!depot.answers(&inputs("attack/long-name")[1]));
+}
 
-    // A revocation gets through even if its table cannot be saved.
-    let _agent = fleet.start_agent(host);
-    fleet.wait_until_armed(&depot, 1);
-    fs::rename(fleet.home(host).join("lasting"), fleet.home(host).join("lost")).unwrap();
-    fleet.operate("revoke 2");
-    fleet.wait_until_armed(&depot, 0);
+/// A fleet, one of its hosts that has saved a signature, and an attack which that stops.
+fn with_saved_signature() -> (Fleet, usize, Vec<u8>) {
+    let fleet = Fleet::up();
+    let host = fleet.ordinary[0];
+    outbreak(&fleet, &mut fleet.run(fleet.ordinary[1], DETECTOR), "high-shelf", 1);
+    fleet.saved_table(host, |table| table.enforced().count() == 1);
+    (fleet, host, inputs("attack/high-shelf").remove(1))
+}
+
+#[test]
+fn a_full_disk_keeps_no_table_with_a_revoked_signature() {
+    let (fleet, host, attack) = with_saved_signature();
+    fleet.signal("KILL", [host]);
+    eventually(|| fleet.status(host).is_null());
+    let agent = fleet.start_agent_on_full_disk(host);
+    fleet.operate("revoke 1");
+    eventually(|| !link::tables_path(&fleet.lab.api(host)).join("depot").exists());
+    drop(agent);
+    assert!(fleet.run(host, ORDINARY).answers(&attack));
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sidecar-3: a revoked signature blocks")]
+    fn a_revocation_that_could_not_be_saved_holds_in_a_new_server() {
+        let (fleet, host, attack) = with_saved_signature();
+        let depot = fleet.run(host, ORDINARY);
+        fleet.signal("KILL", [host]);
+        eventually(|| fleet.status(host).is_null());
+
+        // A running server gets the revocation although the folder is out of reach.
+        let (tables, away) =
+            (link::tables_path(&fleet.lab.api(host)), fleet.home(host).join("away"));
+        fs::rename(&tables, &away).unwrap();
+        let link_to = |target: &std::path::Path| {
+            let next = tables.with_extension("next");
+            std::os::unix::fs::symlink(target, &next).unwrap();
+            fs::rename(next, &tables).unwrap();
+        };
+        link_to(&away);
+        let agent = fleet.start_agent(host);
+        fleet.wait_until_armed(&depot, 1);
+        link_to(&away.join("missing"));
+        fleet.operate("revoke 1");
+        fleet.wait_until_armed(&depot, 0);
+        drop(agent);
+        link_to(&away);
+        assert!(
+            fleet.run(host, ORDINARY).answers(&attack),
+            "sidecar-3: a revoked signature blocks"
+        );
+    }
 }
