@@ -24,6 +24,9 @@ In a later run three workers ended together. Each attack overran a global, came 
 
 An overlong string stays in its global, and other clients' `strlen` would trip the signature for ever. So a read of what a stopped write has left there is no fault.
 
-**What is left.** With nothing to rewind to, the worker still ends for an overrun of an older heap block, an access before a variable or beyond its padding, or a read past a stack variable that has [no room](stack-room.md).
+With that, seed 104 ended no worker in 8,729 attacks. In memcached 20 arrays get the room.
+A run that also attacked globals after their own lock's release ended one worker in 9,069, on the heap. That attack had waited 0.9 s for a lock that a held request had. So as the last resort a write may also end in its heap slot's spare bytes.
+
+**What is left.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read past a heap block or a stack variable that has [no room](stack-room.md).
 Structs and initialised globals have only 16 to 256 bytes of padding. A loop is judged and counted at each access in the padding, and another client that writes there is dropped.
 The tests are in `containment/spilling.rs`, where `a_worker_survives_an_overrun_that_passes_the_room` is expected to fail.

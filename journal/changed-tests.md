@@ -641,6 +641,7 @@ Someone else read both, and ran neither against a planted breach.
 | The audit's `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | 202 means that the committee has confirmed the bug, which needs nothing of that host's disk. Refusing would blind its detectors. Row D35 said "neither votes nor accepts detections", and 388460d0 passes the old step |
 | The expected failure of sidecar-3 became a regression test, whose reboot makes the package's link again. It also kills the agent at a revocation | The old test deleted the only copy that a server could read. `package.md` checks the real link, on an empty `/run` |
 | The expected failure of contain-1 became a regression test, with the same requests and two more assertions | That case is fixed. The expected failure now overruns by more than the room |
+| In the tests of containment, the ledger's `overrun` writes past its slot's spare bytes, and not just one byte | One byte no longer ends the worker, which is how four tests see that no unsafe rewind was made. No assertion changed |
 | Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
 | The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
 | The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |

@@ -1,4 +1,4 @@
-/* Lets a stopped overrun that cannot be undone end in its variable's own padding, which nothing else uses.
+/* Lets a stopped overrun that cannot be undone end in its object's own padding, which nothing else uses.
  *
  * The variable keeps its bounds, so the next attack is stopped too. But a global outlasts the request, and other
  * clients may be led to read what was stored past its end. Such a read is no fault. */
@@ -34,14 +34,16 @@ bool cordon_has_spilled(const char *start, size_t extent) {
 /* The last byte of the padding is never given away, so text in a global's still ends. */
 static bool ends_in_padding(bool find(const char *, struct object *), size_t extent) {
     struct object meant, reached;
-    return find(cordon_misused, &meant) && meant.start == cordon_misused &&
+    return find(cordon_misused, &meant) && meant.start == cordon_misused && meant.state == BLOCK_LIVE &&
            find(meant.start + meant.bytes + extent, &reached) && reached.start == meant.start;
 }
 
-bool cordon_padding_absorbs(const struct cordon_fault *fault) {
+bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort) {
     if (fault->kind != CORDON_BOUNDS || !cordon_misused || !fault->extent) return false;
+    if (!is_last_resort && (!fault->write || in_heap(cordon_misused))) return false;
+    if (in_heap(cordon_misused) && is_annex(slot_at(cordon_misused)) && fault->extent >= PIECE_PADDING) return false;
     if (ends_in_padding(cordon_find_global, fault->extent))
         return !fault->write || note_spill(cordon_misused, fault->extent);
-    /* The stack's padding holds what earlier calls left there, which must not reach anyone. */
-    return fault->write && ends_in_padding(cordon_find_variable, fault->extent);
+    /* Other padding holds what earlier users left there, which must not reach anyone. */
+    return fault->write && ends_in_padding(in_heap(cordon_misused) ? cordon_find_block : cordon_find_variable, fault->extent);
 }

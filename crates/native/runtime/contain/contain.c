@@ -11,7 +11,7 @@
  * 5. Rewind to the last read although its handler has returned. That client may be innocent, but it would
  *    be lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
- *    Or let a read end in a global's padding. That comes late, because the program may not survive the zeros.
+ *    Or let a read end in a global's padding, or a write in a heap block's.
  * 7. End the process.
  *
  * journal/containment.md has the reasons. */
@@ -112,6 +112,11 @@ static void try_abandoning_attempt(const struct cordon_fault *fault) {
     cordon_restore_registers(&undo->attempt->registers);
 }
 
+/* A client whose signature has just been lifted must not be dropped. */
+static bool is_absorbed(const struct cordon_fault *fault, bool is_last_resort) {
+    return !cordon_is_wound_down() && cordon_padding_absorbs(fault, is_last_resort);
+}
+
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
@@ -125,10 +130,10 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
-    if (fault->write && cordon_padding_absorbs(fault)) return let_pass(fault);
+    if (is_absorbed(fault, false)) return let_pass(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
     try_refusing_allocation(fault);
-    if (!fault->write && cordon_padding_absorbs(fault)) return let_pass(fault);
+    if (is_absorbed(fault, true)) return let_pass(fault);
     /* The last signature may have been lifted since the fault was judged, and the checkpoint given up with it. */
     if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }

@@ -36,8 +36,9 @@ void cordon_stack_forget(void);
 
 /* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */
 bool cordon_stack_enlarge(void);
-/* Whether the access that is being raised can go ahead, in the padding of the variable that it overruns. */
-bool cordon_padding_absorbs(const struct cordon_fault *fault);
+/* Whether the access that is being raised can go ahead, in the padding of the object that it overruns.
+ * A read, or a write on the heap, can only as the last resort. */
+bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort);
 /* Makes harmless the dangling pointers in the freed block of the fault that is being raised. */
 void cordon_cut_dangling(void);
 

@@ -142,7 +142,7 @@ static void overrun_formatted(const char *format, ...) {
 
 static int trip(const char *step) {
     if (!strcmp(step, "overrun")) {
-        old_block[past_end] = 1;
+        memset(old_block + past_end, 1, 8 * past_end); /* It passes the padding too. */
     } else if (!strcmp(step, "overrun-new")) {
         char *volatile block = malloc(24);
         *(volatile char *)(block + past_end) = 1;

@@ -1,4 +1,4 @@
-//! An overrun that cannot be undone ends in its variable's padding, and the worker lives.
+//! An overrun that cannot be undone ends in its object's padding, and the worker lives.
 
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -24,12 +24,12 @@ fn other_clients_may_read_what_an_attack_left_after_a_global_and_later_attacks_a
 }
 
 #[test]
-fn a_variable_with_no_room_absorbs_only_what_fits_its_padding() {
-    for way in ["m", "c"] {
+fn an_object_with_no_room_absorbs_only_what_fits_its_padding() {
+    for (way, padded) in [("m", 64), ("c", 64), ("h", 32)] {
         let mut server = Server::start(&SPILLS, &[]);
-        assert_eq!(server.attack(&format!("{way} 63")), ABSORBED, "{way}");
+        assert_eq!(server.attack(&format!("{way} {}", padded - 1)), ABSORBED, "{way}");
         assert_eq!(server.connect().ask(&format!("{way} 24")), "2 0");
-        assert_ne!(server.attack(&format!("{way} 64")).1, How::Quarantined, "{way}");
+        assert_ne!(server.attack(&format!("{way} {padded}")).1, How::Quarantined, "{way}");
     }
 }
 

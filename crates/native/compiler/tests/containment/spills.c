@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 
 char topic[24], after_topic[24];
 char motto[24] = "first", after_motto[24] = "second";
+static char *volatile old_block;
 static int total;
 
 static void arm(void) {
@@ -43,6 +45,7 @@ __attribute__((noinline)) static void serve(int client) {
     }
     if (way == 't') sprintf(topic, "%*s", (int)number, "");
     if (way == 'm') memset(motto, 'x', number);
+    if (way == 'h') memset(old_block, 'x', number);
     size_t value = way == 'r' ? topic[number] : strlen(topic);
     if (*after_topic || strcmp(after_motto, "second") != 0) _exit(1);
     send(client, line, snprintf(line, sizeof line, "%d %zu\n", total, value), MSG_NOSIGNAL);
@@ -53,6 +56,7 @@ int main(void) {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     if (bind(listener, &address, sizeof address) || getsockname(listener, &address, &(socklen_t){sizeof address})) return 1;
     listen(listener, 8);
+    old_block = malloc(24);
     arm();
     dprintf(STDOUT_FILENO, "%d\n", ntohs(address.sin_port));
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) serve(client);
