@@ -11,11 +11,17 @@ pub struct MemoryDisk {
     store: Mutex<Vec<u8>>,
     side_files: Mutex<BTreeMap<SideFile, Vec<u8>>>,
     fail_from: Mutex<Option<usize>>,
+    bytes_read: Mutex<usize>,
 }
 
 impl MemoryDisk {
     pub fn holding(store: Vec<u8>) -> Self {
         Self { store: store.into(), ..Self::default() }
+    }
+
+    /// How much of the store has been read.
+    pub fn bytes_read(&self) -> usize {
+        *lock(&self.bytes_read)
     }
 
     pub fn store(&self) -> MutexGuard<'_, Vec<u8>> {
@@ -42,6 +48,7 @@ impl Disk for MemoryDisk {
     }
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        *lock(&self.bytes_read) += into.len();
         let store = self.store();
         let bytes = store.get(offset as usize..offset as usize + into.len());
         into.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);

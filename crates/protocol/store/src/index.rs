@@ -41,13 +41,29 @@ pub(crate) struct Index {
     pub staged: BTreeMap<(Epoch, Signature), FileSpan>,
 }
 
+/// What a start must know of a record to decide whether to read it again.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Block(Height),
+    /// A signature's voucher, its candidate or both, as saved for the block at this height.
+    Proof {
+        height: Height,
+        signature: Signature,
+        has_candidate: bool,
+    },
+    /// A host has no use for its contents at a start.
+    Unneeded,
+    Other,
+}
+
 impl Index {
     /// Indexes the intact record `body`. Most records are blocks, and only the start of a block is
     /// decoded.
-    pub fn add(&mut self, body: &[u8], span: FileSpan) -> io::Result<()> {
+    pub fn add(&mut self, body: &[u8], span: FileSpan) -> io::Result<Kind> {
         match Record::block_heading(body) {
             Some((height, epoch, (previous, _), kind)) => {
                 self.blocks.insert(height, IndexedBlock { span, epoch, previous, kind });
+                return Ok(Kind::Block(height));
             }
             None => match decode(body)? {
                 Record::Original(trimmed, input) => {
@@ -57,11 +73,21 @@ impl Index {
                 Record::Captured(signatures, digest) => {
                     self.captured.extend(signatures.into_iter().map(|it| (it, digest)));
                 }
-                Record::Staged(epoch, it) => _ = self.staged.insert((epoch, it.signature), span),
-                record => self.candidates.add(&record, span),
+                Record::Staged(epoch, it) => {
+                    self.staged.insert((epoch, it.signature), span);
+                    return Ok(Kind::Unneeded);
+                }
+                record => {
+                    self.candidates.add(&record, span);
+                    let candidate = record.candidate().map(|(height, it)| (height, it.signature));
+                    if let Some((height, signature)) = candidate.or(record.proved()) {
+                        let has_candidate = candidate.is_some();
+                        return Ok(Kind::Proof { height, signature, has_candidate });
+                    }
+                }
             },
         }
-        Ok(())
+        Ok(Kind::Other)
     }
 
     /// The digest of the capture that is kept for `signature`, unless damage has taken the capture itself.

@@ -12,7 +12,7 @@ use cordon_ledger::{
 use crate::disk::{Disk, SideFile};
 use crate::flush::{Flush, Flushed};
 use crate::frame::{DiskFrame, FrameKey};
-use crate::index::{self, FileSpan, Index};
+use crate::index::{self, FileSpan, Index, Kind};
 use crate::limits::UNSYNCED_BYTES_KEPT_MAX;
 use crate::newest_certificate::NewestCertificate;
 use crate::prune::{PrunePlan, Pruned};
@@ -65,7 +65,7 @@ impl<D: Disk> Store<D> {
         key: [u8; 32],
         genesis_chain: Chain,
     ) -> io::Result<(Self, Recovery)> {
-        let (mut store, records) = Self::open(disk, key)?;
+        let (mut store, mut records) = Self::open(disk, key)?;
         let mut recovery = Recovery::new(genesis_chain);
         let note = store.disk.load(SideFile::LastVote, 0, usize::MAX).unwrap_or_default();
         store.last_vote = decode_start(&note).unwrap_or_default();
@@ -82,6 +82,7 @@ impl<D: Disk> Store<D> {
             (store.saved, store.anchor) = (Some(saved), Some(anchor));
         }
         let mut copies = UnorderedCopies::load(&*store.disk, &store.key)?;
+        store.skip_evidence(&mut records, &mut recovery)?;
         store.replay(records, recovery.chain().height(), |record| {
             // The last run may have stopped between syncing a certificate and copying it.
             if matches!(record, Record::Certificate(_)) {
@@ -102,6 +103,28 @@ impl<D: Disk> Store<D> {
         Ok((store, recovery))
     }
 
+    /// Nearly all of a member's store is proofs of signatures that its log has since ordered. The scan has checked
+    /// those, and the host needs to know only that they are there. This reads the blocks ahead, to find which they are.
+    fn skip_evidence(&self, records: &mut Records, recovery: &mut Recovery) -> io::Result<()> {
+        let mut log = Recovery::new(recovery.chain().clone());
+        // A host that has never had a seat has too few for that to pay.
+        if !self.index.staged.is_empty() {
+            let blocks = records.0.iter().filter(|it| matches!(it.kind, Kind::Block(_))).copied();
+            self.replay(Records(blocks.collect()), log.chain().height(), |it| log.add(it))?;
+        }
+        for record in &mut records.0 {
+            if let Kind::Proof { height, signature, has_candidate } = record.kind
+                && log.chain().ordered_in(signature) >= Some(height)
+            {
+                record.kind = Kind::Unneeded;
+                if has_candidate {
+                    recovery.note_evidence(height, signature);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Opens the store and locates every intact record. [`Store::replay`] then reads the records.
     pub fn open(disk: Arc<D>, key: [u8; 32]) -> io::Result<(Self, Records)> {
         // After a failed sync the kernel goes on showing pages that it will never write. An earlier
@@ -114,9 +137,7 @@ impl<D: Disk> Store<D> {
             Ok(())
         };
         index::scan(read_at, &key, size, |body, span, damaged| {
-            let block = Record::block_heading(body).map(|(height, ..)| height);
-            records.push(FoundRecord { span, block, damaged });
-            index.add(body, span)
+            index.add(body, span).map(|kind| records.push(FoundRecord { span, kind, damaged }))
         })?;
         let store = Self {
             disk,
@@ -140,7 +161,7 @@ impl<D: Disk> Store<D> {
         Ok((store, Records(records)))
     }
 
-    /// Passes the records to `each`, oldest first, leaving out the blocks up to the height `known`.
+    /// Passes the records to `each`, oldest first, leaving out staged candidates and the blocks up to the height `known`.
     ///
     /// Damage that is followed by an intact record is reported as [`Record::Lost`]. Damage at the
     /// end of the file is not reported, because that is what a power cut leaves of a write that was
@@ -151,11 +172,16 @@ impl<D: Disk> Store<D> {
         known: Height,
         mut each: impl FnMut(Record),
     ) -> io::Result<()> {
-        for FoundRecord { span, block, damaged } in records {
+        for FoundRecord { span, kind, damaged } in records {
             if damaged {
                 each(Record::Lost(true));
             }
-            if block.is_none_or(|height| height > known) {
+            let is_needed = match kind {
+                Kind::Block(height) => height > known,
+                Kind::Unneeded => false,
+                Kind::Proof { .. } | Kind::Other => true,
+            };
+            if is_needed {
                 each(match self.read(span) {
                     // The scan decodes only the start of a block, so its entries may be of unknown kinds.
                     Err(error) if error.kind() == index::UNKNOWN => return Err(error),
@@ -369,10 +395,10 @@ impl<D: Disk> Store<D> {
 pub struct Records(Vec<FoundRecord>);
 
 /// Where one intact record is.
+#[derive(Clone, Copy)]
 struct FoundRecord {
     span: FileSpan,
-    /// The block's height, if the record is a block.
-    block: Option<Height>,
+    kind: Kind,
     /// Whether there is damage just before the record.
     damaged: bool,
 }

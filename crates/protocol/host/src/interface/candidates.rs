@@ -25,8 +25,12 @@ impl<Place> Candidates<Place> {
     /// Takes every record that is read or written, in any order.
     pub fn add(&mut self, record: &Record, place: Place) {
         if let Some((height, candidate)) = record.candidate() {
-            self.0.insert((height, candidate.signature), place);
+            self.insert(height, candidate.signature, place);
         }
+    }
+
+    pub(crate) fn insert(&mut self, height: Height, signature: Signature, place: Place) {
+        self.0.insert((height, signature), place);
     }
 
     /// The candidate with which the block at `height` ordered `signature`.

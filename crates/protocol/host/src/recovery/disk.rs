@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use cordon_committee::{UnsealedVote, WalRecord};
 use cordon_ledger::{
     Anchor, Certificate, CertificateKind, Chain, Command, Entry, Excerpt, Height, LogLoader,
-    Snapshot, Time,
+    Signature, Snapshot, Time,
 };
 
 use super::unordered::Unordered;
@@ -175,6 +175,11 @@ impl Recovery {
             Record::Candidate(..) | Record::Detection(..) | Record::Certificate(_) => {}
             Record::Original(..) | Record::Captured(..) | Record::Staged(..) => {}
         }
+    }
+
+    /// Stands in for adding a record with this candidate, if the blocks on the disk order it at `height` or later.
+    pub fn note_evidence(&mut self, height: Height, signature: Signature) {
+        self.candidates.insert(height, signature, ());
     }
 
     /// The log so far. Nothing in it may be enforced until [`crate::Host::new`] has taken it.
