@@ -73,9 +73,10 @@ class Member:
                 _, signature = r.spanned(lambda: (r.number(), r.take(16)))
                 _, last_ordered = r.spanned(lambda: r.byte() and r.number())
                 r.take(64)
+                size = number(r.number())
                 self.voted_for.add(signature)
                 seal = self.seal(quorums.replayed(epoch, signature, last_ordered))
-                self.send([peer], REPLAYED + number(epoch) + listed([signature + last_ordered + seal]))
+                self.send([peer], REPLAYED + number(epoch) + listed([signature + last_ordered + seal + size]))
         elif kind == BALLOT:
             height = r.number()
             batches = r.listed(lambda: r.listed(lambda: r.spanned(lambda: read_entry(r))[1]))

@@ -148,7 +148,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
     let all = |message: Message| members.iter().map(|&m| (m, message.clone())).collect::<Vec<_>>();
     let says = |message| vec![(members[0], Message::Committee(message))];
     let submit = vec![(HostId(9), Message::Intake(intake::Message::Candidate(candidate(1))))];
-    let parts = vec![(candidate(1).signature, None, SEAL)];
+    let parts = vec![(candidate(1).signature, None, SEAL, 8)];
     let admit =
         [submit, all(Message::Committee(committee::Message::Replayed(Epoch(0), parts)))].concat();
     let other = Entry::Signature(candidate(2).signature);
@@ -184,7 +184,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         says(ShowPolka { height, polka }),
         says(committee::Message::Replayed(
             Epoch(0),
-            vec![(candidate(2).signature, None, Seal::default())],
+            vec![(candidate(2).signature, None, Seal::default(), 8)],
         )),
         says(Prove(other.clone(), Proof::Vouched(voucher(2), None))),
         says(committee::Message::WantCandidates(vec![candidate(1).signature])),

@@ -44,11 +44,14 @@ pub(crate) struct Link {
     /// `None` if there is no limit.
     pub bytes_per_second: Option<u32>,
     idle_from: Time,
+    /// How much the machine has tried to send.
+    pub bytes: usize,
 }
 
 impl Link {
     /// Returns how long the message takes to leave, or `None` if the queue is full.
     pub fn send(&mut self, now: Time, bytes: usize) -> Option<Time> {
+        self.bytes += bytes;
         let Some(rate) = self.bytes_per_second else { return Some(Time::ZERO) };
         (self.idle_from < now + LINK_QUEUE).then(|| {
             self.idle_from = self.idle_from.max(now) + Time::from_secs(bytes as u64) / rate;

@@ -44,8 +44,8 @@ pub enum Message {
     },
     Holds(Holds),
     /// The sender's parts of the vouchers for these signatures, whose candidates it has staged. Each comes with
-    /// the rest of its statement, so that a member whose log is behind or ahead is not taken for a forger.
-    Replayed(Epoch, Vec<(Signature, Option<Height>, Seal)>),
+    /// the rest of its statement, so that a member whose log is behind or ahead is not taken for a forger, and with the size of its input.
+    Replayed(Epoch, Vec<(Signature, Option<Height>, Seal, u32)>),
     /// Asks for the candidates of signatures that the receiver has named and the sender has not replayed.
     WantCandidates(Vec<Signature>),
     /// Names signatures for which the sender has only the outgoing committee's voucher. No list can name those, and
@@ -127,8 +127,8 @@ pub struct Equivocation {
 }
 
 impl Message {
-    pub(crate) fn replayed(cx: Context, seals: &[(Signature, Seal)]) -> Self {
-        let part = |&(signature, seal): &(_, _)| (signature, cx.chain.ordered_in(signature), seal);
+    pub(crate) fn replayed(cx: Context, seals: &[(Signature, Seal, u32)]) -> Self {
+        let part = |&(it, seal, bytes): &(_, _, _)| (it, cx.chain.ordered_in(it), seal, bytes);
         Self::Replayed(cx.chain.committee().epoch(), seals.iter().map(part).collect())
     }
 }

@@ -29,6 +29,7 @@ struct Staged {
     replayed: Option<ReplayedCandidate>,
     /// This member's part of the voucher, once the candidate is synced.
     seal: Option<Seal>,
+    input_bytes: u32,
     since: Time,
     /// Until when the candidate is kept and the seal is repeated.
     until: Time,
@@ -136,8 +137,9 @@ impl Vouching {
         }
         self.bytes[class] += bytes;
         let (replayed, until) = (Some(replayed), cx.now + STAGED_FOR);
+        let (seal, input_bytes, since) = (None, bytes as u32, cx.now);
         self.staged
-            .insert(signature, Staged { replayed, seal: None, since: cx.now, until, has_failed });
+            .insert(signature, Staged { replayed, seal, input_bytes, since, until, has_failed });
         self.syncing.iter_mut().for_each(|syncing| syncing.retain(|&it| it != signature));
         self.unsynced.push(signature);
     }
@@ -189,7 +191,7 @@ impl Vouching {
             if let Some(staged) = self.staged.get_mut(&signature) {
                 let seal =
                     key.seal(cx.chain.fleet().id(), &Voucher::statement(cx.chain, signature));
-                seals.push((signature, *staged.seal.insert(seal)));
+                seals.push((signature, *staged.seal.insert(seal), staged.input_bytes));
             }
         }
         for seals in seals.chunks(REPLAYED_SEALS_MAX) {
@@ -261,7 +263,8 @@ impl Vouching {
             .next()
             .map(|_| (cx.now + repeat_wait(cx, self.lag, repeats + 1), repeats + 1));
         let overdue = live.filter(|it| it.1.since + repeat_wait(cx, self.lag, 0) <= cx.now);
-        let own = overdue.filter_map(|(&signature, staged)| Some((signature, staged.seal?)));
+        let own =
+            overdue.filter_map(|(&signature, it)| Some((signature, it.seal?, it.input_bytes)));
         let (sent, unsent): (Vec<_>, Vec<_>) = own.partition(|it| Some(it.0) <= self.last_repeated);
         let seals = Vec::from_iter(unsent.into_iter().chain(sent).take(REPLAYED_SEALS_MAX));
         self.last_repeated = seals.last().map(|it| it.0);

@@ -15,8 +15,8 @@ use rand::RngExt;
 
 use crate::admission::Seated;
 use crate::config::{
-    CLAIM_CHECK_COST, CLAIM_CHECKS_DEBT_MAX, CLAIMS_KEPT_FOR, CLAIMS_MAX, LATER_FETCHES,
-    expected_cost, member_wait, transfer_time,
+    CLAIM_CHECK_COST, CLAIM_CHECKS_DEBT_MAX, CLAIMS_KEPT_FOR, CLAIMS_MAX, LARGE_INPUT_BYTES,
+    LATER_FETCHES, expected_cost, large_input_turn, member_wait, transfer_time,
 };
 use crate::intake::Intake;
 use crate::message::{Claim, Message};
@@ -35,6 +35,8 @@ struct Claimant {
     /// Whether it has been asked for its input, and has not sent it.
     is_awaited: bool,
     times_asked: u32,
+    /// When it is next asked for its large candidate, whatever others are sending then.
+    turn: Option<Time>,
 }
 
 #[derive(Default)]
@@ -48,6 +50,8 @@ pub(crate) struct Claims {
     due: BTreeMap<Signature, Time>,
     /// The same, earliest first.
     rounds: BTreeSet<(Time, Signature)>,
+    /// Until when the large input that was last asked for is expected, for each signature that has claimants.
+    arriving: BTreeMap<Signature, Time>,
     /// The time spent on checking each host's reports.
     checked: Accounts,
 }
@@ -71,11 +75,36 @@ impl Claims {
             if self.claimants.get(&(signature, host)).is_some_and(|latest| latest.at == at) {
                 self.claimants.remove(&(signature, host));
                 self.reports.remove(&(signature, host));
+                if self.claimants.range(all_hosts(signature)).next().is_none() {
+                    self.arriving.remove(&signature);
+                }
             }
         }
         self.notes.push_back((now, signature, host));
         let claimant = self.claimants.entry((signature, host)).or_default();
         *claimant = Claimant { at: now, untried_bytes, has_candidate, ..*claimant };
+    }
+
+    /// Whether to ask `host` for its candidate now. It gives way to another's large input for one turn at most, so
+    /// that is all that any number of liars can gain. Once asked, it has two turns to deliver.
+    fn takes_turn(&mut self, now: Time, signature: Signature, host: HostId, bytes: usize) -> bool {
+        let claimant = self.claimants.get_mut(&(signature, host));
+        let Some(claimant) = claimant.filter(|_| bytes > LARGE_INPUT_BYTES) else { return true };
+        let turn = large_input_turn(bytes.min(INPUT_BYTES_MAX));
+        let free_from = self.arriving.get(&signature).map_or(now, |&at| at.min(now + turn));
+        let is_due = *claimant.turn.get_or_insert(free_from) <= now;
+        if is_due {
+            self.expect_input(now, signature, host, bytes);
+        }
+        is_due
+    }
+
+    fn expect_input(&mut self, now: Time, signature: Signature, host: HostId, bytes: usize) {
+        if bytes > LARGE_INPUT_BYTES {
+            let turn = large_input_turn(bytes.min(INPUT_BYTES_MAX));
+            self.claimants.entry((signature, host)).and_modify(|it| it.turn = Some(now + turn * 2));
+            self.arriving.insert(signature, now + turn);
+        }
     }
 
     /// Whether `host` has any share left of the time for checking reports. If not, it will claim again.
@@ -152,8 +181,12 @@ impl Intake {
         if is_inherited || self.scheduler.expects_to_prove(cx.now, signature) {
             // The claimant will ask again if the input in hand turns out to be false.
         } else if has_candidate {
-            out.push(Output::reply(from, Message::Want(signature)));
-        } else if self.claims.reports(signature).all(|report| report.host == from) {
+            if self.claims.takes_turn(cx.now, signature, from, input_bytes as usize) {
+                out.push(Output::reply(from, Message::Want(signature)));
+            }
+        } else if input_bytes as usize <= LARGE_INPUT_BYTES
+            && self.claims.reports(signature).all(|report| report.host == from)
+        {
             out.push(Output::reply(from, Message::Recruit(signature)));
         } else if !is_vouched {
             // This may be the start of a storm, whose claims will soon be enough without witnesses.
@@ -225,6 +258,7 @@ impl Intake {
                 (it.untried_bytes, it.is_awaited) = (None, true);
                 it.times_asked = it.times_asked.saturating_add(1)
             });
+            self.claims.expect_input(cx.now, signature, host, bytes);
             // A claimant that never delivers thus goes behind those that have not been tried.
             self.scheduler.charge(cx.now, host, expected_cost(bytes));
             out.push(Output::reply(host, Message::Want(signature)));
@@ -305,5 +339,21 @@ mod tests {
         assert_eq!((claims.claimants.len(), claims.reports.len()), (CLAIMS_MAX, CLAIMS_MAX));
         claims.note(CLAIMS_KEPT_FOR, signature(2), HostId(1), (None, false));
         assert_eq!((claims.claimants.len(), claims.notes.len(), claims.reports.len()), (1, 1, 0));
+    }
+
+    #[test]
+    fn liars_put_off_a_large_candidate_by_one_turn_and_its_sender_gets_two_to_deliver() {
+        let (mut claims, signature) =
+            (Claims::default(), Signature { build: BuildId(0), bug: [1; 16] });
+        let mut is_asked = |ms: u32, host| {
+            let now = Time::from_millis(ms.into());
+            claims.note(now, signature, host, (None, true));
+            claims.takes_turn(now, signature, host, INPUT_BYTES_MAX)
+        };
+        let asked = (0..4000).step_by(100).filter(|&ms| {
+            is_asked(ms, HostId(1 + ms));
+            is_asked(ms, HostId(0))
+        });
+        assert_eq!(Vec::from_iter(asked), [1100, 3200]);
     }
 }

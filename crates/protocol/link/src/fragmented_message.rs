@@ -169,8 +169,8 @@ pub(crate) struct Reassembler {
     /// least likely to be completed, and is the one dropped when a limit is reached.
     incomplete: VecDeque<Incomplete>,
     shards_held: usize,
-    /// The newest is first.
-    delivered: VecDeque<MessageKey>,
+    /// The messages that were delivered, or dropped for want of memory. The newest is first.
+    finished: VecDeque<MessageKey>,
 }
 
 impl Reassembler {
@@ -191,7 +191,7 @@ impl Reassembler {
         if header.kind != SHARD || shard.len() != shard_bytes(message_bytes) || !in_range {
             return Err(Dropped::Malformed);
         }
-        if self.delivered.contains(&key) {
+        if self.finished.contains(&key) {
             return Ok(None);
         }
         let at = self.find_or_start(key);
@@ -206,9 +206,7 @@ impl Reassembler {
         if message.shards_held < shard_count(message_bytes) {
             return Ok(None);
         }
-        self.delivered.truncate(DELIVERED_MESSAGES_MAX - 1);
-        self.delivered.push_front(key);
-        self.remove(at).and_then(Incomplete::assemble).map(Some).ok_or(Dropped::Malformed)
+        self.finish(at).and_then(Incomplete::assemble).map(Some).ok_or(Dropped::Malformed)
     }
 
     /// Drops each message that has received no shard since the previous call.
@@ -219,8 +217,9 @@ impl Reassembler {
 
     /// Makes room for one more shard, and returns the position of its message in `incomplete`.
     fn find_or_start(&mut self, key: MessageKey) -> usize {
+        // The rest of a dropped message could never complete it, and would push out the others in turn.
         while self.shards_held >= SHARDS_HELD_MAX {
-            self.remove(0);
+            self.finish(0);
         }
         if let Some(at) = self.incomplete.iter().rposition(|message| message.key == key) {
             return at;
@@ -235,6 +234,12 @@ impl Reassembler {
         let groups = BTreeMap::new();
         self.incomplete.push_back(Incomplete { key, groups, shards_held: 0, stalled: false });
         self.incomplete.len() - 1
+    }
+
+    /// Removes a message, and ignores its later shards.
+    fn finish(&mut self, at: usize) -> Option<Incomplete> {
+        self.finished.truncate(DELIVERED_MESSAGES_MAX - 1);
+        self.remove(at).inspect(|message| self.finished.push_front(message.key))
     }
 
     fn remove(&mut self, at: usize) -> Option<Incomplete> {

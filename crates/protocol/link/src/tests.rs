@@ -427,3 +427,13 @@ fn a_stalled_message_is_dropped_by_the_second_call_and_not_the_first() {
         assert_eq!(receiver.open(&mut datagrams[1], key).unwrap().1.is_some(), calls == 1);
     }
 }
+
+#[test]
+fn more_large_messages_at_once_than_fit_in_memory_do_not_all_fail() {
+    let mut reassembler = fragmented_message::Reassembler::default();
+    let frames = Frame::split_without_parity(&vec![7; 4 << 20]);
+    let interleaved =
+        frames.iter().flat_map(|frame| (0..11).map(move |from| (HostId(from), frame)));
+    let whole = interleaved.filter_map(|(from, it)| reassembler.accept(from, it.bytes()).unwrap());
+    assert!(whole.count() >= 2);
+}

@@ -16,7 +16,7 @@ impl World {
         for &from in signers {
             let (chain, key) = (self.chain(), self.term_key(from, self.chain().height().next()));
             let seal = key.seal(chain.fleet().id(), &Voucher::statement(chain, signature));
-            let parts = vec![(signature, chain.ordered_in(signature), seal)];
+            let parts = vec![(signature, chain.ordered_in(signature), seal, 0)];
             let message =
                 Message::Committee(committee::Message::Replayed(chain.committee().epoch(), parts));
             self.post(self.home(member), after, Input::Message { from, message });

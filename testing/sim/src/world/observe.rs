@@ -20,6 +20,10 @@ impl World {
         &self.checker.log
     }
 
+    pub fn bytes_sent(&self) -> usize {
+        self.machines.iter().map(|machine| machine.link.bytes).sum()
+    }
+
     pub fn hosts(&self) -> Vec<HostId> {
         self.chain().fleet().hosts().collect()
     }

@@ -40,12 +40,17 @@ impl Member {
         &mut self,
         cx: Context,
         seat: Seat,
-        seals: Vec<(Signature, Option<Height>, Seal)>,
+        seals: Vec<(Signature, Option<Height>, Seal, u32)>,
     ) {
-        for (signature, last_ordered, seal) in seals.into_iter().take(REPLAYED_SEALS_MAX) {
+        for (signature, last_ordered, seal, bytes) in seals.into_iter().take(REPLAYED_SEALS_MAX) {
             if cx.chain.is_open(signature) && cx.chain.ordered_in(signature) == last_ordered {
                 if !self.vouching.has_staged(signature) {
                     self.pool.want_candidate(cx, seat, signature);
+                    self.pool.candidates.on_size(
+                        &Entry::Signature(signature),
+                        seat,
+                        bytes as usize,
+                    );
                 }
                 if !self.pool.has_fresh(signature) {
                     self.vouching.add_seal(cx, seat, signature, seal);

@@ -7,7 +7,7 @@ use cordon_ledger::{Batch, Context, Entry, Seat, Time};
 use super::lateness::Lateness;
 use crate::config::{
     ASK_AFTER, LAGS_PER_LONG_REPEAT, LAGS_PER_REPEAT, LATENESS_FACTOR, PROOFS_PER_ASK_MAX,
-    SOURCE_DOUBLINGS, proof_resend_wait,
+    SMALL_INPUT_BYTES_MAX, SOURCE_DOUBLINGS, large_input_wait, proof_resend_wait,
 };
 use crate::message::Message;
 use crate::output::Output;
@@ -18,6 +18,8 @@ struct Wanted {
     first: Seat,
     /// The seats that have proposed it, in the order in which to ask them.
     sources: Vec<Seat>,
+    /// The sources that have said that their inputs are large, with the sizes.
+    large: BTreeMap<Seat, usize>,
     /// When the wait for its proof began.
     since: Time,
     ask_at: Time,
@@ -34,6 +36,13 @@ struct Wanted {
 }
 
 impl Wanted {
+    /// The least size of the input, if f+1 sources or all of them say that it is large. Traitors thus cannot
+    /// put off a request to a correct member by their word alone.
+    fn large_size(&self, cx: Context) -> Option<usize> {
+        let needed = self.sources.len().min(cx.chain.committee().weak_quorum());
+        self.large.values().copied().min().filter(|_| self.large.len() >= needed)
+    }
+
     /// The sources to ask so that f+1 are busy, of which one is correct. The seats that have been asked so
     /// far may all be traitors, and the lateness that this member has measured may be over.
     fn idle_sources(&self, cx: Context, is_busy: impl Fn(Seat) -> bool) -> Vec<Seat> {
@@ -107,6 +116,7 @@ impl Fetcher {
             let wanted = Wanted {
                 first: seat,
                 sources,
+                large: BTreeMap::new(),
                 since,
                 ask_at,
                 asked_at: cx.now,
@@ -116,6 +126,15 @@ impl Fetcher {
                 urgent,
             };
             self.wanted.insert(entry.clone(), wanted);
+        }
+    }
+
+    /// `seat` has said that its input for `entry` has so many bytes.
+    pub fn on_size(&mut self, entry: &Entry, seat: Seat, bytes: usize) {
+        if bytes > SMALL_INPUT_BYTES_MAX
+            && let Some(wanted) = self.wanted.get_mut(entry)
+        {
+            wanted.large.insert(seat, bytes);
         }
     }
 
@@ -212,6 +231,20 @@ impl Fetcher {
             if cx.now < soonest && !wanted.urgent {
                 wanted.ask_at = soonest;
                 continue;
+            }
+            if let Some(bytes) = wanted.large_size(cx) {
+                let due = wanted.asked_at + large_input_wait(bytes, wanted.asks);
+                let due = due.max(wanted.patient_until);
+                if cx.now < due {
+                    // A source of a small input may turn up meanwhile.
+                    wanted.ask_at = due.min(cx.now + proof_resend_wait(round_trip, 1));
+                    continue;
+                }
+                // Every member has heard of the sources in the same order, and one link is too slow for them all.
+                if wanted.asks == 0 {
+                    let first = cx.me.0 as usize % wanted.sources.len().max(1);
+                    wanted.sources.rotate_left(first);
+                }
             }
             if cx.now < wanted.patient_until && !wanted.urgent {
                 let is_busy = |seat| match asks.get(&seat).map_or(0, Vec::len) {

@@ -54,6 +54,7 @@ fn prevotes(votes: &[(usize, u32, Option<Batch>)]) -> BTreeMap<u32, Option<Batch
             numbered(bug),
             None,
             term_key(Epoch(0), from).seal(chain.fleet().id(), &statement),
+            8,
         )];
         let message = Message::Committee(committee::Message::Replayed(Epoch(0), parts));
         inputs.push_back(Input::Message { from, message });

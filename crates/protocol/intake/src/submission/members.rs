@@ -1,6 +1,6 @@
 //! A submission's last step: give the candidate to the members, or tell them that it has none.
 //!
-//! Only a fresh candidate is sent to the members unasked. Later attempts send a claim, and the input
+//! Only a fresh, small candidate is sent to the members unasked. Other attempts send a claim, and the input
 //! follows only for members that want it. However long a partition lasts, each attempt then costs
 //! one small packet for each member.
 
@@ -54,7 +54,12 @@ impl Submission {
     pub(super) fn submit(&mut self, cx: Context, candidate: Candidate, out: &mut Vec<Output>) {
         self.witnesses.stop();
         self.members.attempts = 0;
-        self.ask_members(cx, Message::Candidate(candidate), Time::ZERO, out);
+        if self.is_large() {
+            // Other detectors may have the same to give, and a member needs only one copy.
+            self.members = Members { due: cx.now, ..Members::default() };
+        } else {
+            self.ask_members(cx, Message::Candidate(candidate), Time::ZERO, out);
+        }
     }
 
     fn ask_members(&mut self, cx: Context, message: Message, pause: Time, out: &mut Vec<Output>) {
