@@ -28,10 +28,15 @@ A new term now leaves the wait alone, unless it gives the host a seat. `a_new_te
 In a profile of the second run, about thirty processes, which we take to be the members, used 0.35 s of a core each, where other hosts used under 0.1 s. They were still reading, hashing and decoding stored candidates 4 to 6 s after the start.
 The cores were then only about 60% busy, so they may also have waited for the shared disk. Nothing shows that this must be so. The case, with 1,992 hosts, has not been run again.
 
+**A start now reads the evidence once.** Each member's store had 55 MB, because it saves a candidate about three times: when it stages it, and with its voucher for each height that it waits.
+A start read, hashed and decoded all that to find the records, and then again to recover them. It now reads the blocks first, and does not read a proof again if they have ordered its signature. The first reading still finds any damage before the member votes.
+In one run each, the 31 busiest processes used 15.0 s of CPU to catch up, and not 19.2 s, and their hashing halved. The other hosts used over 30 s in both. So the 40 s that eight cores give in 5 s are still too few.
+The run before the change took 7.2 s. In the one after it other work took half of the cores, and it took 13.6 s.
+
 **New hosts have been late too.** Before the review, 500 of them [started at once](joining.md) on twelve overloaded cores, and the slowest was ready after 6 to 8 s in each of three runs. Two later runs were in time.
 That is counted as this bug, because those hosts were short of CPU in the same way, but the cause was not proved. `cordon lab turnover` repeats the run. The test below restarts hosts, and adds none.
 
-**The fix to try.** Let a member vote before it has read its evidence. A cumulative seal need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
+**The fix to try.** Save each candidate once, and find out why an ordinary host, whose store has 1 MB, hashes for 6 ms. A cumulative seal need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.
 
 **Test.** [`crowded_core_catches_up_slowly.py`](../testing/known-bugs/cases/crowded_core_catches_up_slowly.py) and

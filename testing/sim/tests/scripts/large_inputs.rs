@@ -28,11 +28,6 @@ fn outbreak_on_links(
         world.detect_padded(host, 1, (4 << 20) - 8);
     }
     world.expect("enforced", ms(30_000), |world| world.all_enforce(1))?;
-    eprintln!(
-        "RES {rate} {detectors} {replay_takes:?} {:?} {}",
-        world.now() - began,
-        world.bytes_sent() >> 22
-    );
     Ok((world.now() - began, world.bytes_sent() >> 22))
 }
 
