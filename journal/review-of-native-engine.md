@@ -10,7 +10,7 @@ One is threaded C, one takes datagrams, and one is C++ with 25 unusual idioms, w
 | One contained attack made threads take turns for a minute. A thread that held a lock then waited 50 ms for the turn, whose owner was blocked on that lock | Six clients went from 42,000 requests a second to 83 | No thread waits for a turn or a claim while it blocks a claimant | 36,000. Under about 140 attacks a second, 17,000 to 30,000, and the worker survived all 1,112 |
 | A thread kept its claims through a blocking read from its own client, so each piece of a slow request cost the others 50 ms | Found by reading, and shown by a test | Such a read commits, and is the new checkpoint | No wait |
 | Input that was parsed after `MSG_PEEK` was not recorded, and had no checkpoint | The attack was answered, and logged as `unreproduced` | A peek is recorded until a read replaces it, and is a checkpoint | Dropped, and signed |
-| [A confirmed use after free showed the freed block](bug-freed-block-is-shown.md) | Another client's note, by UDP and from a worker thread | A dropped datagram gets no reply | The thread's case is open |
+| [A confirmed use after free showed the freed block](bug-freed-block-is-shown.md) | Another client's note, by UDP and from a worker thread | A dropped datagram gets no reply | A thread's own reply was cut off later. Other cases are open |
 | Checked frames and 7 KB of thread-local storage overflowed small stacks | Stacks of 16, 64 and 256 KB held 52, 271 and 1,149 calls in a plain build, and 8, 114 and 538 when armed. A legitimate request crashed a detector | A stack whose size the program sets gets three times that and 32 KB, up to 8 MB | 149, 467 and 1,661 when armed |
 | [Wide characters fail on a connection's stream](bug-wide-streams.md) | | None | Open |
 | No fuzzer reached the engine's parsers | | Five targets. One replays each transcript that decodes | 4,000 seeded mutations each found nothing. They have not been run under libFuzzer |

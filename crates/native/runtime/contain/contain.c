@@ -125,6 +125,8 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
     if (intact) {
         cordon_cut_dangling();
+        if (fault->kind == CORDON_FREED && !fault->write && !cordon_serving.has_clients)
+            cordon_serving.suspects_before = cordon_new_connection_number();
         return let_pass(fault);
     }
     try_enlarging_object(fault);

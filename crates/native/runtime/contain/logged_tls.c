@@ -1,6 +1,7 @@
 /* Stand-ins for OpenSSL's reads and writes. Its own state is not logged, because a rewind drops the connection. */
 #include <errno.h>
 
+#include "descriptors.h"
 #include "logged_io.h"
 
 /* These are weak because most programs have no OpenSSL. One that calls a stand-in has. */
@@ -40,6 +41,7 @@ int cordon_logged_SSL_read(void *session, void *buffer, int capacity) {
 int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
     cordon_undo_commit();
     int descriptor = descriptor_of(session);
+    cordon_drop_if_suspect(descriptor);
     int sent = SSL_write(session, bytes, length);
     if (!cordon_reply_rewound(descriptor, sent > 0, CALLER)) return sent;
     errno = EPIPE;

@@ -1,6 +1,7 @@
 /* The C library's streams read with an inner call that no wrapper sees. So a stream on a connection is made
  * as a custom stream, which calls the ordinary functions. */
 #include <dlfcn.h>
+#include <errno.h>
 #include <stdio.h>
 #include <unistd.h>
 
@@ -15,6 +16,10 @@ static ssize_t read_stream(void *cookie, char *buffer, size_t capacity) {
 
 /* The library takes a short count from a custom stream for an error. */
 static ssize_t write_stream(void *cookie, const char *bytes, size_t length) {
+    if (cordon_drop_if_suspect(descriptor_of(cookie))) {
+        errno = EPIPE;
+        return 0;
+    }
     size_t done = 0;
     while (done < length) {
         ssize_t written = write(descriptor_of(cookie), bytes + done, length - done);

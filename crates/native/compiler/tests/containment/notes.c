@@ -25,9 +25,34 @@ static void serve_datagrams(bool uses_messages) {
     }
 }
 
-static void *show(void *client) {
-    char reply[32];
-    send(*(int *)client, reply, answer("show", reply), MSG_NOSIGNAL);
+struct job {
+    int client;
+    char request[32], reply[32];
+    size_t unsent;
+};
+
+static void do_silent_job_and_wait(char *reply) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static pthread_cond_t queued = PTHREAD_COND_INITIALIZER;
+    answer("show", reply);
+    pthread_mutex_lock(&mutex);
+    while (!pthread_cond_timedwait(&queued, &mutex, &(struct timespec){0})) continue;
+    pthread_mutex_unlock(&mutex);
+}
+
+static void *work(void *given) {
+    struct job *job = given;
+    if (strstr(job->request, "after a job")) do_silent_job_and_wait(job->reply);
+    const size_t length = answer(job->request, job->reply);
+    if (strstr(job->request, "hand back")) {
+        job->unsent = length;
+    } else if (strstr(job->request, "by stream")) {
+        static FILE *stream;
+        stream = fdopen(job->client, "w");
+        if (stream && fputs(job->reply, stream) >= 0) (void)fflush(stream);
+    } else {
+        send(job->client, job->reply, length, MSG_NOSIGNAL);
+    }
     return NULL;
 }
 
@@ -36,9 +61,10 @@ int main(int count, char **arguments) {
     free(note = strdup("secret"));
     if (count > 1) serve_datagrams(!strcmp(arguments[1], "sendmsg"));
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
-        char request[32];
+        struct job job = {.client = client};
         pthread_t worker;
-        if (read(client, request, sizeof request) > 0 && !pthread_create(&worker, NULL, show, &client))
+        if (read(client, job.request, sizeof job.request - 1) > 0 && !pthread_create(&worker, NULL, work, &job))
             pthread_join(worker, NULL);
+        if (job.unsent) send(client, job.reply, job.unsent, MSG_NOSIGNAL);
     }
 }
