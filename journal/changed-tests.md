@@ -635,6 +635,7 @@ Someone else read both, and ran neither against a planted breach.
 
 | Change | Why |
 |---|---|
+| The expected failure of contain-2 became a regression test, and a new one hands the reply to another thread. That of checks-8 uses `iconv`, and its `sscanf` case moved to `bugs.c` | The old cases are fixed, and each bug is still open in part |
 | The control of `blocked_after_restart_of_server` requires the verdict `unchecked`, and its expectation any but `block`. Both required `allow` | 388460d0 gave the control `allow` with `"unchecked": true`, and that answer has been renamed. The bug must still show as `block` |
 | Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
 | The audit's judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | Its second run called those true signatures false. They count only if that variant was really sent |

@@ -40,6 +40,8 @@ constexpr Rule Rules[] = {
     {"strftime", "strftime", "p0 n1 p2 p3 b0"},
     {"inet_aton inet_addr", "string", "p0 max b0"},
     {"inet_pton", "string", "p1 max b1"},
+    {"inet_pton", "inet_pton", "n0 p1 p2 b2"},
+    {"gmtime_r localtime_r", "calendar", "p0 p1 b0 b1"},
     {"wcslen wcsdup wcsrchr wcscat wcsncat", "wide_string", "p0 max b0"},
     {"wcsnlen", "wide_string", "p0 n1 b0"},
     {"wcscpy wcpcpy wcscat", "wide_string", "p1 max b1"},

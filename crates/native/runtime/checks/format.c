@@ -120,7 +120,7 @@ static size_t number_bytes(const char *modifier, char conversion) {
     return *modifier != 'h' ? sizeof(int) : modifier[1] == 'h' ? sizeof(char) : sizeof(short);
 }
 
-/* Checks the strings that `sscanf` will store, or with no site puts all that it will overwrite in the undo log.
+/* Checks what `sscanf` will store, or with no site puts all that it will overwrite in the undo log.
  * To learn how long each string will be, this scans the text with a format that stores nothing.
  * It returns whether it could follow the whole format. */
 static bool foresee_scan(const struct cordon_site *site, const char *text, const char *format, va_list arguments) {
@@ -149,6 +149,11 @@ static bool foresee_scan(const struct cordon_site *site, const char *text, const
             has_wide_text |= *modifier != conversion;
         } else if (to && !site) {
             cordon_undo_save(to, number_bytes(modifier, conversion));
+        } else if (to && (may_be_named(site) || !shadow_allows(to, number_bytes(modifier, conversion)))) {
+            int reached = -1;
+            strcpy(conversion == 'n' ? end : mempcpy(stpcpy(end, "%*"), start, format - start), "%n");
+            (void)sscanf(text, trial, &reached);
+            if (reached >= 0) cordon_check_write(site, to, number_bytes(modifier, conversion), to);
         }
         if (conversion != 'n') end = mempcpy(stpcpy(end, "%*"), start, format - start);
     }

@@ -1,8 +1,10 @@
 /* The checks that come before calls of the C library. Each works out which bytes the call will touch. */
+#include <arpa/inet.h>
 #include <ctype.h>
 #include <regex.h>
 #include <string.h>
 #include <sys/uio.h>
+#include <time.h>
 
 #include "checks.h"
 
@@ -194,4 +196,18 @@ void cordon_check_strlcat(const struct cordon_site *site, const char *to, const 
 void cordon_check_memccpy(const struct cordon_site *site, const char *to, const char *from, size_t byte, size_t limit,
                           const char *to_base, const char *from_base) {
     cordon_check_memcpy(site, to, from, bytes_through(from, byte, limit), to_base, from_base);
+}
+
+/* Nothing is stored unless the text is an address. */
+void cordon_check_inet_pton(const struct cordon_site *site, long family, const char *text, const char *to,
+                            const char *base) {
+    struct in6_addr trial;
+    if ((family != AF_INET && family != AF_INET6) || inet_pton((int)family, text, &trial) != 1) return;
+    cordon_check_write(site, to, family == AF_INET ? sizeof(struct in_addr) : sizeof trial, base);
+}
+
+void cordon_check_calendar(const struct cordon_site *site, const char *seconds, const char *to, const char *seconds_base,
+                           const char *to_base) {
+    cordon_check_read(site, seconds, sizeof(time_t), seconds_base);
+    cordon_check_write(site, to, sizeof(struct tm), to_base);
 }

@@ -30,10 +30,10 @@ fn a_crash_from_which_plain_longjmp_recovers_is_no_fault() {
 
 #[test]
 #[should_panic(expected = "checks-8: a library call's overrun is missed")]
-fn a_number_that_sscanf_stores_out_of_bounds_is_a_fault() {
+fn text_that_iconv_stores_out_of_bounds_is_a_fault() {
     let program = gaps();
     assert!(program.run("scanned_text", Armed::Fully).is_some());
-    let fault = program.run("scanned_number", Armed::Fully);
+    let fault = program.run("converted_text", Armed::Fully);
     assert!(fault.is_some(), "checks-8: a library call's overrun is missed");
 }
 

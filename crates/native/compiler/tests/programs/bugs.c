@@ -2,6 +2,7 @@
  * a variable or the function that allocated it. A dot stands for the case itself, and a dash for no object. */
 // NOLINTBEGIN
 #define _GNU_SOURCE
+#include <arpa/inet.h>
 #include <pthread.h>
 #include <regex.h>
 #include <setjmp.h>
@@ -212,6 +213,11 @@ CASE(in_fscanf) {
     number(fscanf(fmemopen(opaque(long_text), 40, "r"), "%2d%*c%[0-9]", &first, (char *)opaque(malloc(8))));
 }
 CASE(in_strftime) { number(strftime(opaque(malloc(8)), number(64), "%F %T", &(struct tm){0})); }
+CASE(in_a_scanned_number) { number(sscanf("a 7777", "%*s %ld", (long *)opaque(malloc(4)))); }
+CASE(in_a_scanned_count) { number(sscanf("a", "a%n", (int *)opaque(malloc(2)))); }
+CASE(in_inet_pton) { number(inet_pton(AF_INET6, "::1", opaque(malloc(4)))); }
+CASE(in_gmtime_r) { opaque(gmtime_r(&(time_t){0}, opaque(malloc(sizeof(struct tm) - 1)))); }
+CASE(in_localtime_r) { opaque(localtime_r(opaque(calloc(1, 4)), &(struct tm){0})); }
 CASE(in_wcscpy) { opaque(wcscpy(opaque(malloc(8)), opaque(L"ab"))); }
 CASE(in_mbstowcs) { number(mbstowcs(opaque(malloc(8)), long_text, number(8))); }
 CASE(in_memccpy) { opaque(memccpy(opaque(malloc(8)), opaque(long_text), '9', number(40))); }

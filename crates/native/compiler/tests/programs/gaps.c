@@ -2,6 +2,7 @@
 // NOLINTBEGIN
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <iconv.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
@@ -17,7 +18,10 @@ CASE(recovery_by_longjmp) {
 }
 
 CASE(scanned_text) { sscanf("7777", "%s", (char *)opaque(malloc(4))); }
-CASE(scanned_number) { sscanf("7777", "%ld", (long *)opaque(malloc(4))); }
+CASE(converted_text) {
+    char *from = "77777", *to = opaque(malloc(4));
+    EXPECT(!iconv(iconv_open("UTF-8", "ASCII"), &from, &(size_t){5}, &to, &(size_t){5}));
+}
 
 extern const char stub[];
 __asm__(".pushsection .text\nstub: ret\nud2\n.popsection");

@@ -1,5 +1,6 @@
 /* What working programs do, and AddressSanitizer lets pass. No case may fault, however the program is armed. */
 // NOLINTBEGIN
+#include <arpa/inet.h>
 #include <errno.h>
 #include <malloc.h>
 #include <pthread.h>
@@ -11,6 +12,7 @@
 #include <string.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -211,6 +213,13 @@ CASE(scopes_in_a_loop) {
     }
     use_stack();
 }
+CASE(results_that_just_fit_or_are_never_stored) {
+    int *one = opaque(malloc(sizeof *one));
+    EXPECT(sscanf(opaque("7 x"), "%d %d%n", one, one + 1, one + 1) == 1 && *one == 7);
+    EXPECT(inet_pton(AF_INET, "127.0.0.1", one) == 1 && inet_pton(AF_INET6, "127.0.0.1", one) == 0);
+    EXPECT(gmtime_r(&(time_t){0}, opaque(malloc(sizeof(struct tm))))->tm_year == 70);
+}
+
 CASE(generous_readv_and_fscanf) {
     int ends[2];
     char *word = block(8), other[8];
