@@ -20,7 +20,7 @@ pub const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 
 /// Each level of urgency lowers the engine's niceness by this much, which triples its share of a contested core.
-/// A member's is lowered by 10.
+/// A member's is lowered by 15.
 pub const NICENESS_PER_URGENCY: i32 = 5;
 
 /// The engine's lag is reported in whole steps, so that of a machine with cores to spare is zero. It counts as this
