@@ -51,12 +51,31 @@ Ordinary hosts sent 4.5 million of those, and ran 48,000 replays for each other.
 
 ## What we changed
 
-Neither has been timed by itself. A comparison at 400 hosts gave no result, because neither build finished in 130 s on the busy machine.
+Neither has been timed by itself. With both, one of three runs on the 32 cores kept every promise, and the last host took 427/1,411, 407/887 and 396/1,354 ms.
+The slowest outbreaks then spent 365 to 400 ms between admission and confirmation. The gap between certificates is 300 ms, and we have not tried a shorter one.
 
 | Change | Why | The other option |
 |---|---|---|
 | A witness at work has its submitter's priority | It was the slowest stage | Lowering the detectors' priority would also slow a lone detector, which cannot know that it is alone |
 | A member lengthens its waits by its own lag | One that waits for a core cannot tell loss from delay | The agent used to drop repeated votes. It had to know each kind of message, and missed seals and requests for proofs |
+
+## A quarter of the cores
+
+On 8 cores, those 2,000 hosts confirmed 16 of 150 signatures in 146 s. We reproduced that with 450 hosts on four busy cores, of which they got about three, and counted each kind of message.
+We had suspected late pulses, but polls, answers and grafts were 3% of the datagrams. Claims, candidates, checks and their answers were about two thirds. As the lab's variants reached them, 258 hosts were submitting at a raised priority, and the members got 29% of the time.
+
+| | Signatures after 40 s | Most datagrams in 5 s, thousands | Claims, thousands |
+|---|---|---|---|
+| Before | 30 | 597 | 1,063 |
+| A host that lags paces its retries | 8 | 387 | 352 |
+| Members' niceness lowered by 15, not 10 | 89, 43, 90 | 486, 550, 481 | 259, 523, 256 |
+| Both, and a late host that lags defers new detections (chosen) | 60, 92, 92 | 401, 415, 454 | 162 at most |
+
+The priority brings the signatures. Pacing cuts the claims, which grow with the fleet, but showed no gain in signatures, and by itself did worse. The runs are noisy, and none cleared its backlog within the 50 s that we gave it.
+Deferring has a price. A host that lags by 20 ms or more, and has a detection that cannot be confirmed, may hold a new one for several seconds.
+
+`testing/bench/load/goodput.py` then offered 200 hosts on four cores 25, 50 and 100 bugs a second, once. They confirmed 24, 32 and 42 a second, and had logged all 0.8, 3.0 and 15.3 s after the last offer.
+At 500 a second the run had not ended after about a minute, so goodput at ten times the capacity is unknown.
 
 ## Not tried
 
