@@ -245,7 +245,14 @@ impl Checker {
         // A member seals its lock again after a start, even if damage has taken a voucher.
         let has_had =
             |it| host_state.vouched.range((it, Epoch(0))..).next().is_some_and(|had| had.0 == it);
-        let has_vouchers = batch.signatures().all(has_had);
+        let is_lock = || {
+            voter.written.keys().any(|(at, (_, phase, locked))| {
+                (*at, *phase, locked.as_ref()) == (height, Phase::Precommit, Some(batch))
+            })
+        };
+        let has_vouchers = batch
+            .signatures()
+            .all(|it| host_state.evidence.has_voucher(it) || (is_lock() && has_had(it)));
         Promise::Verified.holds(has_vouchers, || "without a voucher".into())?;
         let is_excused = |it| {
             host_state.evidence.has_voucher(it)
