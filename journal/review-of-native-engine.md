@@ -35,4 +35,10 @@ Recording a peek's bytes at once, and skipping them in the next read, would have
 ## The audit afterwards
 
 With these changes, `in_turn` held. One run of `servers`, with seed 43, broke B4, S3 and S4: in 8,697 attacks one worker ended, and two of 63,221 legitimate requests were lost.
-That attack overran the stack and had been held for 0.46 s, which fits [contain-1](bug-stopped-attack-ends-worker.md). The judge also missed its own planted breach of S1, so that run says little about S1.
+That attack overran the stack and had been held for 0.46 s, which fits [contain-1](bug-stopped-attack-ends-worker.md).
+
+That run also reported that the judge had missed a planted breach of S1. The plant was wrong: its three attacks came at most 60 ms after the deadline, within 0.22 s of stalls.
+The judge listed all three as late, which fails a run too. The plant now takes an attack on a server that is known to be armed, and the judge finds all 16 plants in the same record.
+
+The judge also excuses fewer blocks at a revoked bug's second place. We doctored three records so that such a signature appeared 10, 30 or 60 s after the revocation. It found four of the nine, where it had found none.
+In the other five, faults or the 7 s that it allows could have delayed an earlier, true detection. It accepts the timing of all 26 true signatures of second places in those records.

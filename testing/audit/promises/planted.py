@@ -90,7 +90,11 @@ def in_the_servers(h):
     def counted(left, right):
         return lambda call: {"reply": [call["reply"][0], call["reply"][1] + left, call["reply"][2] + right]}
 
-    yield "S1", servers.attacks_are_stopped, again[-3:], passed
+    # A detector's stop does not show that it is armed, so a pass just after its deadline may count only as late.
+    plain = {server["host"] for server in h.of["server"] if server["detect"] == "never"}
+    armed = [call for call in again if call["host"] in plain and call["why"] != "first"]
+    healthy = [call for call in armed if not h.harmed(call["host"], call["sent"], call["at"], "well")]
+    yield "S1", servers.attacks_are_stopped, healthy[-1:], passed
     yield "S1", servers.attacks_are_stopped, [call for call in attacks if call["bug"] == again[0]["bug"]], passed
     yield "S2", servers.attacks_are_stopped, [call for call in again if call["why"] == "first"][-3:], passed
     yield "S3", servers.legitimate_is_served, served[-1:], dropped
@@ -100,6 +104,12 @@ def in_the_servers(h):
     yield "S4", servers.nobody_is_harmed, h.of["worker_ended"], {"code": 86}
     lifted = [call for call in calls if call["bug"] and h.revokes[call["bug"]] and call["reply"]]
     yield "S5", servers.revocations_lift, lifted[-20:], dropped
+    # A signature for a bug's second place excuses no block from before it existed.
+    variants, at_us = [call for call in lifted if call["fault"] != call["bug"]], h.calm * 1e6
+    entry = {"kind": "signature", "service": "tally", "enforced_at_us": at_us, "logged_at_us": at_us}
+    entries = [entry | {"index": 10**6 + n, "bug": h.names[call["fault"]]} for n, call in enumerate(variants)]
+    changes = {"asked": dropped, "log": {"reply": {"entries": entries}}}
+    yield "S5", servers.revocations_lift, variants + h.of["log"][-1:], lambda event: changes[event["what"]]
     yield "S6", servers.attacks_are_stopped, under_harm(again)[-3:], passed
     yield "S6", servers.legitimate_is_served, under_harm(served)[-3:], {"reply": None, "error": "TimeoutError"}
     yield "S7", servers.detection, list(servers.outbreaks(h))[:3], {"bug": "tally/unheard-of"}

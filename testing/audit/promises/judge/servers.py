@@ -3,9 +3,10 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
-from math import inf
+from math import ceil, inf
+from typing import Any
 
-from promises.judge.facts import CATCH_UP, Seen, grouped
+from promises.judge.facts import CATCH_UP, Facts, Seen, grouped
 
 DEADLINE, HOLD = 2, 1
 WAIT_MAX = HOLD + 0.5  # A request may wait behind one that is held, and a start waits as long for a stuck agent.
@@ -91,17 +92,35 @@ def attacks_are_stopped(h):
                 armed[host] = min(armed[host], at)
 
 
+def must_pass(h: Facts, revoked: float, call: dict[str, Any]) -> bool:
+    host, sent, at = call["host"], call["sent"], call["at"]
+    # A host that has only an old disk to go by may block the bug until it has caught up.
+    is_behind = met(h, host, sent - CATCH_UP, at, ["reboot"]) and h.harmed(host, sent, at, "well")
+    is_due = h.is_timed and has_had_time(h, host, revoked, call) and not is_behind
+    return is_due or settled(h, call["bug"], "lifted") < sent
+
+
+def own_signature_since(h: Facts, revoked: float, variants: list[dict[str, Any]]) -> float:
+    """When a bug's second place got a signature of its own, from a detector that did not yet have to let it pass."""
+    plain = {server["host"] for server in h.of["server"] if server["detect"] == "never"}
+    for call in (call for call in variants if call["fault"] in h.in_log and call["host"] not in plain):
+        first, wait = min(h.enforced[call["fault"]])[0], CATCH_UP + DEADLINE
+        # A detection does not outlast a stretch in which its host and the committee are well.
+        spans = ((start, start + wait) for start in range(ceil(call["sent"]), int(first) - wait))
+        is_cause = all(h.harmed(call["host"], *span, "well") or not h.quorum(*span) for span in spans)
+        if call["sent"] < first and is_cause and not must_pass(h, revoked, call):
+            return first
+    return inf
+
+
 def revocations_lift(h):
     attacks = grouped(h.of["asked"], "bug")
     for command in (command for command in h.commands["revoke"] if command["code"] == 0):
         bug, done = command["bug"], command["at"]
+        own = own_signature_since(h, done, [call for call in attacks[bug] if call["fault"] != bug])
         for call in (call for call in attacks[bug] if not is_cut_short(h, call)):
-            host, sent, at = call["host"], call["sent"], call["at"]
-            if call["fault"] != bug and call["fault"] in h.in_log:
-                continue  # The variant has a signature of its own, which was not revoked.
-            # A host that has only an old disk to go by may block the bug until it has caught up.
-            is_behind = met(h, host, sent - CATCH_UP, at, ["reboot"]) and h.harmed(host, sent, at, "well")
-            if settled(h, bug, "lifted") < sent or h.is_timed and has_had_time(h, host, done, call) and not is_behind:
+            sent, at = call["sent"], call["at"]
+            if must_pass(h, done, call) and (call["fault"] == bug or at < own):
                 shown = call, f"{sent - done:.2f} s after its revocation"
                 yield Seen("S5", call["reply"], at, shown, sent - done - DEADLINE, done)
 
