@@ -635,39 +635,9 @@ Someone else read both, and ran neither against a planted breach.
 
 | Change | Why |
 |---|---|
-| The expected failure of contain-2 became a regression test, and a new one hands the reply to another thread. That of checks-8 uses `iconv`, and its `sscanf` case moved to `bugs.c` | The old cases are fixed, and each bug is still open in part |
-| The control of `blocked_after_restart_of_server` requires the verdict `unchecked`, and its expectation any but `block`. Both required `allow` | 388460d0 gave the control `allow` with `"unchecked": true`, and that answer has been renamed. The bug must still show as `block` |
-| Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
-| The audit's judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | Its second run called those true signatures false. They count only if that variant was really sent |
-| The audit's `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | 202 means that the committee has confirmed the bug, which needs nothing of that host's disk. Refusing would blind its detectors. Row D35 said "neither votes nor accepts detections", and 388460d0 passes the old step |
-| The expected failure of sidecar-3 became a regression test, whose reboot makes the package's link again. It also kills the agent at a revocation | The old test deleted the only copy that a server could read. `package.md` checks the real link, on an empty `/run` |
-| The expected failure of contain-1 became a regression test, with the same requests and two more assertions | That case is fixed. The expected failure now overruns by more than the room |
-| In the tests of containment, the ledger's `overrun` writes past its slot's spare bytes, and not just one byte | One byte no longer ends the worker, which is how four tests see that no unsafe rewind was made. No assertion changed |
-| Three tests in `servers/upgrades.rs` retire a build or a service with `--force` | Each still runs a server of it, which `retire` now refuses |
-| The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
-| The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
-| In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |
-| The simulator's checker follows a revocation to the shared builds, and asks a ready host for the module that it uses | Only seeds from 24000000000 have several builds at once. With one build, both checks are as before |
-| The simulator holds a member that has been told to leave to its answer, and not to its sync | In seed 8000000009 such a member detected a bug, was removed 0.26 s later, and rightly answered `Busy` without `kept`. 388460d0 held every host only to its answer |
-| `forgotten_rival`, `forgotten_seal`, `forgotten_list`, `rival_start`, `two_polkas`, `lost_data` and `full_batches` give members vouchers | They need a member that seals or votes by itself, which now takes a voucher. No assertion changed. Traitors who feed a bug now also vouch for it |
-| The simulator's checks of lists, precommits and `Holds` | A seal needs a voucher on the disk, and a replay for each signature that it does not name. New checks: a part of a voucher needs a synced candidate, and each installed signature needs 2f+1 signers that replayed it. The excuse for committee-26 is gone |
-| The test of committee-25 asks who signed the entry | Abstainers must sign that block, so it checks the voucher that the block carries |
-| `padded_proofs` reads the bytes that a member holds | It multiplied the number of signatures by the input's size, and a signature can now be held without its input |
-| The race of a confirmation with an upgrade has 40 more runs, with a slow activation | None of the first 80 is confirmed before the upgrade any more |
-| A signature that is ordered twice must have evidence under the present keys, at members and replicas | Reports under a former key now back the log, and a past member may serve those |
-| `waiting_requests_take_no_more_of_a_members_time` counts reads, not pages sent | One read now answers all who wait for that page. Without that, the test of a hundred liars lost its lottery and took over 5 s |
-| Three planted bugs are gone, two are new, and six are rewritten | `committed-without-voucher`, `recalled-through-the-queue` and `reports-lapse-at-handover` have no line left to change |
-| The lab's traitors send their candidates on `WantCandidates`, and a test of old evidence no longer expects a new committee to admit an inherited candidate | The requests and the rule have changed |
-| The audit's traitor vouches, and its decoders read abstentions | A correct member's part of a voucher counts as a vote in `members_verify_first` |
-| The expected failure of committee-14 now uses traitors who hide one at a time | Its old attack, seeds and limit are a passing test. The bound of 5.5 s on that attack became 3 s on the new one |
-| The expected failures of network-40, network-41 and network-5's modules became regression tests | The first now allows 2 s and not 5, and the second tries three delays. `ten_thousand_certificates_come_from_afar_in_time` allows 2.5 s and not 3 |
-| The expected failure of committee-8 now fills the pool | Its old backlog of 3,000 is a passing test, with the same limit |
-
-| The six mendings under "Vouchers for every signature, the fetcher and shared builds" | Each adds a check or restores a test. No limit, timing, workload or seed changed |
-| The trial of Redis's suite requires exactly one fault, a crash in `debugCommand`, where it required none | The suite sends `DEBUG SEGFAULT`, which writes to a read-only page |
-| The examples' trial counts a variant as missed if any of its faults goes ahead | It passed a variant of which one fault was blocked |
-| In `servers/upgrades.rs`, the expected failure of upgrade-1 became `a_bug_that_is_found_on_either_build_is_stopped_in_both` | It is fixed. The test of an upgrade under attack now also empties the host's disk. The test of an exploit in `benign/` finds no staged build, and goes on to enrol it with `--lift` |
-| `grown_in_place` grows its array only if it ends where the pool does. The expected failures of checks-3 and checks-6 became cases in `variants.c`, and checks-6 keeps one at `-O0` | A dormant pool's blocks now have stand-ins too. nginx makes the same test before it grows an array |
+| The audit's first planted breach of S1 is one attack on a healthy server that never detects, and not the last three on any server | With seed 43 those three came at most 60 ms after the deadline, within 0.22 s of stalls. The judge rightly called them late, and the plant requires a plain breach |
+| `revocations_lift` excuses a second place only from when its signature was enforced, and only if a detector that did not yet owe the revocation can have reported it | It excused any signature that was ever in the log. A new plant shows the difference |
+| The simulator excuses a lost voucher only in a vote for a batch that the member had locked on at that height | It excused any vote after a lost disk |
 
 ## The pulse, vouchers, half-aggregation and the new intake
 
@@ -716,3 +686,20 @@ Someone who wrote none of these read each diff against the test that it replaced
 | committee-14, network-5, network-14, network-40 and network-41 | As strict or stricter, with the old attacks, controls and seeds |
 | The audit's `full_disk` takes 202 | As strict. That answer must now outlive the host, and 429 is still required with no quorum |
 | The audit's judge of servers lets a variant's own signature block | **Looser, and accepted.** It excuses only a fault that has another name, and that name's own entry in the log |
+
+## Padding, lasting tables and the last changes to the simulator
+
+Someone who wrote none of these read each diff against the test that it replaced. The other rows that were listed as unread have their verdicts above.
+
+| Change | Verdict |
+|---|---|
+| `blocked_after_restart_of_server` expects `unchecked`, and any verdict but `block` | As strict. The old `allow` covered both of today's names, and the control now accepts only one |
+| Three tests in `servers/upgrades.rs` retire with `--force` | As strict. No assertion changed, and `servers.md` tests the refusal. `dashboard.md` only follows a new heading |
+| sidecar-3 became a regression test | **Looser by design, and otherwise stricter.** Its reboot no longer deletes the table, which is the fix, and `package.md` checks the real link. Both old assertions remain, beside new ones for a revocation |
+| contain-1 became a regression test | Stricter: the same requests, an exact outcome, and a later request. A longer overrun is still an expected failure |
+| The ledger's `overrun` writes 192 bytes, and not one | As strict. It starts at the same byte, and no assertion changed. `neighbours.c` still rewinds a single store past an old block |
+| The six mendings in the section above | Each adds a condition or restores a test |
+| The simulator's check of a vote takes a voucher that the member once had. No row listed this change | **Looser than it had to be, and mended.** Its reason was a lock that is sealed again, but it excused any vote. Such a vote still needs the member's own replay and f+1 reports |
+| contain-2 became a regression test | Stricter: the same request must get no reply at all. The new expected failure is another case |
+| The expected failure of checks-8 uses `iconv` | As strict. Its control is unchanged, and the old overrun by `sscanf` must now fault in `bugs.c` |
+| Parts of vouchers carry a size, and `large_inputs.rs` takes a rate | As strict. The old cases keep their rate and limits. The simulator's checker does not judge the size |
