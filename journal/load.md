@@ -68,11 +68,14 @@ We had suspected late pulses, but polls, answers and grafts were 3% of the datag
 |---|---|---|---|
 | Before | 30 | 597 | 1,063 |
 | A host that lags paces its retries | 8 | 387 | 352 |
-| Members' niceness lowered by 15, not 10 | 89, 43, 90 | 486, 550, 481 | 259, 523, 256 |
-| Both, and a late host that lags defers new detections (chosen) | 60, 92, 92 | 401, 415, 454 | 162 at most |
+| Members' niceness lowered by 15, not 10 (chosen) | 89, 43, 90 | 486, 550, 481 | 259, 523, 256 |
+| Both, and a late host that lags defers new detections | 60, 92, 92 | 401, 415, 454 | 162 at most |
 
 The priority brings the signatures. Pacing cuts the claims, which grow with the fleet, but showed no gain in signatures, and by itself did worse. The runs are noisy, and none cleared its backlog within the 50 s that we gave it.
 Deferring has a price. A host that lags by 20 ms or more, and has a detection that cannot be confirmed, may hold a new one for several seconds.
+So pacing and deferring were taken out again: they had shown no gain in signatures, and nobody had tried liars against them. Commit cb47ed3c has both.
+With them, 2,000 hosts on 8 idle cores confirmed all 150 bugs within 38 s each, and the last host took 82 s. On 32 cores the worst outbreaks of three runs took 4,475, 1,026 and 1,736 ms, and only the second kept every promise.
+The hypervisor withheld 243 CPU seconds during the first of those and the run on 8 cores.
 
 `testing/bench/load/goodput.py` then offered 200 hosts on four cores 25, 50 and 100 bugs a second, once. They confirmed 24, 32 and 42 a second, and had logged all 0.8, 3.0 and 15.3 s after the last offer.
 At 500 a second the run had not ended after about a minute, so goodput at ten times the capacity is unknown.
