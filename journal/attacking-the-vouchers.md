@@ -45,3 +45,8 @@ The price is that one traitor can set a storm's detectors to gather reports, if 
 - A parent that passes on pulses and withholds blocks is worked round, since the host cannot accept those pulses, and grafts.
 - The fetcher's requests, late answers and peers are each bounded, and a slow liar holds a chunk for 4 s at most.
 - A peer's new address must echo a challenge, and the log's address is always sent to as well.
+
+## A seed that still fails (network-43)
+
+One of 11,880 fresh seeds failed on 9db91f2b. In seed 20764101341 a traitor and a member that is cut off seal pulses across a handover, and a host's lease is 43 ms too new.
+That looks like the threat model's limit for liars on both sides of a partition, but the checker does not excuse it, and we left the checker as it is.

@@ -101,3 +101,8 @@ Three changes were tried one at a time. Each ran three times in turn with the ot
 - A bug behind many silent waits is found only from a transcript that has the pauses: see [replay-2](bug-silent-waits.md).
 - The minimiser keeps or drops whole reads. It gives up at its deadline if another client's events are not yet shown to be needed, so an attacker who spreads
   a set-up over thousands of reads on a second connection can exhaust it. The fault is then only shown to the operator.
+
+## An unexplained difference
+
+`every_sandbox_shows_the_same_machine` failed once, at fb2de6fc on an overloaded machine. Two sandboxes' digests differed by one, so the process id or the clock's second did.
+The supervisor may have judged every thread asleep too early, and moved the clock. 396 more runs, 24 at a time on six cores, did not repeat it. The test is unchanged.
