@@ -636,6 +636,7 @@ Someone else read both, and ran neither against a planted breach.
 | Change | Why |
 |---|---|
 | The audit's first planted breach of S1 is one attack on a healthy server that never detects, and not the last three on any server | With seed 43 those three came at most 60 ms after the deadline, within 0.22 s of stalls. The judge rightly called them late, and the plant requires a plain breach |
+| The first planted breach of S5 takes its 20 requests from those sent 10 s or more after their revocation | In one run the last 20 were all from the sweep that follows the deadline at once, so the cause is the same |
 | `revocations_lift` excuses a second place only from when its signature was enforced, and only if a detector that did not yet owe the revocation can have reported it | It excused any signature that was ever in the log. A new plant shows the difference |
 | The simulator excuses a lost voucher only in a vote for a batch that the member had locked on at that height | It excused any vote after a lost disk |
 

@@ -103,7 +103,9 @@ def in_the_servers(h):
         yield "S4", servers.nobody_is_harmed, repeated, change
     yield "S4", servers.nobody_is_harmed, h.of["worker_ended"], {"code": 86}
     lifted = [call for call in calls if call["bug"] and h.revokes[call["bug"]] and call["reply"]]
-    yield "S5", servers.revocations_lift, lifted[-20:], dropped
+    # A block just after the deadline may count only as late.
+    overdue = [call for call in lifted if not h.is_timed or h.revokes[call["bug"]][0]["at"] + 10 < call["sent"]]
+    yield "S5", servers.revocations_lift, overdue[-20:], dropped
     # A signature for a bug's second place excuses no block from before it existed.
     variants, at_us = [call for call in lifted if call["fault"] != call["bug"]], h.calm * 1e6
     entry = {"kind": "signature", "service": "tally", "enforced_at_us": at_us, "logged_at_us": at_us}
