@@ -96,3 +96,7 @@ pub(crate) const BOOTSTRAP_PEERS_MAX: usize = 32;
 /// For how many peers that only discovery has found a link remembers the highest timestamp, once
 /// they have left its cache. That takes under 100 KB.
 pub(crate) const PROVISIONAL_FLOORS_MAX: usize = 1024;
+
+/// The saved lead of the clock over the uptime has this many nanoseconds to spare, as the two are read in turn.
+/// A restarted host refuses fresh datagrams for as long, so it must be shorter than a start.
+pub(crate) const OWN_LEAD_SLACK: u64 = 100_000;

@@ -6,7 +6,7 @@
 
 use cordon_ledger::Time;
 
-use crate::limits::{CLOCK_LEAD_MIN, OWN_CEILING_AHEAD, OWN_CEILING_RENEWED_WITHIN};
+use crate::limits::{OWN_CEILING_AHEAD, OWN_CEILING_RENEWED_WITHIN, OWN_LEAD_SLACK};
 use crate::replay_window::Timestamp;
 use crate::timestamp_of;
 
@@ -63,7 +63,7 @@ impl OwnClock {
             return None;
         }
         self.ceiling = self.reached.saturating_add(OWN_CEILING_AHEAD);
-        self.lead = self.reached.max(now).saturating_sub(uptime).saturating_add(CLOCK_LEAD_MIN);
+        self.lead = self.reached.max(now).saturating_sub(uptime).saturating_add(OWN_LEAD_SLACK);
         Some(if is_covered { Renewal::InAdvance } else { Renewal::Overdue })
     }
 }
