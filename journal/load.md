@@ -80,6 +80,21 @@ The hypervisor withheld 243 CPU seconds during the first of those and the run on
 `testing/bench/load/goodput.py` then offered 200 hosts on four cores 25, 50 and 100 bugs a second, once. They confirmed 24, 32 and 42 a second, and had logged all 0.8, 3.0 and 15.3 s after the last offer.
 At 500 a second the run had not ended after about a minute, so goodput at ten times the capacity is unknown.
 
+## Without the pacing
+
+388460d0 and bfabd5dc ran in turn, with 2,000 hosts on 32 idle cores. Each cell has the three runs in order.
+
+| | 388460d0 | bfabd5dc |
+|---|---|---|
+| Thirty bugs: late outbreaks, and late logs | 15 and 26, 24 and 26, 4 and 12 | 2 and 4, 0 and 2, none |
+| ... worst confirmation, ms | 2,126, 2,096, 1,223 | 1,554, 912, 729 |
+| ... worst last host, ms | 3,083, 3,159, 1,655 | 2,040, 1,106, 955 |
+| ... CPU, s | 532, 507, 502 | 433, 421, 403 |
+| A lone signature: median last host, ms | 142, 144, 149 | 195, 172, 205 |
+| ... worst, ms | 152, 150, 162 | 291, 190, 249 |
+
+Commit 15a7a1ab, from before every signature needed a voucher, did better on both. We did not measure the changes since then one by one, nor bfabd5dc on 8 cores.
+
 ## Not tried
 
 - Wake no API thread for a certificate on a host that has no native service. That could save 3% at most.

@@ -4,6 +4,9 @@ Ids: agent-70, operator-70. Fixed.
 
 Someone who wrote none of the fixes since 388460d0 read their diffs, and tried them on real processes. The machine was shared, so the times below are only rough.
 
+The fix for network-14 first left 1 ms of slack in the saved lead of a host's clock. A start can be quicker than that, and the host then refused fresh datagrams.
+`a_stranger_that_answers_a_search_is_served_nothing` failed 10 runs of 40. With 0.1 ms it failed none of 80.
+
 ## Faults that the fixes brought in
 
 **A plain `cordon host leave` used up the committee's tolerance (operator-70).** To close operator-19, it expelled a member whenever 2f+1 others said that they vote. But f of those may lie, or fail a moment later.

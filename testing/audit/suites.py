@@ -49,6 +49,8 @@ def start(options, place, part):
     given = {"cordon": options.cordon, "seed": seed, "port": options.port + PORTS_A_PART * place}
     if part.words[0] == "fleet":
         given["seconds"] = options.seconds
+    if part.name == "upgraded":
+        given["first-release"] = options.first_release
     words = [*part.words, *(f"--{name}={value}" for name, value in given.items())]
     words += ["--deadlines"] * (options.deadlines and part.words[0] == "fleet")
     (folder := options.out / part.name).mkdir()
