@@ -631,7 +631,9 @@ Someone else read both, and ran neither against a planted breach.
 | `full_disk` takes 202 as well as 429, if the bug then reaches the log with that host killed. With no quorum it requires 429 | **Looser, and accepted.** Row D35 said "neither votes nor accepts detections", but a 202 now means that the committee has confirmed the bug, and the step tests that by killing the host. A 429 with `kept` still fails both checks, and the test of its vote is unchanged |
 | The judge of servers knows the name of each bug's second place, and lets a signature with that name block after the first is revoked | The name is accepted: it is a real fault, and counts only if that variant was sent. The excuse in `revocations_lift` is **wider than it need be**. It asks whether the second signature is ever in the log, so it also excuses a block from before that signature existed. Attacks at the first place are still all judged |
 
-## Unread
+## The servers' planted breaches, and lost vouchers
+
+Someone who wrote none of these read each diff, and accepted it. The first two move a plant and leave the judge alone, and the last two excuse less.
 
 | Change | Why |
 |---|---|

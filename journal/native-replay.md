@@ -106,3 +106,7 @@ Three changes were tried one at a time. Each ran three times in turn with the ot
 
 `every_sandbox_shows_the_same_machine` failed once, at fb2de6fc on an overloaded machine. Two sandboxes' digests differed by one, so the process id or the clock's second did.
 The supervisor may have judged every thread asleep too early, and moved the clock. 396 more runs, 24 at a time on six cores, did not repeat it. The test is unchanged.
+
+`a_back_end_finds_its_client_across_a_pause_and_other_threads_input` then failed once, at 775d895b, because one replay did not fault. 127 more runs did not repeat that either.
+Reading found a race that fits both. The supervisor made only one full pass over the threads, and relied on their processor time to show a wake-up during it. But a thread shows as asleep before its time is counted.
+It now makes two passes. Since neither failure could be reproduced, we cannot show that this was the cause.

@@ -106,7 +106,9 @@ impl Tasks {
             return false;
         }
         let before = self.processor_time();
-        let idle = self.all_sleep() && self.processor_time() == before;
+        // A thread shows as asleep just before its time is counted. If it woke or made one that the first
+        // pass missed, only a second pass finds that.
+        let idle = (0..2).all(|_| self.all_sleep()) && self.processor_time() == before;
         self.stale &= !(idle && self.told_of_threads);
         idle
     }
