@@ -11,7 +11,9 @@ static volatile unsigned result;
 #define ROUTES_16(n) ROUTES_4(n) ROUTES_4(n + 4) ROUTES_4(n + 8) ROUTES_4(n + 12)
 #define ROUTES_64 ROUTES_16(0) ROUTES_16(16) ROUTES_16(32) ROUTES_16(48)
 
-#define GROUP(name) static int name(unsigned route, unsigned slot) { switch (route) { ROUTES_64 } return 0; }
+/* With the optimiser, these take four times as long to compile. */
+#define GROUP(name) __attribute__((optnone)) \
+    static int name(unsigned route, unsigned slot) { switch (route) { ROUTES_64 } return 0; }
 #define EACH_4(m, name) m(name##0) m(name##1) m(name##2) m(name##3)
 #define EACH_16(m, name) EACH_4(m, name##0) EACH_4(m, name##1) EACH_4(m, name##2) EACH_4(m, name##3)
 #define EACH_64(m, name) EACH_16(m, name##0) EACH_16(m, name##1) EACH_16(m, name##2) EACH_16(m, name##3)

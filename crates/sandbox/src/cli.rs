@@ -88,10 +88,6 @@ fn judge(
         Ok(("fault", program.explain(evidence)?, None))
     } else if outcome.over_budget {
         unchecked(program.why_unfinished(evidence)?)
-    } else if program.native().is_none() && !program.screen(request)?.bugs.is_empty() {
-        unchecked(
-            "it trips a fault only at the present date, which other hosts cannot confirm".into(),
-        )
     } else {
         Ok(("clean", program.explain(evidence)?, None))
     }

@@ -3,11 +3,9 @@
 use std::collections::BTreeSet;
 
 use cordon_native::BugName;
+use cordon_replay::evidence;
 
-use crate::bug::{BugId, Classifier};
-use crate::evidence;
-use crate::module::Manifest;
-use crate::replay::{Run, Violation};
+use crate::BugId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
@@ -47,24 +45,6 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    pub(crate) fn faultless(run: &Run) -> Outcome {
-        Outcome { over_budget: !run.finished, ..Outcome::default() }
-    }
-
-    pub(crate) fn classified(run: &Run, classifier: &Classifier, manifest: &Manifest) -> Outcome {
-        let real = || run.violations.iter().filter(|violation| !classifier.tolerates(violation));
-        let (name, mut seen) =
-            (|violation: &Violation| classifier.name(violation), BTreeSet::new());
-        let reportable =
-            real().filter(|violation| violation.is_reportable(manifest.short_read_bytes)).map(name);
-        Outcome {
-            bugs: distinct(real().map(name)),
-            reportable: reportable.filter(|bug| seen.insert(*bug)).collect(),
-            aliases: distinct(real().map(|violation| classifier.names(violation))),
-            ..Outcome::faultless(run)
-        }
-    }
-
     /// Whether this outcome has every bug of `other`.
     pub(crate) fn covers(&self, other: &Outcome) -> bool {
         other.bugs.iter().all(|bug| self.bugs.contains(bug))

@@ -9,11 +9,10 @@ use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
 use cordon_replay::{Bundle, Sandbox};
 
-use crate::limits::REQUEST_BYTES_MAX;
 use crate::outcome::distinct;
 use crate::program::fits;
-use crate::replay::{TrustedCopy, with_note};
-use crate::{BugId, Error, Fault, Outcome};
+use crate::trusted_copy::{TrustedCopy, with_note};
+use crate::{BugId, Error, Fault, Outcome, REQUEST_BYTES_MAX};
 
 /// The processor time that a witness gives any transcript, and what it adds for each byte up to
 /// `max_request_bytes`.

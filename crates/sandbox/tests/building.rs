@@ -145,7 +145,7 @@ fn damaged_native_code_is_rebuilt_and_a_damaged_module_is_refused() {
         fs::write(dir.path().join(name), &bytes[..bytes.len() - 1]).unwrap();
         assert!(matches!(
             Program::load(&dir.path().join(name), dir.path()),
-            Err(Error::BadModule { .. })
+            Err(Error::BadBundle { .. })
         ));
     }
 }

@@ -140,17 +140,17 @@ impl Inputs {
         let warnings = inputs.0.values().flat_map(|service| &service.built.warnings);
         warnings.for_each(|warning| eprintln!("warning: {warning}"));
         let missing: Vec<_> = named.iter().filter(|name| !inputs.0.contains_key(**name)).collect();
-        let fixture = scratch.join("fixtures");
-        if !missing.is_empty() {
-            cordon_fixtures::unpack(&fixture).context("cannot unpack the built-in services")?;
-        }
         for name in missing {
-            let advice = "add its folder to `services`";
-            ensure!(
-                cordon_fixtures::service(name).is_some(),
-                "no service is called `{name}`: {advice}"
-            );
-            inputs.add(fixture.join(name), scratch)?;
+            let service = cordon_fixtures::service(name);
+            let service = service.with_context(|| {
+                format!("no service is called `{name}`: add its folder to `services`")
+            })?;
+            let folder = service.unpack(&scratch.join("fixtures"));
+            let folder = folder.context("cannot unpack the built-in services")?;
+            let advice = || {
+                format!("cannot build `{name}` here: add a built copy of its folder to `services`")
+            };
+            inputs.add(folder, scratch).with_context(advice)?;
         }
         Ok(inputs)
     }

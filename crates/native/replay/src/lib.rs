@@ -18,7 +18,7 @@ mod record;
 mod sandbox;
 mod site_table;
 
-pub use build::{Built, build, flags, name_of};
+pub use build::{Built, Config, REQUEST_BYTES_MAX, build};
 pub use bundle::{BUNDLE_BYTES_MAX, BUNDLE_FORMAT, Bundle};
 pub use cordon_compiler::sources_digest;
 pub use error::Error;

@@ -9,10 +9,9 @@ use std::ops::Deref;
 use cordon_native::{Abstention, BugName, Class, Fault as NativeFault, Tolerated, Verdict};
 use cordon_replay::{Called, FIXED_DATE, Mode, Request, evidence};
 
-use crate::limits::REQUEST_BYTES_MAX;
 use crate::program::{fits, present};
 use crate::server::{Role, Server, describe, faults, outcome};
-use crate::{BugId, Error, Fault, Outcome};
+use crate::{BugId, Error, Fault, Outcome, REQUEST_BYTES_MAX};
 
 pub(crate) struct Harness {
     pub server: Server,

@@ -157,7 +157,8 @@ impl Native {
     }
 
     fn build(service: &Path, flags: &[&str]) -> Native {
-        let (dir, config) = (tempfile::tempdir().unwrap(), Config::read(service).unwrap());
+        let (dir, config) =
+            (tempfile::tempdir().unwrap(), Config::read(&service.join("service.toml")).unwrap());
         let mut clang = Command::new("clang-19");
         clang
             .current_dir(service)

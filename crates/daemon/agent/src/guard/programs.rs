@@ -168,7 +168,7 @@ impl Programs {
         let program = Program::load(&path, &self.code_cache)?;
         ensure!(program.digest() == module.digest.0, "{} is damaged", path.display());
         ensure!(
-            program.name() == module.name,
+            program.is_retired() || program.name() == module.name,
             "the module is for the service {}, not {}",
             program.name(),
             module.name

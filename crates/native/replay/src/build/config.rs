@@ -9,7 +9,8 @@ use serde::Deserialize;
 use crate::Error;
 
 const REQUEST_BYTES_DEFAULT: u32 = 1 << 20;
-const REQUEST_BYTES_MAX: u32 = 16 << 20;
+/// The largest request that the sandbox runs, for any service.
+pub const REQUEST_BYTES_MAX: usize = 16 << 20;
 const SERVER_KEYS: [&str; 6] =
     ["name", "command", "throwaway_keys", "files", "allocators", "max_request_bytes"];
 const REQUEST_KINDS: [&str; 5] = ["http", "http-body", "line", "connection", "session"];
@@ -77,15 +78,20 @@ impl Config {
         !self.sources.is_empty()
     }
 
-    fn checked(self, keys: &toml::Table, folder: &Path) -> Result<Self, String> {
-        let name = &self.name;
+    /// Checks that a service's name is safe to use in URLs and file names.
+    pub fn check_name(name: &str) -> Result<(), String> {
         let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
         if !plain || !(1..=64).contains(&name.len()) || name.starts_with('.') {
             return Err(format!(
                 "the name {name:?} must be 1 to 64 letters, digits, `-`, `_` or `.`"
             ));
         }
-        if !(1..=REQUEST_BYTES_MAX).contains(&self.max_request_bytes) {
+        Ok(())
+    }
+
+    fn checked(self, keys: &toml::Table, folder: &Path) -> Result<Self, String> {
+        Self::check_name(&self.name)?;
+        if !(1..=REQUEST_BYTES_MAX).contains(&(self.max_request_bytes as usize)) {
             return Err(format!("max_request_bytes must be from 1 to {REQUEST_BYTES_MAX}"));
         }
         let stray = keys.keys().find(|key| !SERVER_KEYS.contains(&key.as_str()));

@@ -2,7 +2,7 @@
 
 mod config;
 mod elf;
-pub mod flags;
+mod flags;
 mod harness;
 mod keys;
 mod pack;
@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use crate::Error;
 use crate::bundle::BUNDLE_BYTES_MAX;
-use config::Config;
+pub use config::{Config, REQUEST_BYTES_MAX};
 pub(crate) use trial::describe;
 
 #[derive(Clone, Debug)]
@@ -23,11 +23,6 @@ pub struct Built {
     pub warnings: Vec<String>,
     /// For a harness, the files that it was built from, apart from `benign/` and those that are installed.
     pub inputs: Vec<PathBuf>,
-}
-
-/// Checks the `service.toml` in `dir`, and returns its name.
-pub fn name_of(dir: &Path) -> Result<String, Error> {
-    Ok(Config::read(&dir.join("service.toml"))?.name)
 }
 
 /// Builds the service in `dir`. It writes nothing there, and the

@@ -91,9 +91,12 @@ fn drill_build(session: &mut Session) -> Result<BuildId> {
     if session.chain().services().get(fresh::NAME).is_none() {
         eprintln!("enrolling `{}`, the service that drills attack", fresh::NAME);
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
-        cordon_fixtures::unpack(folder.path())?;
+        let built = build_service(&fresh::SERVICE.unpack(folder.path())?).context(
+            "cannot build the drills' service here. Run the first drill where `cordon cc` works, or \
+             `cordon enrol` a built copy of services/fresh",
+        )?;
         // Nothing is carried over, so that retiring the service makes its bugs new again.
-        enrol_module(session, build_service(&folder.path().join(fresh::NAME))?)?;
+        enrol_module(session, built)?;
     }
     Ok(session
         .chain()

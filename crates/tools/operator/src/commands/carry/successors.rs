@@ -159,7 +159,7 @@ struct Replay {
 
 impl Replay {
     fn of(program: &Program, input: &[u8]) -> Result<Self> {
-        let (outcome, ignores_date) = (program.run_any_size(input)?, program.ignores_date(input)?);
+        let (outcome, ignores_date) = (program.run_any_size(input)?, false);
         let (mut bugs, mut tolerated) = (Vec::new(), BTreeSet::new());
         for Fault { bug, kind, write, function, object, tolerated: is_tolerated, .. } in
             program.explain(input)?

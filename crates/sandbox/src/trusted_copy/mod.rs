@@ -1,9 +1,10 @@
-//! The code cache holds files that are made once on each machine and then used by every host on
-//! it: a copy of a module, its native code, and its memory after start-up. Hosts map them from memory,
-//! and not from the disk: see [`resident`].
+//! Copies of files in the code cache, which are made once on each machine and then used by every host on
+//! it. Hosts map them from memory, and not from the disk: see [`resident`].
 //!
 //! Whoever can write to the cache can run code as the host, so it must be as private as the host's
 //! keys. The hash at the end of each file only detects damage.
+
+mod resident;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
@@ -12,10 +13,9 @@ use std::path::{Path, PathBuf};
 
 use memmap2::{Mmap, MmapOptions};
 
-use super::resident;
 use crate::Error;
 
-pub const HASH_BYTES: usize = blake3::OUT_LEN;
+const HASH_BYTES: usize = blake3::OUT_LEN;
 
 /// A file's contents as they were when they were hashed.
 ///
@@ -76,7 +76,7 @@ impl AsRef<[u8]> for TrustedCopy {
 
 /// Opens a copy in memory of a file of the cache, and calls `make` for its contents if the file is
 /// missing or damaged. If the disk is full or read-only, the file is made again at the next start.
-pub fn open(path: &Path, make: impl FnOnce() -> Result<Vec<u8>, Error>) -> Result<File, Error> {
+fn open(path: &Path, make: impl FnOnce() -> Result<Vec<u8>, Error>) -> Result<File, Error> {
     if let Some(shared) = open_shared(path) {
         return Ok(shared);
     }
@@ -147,7 +147,7 @@ fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// Maps a file that [`open`] has returned. Older kernels allow only a private mapping of a sealed file,
 /// but its pages are shared all the same.
 #[expect(unsafe_code)]
-pub fn map(file: &File) -> io::Result<Mmap> {
+fn map(file: &File) -> io::Result<Mmap> {
     // SAFETY: such files are sealed, or else are replaced by renaming and never changed in place.
     unsafe { MmapOptions::new().map_copy_read_only(file) }
 }

@@ -1,1 +1,0 @@
-/* Replaces glibc's list of stubs, which exists only for real processors. */
