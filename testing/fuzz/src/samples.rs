@@ -324,8 +324,6 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::WantSealedPresence { nonce: 1, padding: [0; 32] },
         Message::FindOriginal(Default::default()),
         Message::HasOriginal { evidence: Default::default(), original: Default::default() },
-        Message::FindCaptures { nonce: 1, signatures: vec![candidate(1).signature] },
-        Message::Captures { nonce: 1, digests: vec![None, Some(Digest::default())] },
         restoration::Message::Offer(candidate(1).signature).into(),
         restoration::Message::Wanted(candidate(1).signature).into(),
         restoration::Message::Check { signature: candidate(1).signature, input: vec![1].into() }

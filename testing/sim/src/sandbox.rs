@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cordon_ledger::{BugId, BuildId, Chain, Digest, Module, Signature, Time};
+use cordon_ledger::{BugId, BuildId, Chain, Command, Digest, Module, Signature, Time};
 
 /// No input trips a bug from here on, so a signature that names one is a fake.
 pub const FIRST_FAKE: u32 = 1_000_000;
@@ -27,6 +27,15 @@ pub fn module_with_file(build: BuildId) -> Module {
 pub fn module_file(build: BuildId) -> Bytes {
     let mut files = (0..u16::MAX).map(|n| [&n.to_be_bytes()[..], &[0]].concat());
     files.find(|file| build_of(Digest::of_bytes(file)) == build).expect("one in 256 is").into()
+}
+
+/// Enrols `module` as its service's newest build.
+pub fn addition(module: Module) -> Command {
+    Command::AddBuild { module, moved: Vec::new(), is_newest: true }
+}
+
+pub fn retirement(build: BuildId) -> Command {
+    Command::RetireBuilds([build].into())
 }
 
 pub fn build_of(module: Digest) -> BuildId {

@@ -85,9 +85,6 @@ pub const FLUSH_RETRY_BYTES_PER_MS: usize = 32 << 10;
 /// dropped, and the host cannot vote again until it is restarted.
 pub const UNFLUSHED_BYTES_MAX: usize = 128 << 20;
 
-/// While this much is unwritten, a host keeps no further exploits for the sake of later upgrades.
-pub const CAPTURE_BACKLOG_BYTES_MAX: usize = 32 << 20;
-
 // The network.
 
 /// Each socket asks for buffers of this size, to absorb bursts. The system uses the memory only while

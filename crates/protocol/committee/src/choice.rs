@@ -22,7 +22,7 @@
 
 use std::collections::BTreeMap;
 
-use cordon_ledger::{Batch, Context, Entry, Round, Signature, Time};
+use cordon_ledger::{Batch, Context, Entry, Round, Time};
 
 use crate::config::PROOFS_PER_ASK_MAX;
 use crate::pool::Pool;
@@ -128,21 +128,6 @@ pub(crate) fn named_by<'a>(
 /// Round 0's rule: everything in the pool that is due.
 pub(crate) fn own(cx: Context, pool: &Pool) -> Choice {
     pool.select_oldest(pool.due(cx)).map_or(Choice::Nothing, Choice::Propose)
-}
-
-/// Takes the activation out of `batch` if this member holds a signature of the build that it would
-/// retire. That signature may be confirmed, so it must be ordered first (see `crossing`). The batch then
-/// names such a signature, so that the other members fetch it and do the same.
-pub(crate) fn without_early_activation(cx: Context, pool: &Pool, batch: Batch) -> Choice {
-    let (staged, services) = (batch.activation(), cx.chain.services());
-    let is_retired = |signature: Signature| services.staged_after(signature.build) == staged;
-    if !pool.entries().filter_map(Entry::signature).any(is_retired) {
-        return Choice::Propose(batch);
-    }
-    let rest = batch.entries().iter().filter(|entry| entry.command().is_none());
-    let mut reasons = rest.clone().chain(pool.due(cx));
-    let reason = reasons.find(|entry| entry.signature().is_some_and(is_retired));
-    Batch::select(rest.chain(reason)).map_or(Choice::Nothing, Choice::Propose)
 }
 
 /// Replaces a handover that would leave out an inherited signature. If the outgoing committee confirmed that, f+1

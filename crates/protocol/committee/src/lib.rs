@@ -26,7 +26,7 @@
 //! | | `config` | Every timing and limit, with its reason |
 //! | Confirmation | `confirm`, `lists` | The protocol, and the lists that members have proposed |
 //! | | `vouching` | The wait for 2f+1 replays, before a member commits to a signature |
-//! | | `crossing` | How a confirmed signature survives a handover or an activation |
+//! | | `crossing` | How a confirmed signature survives a handover |
 //! | | `custody` | The unordered signatures that a host keeps across a restart, a lost disk or a handover |
 //! | Agreement | `agreement` | The agreement on one block, built from the modules below |
 //! | | `rules`, `malachite` | Tendermint's votes and locks, on which alone the log's safety rests |

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{BATCH_ENTRIES_MAX, Confirmation, Context, Digest, Seal, Seat, Signature};
 
-use crate::config::TOP_UPS_MAX;
 use crate::message::{Message, are_among};
 
 /// A member's seal on a list, with the signatures in it that the member has not replayed.
@@ -97,7 +96,7 @@ impl Lists {
         let count = self.proposed.entry(author).or_default();
         *count += usize::from(!is_repeat);
         let is_first = *count == 1 && !is_repeat;
-        if *count > cx.chain.committee().size() + TOP_UPS_MAX || self.ignored.contains(&author) {
+        if *count > cx.chain.committee().size() || self.ignored.contains(&author) {
             return None;
         }
         let list = self.entry(digest, confirmation);

@@ -36,8 +36,6 @@ pub(crate) struct Index {
     pub candidates: Candidates<FileSpan>,
     /// The digest and the position of each capture, under both that digest and its trimmed input's.
     pub originals: BTreeMap<Digest, (Digest, FileSpan)>,
-    /// The digest of the capture that is kept for each signature that this host has detected.
-    pub captured: BTreeMap<Signature, Digest>,
     pub staged: BTreeMap<(Epoch, Signature), FileSpan>,
 }
 
@@ -70,9 +68,6 @@ impl Index {
                     let digest = Digest::of_bytes(&input);
                     self.originals.extend([trimmed, digest].map(|key| (key, (digest, span))));
                 }
-                Record::Captured(signatures, digest) => {
-                    self.captured.extend(signatures.into_iter().map(|it| (it, digest)));
-                }
                 Record::Staged(epoch, it) => {
                     self.staged.insert((epoch, it.signature), span);
                     return Ok(Kind::Unneeded);
@@ -88,11 +83,6 @@ impl Index {
             },
         }
         Ok(Kind::Other)
-    }
-
-    /// The digest of the capture that is kept for `signature`, unless damage has taken the capture itself.
-    pub fn capture_for(&self, signature: &Signature) -> Option<Digest> {
-        self.captured.get(signature).copied().filter(|it| self.originals.contains_key(it))
     }
 
     /// Finds the last block that passes `test`, by binary search. The test must hold for a prefix

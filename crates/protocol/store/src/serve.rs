@@ -28,11 +28,6 @@ impl<D: Disk> Store<D> {
                 let &(original, _) = self.index.originals.get(&evidence)?;
                 return Some(Message::HasOriginal { evidence, original });
             }
-            Query::FindCaptures(nonce, signatures) => {
-                let asked = signatures.iter().take(Message::CAPTURES_MAX);
-                let digests = asked.map(|it| self.index.capture_for(it)).collect();
-                return Some(Message::Captures { nonce, digests });
-            }
             Query::Original(digest) => {
                 let record = self.read(self.index.originals.get(&digest)?.1).ok()?;
                 let Record::Original(_, input) = record else { return None };

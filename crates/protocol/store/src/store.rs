@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use cordon_host::{Detection, KeptCheckpoint, LastVote, LoggedBlock, Prune, Record, Recovery};
+use cordon_host::{KeptCheckpoint, LastVote, LoggedBlock, Prune, Record, Recovery};
 use cordon_ledger::{
-    Anchor, Candidate, CertificateKind, Chain, Digest, Epoch, Height, LogIndex, Signature,
-    decode_start, encode,
+    Anchor, Candidate, CertificateKind, Chain, Epoch, Height, LogIndex, Signature, decode_start,
+    encode,
 };
 
 use crate::disk::{Disk, SideFile};
@@ -215,19 +215,6 @@ impl<D: Disk> Store<D> {
         if let Some(older) = self.newest_certificate.replace(newer.clone()) {
             self.buffer(&Record::Certificate(older));
         }
-    }
-
-    /// The records to append so that the store has a capture for each signature of `detection`.
-    pub fn records_to_keep(&self, detection: &Detection) -> Vec<Record> {
-        let new = detection.signatures().filter(|it| self.index.capture_for(it).is_none());
-        let new = Vec::from_iter(new);
-        if new.is_empty() {
-            return Vec::new();
-        }
-        let digest = Digest::of_bytes(&detection.input);
-        let is_stored = self.index.originals.get(&digest).is_some_and(|it| it.0 == digest);
-        let original = (!is_stored).then(|| Record::Original(digest, detection.input.clone()));
-        original.into_iter().chain([Record::Captured(new, digest)]).collect()
     }
 
     /// Whether the record is a member's candidate that is saved only as evidence for a stored block.

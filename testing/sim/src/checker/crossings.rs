@@ -45,8 +45,7 @@ impl Checker {
         })
     }
 
-    /// A running host must go on enforcing each signature until its log has that signature. If an
-    /// upgrade comes first, it must enforce the same bug on the new build, unless that renames the bug.
+    /// A running host must go on enforcing each signature until its log has that signature.
     pub fn check_still_enforced(&mut self, host: HostId, cx: Context) -> Verdict {
         let host_state = self.host_state(host);
         let mut unordered = BTreeMap::new();
@@ -61,25 +60,14 @@ impl Checker {
     }
 }
 
-/// The confirmed signature by which the host now blocks the same bug, or `None` if its log has taken over.
+/// The signature if it is still confirmed here, or `None` if its log has taken over.
 /// A block up to `since` does not count for the signature itself, which has been revoked and allowed since.
 fn follow(
     cx: Context,
     (signature, since): (Signature, Height),
 ) -> Result<Option<(Signature, Height)>, ()> {
-    let active = sandbox::active_signature(cx.chain, sandbox::number(signature));
-    // A script that uses such a bug checks for itself what takes its place.
-    if sandbox::number(signature) >= sandbox::FIRST_RENAMED && active.build > signature.build {
+    if cx.chain.ordered_in(signature) > Some(since) {
         return Ok(None);
     }
-    let is_shared = cx.chain.services().is_shared(signature.build);
-    let last = if is_shared { signature.build } else { active.build.max(signature.build) };
-    let builds = signature.build.0..=last.0;
-    let mut same =
-        builds.map(|build| Signature { build: cordon_ledger::BuildId(build), ..signature });
-    let since = |it| if it == signature { since } else { Height(0) };
-    if same.clone().any(|it| cx.chain.ordered_in(it) > Some(since(it))) {
-        return Ok(None);
-    }
-    same.find(|&it| cx.is_confirmed(it)).map(|it| Some((it, since(it)))).ok_or(())
+    cx.is_confirmed(signature).then_some(Some((signature, since))).ok_or(())
 }

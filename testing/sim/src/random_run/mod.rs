@@ -10,7 +10,7 @@ mod hardships;
 mod rollouts;
 
 use cordon_host::{committee, intake};
-use cordon_ledger::{BuildId, Command, Height, HostId, Time};
+use cordon_ledger::{BuildId, Height, HostId, Time};
 use cordon_liars::{BadRelay, Junk, JunkKind, Role, TraitorKind};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -19,7 +19,7 @@ use hardships::Hardships;
 
 use crate::network::up_to;
 use crate::trace::note;
-use crate::{Plan, SimRng, Tactics, Verdict, World, ms};
+use crate::{Plan, SimRng, Tactics, Verdict, World, ms, sandbox};
 
 pub const HEIGHTS: Height = Height(5);
 /// Seeds from here on have limits so small that every queue fills, and bursts that fill a block.
@@ -34,7 +34,7 @@ pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 pub const FIRST_HARSH_SEED: u64 = 6_000_000_000;
 /// Seeds from here on repeat all those below, with replays that can differ.
 pub const FIRST_NATIVE_SEED: u64 = 12_000_000_000;
-/// Seeds from here on repeat all those below, with builds that are added and retired in place of any upgrades.
+/// Seeds from here on repeat all those below, with several builds, moves and bars in place of any upgrades.
 pub const FIRST_ROLLOUT_SEED: u64 = 24_000_000_000;
 /// How long the fleet may take to recover. Rounds that have failed for a long time have long timeouts.
 const RECOVERY: Time = Time::from_secs(60);
@@ -272,21 +272,17 @@ impl RandomRun {
         Ok(())
     }
 
-    /// Stages a build or activates it, so that the next outbreaks fall about the activation's block.
+    /// Adds a build and retires the old one, so that the next outbreaks fall about the retirement's block.
     fn upgrade(&mut self) -> Verdict {
         let (Some(rng), world) = (&mut self.upgrades, &mut self.world) else { return Ok(()) };
-        let service = |world: &World| *world.chain().services().get("toy").expect("it is enrolled");
-        if service(world).staged.is_none() && !world.has_commands() {
-            let module = world.plan.module(BuildId(service(world).active.0 + 1));
-            world.command(Command::Enrol(module));
+        let older = |world: &World| Some(world.chain().services().enrolled("toy").nth(1)?.0);
+        if older(world).is_none() && !world.has_commands() {
+            let next = BuildId(sandbox::active_signature(world.chain(), 0).build.0 + 1);
+            world.command(sandbox::addition(world.plan.module(next)));
             world.run_until(ms(1000), |world| !world.has_commands())?;
         }
-        if let Some(build) = service(world).staged {
-            world.command(Command::Activate {
-                build,
-                carried_through: world.chain().last().0,
-                successors: Vec::new(),
-            });
+        if let Some(build) = older(world) {
+            world.command(sandbox::retirement(build));
             // The votes are lost for a while, so that signatures are confirmed during the height.
             if rng.random() {
                 world.stop_ordering();

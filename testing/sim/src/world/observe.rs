@@ -107,9 +107,7 @@ impl World {
     /// Whether the log has every detection whose detector was told that it was safe, and every signature
     /// that any honest host has enforced.
     pub fn owes_nothing(&self) -> bool {
-        // A signature of a staged build is in the log too, though its build may never become active.
         let enforced = self.checker.confirmations.enforced.keys();
-        let enforced = enforced.filter(|it| !self.checker.certified.contains_key(it));
         let detected = self.checker.owed.iter().map(|&(_, bug)| bug);
         detected.chain(enforced.map(|&it| sandbox::number(it))).all(|bug| self.is_certified(bug))
     }

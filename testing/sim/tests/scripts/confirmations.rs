@@ -1,6 +1,6 @@
 //! Signatures that are confirmed and not yet ordered, across all that can happen before their block.
 
-use cordon_ledger::{BuildId, Command, LogIndex, SignatureState};
+use cordon_ledger::{BuildId, Command, LogIndex};
 use cordon_sim::{DiskFault, Loss, NetworkConditions, sandbox};
 use rayon::prelude::*;
 
@@ -172,36 +172,30 @@ fn an_old_certificate_does_not_bring_back_what_was_revoked() -> Verdict {
     Ok(())
 }
 
-fn stage_a_build(world: &mut World) -> Verdict {
-    world.command(Command::Enrol(sandbox::module(BuildId(1))));
-    world.expect("it is staged", PATIENCE, |world| !world.has_commands())
-}
-
-fn activation(world: &World) -> Command {
-    Command::Activate {
-        build: BuildId(1),
-        carried_through: world.chain().last().0,
-        successors: Vec::new(),
-    }
+fn add_a_build(world: &mut World) -> Verdict {
+    // It is not the newest, so detections are still for the build that is about to be retired.
+    let module = sandbox::module(BuildId(1));
+    world.command(Command::AddBuild { module, moved: Vec::new(), is_newest: false });
+    world.expect("it is added", PATIENCE, |world| !world.has_commands())
 }
 
 fn is_upgraded(world: &World) -> bool {
-    sandbox::active_signature(world.chain(), 1).build == BuildId(1)
+    world.chain().services().live_build(BuildId(0)).is_none()
 }
 
 #[test]
 fn a_detection_or_a_confirmation_that_races_an_upgrade_is_carried_to_the_new_build() -> Verdict {
     let run = |seed: u64| {
         let mut world = fleet(Plan::new(7, seed))?;
-        stage_a_build(&mut world)?;
+        add_a_build(&mut world)?;
         let detector = detector(&world);
-        // In the last runs the activation is slow to be decided, or a confirmation would seldom overtake it.
+        // In the last runs the retirement is slow to be decided, or a confirmation would seldom overtake it.
         let loses_precommits = seed >= 80;
         world.set_network_conditions(NetworkConditions {
             loses_precommits,
             ..NetworkConditions::default()
         });
-        world.command(activation(&world));
+        world.command(sandbox::retirement(BuildId(0)));
         world.run_for(ms(2 * (seed % 80)))?;
         world.detect(detector, 1);
         if loses_precommits {
@@ -210,7 +204,7 @@ fn a_detection_or_a_confirmation_that_races_an_upgrade_is_carried_to_the_new_bui
         }
         world.run_until(ms(1000), |world| is_upgraded(world) || world.is_certified(1))?;
         if !is_upgraded(&world) {
-            // The signature came first, so the activation is refused and the operator starts again.
+            // The signature came first, so there is no race.
             return Ok(0);
         }
         let was_confirmed = world.confirmed_at(1).is_some();
@@ -237,9 +231,9 @@ fn a_detector_that_was_cut_off_through_an_upgrade_reports_on_the_new_build() -> 
         let detector = detector(&world);
         world.isolate(&[detector]);
         world.detect(detector, 1);
-        stage_a_build(&mut world)?;
-        world.command(activation(&world));
-        world.expect("it is active", PATIENCE, is_upgraded)?;
+        add_a_build(&mut world)?;
+        world.command(sandbox::retirement(BuildId(0)));
+        world.expect("it is retired", PATIENCE, is_upgraded)?;
         if restarts {
             world.cut_power(detector);
             world.start(detector)?;
@@ -247,19 +241,6 @@ fn a_detector_that_was_cut_off_through_an_upgrade_reports_on_the_new_build() -> 
         world.heal();
         world.expect("enforced", ms(5000), |world| world.all_enforce(1))?;
     }
-    Ok(())
-}
-
-#[test]
-fn an_activation_that_has_not_seen_a_revocation_is_refused() -> Verdict {
-    let mut world = fleet(Plan::new(7, 0))?;
-    outbreak(&mut world, 1)?;
-    stage_a_build(&mut world)?;
-    let stale = activation(&world);
-    world.command(Command::Revoke(LogIndex(1)));
-    world.command(stale);
-    world.expect("both are settled", PATIENCE, |world| !world.has_commands())?;
-    assert_eq!(world.chain().signature_state(sandbox::signature(1)), SignatureState::Revoked);
     Ok(())
 }
 

@@ -152,22 +152,21 @@ fn traitors_with_true_bugs_hold_up_neither_a_rotation_nor_confirmation_during_it
     })
 }
 
-/// A fleet with a staged build, and the command that would activate it.
-fn staged(seed: u64) -> Result<(World, Command), Broken> {
-    let mut world = fleet(Plan::new(7, seed))?;
-    world.command(Command::Enrol(sandbox::module(BuildId(1))));
-    world.expect("it is staged", ms(5000), |world| !world.has_commands())?;
-    let carried_through = world.chain().last().0;
-    Ok((world, Command::Activate { build: BuildId(1), carried_through, successors: Vec::new() }))
+/// A fleet with two builds, and the command that would retire the one on which its hosts detect.
+fn two_builds(seed: u64) -> Result<(World, Command), Broken> {
+    let (mut world, module) = (fleet(Plan::new(7, seed))?, sandbox::module(BuildId(1)));
+    world.command(Command::AddBuild { module, moved: Vec::new(), is_newest: false });
+    world.expect("it is added", ms(5000), |world| !world.has_commands())?;
+    Ok((world, sandbox::retirement(BuildId(0))))
 }
 
 /// The checker sees to it that no host stops enforcing the bug, even for one step.
 #[test]
 fn an_upgrade_does_not_lift_a_signature_that_is_confirmed_during_its_block() -> Verdict {
     for_each_case(12, |stuck, seed| {
-        let (mut world, activation) = staged(seed)?;
+        let (mut world, retirement) = two_builds(seed)?;
         stop_at(&mut world, stuck);
-        world.command(activation);
+        world.command(retirement);
         world.run_for(ms(100))?;
         // The members must know from their disks what they have voted for.
         if seed % 3 == 0 {
@@ -180,22 +179,20 @@ fn an_upgrade_does_not_lift_a_signature_that_is_confirmed_during_its_block() -> 
         world.set_network_conditions(NetworkConditions::default());
         world.expect("ordered", ms(3000), |world| world.is_certified(1))?;
         catch_up(&mut world, ms(2000))?;
-        let is_upgraded = sandbox::active_signature(world.chain(), 1).build == BuildId(1);
+        let is_upgraded = world.chain().services().live_build(BuildId(0)).is_none();
         assert!(world.all_enforce(1) && (is_upgraded || seed % 3 == 0), "{stuck:?}, seed {seed}");
         Ok(())
     })
 }
 
-/// More signatures are confirmed than the activation's block could hold.
+/// More signatures are confirmed than the retirement's block could hold.
 #[test]
-fn an_activation_waits_for_the_signatures_that_were_confirmed_before_it() -> Verdict {
-    let (mut world, _) = staged(0)?;
+fn a_retirement_loses_none_of_the_signatures_that_were_confirmed_before_it() -> Verdict {
+    let (mut world, retirement) = two_builds(0)?;
     world.stop_ordering();
     (1..=300).for_each(|bug| world.detect(detector(&world), bug));
     world.expect("enforced", ms(5000), |world| (1..=300).all(|bug| world.all_enforce(bug)))?;
-    // The ledger does not refuse this command, whatever is ordered first.
-    let carried_through = cordon_ledger::LogIndex(u64::MAX);
-    world.command(Command::Activate { build: BuildId(1), carried_through, successors: Vec::new() });
+    world.command(retirement);
     (301..=600).for_each(|bug| world.detect(detector(&world), bug));
     world.run_for(ms(2000))?;
     world.set_network_conditions(NetworkConditions::default());

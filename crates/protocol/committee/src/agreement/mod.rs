@@ -12,11 +12,9 @@ mod decision;
 mod precommit;
 mod propose;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use cordon_ledger::{
-    Batch, BuildId, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Signature, Time,
-};
+use cordon_ledger::{Batch, Context, Digest, Phase, Round, Seal, Seat, SecretKey, Signature, Time};
 
 use self::decision::Decision;
 use crate::batches::Batches;
@@ -61,8 +59,6 @@ pub(crate) struct Agreement {
     /// Whether this member prevotes nil in round 0, because it may have forgotten a prevote there. A second
     /// prevote could give the round two polkas, and lock correct members on different batches for good.
     pub abstains: bool,
-    /// The builds that this member has voted to activate.
-    pub activations: BTreeSet<BuildId>,
     /// Before this time the member starts no round for signatures alone, unless f+1 seats have voted.
     pub earliest_start: Time,
     /// When this member first voted at this height, or saw that f+1 seats had.
@@ -95,7 +91,6 @@ impl Agreement {
             wake: None,
             decided: false,
             abstains: false,
-            activations: BTreeSet::new(),
             earliest_start: Time::ZERO,
             began: None,
             equivocations: Vec::new(),
@@ -132,7 +127,6 @@ impl Agreement {
         self.rules.take_casts();
 
         for vote in votes {
-            self.activations.extend(vote.batch.as_ref().and_then(Batch::activation));
             let replays = Replays::of(&vote, pool, false);
             self.own_votes.unsynced.push_back((vote, replays));
             out.push(Output::Sync);
@@ -442,7 +436,6 @@ impl Agreement {
             let batch = head
                 .map(|head| self.batches.get(head).expect("it was proposed in this round").clone());
             batch.iter().for_each(|batch| pool.save_proofs(cx.chain.height().next(), batch, out));
-            self.activations.extend(batch.as_ref().and_then(Batch::activation));
             let unsealed_vote = UnsealedVote { round, phase, batch };
             let replays = Replays::of(&unsealed_vote, pool, self.has_all_evidence);
             let wal_record = match (phase, head) {

@@ -19,12 +19,6 @@ impl Agreement {
             }
             choice => choice,
         };
-        let choice = match choice {
-            Choice::Propose(batch) if batch.activation().is_some() && !self.has_polka(&batch) => {
-                choice::without_early_activation(cx, pool, batch)
-            }
-            choice => choice,
-        };
         match choice {
             Choice::Propose(_) if self.abstains && self.round() == Round(0) => {
                 self.rules.give_up_step()

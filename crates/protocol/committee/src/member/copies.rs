@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{BugId, BuildId, Context, HostId, Signature};
+use cordon_ledger::{Context, HostId, Signature};
 
 use super::Member;
 use crate::config::{HOLDS_SIGNATURES_MAX, list_resend_wait};
@@ -12,19 +12,6 @@ use crate::message::{Holds, Message};
 use crate::output::Output;
 
 impl Member {
-    /// Answers [`Output::ReplayOnStaged`]: `input` trips `bugs` on `build`.
-    pub fn on_replayed_on(&mut self, cx: Context, build: BuildId, input: &[u8], bugs: &[BugId]) {
-        for signature in self.confirmer.withheld().iter().copied() {
-            if cx.chain.services().staged_after(signature.build) == Some(build)
-                && self.crossing.needs_replay(cx, signature)
-                && self.pool.candidate(signature).is_some_and(|it| it.input == input)
-            {
-                self.crossing.on_replayed(cx, signature, build, bugs);
-                self.should_review = true;
-            }
-        }
-    }
-
     pub(super) fn on_holds(
         &mut self,
         cx: Context,
@@ -67,7 +54,6 @@ impl Member {
             } else {
                 self.ask_holders_at.get_or_insert(cx.now);
             }
-            self.ask_for_replays(cx, out);
         }
         let held_back = self.crossing.handover().filter(|_| !self.may_hand_over);
         self.agreement.seal_synced(cx, &self.key, held_back.map(|(batch, _)| batch), out);
@@ -78,15 +64,10 @@ impl Member {
 
     fn release(&mut self, cx: Context) {
         let (crossing, pool) = (&self.crossing, &self.pool);
-        // A counterpart is of a later build, so it comes later in the order of signatures.
-        let withheld = Vec::from_iter(self.confirmer.withheld().iter().rev().copied());
+        let withheld = Vec::from_iter(self.confirmer.withheld().iter().copied());
         for signature in withheld {
-            let counterparts = crossing.counterparts.get(&signature).map_or(&[][..], Vec::as_slice);
-            if !pool.awaits_candidate(signature)
-                && !crossing.needs_copies(pool, signature)
-                && !crossing.needs_replay(cx, signature)
-            {
-                self.confirmer.release(cx, signature, counterparts);
+            if !pool.awaits_candidate(signature) && !crossing.needs_copies(pool, signature) {
+                self.confirmer.release(cx, signature);
             }
         }
     }
@@ -96,17 +77,6 @@ impl Member {
         let sealed = self.confirmer.may_have_sealed();
         let sealed = self.crossing.handover().map(|_| sealed).into_iter().flatten();
         sealed.filter(|&signature| self.crossing.needs_copies(&self.pool, signature))
-    }
-
-    fn ask_for_replays(&mut self, cx: Context, out: &mut Vec<Output>) {
-        for &signature in self.confirmer.withheld() {
-            if self.crossing.needs_replay(cx, signature)
-                && let Some(candidate) = self.pool.candidate(signature)
-                && self.replaying.insert(signature)
-            {
-                out.push(Output::ReplayOnStaged(signature, candidate.input.clone()));
-            }
-        }
     }
 
     /// Asks the hosts that are not known to have the vouchers which something waits for.

@@ -10,7 +10,9 @@ use crate::output::Output;
 impl Member {
     /// Takes an operator's command, a nominee's acceptance, a request to join, or a checkpoint that is due.
     pub fn submit(&mut self, cx: Context, from: HostId, entry: Entry, out: &mut Vec<Output>) {
-        if self.pool.has_room_for(&entry) {
+        let is_obsolete =
+            entry.command().is_some_and(|it| cx.chain.services().is_obsolete(&it.command));
+        if !is_obsolete && self.pool.has_room_for(&entry) {
             self.check(cx, from, entry, Proof::SelfContained, out);
         }
     }

@@ -228,28 +228,21 @@ impl Detections {
         }
     }
 
-    /// Queues the input for a replay on the build that is about to replace the signature's.
-    pub fn replay_on_staged(&mut self, signature: Signature, input: Bytes) {
-        let has_reads = self.with_reads.get(&signature) == Some(&input);
-        self.upgrades.add(signature, input, has_reads);
-    }
-
     pub fn replay_on_new_builds(&mut self, cx: Context, modules: &Modules, out: &mut Vec<Action>) {
         self.upgrades.advance(cx, modules, out);
     }
 
-    /// Submits what the input trips on the new build, and returns that.
+    /// Submits what the input trips on the new build.
     pub fn on_replayed_on_new_build(
         &mut self,
         cx: Context,
         bugs: Option<Vec<BugId>>,
         intake: &mut Intake,
         out: &mut Outbox,
-    ) -> Option<Detection> {
-        let detection = self.upgrades.on_replayed(cx, bugs)?;
+    ) {
+        let Some(detection) = self.upgrades.on_replayed(cx, bugs) else { return };
         out.actions.push(Action::Save(Record::Detection(cx.chain.height(), detection.clone())));
-        self.resume(cx, detection.clone(), intake, out);
-        Some(detection)
+        self.resume(cx, detection, intake, out);
     }
 }
 

@@ -1,9 +1,7 @@
-//! Inputs that were on their way to the log when their service was upgraded.
+//! Inputs that were on their way to the log when their build was retired.
 //!
-//! An operator's upgrade carries over only the signatures that the log has. So a host that has
-//! accepted a detection, or confirmed a signature, replays its input on the new build, and treats
-//! what that trips as a detection of its own. A member that has voted for an activation does the same
-//! on the staged build, before it confirms a signature of the old one.
+//! A retired build takes no reports. So a host that has accepted a detection, or confirmed a signature,
+//! replays its input on the newest build, and treats what that trips as a detection of its own.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -36,8 +34,7 @@ struct Waiting {
 impl Waiting {
     /// The build on which the input is to be replayed, if there still is one.
     fn target(&self, cx: Context) -> Option<BuildId> {
-        let services = cx.chain.services();
-        services.overtaken_by(self.signature).or(services.staged_after(self.signature.build))
+        cx.chain.services().overtaken_by(self.signature)
     }
 
     fn is_done_on(&self, build: BuildId) -> bool {

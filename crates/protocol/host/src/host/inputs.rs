@@ -39,11 +39,7 @@ impl Host {
                 self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
             }
             Input::Replayed { job: Job::Upgrade(_), bugs } => {
-                let replayed =
-                    self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out);
-                if let Some((it, member)) = replayed.zip(self.membership.member_mut()) {
-                    member.on_replayed_on(cx, it.build, &it.input, &it.bugs);
-                }
+                self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out)
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
@@ -209,21 +205,18 @@ impl Host {
             }
             Message::WantTimes(first) if operator => self.serve(from, Query::Times(first)),
             Message::FindOriginal(it) if operator => self.serve(from, Query::FindOriginal(it)),
-            Message::FindCaptures { nonce, signatures } if operator => {
-                self.serve(from, Query::FindCaptures(nonce, signatures))
-            }
             Message::WantOriginal(it) if operator => self.serve(from, Query::Original(it)),
 
             // The sender has no right to send these.
             Message::Freshness(_) => {}
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
-            Message::FindOriginal(_) | Message::WantOriginal(_) | Message::FindCaptures { .. } => {}
+            Message::FindOriginal(_) | Message::WantOriginal(_) => {}
             Message::WantCensus(_) | Message::WantStops { .. } => {}
             // These are meant for an operator, or for the shell.
             Message::Census(..) | Message::Stops { .. } => {}
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
-            Message::HasOriginal { .. } | Message::Original(_) | Message::Captures { .. } => {}
+            Message::HasOriginal { .. } | Message::Original(_) => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}
         }
     }

@@ -191,8 +191,6 @@ pub enum Query {
     Evidence(Height, Signature),
     /// The digest of the capture from which the input with this digest was trimmed.
     FindOriginal(Digest),
-    /// The digests of the captures for these signatures, in an answer with this nonce.
-    FindCaptures(u64, Vec<Signature>),
     /// The capture with this digest.
     Original(Digest),
     Module {

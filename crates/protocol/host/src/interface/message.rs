@@ -91,16 +91,6 @@ pub enum Message {
         presence: Presence,
         unordered: Vec<Signature>,
     },
-    /// An operator asks for which of these signatures the receiver has kept an exploit that it detected.
-    FindCaptures {
-        nonce: u64,
-        signatures: Vec<Signature>,
-    },
-    /// Answers `FindCaptures` with the digest of each such exploit, in the order of the question.
-    Captures {
-        nonce: u64,
-        digests: Vec<Option<Digest>>,
-    },
     #[from]
     Restoration(restoration::Message),
     /// Says that some host detects for each of these services. The shell sends and reads this.
@@ -193,9 +183,6 @@ pub struct Tally {
 impl Message {
     /// The most blocks in one [`Message::Times`].
     pub const TIMES_MAX: usize = 512;
-
-    /// The most signatures of one [`Message::FindCaptures`] that are answered.
-    pub const CAPTURES_MAX: usize = 64;
 
     /// The largest message that a correct host sends, which the link must be able to carry. It has the
     /// largest input, the f+1 reports of the largest committee at 69 bytes each, a voucher, and some small fields.

@@ -29,11 +29,11 @@ pub enum Record {
     /// A certificate of confirmation, so that a restart does not forget what it enforces.
     Certificate(Certificate),
     /// An exploit as it was captured, after the digest of the trimmed input that this host submitted in its
-    /// place, or else its own. It is never dropped, because any later build may need bytes that the evidence lacks.
+    /// place. It is never dropped, because any later build may need bytes that the evidence lacks.
     Original(Digest, Bytes),
     /// The loss was of a block or a vote, which no power cut can cause. It holds until `Lost(false)`.
     Forgotten,
-    /// The first exploit that this host detected for each of these signatures is the `Original` with this digest.
+    /// Only 0.1.0 wrote this. It names the `Original` that this host first detected for these signatures.
     Captured(Vec<Signature>, Digest),
     /// A candidate for which this member has sealed its part of a voucher, in this epoch. It is the evidence if that
     /// voucher orders the signature and the host has no other, but it commits the host to nothing.

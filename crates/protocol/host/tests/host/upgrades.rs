@@ -4,15 +4,11 @@ use cordon_host::{Detection, Job, LoggedBlock, Record, RequestId, committee, int
 
 use super::*;
 
-/// Stages and activates the build with this number, and returns the two blocks.
+/// Adds the build with this number, retires the one before, and returns the two blocks.
 fn upgrade(chain: &mut Chain, build: u8) -> [Block; 2] {
     let module = Module { name: "toy".into(), digest: Digest([build; 32]), bytes: 1 };
-    let activate = Command::Activate {
-        build: BuildId(build.into()),
-        carried_through: chain.last().0,
-        successors: Vec::new(),
-    };
-    [Command::Enrol(module), activate].map(|next| {
+    let retire = Command::RetireBuilds([BuildId(u32::from(build) - 1)].into());
+    [Command::AddBuild { module, moved: Vec::new(), is_newest: true }, retire].map(|next| {
         let entry = command(chain, next, Time::MAX);
         certify(chain, &[entry])
     })

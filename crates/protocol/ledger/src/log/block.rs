@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{BATCH_ENTRIES_MAX, BATCH_JOINS_MAX};
-use crate::{BuildId, Checkpoint, Command, Digest, Entry, LogIndex, Quorum, Round, Signature};
+use crate::{Checkpoint, Command, Digest, Entry, LogIndex, Quorum, Round, Signature};
 
 /// The entries of one block, in ascending order. A batch holds no reports and no inputs, so members
 /// who hold different variants of one worm still propose the same batch.
@@ -90,11 +90,6 @@ impl Batch {
 
     pub fn has_signature(&self, signature: Signature) -> bool {
         self.0.binary_search(&Entry::Signature(signature)).is_ok()
-    }
-
-    /// The build that the batch's command activates, if it is of that kind.
-    pub fn activation(&self) -> Option<BuildId> {
-        if let Some(&Command::Activate { build, .. }) = self.command() { Some(build) } else { None }
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {

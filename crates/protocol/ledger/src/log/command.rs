@@ -14,12 +14,10 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Command {
-    /// Adds a service, or stages a new build of one. Signatures can be proved on a staged build.
+    /// Adds a service. In a log of 0.1.0 it may instead have *staged* a new build of one.
     Enrol(Module),
-    /// Makes a staged build the active one. The command is refused if any signature of the active
-    /// build was ordered, revoked or allowed after `carried_through`, so that an upgrade cannot
-    /// miss a signature. `successors` let a host's local override follow its signature. They are
-    /// added to those that [`Command::Successors`] has given the build, and the whole list is sorted.
+    /// Only in a log of 0.1.0. It replaced the active build by the staged one, unless a signature of the
+    /// active one had changed after `carried_through`. Its `successors` follow those that the build had.
     Activate { build: BuildId, carried_through: LogIndex, successors: Vec<Successor> },
     /// Removes a service, with all its builds.
     Retire { service: String },
@@ -50,8 +48,7 @@ pub enum Command {
     Threshold(u8),
     /// Removes a host at once, even a member. Until its seat is filled, it counts among the f.
     Expel(HostId),
-    /// Gives a staged build the successors for which its activation has no room. They replace all but
-    /// the first `kept` of those that it has, and have no effect until it is activated.
+    /// Only in a log of 0.1.0. They replaced all but the first `kept` successors of a staged build.
     Successors { build: BuildId, kept: u64, successors: Vec<Successor> },
     /// Enrols a native build beside the service's others, unless it is one of them. They all share their
     /// signatures. A move has no effect unless the log knows its old name, and not its new one.

@@ -53,7 +53,7 @@ impl Build {
 pub struct Service {
     /// The build that guards check requests against. Of several that are enrolled at once, it is the newest.
     pub active: BuildId,
-    /// The build that an upgrade is about to activate.
+    /// The build of an upgrade that 0.1.0 did not finish.
     pub staged: Option<BuildId>,
     pub observe_only: bool,
 }
@@ -170,9 +170,12 @@ impl Services {
         (is_replaced && !settled).then_some(active)
     }
 
-    /// The build that is staged to replace `build`, if `build` is active.
-    pub fn staged_after(&self, build: BuildId) -> Option<BuildId> {
-        self.get(&self.build(build)?.module.name).filter(|service| service.active == build)?.staged
+    /// Whether only 0.1.0 gave such a command. Its logs still apply, but members take no new one.
+    pub fn is_obsolete(&self, command: &Command) -> bool {
+        match command {
+            Command::Enrol(module) => self.get(&module.name).is_some(),
+            command => matches!(command, Command::Activate { .. } | Command::Successors { .. }),
+        }
     }
 
     pub(crate) fn enrol(&mut self, module: Module) {

@@ -18,7 +18,6 @@ use crate::client::lookup::{await_entry, latest_entry};
 use crate::client::session::Session;
 use crate::commands::builds::siblings::still_blocking;
 use crate::commands::builds::{NativeBuild, ensure_unused, retire};
-use crate::commands::carry::check_activation;
 use crate::commands::drill::drill;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
@@ -165,7 +164,7 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             options.print(&report)?;
             ensure!(
                 report.objection(&consent, "").is_none(),
-                "the build is active, but may lack some of the signatures above"
+                "the build is enrolled, but may lack some of the signatures above"
             );
             Ok(())
         }
@@ -219,20 +218,9 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
 /// Checks a command before its approval. For a new build, returns what becomes of each signature.
 fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Report>> {
     pending.check(session)?;
-    if let Command::AddBuild { module, moved, .. } = &pending.signed.command {
-        let mut build = NativeBuild::load(session, module.clone(), pending.module.clone())?;
-        return build.review(session, moved).map(Some);
-    }
-    let Command::Activate { build, carried_through, ref successors } = pending.signed.command
-    else {
-        return Ok(None);
-    };
-    // Otherwise the approval would outlast a new signature, which the build lacks.
-    ensure!(
-        carried_through <= session.chain().last().0,
-        "that activation claims entries which the log does not have; do not approve it"
-    );
-    check_activation(session, build, successors).map(Some)
+    let Command::AddBuild { module, moved, .. } = &pending.signed.command else { return Ok(None) };
+    let mut build = NativeBuild::load(session, module.clone(), pending.module.clone())?;
+    build.review(session, moved).map(Some)
 }
 
 fn host(command: Host) -> Result<()> {

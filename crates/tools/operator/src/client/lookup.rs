@@ -32,8 +32,7 @@ pub(crate) fn find_signature(session: &mut Session, name: &str) -> Result<FoundS
 /// Looks `name` up in what the session has now. It fails if the name fits several services.
 ///
 /// A bug can have the same name on several builds of one service. The name then means the signature
-/// on the active build, because that is the one which guards block. An upgrade carries whatever
-/// happens to that signature over to the staged build.
+/// on the newest build.
 fn resolve(session: &Session, name: &str) -> Result<Option<FoundSignature>> {
     let (wanted, bug) = name.rsplit_once('/').map_or((None, name), |(of, bug)| (Some(of), bug));
     let services = session.chain().services();

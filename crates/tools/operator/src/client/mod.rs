@@ -7,7 +7,6 @@
 //! `names` translate between ids and what people type and read.
 
 mod attempts;
-pub mod captures;
 pub mod catch_up;
 pub mod config;
 pub mod copies;

@@ -1,13 +1,12 @@
 //! The subcommands that change a fleet.
 //!
 //! Most of them build one command, which `submit` seals and gets into the log: see `hosts`,
-//! `tokens` and `operators`. An upgrade (`services`, and `builds` or `carry`) takes several. No command can add a signature,
+//! `tokens` and `operators`. An upgrade (`services` and `builds`) takes several. No command can add a signature,
 //! so upgrades, imports and drills (`drill`) hand exploits to ordinary hosts as detections
 //! (`exploits`).
 
 pub mod approvers;
 pub mod builds;
-pub mod carry;
 pub mod drill;
 pub mod exploits;
 pub mod hosts;

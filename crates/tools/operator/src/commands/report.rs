@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use cordon_ledger::{HostId, LogIndex, Module};
+use cordon_ledger::{LogIndex, Module};
 use serde::Serialize;
 
 /// What an operator has agreed to, beyond an upgrade that leaves no doubt.
@@ -43,7 +43,7 @@ pub(crate) struct Report {
 pub(crate) struct Fates {
     /// The exploit still works, and is blocked on the new build too.
     pub carried: Vec<LogIndex>,
-    /// The captured exploit no longer trips the bug on the new build. Guards go on watching for faults.
+    /// The captured exploit no longer trips the bug on the new build. Its signature stays in force.
     fixed: Vec<LogIndex>,
     still_revoked: Vec<LogIndex>,
     /// A later decision about the same bug holds instead.
@@ -79,15 +79,7 @@ impl Report {
         fates.renamed.extend((!names.is_empty()).then_some((entry, names)));
     }
 
-    /// Takes back the finding that the bug of `entry` is fixed, since `host` has an exploit that works.
-    pub(super) fn add_survivor(&mut self, entry: LogIndex, host: HostId) {
-        let why = format!("its evidence no longer works, but an exploit from host {host} does");
-        self.own.fixed.retain(|&it| it != entry);
-        self.own.doubtful.insert(entry, why);
-        self.own.endangered.insert(entry);
-    }
-
-    /// Why the build may not become active with only this consent, if it may not. `command` is what
+    /// Why the build may not be enrolled with only this consent, if it may not. `command` is what
     /// the operator has run, without its options.
     pub fn objection(&self, consent: &Consent, command: &str) -> Option<String> {
         let Fates { doubtful, endangered, .. } = &self.own;

@@ -1,7 +1,6 @@
 //! `cordon enrol`, which also upgrades a service or rolls it back, and `cordon import`.
 //!
-//! A native build is enrolled beside the service's others: see `builds`. A WebAssembly build is first *staged*.
-//! `carry` then gives it the service's signatures and revocations, and only then makes it active.
+//! A further build is enrolled beside the service's others: see `builds`.
 
 use std::fmt;
 use std::path::Path;
@@ -11,15 +10,13 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_ledger::{Command, Module};
-use cordon_sandbox::Program;
 use serde::Serialize;
 
 use crate::audit::export::Export;
 use crate::client::evidence::module_file;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
-use crate::commands::builds::{NativeBuild, is_native};
-use crate::commands::carry::carry_over;
+use crate::commands::builds::NativeBuild;
 use crate::commands::report::{Consent, Report};
 use crate::commands::submit::submit_with_module;
 use crate::founding::roster::build_service;
@@ -34,29 +31,19 @@ pub(crate) fn enrol(session: &mut Session, folder: &Path, consent: &Consent) -> 
         ensure!(signature.is_some(), "--lift {entry}: that entry is not a signature");
     }
     let ((module, bytes), command) = (build_service(folder)?, command_line("upgrade", folder));
-    let (name, before) = (&module.name, session.chain().services().get(&module.name).copied());
-    if Program::is_native(&bytes) {
-        if before.is_none() {
-            enrol_module(session, (module.clone(), bytes.clone()))?;
-        }
-        let report =
-            NativeBuild::load(session, module.clone(), bytes)?.add(session, consent, &command)?;
-        if session.chain().services().enrolled(name).count() > 1 {
-            eprintln!("once every server runs this build, run `cordon retire {name} --older`");
-        }
-        return Ok(report);
+    let name = &module.name;
+    if session.chain().services().get(name).is_none() {
+        enrol_module(session, (module.clone(), bytes.clone()))?;
     }
-    if let Some(service) = before
-        && (session.chain().services().is_shared(service.active)
-            || is_native(session, service.active).unwrap_or(false))
-    {
-        bail!("{name} is native, and cannot be upgraded to a WebAssembly build");
+    let report =
+        NativeBuild::load(session, module.clone(), bytes)?.add(session, consent, &command)?;
+    if session.chain().services().enrolled(name).count() > 1 {
+        eprintln!("once every server runs this build, run `cordon retire {name} --older`");
     }
-    enrol_module(session, (module.clone(), bytes))?;
-    carry_over(session, &module, None, (consent, &command))
+    Ok(report)
 }
 
-/// The build is then staged, or active if the service had none.
+/// Adds a service, with this as its first build.
 pub(crate) fn enrol_module(session: &mut Session, (module, bytes): (Module, Bytes)) -> Result<()> {
     if !session.chain().services().live().any(|(_, build)| build.module == module) {
         file::replace(&module_path(&session.config().cache, module.digest), &bytes)?;
@@ -89,17 +76,8 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
     let mut imported = Imported::default();
     for (build, module) in modules {
         let bytes = file::read(&module_file(session, build)?)?;
-        let report = if Program::is_native(&bytes) {
-            NativeBuild::load(session, module.clone(), bytes.into())?
-                .complete(session, Some(&export))?
-        } else {
-            carry_over(
-                session,
-                module,
-                Some(&export),
-                (&Consent::default(), "cordon upgrade SERVICE_DIR"),
-            )?
-        };
+        let mut build = NativeBuild::load(session, module.clone(), bytes.into())?;
+        let report = build.complete(session, Some(&export))?;
         if let Some(fates) = &report.imported {
             imported.signatures += fates.carried.len();
             imported.doubtful += fates.doubtful.len();

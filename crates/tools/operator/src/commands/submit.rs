@@ -98,6 +98,10 @@ impl PendingCommand {
 
     /// Fails unless more approvals are all that the command lacks.
     pub fn check(&self, session: &Session) -> Result<()> {
+        ensure!(
+            !session.chain().services().is_obsolete(&self.signed.command),
+            "that draft stages or activates a build, as only 0.1.0 did; run `cordon upgrade` again"
+        );
         match session.chain().admits(&Entry::Command(Box::new(self.signed.clone()))) {
             Ok(()) | Err(Rejection::TooFewOperators) => Ok(()),
             Err(why) => bail!("refused: {why}"),
@@ -162,13 +166,7 @@ fn submit(
     let acts_on = |session: &Session| {
         let enrolled = command.module().map_or("", |it| &it.name);
         let services = session.chain().services();
-        let successors = match command {
-            Command::Activate { build, .. } | Command::Successors { build, .. } => {
-                services.build(build).map(|it| it.successors.clone())
-            }
-            _ => None,
-        };
-        (session.chain().subject(&command), services.get(enrolled).copied(), successors)
+        (session.chain().subject(&command), services.get(enrolled).copied())
     };
     let (fleet, subject) = (session.chain().fleet().id(), acts_on(session));
     for _ in 0..limits::COMMAND_ATTEMPTS_MAX {

@@ -1,7 +1,7 @@
 //! `cordon approve --show`. Operators approve a command on the strength of this text, so it shows
 //! every field, and what the command would change.
 
-use cordon_ledger::{BuildId, Command, HostRecord, Moved, Subject, Successor};
+use cordon_ledger::{Command, HostRecord, Moved, Subject};
 
 use crate::client::session::Session;
 use crate::commands::approvers::names;
@@ -43,13 +43,6 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
             fields.into_iter().chain(moved.iter().map(one)).collect()
         }
         (Command::Bar(signature), _) => vec![("bug", hex::encode(signature.bug))],
-        (Command::Activate { build, carried_through, successors }, _) => {
-            let carried = format!("the signatures up to entry {carried_through}");
-            build_fields(session, *build, ("carries", carried), successors)
-        }
-        (Command::Successors { build, kept, successors }, _) => {
-            build_fields(session, *build, ("keeps", format!("{kept} successors")), successors)
-        }
         (_, Subject::Signature(signature)) => {
             let service = session.history().service_name(signature.build).unwrap_or_default();
             let is_active =
@@ -59,7 +52,7 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
             } else if chain.services().is_shared(signature.build) {
                 "shared"
             } else {
-                "staged"
+                "retired"
             };
             vec![("signature", format!("{service}, bug {}, {build} build", signature.short_name()))]
         }
@@ -88,21 +81,6 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
         (_, Subject::Operator(old)) => vec![("replaces", describe_operator(old))],
         _ => Vec::new(),
     }
-}
-
-fn build_fields(
-    session: &Session,
-    build: BuildId,
-    field: (&'static str, String),
-    successors: &[Successor],
-) -> Fields {
-    let digest = session.chain().services().build(build).map(|it| it.module.digest.to_string());
-    let successor =
-        |it: &Successor| ("successor", format!("entry {} of entry {}", it.entry, it.from));
-    [("build", digest.unwrap_or_default()), field]
-        .into_iter()
-        .chain(successors.iter().map(successor))
-        .collect()
 }
 
 fn record_fields(session: &Session, record: &HostRecord) -> Fields {

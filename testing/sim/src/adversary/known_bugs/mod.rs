@@ -2,5 +2,4 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod lying_aggregators;
-mod slow_counterparts;
 mod split_rounds;
