@@ -94,3 +94,8 @@ groups:
         for: 1h
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.service }} is only observed, so no attack on it is stopped" }
+      - alert: CordonRetiredEngine
+        expr: avg by (service) (cordon_service_retired_engine) > 0.5
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.service }} is not protected until you run `cordon upgrade`" }

@@ -33,11 +33,19 @@ impl Program {
         evidence: &Bytes,
         other: &Program,
     ) -> Result<(Elsewhere, Bytes), Error> {
-        let theirs = match other.takes_transcripts() && !self.takes_transcripts() {
-            true => other.screen(split(evidence).0)?.transcript.unwrap_or_default().into(),
-            false => evidence.clone(),
+        let theirs = match self.takes_transcripts() {
+            true => evidence.clone(),
+            false => other.evidence_from_harness(evidence)?,
         };
         Ok((self.compare(bug, evidence, other, &theirs)?, theirs))
+    }
+
+    /// A harness's evidence as this build takes it. A real server gets its request from one client.
+    pub fn evidence_from_harness(&self, evidence: &Bytes) -> Result<Bytes, Error> {
+        Ok(match self.takes_transcripts() {
+            true => self.screen(split(evidence).0)?.transcript.unwrap_or_default().into(),
+            false => evidence.clone(),
+        })
     }
 
     fn compare(

@@ -96,6 +96,11 @@ fn a_released_fleet_moves_a_service_to_the_native_engine() {
 }
 
 #[test]
+fn a_released_fleet_moves_a_harness_to_a_real_server() {
+    run_isolated("crates/tools/cordon/tests/transcripts/to_server.md");
+}
+
+#[test]
 fn samples_of_unknown_formats_are_refused_by_name_and_left_alone() {
     run_isolated("crates/tools/cordon/tests/transcripts/unknown_formats.md");
 }

@@ -211,9 +211,6 @@ pub const HANDOFFS_AT_ONCE: usize = 32;
 /// once.
 pub const DETECTORS_SAMPLED: usize = 64;
 
-/// How long an upgrade keeps starting again because the old build's signatures changed meanwhile. During
-/// an outbreak that could go on for ever.
-pub const UPGRADE_RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// How long a drill waits for its signature to reach every host: five times the promised 2 s.
 pub const DRILL_SPREAD_TIMEOUT: Duration = Duration::from_secs(10);

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
-use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, chunk_hashes};
+use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, chunk_hashes};
 use cordon_sandbox::Program;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -61,6 +61,12 @@ impl Programs {
 
     pub fn get(&self, digest: Digest) -> Option<Arc<Program>> {
         Some(read_lock(&self.loaded).get(&digest)?.0.clone())
+    }
+
+    /// Whether the service still has a build for the retired engine, and so is not protected.
+    pub fn awaits_upgrade(&self, services: &Services, name: &str) -> bool {
+        let mut builds = services.enrolled(name).filter_map(|it| self.get(it.1.module.digest));
+        builds.any(|it| it.is_retired())
     }
 
     /// A member replays every exploit, and a detector's host replays it first, so they keep their sandboxes

@@ -52,6 +52,8 @@ pub(crate) enum Reason {
     Isolated,
     /// The request matches a signature that has been lifted, and this host's disk has not saved that.
     DiskFailing,
+    /// The service was built for the WebAssembly engine, and `cordon upgrade` has yet to replace that build.
+    RetiredEngine,
 }
 
 /// The guard's answer about one request.

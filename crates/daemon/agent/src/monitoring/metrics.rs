@@ -181,11 +181,14 @@ fn as_prometheus_text(open_metrics: &str) -> String {
 }
 
 fn register_servers(registry: &mut Registry, services: &Services, census: &Census) {
-    let [version, observed, running, armed, detecting] =
+    let [version, observed, retired, running, armed, detecting] =
         std::array::from_fn(|_| Family::<Vec<(&str, String)>, Gauge>::default());
     version.get_or_create(&vec![("version", census.version.clone())]).set(1);
     for (name, service) in services.iter() {
-        observed.get_or_create(&vec![("service", name.into())]).set(service.observe_only.into());
+        let labels = vec![("service", name.into())];
+        observed.get_or_create(&labels).set(service.observe_only.into());
+        let is_retired = |it: &CensusRow| it.retired_engine && it.service == Some(service.active);
+        retired.get_or_create(&labels).set(census.rows.iter().any(is_retired).into());
     }
     // The empty row is for servers of no known service. With it, every host has these metrics.
     for row in [CensusRow::default()].iter().chain(&census.rows) {
@@ -200,6 +203,11 @@ fn register_servers(registry: &mut Registry, services: &Services, census: &Censu
     for (name, help, family) in [
         ("agent_version", "Always 1, with the agent's version as a label", version),
         ("service_observed", "Whether the service is only observed", observed),
+        (
+            "service_retired_engine",
+            "Whether the service is unprotected until it is upgraded",
+            retired,
+        ),
         ("servers_running", "Servers that are linked to this agent", running),
         (
             "servers_armed",

@@ -10,8 +10,10 @@ use crate::shared::Agent;
 pub(crate) fn census(agent: &Agent) -> Census {
     let (services, mut rows) = (agent.guard.services(), BTreeMap::<_, CensusRow>::new());
     for (name, service) in services.iter() {
-        if agent.program(name).is_some_and(|it| it.takes_transcripts()) {
-            rows.entry((Some(service.active), Some(service.active))).or_default();
+        let retired_engine = agent.programs.awaits_upgrade(&services, name);
+        if retired_engine || agent.program(name).is_some_and(|it| it.takes_transcripts()) {
+            let row = CensusRow { retired_engine, ..CensusRow::default() };
+            rows.insert((Some(service.active), Some(service.active)), row);
         }
     }
     for server in lock_mutex(&agent.servers.linked).values() {
@@ -21,10 +23,11 @@ pub(crate) fn census(agent: &Agent) -> Census {
             let is_on = table.tolerated.is_some() && !table.observed && !table.switched_off;
             is_on && armed.signatures as usize >= table.enforced().count()
         });
+        let is_native = !agent.programs.awaits_upgrade(&services, name);
         let row = rows.entry((services.get(name).map(|it| it.active), build)).or_default();
         row.running += 1;
         // Any other program may have no checks at all, or other names for its bugs.
-        row.armed += u16::from(build.is_some() && enforces);
+        row.armed += u16::from(build.is_some() && enforces && is_native);
         row.detecting += u16::from(build.is_some() && armed.detector);
     }
     let rows = rows.into_iter().map(|((service, build), row)| CensusRow { service, build, ..row });

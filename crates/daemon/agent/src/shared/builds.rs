@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_host::{Detection, Reply};
-use cordon_ledger::{BugId, BuildId};
+use cordon_ledger::{BugId, BuildId, Digest};
 use cordon_native::BugName;
 use cordon_sandbox::{Elsewhere, Program};
 use tokio::sync::oneshot;
@@ -40,11 +40,13 @@ impl Agent {
             Some((id, self.programs.get(build.module.digest)?))
         };
         let mut loaded = Vec::from_iter(services.enrolled(service).filter_map(load));
+        let lacks_some = loaded.len() < services.enrolled(service).count();
+        loaded.retain(|it| !it.1.is_retired());
         let is_own =
             |it: &Program| it.native().is_some_and(|it| server == Some(it.bundle().program()));
         loaded.sort_by_key(|it| !is_own(&it.1));
         let own = loaded.first().filter(|it| is_own(&it.1)).map(|it| it.0);
-        Builds { own, lacks_some: loaded.len() < services.enrolled(service).count(), loaded }
+        Builds { own, lacks_some, loaded }
     }
 
     /// Submits `detection`, and what its input trips on the service's other builds unless a signature covers
@@ -61,6 +63,30 @@ impl Agent {
             (reply, true) => reply,
             (_, false) => Reply::Busy,
         }
+    }
+
+    /// Submits a harness's `input`, which was on its way to the log, on the real server that has replaced the
+    /// harness. Returns whether the host has saved the transcript, or need not.
+    pub async fn detect_in_server(
+        self: &Arc<Self>,
+        module: Digest,
+        input: Bytes,
+        has_reads: bool,
+    ) -> bool {
+        let agent = self.clone();
+        let replay = move || {
+            let build = agent.guard.services().live().find(|it| it.1.module.digest == module)?.0;
+            let program = agent.programs.get(module)?;
+            let input = program.evidence_from_harness(&input).ok()?;
+            let mut outcome = program.run(&input).ok()?;
+            agent.guard.drop_covered(build, &mut outcome);
+            outcome.bugs.retain(|bug| has_reads || outcome.reportable.contains(bug));
+            Some(Detection { build, bugs: outcome.bugs, input, has_reads })
+        };
+        let replayed = async { self.detections.turn_for_other_builds().await?.run(replay).await? };
+        let Some(found) = replayed.await else { return false };
+        found.bugs.is_empty()
+            || reply_in_time(self.post_detection(found, None, Duration::ZERO)).await != Reply::Busy
     }
 
     /// Returns false if this host was too busy, or lacks a build.

@@ -203,7 +203,7 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // These bytes begin `Intake`, `Evidence`, `Original`, a `Committee` message with a
         // signature's proof, and a `Restoration` message with a `Check`.
-        let carries_input = matches!(bytes, [1 | 7 | 27, ..] | [2, 3, 0, ..] | [31, 2, ..]);
+        let carries_input = matches!(bytes, [1 | 7 | 27, ..] | [2, 3, 0, ..] | [29, 2, ..]);
         let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
         let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
         message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)

@@ -28,6 +28,8 @@ pub struct CensusRow {
     /// Those that run an enrolled build, and stop all that their host enforces.
     pub armed: u16,
     pub detecting: u16,
+    /// Whether the service still has a build for the retired engine.
+    pub retired_engine: bool,
 }
 
 /// The record of an attack that a server stopped, or of several within about a second.

@@ -28,3 +28,7 @@ compare(json.load(sys.stdin), {field: old[field] for field in sys.argv[2:]} or o
 # attack HOST check|detections SERVICE BUG: a check sends another variant than a detection, and reports nothing.
 attack() { post $1 $3 "$2?report=false" "$source/services/$3/attack/$4/0$([ $2 = check ] && echo 1 || echo 0)"; }
 says() { local text=$1; shift; [[ $("$@" 2>/dev/null) == *"$text"* ]]; }
+# logs COUNT: the log has that many signatures.
+logs() { (($(cordon log 2>/dev/null | grep -c ' signature ') == $1)); }
+# approve: Bob approves the one draft that there is.
+approve() { cordon approve ./*.command --config bob.toml; rm -f ./*.command; }

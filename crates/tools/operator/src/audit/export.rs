@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::NotFound;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_ledger::{Block, BuildId, Candidate, Chain, Digest, Roster, Signature};
@@ -79,7 +79,7 @@ impl Export {
     pub(super) fn program(&self, chain: &Chain, build: BuildId, folder: &Path) -> Result<Program> {
         let both = chain.services().build(build).zip(self.modules.get(&build));
         let (enrolled, bytes) = both.context("the export lacks a module")?;
-        // The file is named by the digest in the log, and loading checks its contents against that name.
+        ensure!(Digest::of_bytes(bytes) == enrolled.module.digest, "the export has a false module");
         let path = module_path(folder, enrolled.module.digest);
         file::replace(&path, bytes)?;
         Ok(Program::load(&path, folder)?)
@@ -95,6 +95,10 @@ pub(crate) struct OpenExport {
 impl OpenExport {
     pub fn program(&self, build: BuildId) -> Result<Program> {
         self.export.program(&self.chain, build, self.folder.path())
+    }
+
+    pub fn module(&self, build: BuildId) -> &[u8] {
+        self.export.modules.get(&build).map_or(&[], |it| it)
     }
 
     /// The members' copies of each signature's input. If the export has none, this gives the input

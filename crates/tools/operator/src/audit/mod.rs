@@ -20,7 +20,7 @@ use serde::Serialize;
 use crate::audit::export::Export;
 use crate::client::catch_up::Reached;
 use crate::client::copies::{Copies, fetch_copies};
-use crate::client::evidence::{fetch_candidates, load_program, module_file};
+use crate::client::evidence::{fetch_candidates, load_program, may_prove, module_file};
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered, unordered_candidates};
@@ -38,6 +38,8 @@ pub struct Audit {
     pub signatures: usize,
     /// How many signatures are confirmed and not in the log yet. An export has none.
     pub unordered: usize,
+    /// How many of the signatures are of builds for the retired engine, and so were not replayed.
+    pub retired_engine: usize,
     /// Empty if all is well.
     pub problems: Vec<String>,
 }
@@ -49,7 +51,7 @@ struct Auditor {
     /// committee and host keys were current at that entry. A signature has several entries only if
     /// it was revoked and confirmed again, and then hosts keep only its newest candidate.
     unproved: BTreeMap<Signature, Vec<(LogIndex, Rc<Chain>)>>,
-    signatures: usize,
+    signatures: Vec<Signature>,
     programs: BTreeMap<BuildId, Program>,
     problems: Vec<String>,
 }
@@ -82,7 +84,8 @@ impl Auditor {
         if let Err(why) = outcome {
             problems.push(format!("a certificate after entry {}: {why}", history.chain.last().0));
         }
-        let signatures = unproved.values().map(Vec::len).sum();
+        let signatures =
+            unproved.iter().flat_map(|(&it, entries)| vec![it; entries.len()]).collect();
         Self { history, unproved, signatures, programs: BTreeMap::new(), problems }
     }
 
@@ -100,7 +103,7 @@ impl Auditor {
                 || entries
                     .any(|(_, then)| BackedCandidate::verify(candidate.clone(), then).is_ok());
             let Signature { build, bug } = candidate.signature;
-            Some(is_backed && self.programs.get(&build)?.proves(&candidate.input, bug).ok()?)
+            Some(is_backed && may_prove(self.programs.get(&build)?, &candidate.input, bug))
         };
         proves() == Some(true) && self.unproved.remove(&candidate.signature).is_some()
     }
@@ -111,9 +114,8 @@ impl Auditor {
         session: &mut Session,
         signatures: Vec<Signature>,
     ) -> BTreeMap<Signature, Copies> {
-        let trips = |it: Signature, input: &[u8]| {
-            self.programs[&it.build].proves(input, it.bug).unwrap_or(false)
-        };
+        let trips =
+            |it: Signature, input: &[u8]| may_prove(&self.programs[&it.build], input, it.bug);
         let copies = fetch_copies(session, signatures, trips);
         let needed = session.chain().committee().weak_quorum();
         for (signature, _) in copies.iter().filter(|(_, copies)| copies.holders() < needed) {
@@ -130,13 +132,15 @@ impl Auditor {
             format!("entry {index}: found no evidence that has f+1 reports and trips the bug")
         }));
         let chain = &self.history.chain;
+        let programs = self.signatures.iter().filter_map(|it| self.programs.get(&it.build));
         Audit {
             ok: self.problems.is_empty(),
             fleet: chain.fleet().id().to_string(),
             height: chain.last().0,
             head: chain.last().1.to_string(),
             certificates: chain.height().0,
-            signatures: self.signatures,
+            signatures: self.signatures.len(),
+            retired_engine: programs.filter(|it| it.is_retired()).count(),
             unordered: 0,
             problems: self.problems,
         }
@@ -224,6 +228,13 @@ impl fmt::Display for Audit {
         writeln!(f, "{height} entries, {certificates} certificates, {signatures} signatures")?;
         if self.unordered > 0 {
             writeln!(f, "{} more are confirmed, and not in the log yet", self.unordered)?;
+        }
+        if self.retired_engine > 0 {
+            writeln!(
+                f,
+                "the evidence of {} belongs to a retired engine: its seals and reports are checked, and it is not replayed",
+                self.retired_engine
+            )?;
         }
         self.problems.iter().try_for_each(|problem| writeln!(f, "problem: {problem}"))?;
         writeln!(f, "{}", if self.ok { "The log and its evidence verify." } else { "FAILED" })

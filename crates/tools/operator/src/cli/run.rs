@@ -23,7 +23,7 @@ use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
 use crate::commands::outcome::await_outcome;
 use crate::commands::removal::{approve_safely, submit_safely};
-use crate::commands::report::Report;
+use crate::commands::report::{Consent, Report};
 use crate::commands::services::{enrol, import};
 use crate::commands::submit::{
     AwaitsApproval, PendingCommand, rotate_with, submit_command, submit_with_approvers,
@@ -195,17 +195,18 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
         WriteSubcommand::Host(command) => host(command),
         WriteSubcommand::Token(command) => token(command),
         WriteSubcommand::Operator(command) => operator(command),
-        WriteSubcommand::Approve { file, show: true, options, .. } => {
+        WriteSubcommand::Approve { file, show: true, consent, options } => {
             let mut session = options.connect()?;
             let pending = PendingCommand::open(&file, &session)?;
             print(&describe_draft(&session, &pending))?;
-            review(&mut session, &pending)?.map_or(Ok(()), |report| print(&report.to_string()))
+            review(&mut session, &pending, &consent)?
+                .map_or(Ok(()), |report| print(&report.to_string()))
         }
         WriteSubcommand::Approve { file, show: false, consent, options } => {
             options.saved(|session| {
                 let pending = PendingCommand::open(&file, session)?;
                 let command = command_line("approve", &file);
-                let report = review(session, &pending)?;
+                let report = review(session, &pending, &consent)?;
                 if let Some(objection) = report.and_then(|it| it.objection(&consent, &command)) {
                     bail!("these entries are in doubt:\n{objection}");
                 }
@@ -216,11 +217,15 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
 }
 
 /// Checks a command before its approval. For a new build, returns what becomes of each signature.
-fn review(session: &mut Session, pending: &PendingCommand) -> Result<Option<Report>> {
+fn review(
+    session: &mut Session,
+    pending: &PendingCommand,
+    consent: &Consent,
+) -> Result<Option<Report>> {
     pending.check(session)?;
     let Command::AddBuild { module, moved, .. } = &pending.signed.command else { return Ok(None) };
     let mut build = NativeBuild::load(session, module.clone(), pending.module.clone())?;
-    build.review(session, moved).map(Some)
+    build.review(session, moved, consent).map(Some)
 }
 
 fn host(command: Host) -> Result<()> {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_fetch::Download;
 use cordon_host::{Message, transfer};
-use cordon_ledger::{BuildId, Candidate, Digest, HostId, LogIndex, Module, Signature};
+use cordon_ledger::{BugId, BuildId, Candidate, Digest, HostId, LogIndex, Module, Signature};
 use cordon_sandbox::Program;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -116,6 +116,11 @@ fn holders_of(
     holders.sort_by_key(|holder| !helpful.contains(holder));
     holders.extend(session.chain().evidence_replicas(signature));
     holders.into()
+}
+
+/// Whether `input` may be evidence for `bug`. On a build of the retired engine, only its reports can be checked.
+pub(crate) fn may_prove(program: &Program, input: &[u8], bug: BugId) -> bool {
+    program.is_retired() || program.confirms(input, bug).unwrap_or(false)
 }
 
 /// Loads the sandboxed copy of a build, to replay inputs on this machine.

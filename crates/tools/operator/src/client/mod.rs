@@ -2,7 +2,7 @@
 //!
 //! [`session::Session`] owns the socket (`peer`) and a verified copy of the log (`history`).
 //! `catch_up` brings that copy up to date, and `survey` asks many hosts one question. The other
-//! modules are functions of a session: `evidence`, `retries`, `copies`, `originals` and `captures` fetch
+//! modules are functions of a session: `evidence`, `retries`, `copies` and `originals` fetch
 //! evidence, `unordered` lists the signatures that the log does not have yet, and `lookup` and
 //! `names` translate between ids and what people type and read.
 

@@ -9,7 +9,7 @@ use anyhow::Result;
 use cordon_ledger::{BackedCandidate, Candidate, HostId, Signature};
 use serde::Serialize;
 
-use crate::client::evidence::{fetch_candidates, load_programs};
+use crate::client::evidence::{fetch_candidates, load_programs, may_prove};
 use crate::client::session::Session;
 
 #[derive(Clone, Debug, Serialize, derive_more::Display)]
@@ -45,7 +45,7 @@ pub(crate) fn unordered_candidates(
         all.iter().map(|it| (it.signature, chain.last().0.next())),
         |candidate| {
             let (signature, input) = (candidate.signature, candidate.input.clone());
-            programs[&signature.build].proves(&input, signature.bug).unwrap_or(false)
+            may_prove(&programs[&signature.build], &input, signature.bug)
                 && BackedCandidate::verify(candidate.clone(), &chain).is_ok()
                 && candidates.insert(signature, candidate).is_none()
         },

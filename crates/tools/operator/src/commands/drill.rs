@@ -7,14 +7,16 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use cordon_fixtures::fresh;
 use cordon_host::Presence;
-use cordon_ledger::{BuildId, HostId, LogIndex, Signature, SignatureState};
+use cordon_ledger::{BuildId, Command, HostId, LogIndex, Signature, SignatureState};
 use serde::Serialize;
 
 use crate::client::evidence::load_program;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
+use crate::commands::builds::on_retired_engine;
 use crate::commands::exploits::{Exploits, ready_detectors, submit_through};
 use crate::commands::services::enrol_module;
+use crate::commands::submit::submit_command;
 use crate::founding::roster::build_service;
 use crate::limits;
 
@@ -88,6 +90,9 @@ fn fresh_exploit(session: &mut Session) -> Result<(Signature, Vec<u8>)> {
 
 /// The active build of the drills' service, which the first drill enrols.
 fn drill_build(session: &mut Session) -> Result<BuildId> {
+    if !on_retired_engine(session, fresh::NAME)?.is_empty() {
+        submit_command(session, Command::Retire { service: fresh::NAME.into() })?;
+    }
     if session.chain().services().get(fresh::NAME).is_none() {
         eprintln!("enrolling `{}`, the service that drills attack", fresh::NAME);
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::path::PathBuf;
 
 use cordon_ledger::{LogIndex, Module};
 use serde::Serialize;
@@ -16,6 +17,9 @@ pub struct Consent {
     /// Upgrade even if this signature cannot be carried over, and its bug may not be fixed. May be repeated
     #[arg(long, value_name = "INDEX", value_parser = |text: &str| text.parse().map(LogIndex))]
     pub(crate) lift: Vec<LogIndex>,
+    /// The export from which revocations were imported. Its evidence shows where their bugs have moved
+    #[arg(long, value_name = "FILE")]
+    pub(crate) imported: Option<PathBuf>,
 }
 
 pub(super) enum Fate {

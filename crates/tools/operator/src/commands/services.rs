@@ -16,7 +16,7 @@ use crate::audit::export::Export;
 use crate::client::evidence::module_file;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
-use crate::commands::builds::NativeBuild;
+use crate::commands::builds::{NativeBuild, on_retired_engine};
 use crate::commands::report::{Consent, Report};
 use crate::commands::submit::submit_with_module;
 use crate::founding::roster::build_service;
@@ -62,13 +62,16 @@ pub(crate) struct Imported {
     services: Vec<Report>,
 }
 
-/// Carries another fleet's signatures and revocations over to this fleet's active builds.
+/// Carries another fleet's signatures and revocations over to this fleet's newest builds.
 pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> {
     let (export, here) = (export.open()?, session.chain().shared_services());
     let (theirs, mut modules) = (export.chain.services(), Vec::new());
     for (name, service) in theirs.iter() {
         match (here.enrolled(name).next(), theirs.rulings(service.active).is_empty()) {
-            (Some((id, build)), _) => modules.push((id, &build.module)),
+            (Some((id, build)), _) if on_retired_engine(session, name)?.is_empty() => {
+                modules.push((id, &build.module))
+            }
+            (Some(_), _) => bail!("{name} is built for a retired engine; first upgrade it"),
             (None, true) => {}
             (None, false) => bail!("first enrol the service {name}"),
         }

@@ -72,7 +72,8 @@ fn explained_unordered(session: &mut Session, row: Unordered) -> Result<Explaine
     if let Some(candidate) =
         unordered_candidates(session, std::slice::from_ref(&row))?.remove(&signature)
     {
-        faults = load_program(session, signature.build)?.explain(&candidate.input)?;
+        faults =
+            load_program(session, signature.build)?.explain(&candidate.input).unwrap_or_default();
         faults.retain(|fault| fault.bug == signature.bug);
         reporters = candidate.reporters().collect();
     }
@@ -85,7 +86,6 @@ pub(crate) fn explain_request(
     service: &str,
     request: &[u8],
 ) -> Result<Explanation> {
-    let is_watched = session.chain().services().watched(service).next().is_some();
     let service = *session.chain().services().get(service).with_context(|| {
         format!("no service named `{service}` is enrolled; `cordon status` lists those that are")
     })?;
@@ -116,7 +116,7 @@ pub(crate) fn explain_request(
             unordered.push(Explained { faults, ..explained_unordered(session, row)? });
         }
     }
-    let enforces = (is_watched || rulings.keys().any(is_in_force)) && !service.observe_only;
+    let enforces = rulings.keys().any(is_in_force) && !service.observe_only;
     let unchecked = enforces
         && (outcome.over_budget
             || outcome.depends_on_guess
@@ -144,6 +144,11 @@ fn explained_entry(session: &mut Session, index: LogIndex) -> Result<Explained<E
     if let Some(signature) = session.history().entry(index).and_then(|(_, entry)| entry.signature())
     {
         let (program, chain) = (load_program(session, signature.build)?, session.chain().clone());
+        if program.is_retired() {
+            eprintln!(
+                "the evidence of entry {index} belongs to a retired engine, and is not replayed"
+            );
+        }
         // If the signature was revoked and confirmed again, hosts have only the later candidate.
         let latest = chain.services().ordered_at(signature).unwrap_or(index);
         let outgoing = session.history().outgoing_for(signature);
@@ -153,8 +158,9 @@ fn explained_entry(session: &mut Session, index: LogIndex) -> Result<Explained<E
             }
             faults = program.explain(&candidate.input).unwrap_or_default();
             faults.retain(|fault| fault.bug == signature.bug);
-            reporters = candidate.reporters().filter(|_| !faults.is_empty()).collect();
-            !faults.is_empty()
+            let is_evidence = program.is_retired() || !faults.is_empty();
+            reporters = candidate.reporters().filter(|_| is_evidence).collect();
+            is_evidence
         });
     }
     let names = HostNames::of(session.history(), reporters.iter().chain(&row.signers));

@@ -83,6 +83,13 @@ impl FleetCensus {
         Vec::from_iter(BTreeSet::from_iter(rows.map(|it| it.0)))
     }
 
+    /// Whether f+1 hosts say that the service still has a build for the retired engine.
+    pub fn has_retired_engine(&self, session: &Session, service: &str) -> bool {
+        let name = |row: &CensusRow| session.history().service_name(row.service?);
+        let rows = self.rows().filter(|it| it.1.retired_engine && name(&it.1) == Some(service));
+        BTreeSet::from_iter(rows.map(|it| it.0)).len() >= session.chain().committee().weak_quorum()
+    }
+
     /// Returns `None` if the service has a harness, and no server runs under its name.
     pub fn servers(&self, session: &Session, service: &str) -> Option<Servers> {
         let (history, chain) = (session.history(), session.chain());
@@ -92,7 +99,8 @@ impl FleetCensus {
             row.build.take_if(|build| chain.services().enrolled(service).all(|it| it.0 != *build));
         }
         // The word of f+1 hosts saves fetching the build to see what kind it is.
-        let hosts = BTreeSet::from_iter(rows.iter().map(|it| it.0));
+        let hosts =
+            BTreeSet::from_iter(rows.iter().filter(|it| !it.1.retired_engine).map(|it| it.0));
         let is_server = hosts.len() >= chain.committee().weak_quorum();
         Some(Servers::sum(&rows)).filter(|it| is_server || it.counts.running > 0)
     }
@@ -158,7 +166,8 @@ mod tests {
     #[test]
     fn a_liar_cannot_hide_the_unarmed_server_of_another_host() {
         let build = Some(BuildId(0));
-        let honest = CensusRow { service: build, build, running: 1, armed: 0, detecting: 1 };
+        let honest =
+            CensusRow { service: build, build, running: 1, detecting: 1, ..CensusRow::default() };
         let lie = CensusRow { armed: u16::MAX, ..honest };
         let servers = Servers::sum(&[(HostId(0), honest), (HostId(1), lie), (HostId(1), lie)]);
         assert_eq!(gaps("web", false, Some(&servers)), ["web has 1 of 3 servers not armed"]);

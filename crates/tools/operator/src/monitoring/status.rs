@@ -105,10 +105,10 @@ pub struct Service {
     pub builds: Vec<u32>,
     pub signatures: usize,
     pub revoked: usize,
-    /// The entries of earlier builds that no upgrade has carried over, and that are not revoked.
-    pub watched: Vec<LogIndex>,
+    /// It still has a build for the retired engine, and so is not protected.
+    pub retired_engine: bool,
     pub observe_only: bool,
-    /// A new build is enrolled, and not yet active.
+    /// Version 0.1.0 began an upgrade, and did not finish it.
     pub upgrading: bool,
     /// It is null for a service with a harness, whose guards Cordon cannot count.
     pub servers: Option<Servers>,
@@ -264,6 +264,12 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
 fn all_gaps(services: &[Service], strays: &[HostId], uncounted: usize) -> Vec<String> {
     let of_service = |it: &Service| gaps(&it.name, it.observe_only, it.servers.as_ref());
     let mut gaps = Vec::from_iter(services.iter().flat_map(of_service));
+    gaps.extend(services.iter().filter(|it| it.retired_engine).map(|it| {
+        format!(
+            "{} is built for a retired engine, and not protected until `cordon upgrade` finishes",
+            it.name
+        )
+    }));
     if !strays.is_empty() {
         gaps.push("a server runs under a name that no service has".into());
     }
@@ -289,7 +295,7 @@ fn service_rows(session: &Session, census: &FleetCensus) -> Vec<Service> {
             builds: services.enrolled(name).map(|(id, _)| id.0).collect(),
             signatures: bugs.len() - revoked,
             revoked,
-            watched: Vec::from_iter(BTreeSet::from_iter(services.watched(name).map(|it| it.1))),
+            retired_engine: census.has_retired_engine(session, name),
             observe_only: service.observe_only,
             upgrading: service.staged.is_some(),
             servers: census.servers(session, name),
@@ -492,21 +498,9 @@ impl fmt::Display for Status {
             writeln!(f, "version      and {more} more")?;
         }
         for Service {
-            name,
-            builds,
-            servers,
-            signatures,
-            revoked,
-            watched,
-            observe_only,
-            upgrading,
-            ..
+            name, builds, servers, signatures, revoked, observe_only, upgrading, ..
         } in &self.services
         {
-            let watched = match watched.len() {
-                0 => String::new(),
-                count => format!(", {count} watched"),
-            };
             let mode = if *observe_only { ", observe-only" } else { "" };
             let staged = if *upgrading { ", upgrade staged" } else { "" };
             let builds = match &Vec::from_iter(builds.iter().map(u32::to_string))[..] {
@@ -515,7 +509,7 @@ impl fmt::Display for Status {
             };
             writeln!(
                 f,
-                "service      {name}: {signatures} in force, {revoked} revoked{watched}{mode}{staged}{builds}"
+                "service      {name}: {signatures} in force, {revoked} revoked{mode}{staged}{builds}"
             )?;
             servers.iter().try_for_each(|servers| self.write_servers(f, servers))?;
         }

@@ -1,18 +1,20 @@
 //! Replays the evidence behind each of a service's decisions on a new build.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
 use cordon_ledger::{BugId, Module, Ruling, Services, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
+use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
-use crate::client::evidence::load_program;
+use crate::client::evidence::{load_program, may_prove, module_file};
 use crate::client::originals::fetch_original;
 use crate::client::session::Session;
+use crate::file;
 
 /// Where a decision was made. Of two about one bug, the lesser wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,15 +86,11 @@ impl Findings {
         ];
         for (origin, log) in logs.into_iter().flatten() {
             for Ruling { signature, .. } in log.bars() {
-                self.known.insert((origin, signature), self.of_bar(signature.bug));
+                let finding = self.of_bar(log, signature);
+                self.known.entry((origin, signature)).or_insert(finding);
             }
         }
-        let keys = all.iter().map(|&(origin, ruling)| (origin, ruling.signature));
-        let unknown = Vec::from_iter(keys.filter(|key| !self.known.contains_key(key)));
-        for keys in unknown.chunk_by(|a, b| (a.0, a.1.build) == (b.0, b.1.build)) {
-            let export = export.filter(|_| keys[0].0 == Origin::Export);
-            self.replay(session, export, keys)?;
-        }
+        self.learn(session, export, all.iter().map(|&(origin, it)| (origin, it.signature)))?;
         let decision = |(origin, ruling): (_, Ruling)| {
             let log = export
                 .filter(|_| origin == Origin::Export)
@@ -115,19 +113,65 @@ impl Findings {
         Ok(decisions)
     }
 
-    /// A barred bug has no evidence, so it can be followed only while it keeps its site.
-    fn of_bar(&self, bug: BugId) -> Finding {
-        if self.new.has_site_of(bug) {
-            Finding {
-                names: [(bug, Name { evidence: Bytes::new(), is_same: true })].into(),
-                doubt: None,
+    /// Follows each barred bug by the evidence of the revocation that it came from, in this log or in `export`.
+    pub fn follow_bars(
+        &mut self,
+        session: &mut Session,
+        module: &Module,
+        export: Option<&OpenExport>,
+    ) -> Result<()> {
+        let services = session.chain().shared_services();
+        let own = rulings(&services, &module.name).filter(|it| it.is_revoked);
+        let (bars, own): (Vec<_>, Vec<_>) =
+            own.partition(|it| services.bars().any(|bar| bar == *it));
+        let own = own.iter().filter(|it| !services.is_shared(it.signature.build));
+        let theirs = export.into_iter().map(|it| it.chain.services()).flat_map(|log| {
+            let has_evidence =
+                |it: &Ruling| it.is_revoked && log.ordered_at(it.signature).is_some();
+            rulings(log, &module.name).filter(has_evidence)
+        });
+        let theirs = theirs.map(|it| (Origin::Export, it.signature));
+        let sources = Vec::from_iter(own.map(|it| (Origin::Earlier, it.signature)).chain(theirs));
+        for build in BTreeSet::from_iter(bars.iter().map(|it| it.signature.build)) {
+            let mut then = Self::on(load_program(session, build)?);
+            then.learn(session, export, sources.iter().copied())?;
+            self.learn(session, export, sources.iter().copied())?;
+            for Ruling { signature, .. } in bars.iter().filter(|it| it.signature.build == build) {
+                let is_source = |it: &&_| {
+                    then.known[*it].names.get(&signature.bug).is_some_and(|it| it.is_same)
+                };
+                if let Some(source) = sources.iter().find(is_source)
+                    && !self.known[source].names.is_empty()
+                {
+                    self.known.insert((Origin::Shared, *signature), self.known[source].clone());
+                }
             }
-        } else {
-            let doubt = Some(
-                "it bars a bug in a function that has changed, so that bug may be confirmed again",
-            );
-            Finding { doubt, ..Finding::default() }
         }
+        Ok(())
+    }
+
+    /// Without evidence, a barred bug can be followed only while one of its names keeps its site.
+    fn of_bar(&self, log: &Services, barred: Signature) -> Finding {
+        let names = log.rulings(barred.build).into_iter().filter(|it| it.1.signature == barred);
+        let kept = names.map(|it| it.0).filter(|&it| self.new.has_site_of(it));
+        let names = BTreeMap::from_iter(
+            kept.map(|it| (it, Name { evidence: Bytes::new(), is_same: true })),
+        );
+        let doubt = "it bars a bug in a function that has changed; give --imported the export that it came from";
+        Finding { doubt: names.is_empty().then_some(doubt), names }
+    }
+
+    fn learn(
+        &mut self,
+        session: &mut Session,
+        export: Option<&OpenExport>,
+        keys: impl Iterator<Item = (Origin, Signature)>,
+    ) -> Result<()> {
+        let unknown = Vec::from_iter(keys.filter(|key| !self.known.contains_key(key)));
+        for keys in unknown.chunk_by(|a, b| (a.0, a.1.build) == (b.0, b.1.build)) {
+            self.replay(session, export.filter(|_| keys[0].0 == Origin::Export), keys)?;
+        }
+        Ok(())
     }
 
     /// Finds out about some signatures of one build.
@@ -149,7 +193,24 @@ impl Findings {
                 return Ok(());
             }
         };
-        let trips = |it: Signature, input: &[u8]| old.confirms(input, it.bug).unwrap_or(false);
+        let trips = |it: Signature, input: &[u8]| may_prove(&old, input, it.bug);
+        let retired = match export {
+            _ if !old.is_retired() => None,
+            Some(export) => Some(RetiredSites::read(export.module(build))?),
+            None => Some(RetiredSites::read(&file::read(&module_file(session, build)?)?)?),
+        };
+        // The upgrade that left a build of another kind behind has dealt with what it could not map.
+        let is_left = export.is_none() && session.chain().services().live_build(build).is_none();
+        let follow = |bug, input: &Bytes| {
+            let (outcome, evidence) = match &retired {
+                Some(sites) => sites.follow(bug, input, &self.new)?,
+                None => old.follow(bug, input, &self.new)?,
+            };
+            Ok((
+                if is_left && outcome == Elsewhere::Unmapped { Elsewhere::Gone } else { outcome },
+                evidence,
+            ))
+        };
         let (all, needed) = match export {
             Some(export) => (export.copies(signatures), export.chain.committee().weak_quorum()),
             None => (
@@ -158,7 +219,7 @@ impl Findings {
             ),
         };
         for (signature, mut copies) in all {
-            let mut finding = compare(signature.bug, &copies, needed, &old, &self.new)?;
+            let mut finding = compare(signature.bug, &copies, needed, follow, (&old, &self.new))?;
             // The new build may need the bytes that were cut out of the evidence.
             let trimmed =
                 Vec::from_iter(copies.0.keys().filter(|it| trimmed_from(it).is_some()).cloned());
@@ -167,7 +228,7 @@ impl Findings {
                 let whole = Vec::from_iter(whole.filter(|it| trips(signature, it)));
                 let has_all = whole.len() == trimmed.len();
                 whole.into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
-                finding = compare(signature.bug, &copies, needed, &old, &self.new)?;
+                finding = compare(signature.bug, &copies, needed, follow, (&old, &self.new))?;
                 if finding.names.is_empty() && !has_all {
                     let why =
                         "its evidence may be trimmed, and the whole exploit could not be fetched";
@@ -211,12 +272,12 @@ fn compare(
     bug: BugId,
     copies: &Copies,
     needed: usize,
-    old: &Program,
-    new: &Program,
+    follow: impl Fn(BugId, &Bytes) -> Result<(Elsewhere, Bytes)>,
+    (old, new): (&Program, &Program),
 ) -> Result<Finding> {
     let (mut finding, mut support) = (Finding::default(), BTreeMap::<_, usize>::new());
     for (input, holders) in &copies.0 {
-        let (outcome, evidence) = old.follow(bug, input, new)?;
+        let (outcome, evidence) = follow(bug, input)?;
         let support = support.entry(outcome).or_default();
         *support += holders.len();
         let found = match outcome {
@@ -224,8 +285,11 @@ fn compare(
             Elsewhere::Named(name) if new.run(&evidence)?.reportable.contains(&name) => {
                 Ok((name, false))
             }
-            Elsewhere::OtherBug(name) => Ok((name, false)),
-            Elsewhere::Named(_) => {
+            // Nothing shows that one member's copy trips a retired build's bug at all.
+            Elsewhere::OtherBug(name) if !old.is_retired() || *support >= needed => {
+                Ok((name, false))
+            }
+            Elsewhere::Named(_) | Elsewhere::OtherBug(_) => {
                 Err("fewer than f+1 members' exploits trip the same bug on the new build")
             }
             Elsewhere::OtherRead => Err(OTHER_FAULT),

@@ -5,6 +5,7 @@
 
 mod findings;
 mod plan;
+mod retired;
 pub mod siblings;
 
 use std::collections::BTreeSet;
@@ -17,7 +18,7 @@ use cordon_ledger::{
 };
 use cordon_sandbox::Program;
 
-use crate::audit::export::OpenExport;
+use crate::audit::export::{Export, OpenExport};
 use crate::client::evidence::module_file;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
@@ -25,8 +26,9 @@ use crate::commands::exploits::submit;
 use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
 use crate::commands::submit::{submit_command, submit_with_module};
+use crate::file::{self, Format};
+use crate::limits;
 use crate::monitoring::servers::FleetCensus;
-use crate::{file, limits};
 use findings::Findings;
 use plan::Plan;
 
@@ -34,11 +36,6 @@ pub(crate) struct NativeBuild {
     module: Module,
     bytes: Bytes,
     findings: Findings,
-}
-
-/// Whether an enrolled build is for the native engine.
-pub(crate) fn is_native(session: &mut Session, build: BuildId) -> Result<bool> {
-    Ok(Program::is_native(&file::read(&module_file(session, build)?)?))
 }
 
 impl NativeBuild {
@@ -63,6 +60,7 @@ impl NativeBuild {
         consent: &Consent,
         command: &str,
     ) -> Result<Report> {
+        self.follow_bars(session, consent)?;
         let before = newest(session, &self.module.name)?;
         if self.id(session).ok() != Some(before) {
             let plan = self.plan(session, None)?;
@@ -79,9 +77,9 @@ impl NativeBuild {
             await_modules(session);
         }
         let (report, id) = (self.complete(session, None)?, self.id(session)?);
-        let twins = twins(session, &self.module.name)?;
-        if !twins.is_empty() {
-            submit_command(session, Command::RetireBuilds(twins))?;
+        let retired = on_retired_engine(session, &self.module.name)?;
+        if !retired.is_empty() {
+            submit_command(session, Command::RetireBuilds(retired))?;
             return self.complete(session, None);
         }
         if newest(session, &self.module.name)? != id {
@@ -113,7 +111,13 @@ impl NativeBuild {
     }
 
     /// Repeats the replays, for an operator who is asked to approve this build with the `claimed` moves.
-    pub fn review(&mut self, session: &mut Session, claimed: &[Moved]) -> Result<Report> {
+    pub fn review(
+        &mut self,
+        session: &mut Session,
+        claimed: &[Moved],
+        consent: &Consent,
+    ) -> Result<Report> {
+        self.follow_bars(session, consent)?;
         let plan = self.plan(session, None)?;
         let (found, claimed) = (BTreeSet::from_iter(&plan.moved), BTreeSet::from_iter(claimed));
         let build = newest(session, &self.module.name)?;
@@ -126,6 +130,11 @@ impl NativeBuild {
             "that command misstates which bugs have moved; run `cordon upgrade` again"
         );
         Ok(plan.report)
+    }
+
+    fn follow_bars(&mut self, session: &mut Session, consent: &Consent) -> Result<()> {
+        let export = consent.imported.as_deref().map(|it| Export::load(it)?.open()).transpose()?;
+        self.findings.follow_bars(session, &self.module, export.as_ref())
     }
 
     fn plan(&mut self, session: &mut Session, export: Option<&OpenExport>) -> Result<Plan> {
@@ -154,11 +163,12 @@ fn newest(session: &Session, service: &str) -> Result<BuildId> {
     known.map(|it| it.active).with_context(|| format!("no service named `{service}` is enrolled"))
 }
 
-/// The service's WebAssembly build, if that is still enrolled. Only its first build can be one.
-fn twins(session: &mut Session, service: &str) -> Result<BTreeSet<BuildId>> {
+/// The service's build for the retired engine, if that is still enrolled. Only its first build can be one.
+pub(crate) fn on_retired_engine(session: &mut Session, service: &str) -> Result<BTreeSet<BuildId>> {
     let first = session.chain().services().enrolled(service).map(|it| it.0).min();
-    let first = first.context(OVERTAKEN)?;
-    Ok(BTreeSet::from_iter((!is_native(session, first)?).then_some(first)))
+    let Some(first) = first else { return Ok(BTreeSet::new()) };
+    let is_native = Program::is_native(&file::read(&module_file(session, first)?)?);
+    Ok(BTreeSet::from_iter((!is_native).then_some(first)))
 }
 
 /// Retires the `named` builds of a service, or with none named, all but its newest.
