@@ -29,9 +29,9 @@ pub fn module_file(build: BuildId) -> Bytes {
     files.find(|file| build_of(Digest::of_bytes(file)) == build).expect("one in 256 is").into()
 }
 
-/// Enrols `module` as its service's newest build.
+/// Enrols `module`, which becomes the newest build only at the older one's [`retirement`].
 pub fn addition(module: Module) -> Command {
-    Command::AddBuild { module, moved: Vec::new(), is_newest: true }
+    Command::AddBuild { module, moved: Vec::new(), is_newest: false }
 }
 
 pub fn retirement(build: BuildId) -> Command {

@@ -211,7 +211,6 @@ pub const HANDOFFS_AT_ONCE: usize = 32;
 /// once.
 pub const DETECTORS_SAMPLED: usize = 64;
 
-
 /// How long a drill waits for its signature to reach every host: five times the promised 2 s.
 pub const DRILL_SPREAD_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -12,7 +12,8 @@ fn retiring(seats: u8, seed: u64, is_locked: bool) -> Result<World, Broken> {
     let mut world = World::new(Plan::new(seats, seed));
     world.start_all()?;
     world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
-    world.command(sandbox::addition(sandbox::module(BuildId(1))));
+    let module = sandbox::module(BuildId(1));
+    world.command(sandbox::addition(module));
     world.expect("added", ms(5000), |world| world.all_have(Height(1)))?;
     world.run_for(ms(500))?;
     world.members()[..world.plan.f()].iter().for_each(|&traitor| world.corrupt(traitor));

@@ -275,7 +275,10 @@ impl RandomRun {
     /// Adds a build and retires the old one, so that the next outbreaks fall about the retirement's block.
     fn upgrade(&mut self) -> Verdict {
         let (Some(rng), world) = (&mut self.upgrades, &mut self.world) else { return Ok(()) };
-        let older = |world: &World| Some(world.chain().services().enrolled("toy").nth(1)?.0);
+        let older = |world: &World| {
+            let builds = || world.chain().services().enrolled("toy").map(|it| it.0);
+            builds().min().filter(|_| builds().count() > 1)
+        };
         if older(world).is_none() && !world.has_commands() {
             let next = BuildId(sandbox::active_signature(world.chain(), 0).build.0 + 1);
             world.command(sandbox::addition(world.plan.module(next)));

@@ -173,9 +173,8 @@ fn an_old_certificate_does_not_bring_back_what_was_revoked() -> Verdict {
 }
 
 fn add_a_build(world: &mut World) -> Verdict {
-    // It is not the newest, so detections are still for the build that is about to be retired.
     let module = sandbox::module(BuildId(1));
-    world.command(Command::AddBuild { module, moved: Vec::new(), is_newest: false });
+    world.command(sandbox::addition(module));
     world.expect("it is added", PATIENCE, |world| !world.has_commands())
 }
 
@@ -188,7 +187,7 @@ fn a_detection_or_a_confirmation_that_races_an_upgrade_is_carried_to_the_new_bui
     let run = |seed: u64| {
         let mut world = fleet(Plan::new(7, seed))?;
         add_a_build(&mut world)?;
-        let detector = detector(&world);
+        let detector = detector_on_newest_build(&world);
         // In the last runs the retirement is slow to be decided, or a confirmation would seldom overtake it.
         let loses_precommits = seed >= 80;
         world.set_network_conditions(NetworkConditions {

@@ -155,7 +155,7 @@ fn traitors_with_true_bugs_hold_up_neither_a_rotation_nor_confirmation_during_it
 /// A fleet with two builds, and the command that would retire the one on which its hosts detect.
 fn two_builds(seed: u64) -> Result<(World, Command), Broken> {
     let (mut world, module) = (fleet(Plan::new(7, seed))?, sandbox::module(BuildId(1)));
-    world.command(Command::AddBuild { module, moved: Vec::new(), is_newest: false });
+    world.command(sandbox::addition(module));
     world.expect("it is added", ms(5000), |world| !world.has_commands())?;
     Ok((world, sandbox::retirement(BuildId(0))))
 }
@@ -174,7 +174,7 @@ fn an_upgrade_does_not_lift_a_signature_that_is_confirmed_during_its_block() -> 
             world.start_all()?;
             catch_up(&mut world, ms(5000))?;
         }
-        world.detect(detector(&world), 1);
+        world.detect(detector_on_newest_build(&world), 1);
         world.expect("enforced", ms(1000), |world| world.all_enforce(1))?;
         world.set_network_conditions(NetworkConditions::default());
         world.expect("ordered", ms(3000), |world| world.is_certified(1))?;

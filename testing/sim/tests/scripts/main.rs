@@ -80,3 +80,8 @@ fn catch_up(world: &mut World, within: Time) -> Verdict {
 fn waiting(world: &World, host: HostId) -> Option<cordon_host::Waiting> {
     world.host(host).and_then(|host| host.status().waiting)
 }
+
+/// Of two enrolled builds, the hosts with even ids run the newest.
+fn detector_on_newest_build(world: &World) -> HostId {
+    world.ordinary().into_iter().find(|host| host.0.is_multiple_of(2)).expect("one is even")
+}

@@ -23,9 +23,11 @@ static void serve(int client) {
 int main(void) {
     struct sockaddr_in address = {AF_INET, htons(2525), {htonl(INADDR_LOOPBACK)}, {0}};
     int listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (listener < 0) return 1;
     if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 8)) return 1;
     for (;;) {
         int client = accept(listener, NULL, NULL);
+        if (client < 0) continue;
         serve(client);
         close(client);
     }
