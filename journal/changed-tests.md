@@ -706,3 +706,10 @@ Someone who wrote none of these read each diff against the test that it replaced
 | contain-2 became a regression test | Stricter: the same request must get no reply at all. The new expected failure is another case |
 | The expected failure of checks-8 uses `iconv` | As strict. Its control is unchanged, and the old overrun by `sscanf` must now fault in `bugs.c` |
 | Parts of vouchers carry a size, and `large_inputs.rs` takes a rate | As strict. The old cases keep their rate and limits. The simulator's checker does not judge the size |
+
+## Unread
+
+| Change | Reason |
+|---|---|
+| `a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones` has a deadline of an hour, and not 60 s | The clock could fail it. Its 4,000 events of 1 s each still outlast the deadline |
+| `a_killed_snapshot_is_replaced` keeps its sandbox warm | A stall of 10 s would have stopped the snapshot before the test could kill it |

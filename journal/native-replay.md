@@ -38,7 +38,7 @@ Where no figure is given, the choice was reasoned and only the winner was built.
 |---|---|---|
 | How to intercept | A seccomp filter raises SIGSYS, and a handler answers the call. Only the clock, `getrandom`, `fork` and OpenSSL are replaced by name | Replacing functions by name, as the prototype did, misses what the C library and the loader call for themselves: `fopen`, `getpwnam`, `dlopen`, timed futexes |
 | Who drives | The supervisor holds the far end of each socket, and passes a listener its connections as descriptors. Any thread may wait in any way | A driver inside the server's first waiting thread needs a parser in C, and stalls when that thread blocks elsewhere |
-| When the server is idle | Every thread is asleep in `/proc` in two passes, with no processor time used between them | Counting waiters in the library races with threads that are woken but have not yet run |
+| When the server is idle | [Every thread is off the run queue, and none has run between two passes](#when-a-server-is-idle) | Counting waiters in the library races with threads that are woken but have not yet run |
 | Threads of start-up | They run for real. Each stops in a signal handler, and a replay starts a kernel thread on its stack | Holding them back deadlocks a start-up that waits for them. A pool is 4 to 12 times slower |
 | Workers | A fork in start-up lets the child go first, and the first process that waits for a client is the snapshot | Running all of nginx's workers in each replay costs a fork each, and which one accepts would vary |
 | Helpers, and masters that take part | The build notices them, and moves the snapshot to just before their fork. A replay that writes to a missing process abstains | Killing them silently, as our first version did, calls every request clean |
@@ -102,11 +102,20 @@ Three changes were tried one at a time. Each ran three times in turn with the ot
 - The minimiser keeps or drops whole reads. It gives up at its deadline if another client's events are not yet shown to be needed, so an attacker who spreads
   a set-up over thousands of reads on a second connection can exhaust it. The fault is then only shown to the operator.
 
-## An unexplained difference
+## When a server is idle
 
-`every_sandbox_shows_the_same_machine` failed once, at fb2de6fc on an overloaded machine. Two sandboxes' digests differed by one, so the process id or the clock's second did.
-The supervisor may have judged every thread asleep too early, and moved the clock. 396 more runs, 24 at a time on six cores, did not repeat it. The test is unchanged.
+Two tests each failed once on an overloaded machine (replay-10). Two sandboxes showed different process ids or seconds, and one replay did not fault. 523 more runs repeated neither.
+Both fit a supervisor that calls the server idle too early, and so moves the clock or ends the replay.
 
-`a_back_end_finds_its_client_across_a_pause_and_other_threads_input` then failed once, at 775d895b, because one replay did not fault. 127 more runs did not repeat that either.
-Reading found a race that fits both. The supervisor made only one full pass over the threads, and relied on their processor time to show a wake-up during it. But a thread shows as asleep before its time is counted.
-It now makes two passes. Since neither failure could be reproduced, we cannot show that this was the cause.
+| Test of idleness | Why it was wrong |
+|---|---|
+| Each thread's state in `/proc` is S, and the process's processor time has not moved | A thread that runs has its time counted only at each tick |
+| The same, with two passes | S does not mean asleep. A thread sets it *before* it looks whether it need sleep, and may be preempted there. A loop around `waitpid` with `WNOHANG` shows S nearly all the time, and a fault behind one was called clean in our first run |
+| **Chosen:** `/proc/TID/syscall` shows each thread off the run queue, and its count of switches is the same before and after | |
+
+Only a thread that runs can wake or make another. The first to do so after the other's look must have run before its own look, and then its count has moved. The same argument needs a complete list of threads, which a listing
+of `/proc` does not promise, so the list is checked in between against each process's count of threads and each thread's children. The argument fails only for a sleep that ends by itself and shows as S, as a read from FUSE does.
+
+Two limits also depended on load. The supervisor's own budget paid for polling a server that got no processor, and the backstop was a wall clock. Neither now counts time in which a thread waits for a processor.
+
+`a_thread_that_only_looks_asleep_is_waited_for` is the test. We cannot show that this caused the two failures.

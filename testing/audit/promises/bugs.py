@@ -65,7 +65,6 @@ ROWS_OF = {
     "replay-2": "D10",
     "replay-3": "S1",
     "replay-4": "S1",
-    "replay-10": "D11",
     "network-43": "D30",
     "replay-9": "B2 B4",
     "sandbox-4": "D2 D10 D70",

@@ -84,7 +84,9 @@ impl Peers {
         let connections = self.peers.range(Key::Connection(0)..);
         if connections.clone().count() > CONNECTIONS_MAX {
             let quietest = connections.min_by_key(|(_, peer)| peer.last_used).map(|(key, _)| *key);
-            quietest.map(|key| self.peers.remove(&key));
+            // Closing would not do while a child that another thread is starting has a copy of the socket.
+            let closed = quietest.and_then(|key| self.peers.remove(&key));
+            closed.map(|peer| shutdown(peer.socket, Shutdown::Both));
         }
     }
 
@@ -203,14 +205,16 @@ impl Peers {
             Key::Connection(_) => true,
         };
         let Some(peer) = self.peers.get_mut(&key) else { return };
-        match recv(&peer.socket, &mut *buffer, RecvFlags::DONTWAIT) {
+        let received = recv(&peer.socket, &mut *buffer, RecvFlags::DONTWAIT);
+        // It is a matter of timing whether the server has also hung up by now.
+        self.has_answered |= is_client && matches!(received, Ok((1.., _)));
+        match received {
             _ if events.intersects(PollFlags::HUP | PollFlags::ERR) => _ = self.peers.remove(&key),
             Ok((0, _)) => peer.drained = true,
             Ok((size, _)) if peer.is_routing => {
                 _ = send_with(peer.socket.as_fd(), &routing::answer(&buffer[..size]), &[]);
             }
-            Ok(_) => self.has_answered |= is_client,
-            Err(Errno::AGAIN) => {}
+            Ok(_) | Err(Errno::AGAIN) => {}
             Err(_) => _ = self.peers.remove(&key),
         }
     }

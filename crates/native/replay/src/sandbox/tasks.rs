@@ -1,7 +1,7 @@
 //! Watches a tree of processes through `/proc`: whether all of its threads sleep, and what it has used.
 //!
-//! The kernel marks a thread as running in the very call that wakes it. So if every thread is asleep in
-//! two passes, and none used the processor in between, the server has nothing left to do.
+//! Only a thread that runs can wake another, or make one. So a server has nothing left to do if each of
+//! its threads is off the run queue, and none has been switched out between a look before that and one after.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,7 +12,6 @@ use super::wire::WAKE_SIGNAL;
 
 /// The status files of this many threads stay open. Any others are opened for each reading.
 const OPEN_FILES_MAX: usize = 32;
-const PAGE_BYTES: u64 = 4096;
 
 struct Thread {
     process: i32,
@@ -20,10 +19,15 @@ struct Thread {
     status: Option<File>,
 }
 
+#[derive(PartialEq)]
 struct Status {
     state: u8,
     parent: i32,
     resident_bytes: u64,
+    /// How many threads its process has.
+    threads: usize,
+    /// How many times it has left a processor.
+    switches: u64,
 }
 
 pub struct Tasks {
@@ -61,10 +65,8 @@ impl Tasks {
                 fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten()
             {
                 let Ok(id) = entry.file_name().to_string_lossy().parse() else { continue };
-                let children =
-                    fs::read_to_string(entry.path().join("children")).unwrap_or_default();
-                processes.extend(children.split_whitespace().flat_map(str::parse::<i32>));
                 let mut thread = Thread { process, id, status: None };
+                processes.extend(thread.children());
                 if self.threads.len() < OPEN_FILES_MAX {
                     thread.status = thread.open();
                 }
@@ -85,32 +87,45 @@ impl Tasks {
         processes
     }
 
-    fn all_sleep(&mut self) -> bool {
-        self.list();
-        for thread in &self.threads {
-            match thread.read() {
-                Some(Status { state: b'S' | b'T' | b'Z', .. }) => {}
-                Some(_) => return false,
-                None => {
-                    self.stale = true;
-                    return false;
-                }
-            }
-        }
-        true
-    }
-
     pub fn is_idle(&mut self) -> bool {
         // Checking the known threads first spares a listing while one of them is still busy.
-        if self.threads.iter().any(|it| it.read().is_some_and(|status| status.state == b'R')) {
+        if self.stale && self.wants_processor() {
             return false;
         }
-        let before = self.processor_time();
-        // A thread shows as asleep just before its time is counted. If it woke or made one that the first
-        // pass missed, only a second pass finds that.
-        let idle = (0..2).all(|_| self.all_sleep()) && self.processor_time() == before;
+        self.list();
+        let Some(before) = self.sleepers() else { return false };
+        let is_blocked =
+            |(thread, status): (&Thread, &Status)| status.state == b'Z' || thread.is_blocked();
+        let idle = self.threads.iter().zip(&before).all(is_blocked)
+            && (!self.stale || self.lists_all(&before))
+            && self.sleepers() == Some(before);
         self.stale &= !(idle && self.told_of_threads);
         idle
+    }
+
+    pub fn wants_processor(&self) -> bool {
+        self.threads.iter().any(|it| it.read().is_some_and(|status| status.state == b'R'))
+    }
+
+    /// Returns each thread's status, if they all look asleep.
+    fn sleepers(&mut self) -> Option<Vec<Status>> {
+        let look = |thread: &Thread| {
+            let status = thread.read();
+            self.stale |= status.is_none();
+            status.filter(|status| b"STZ".contains(&status.state))
+        };
+        self.threads.iter().map(look).collect()
+    }
+
+    /// A listing can miss whatever is made meanwhile, or comes after something that ends meanwhile. An
+    /// orphan moves towards the root, so this looks there last.
+    fn lists_all(&self, statuses: &[Status]) -> bool {
+        let mut listed = BTreeMap::<_, usize>::new();
+        self.threads.iter().for_each(|thread| *listed.entry(thread.process).or_default() += 1);
+        self.threads.iter().zip(statuses).rev().all(|(thread, status)| {
+            status.threads == listed[&thread.process]
+                && thread.children().iter().all(|child| listed.contains_key(child))
+        })
     }
 
     pub fn root_has_ended(&self) -> bool {
@@ -168,23 +183,56 @@ impl Tasks {
 }
 
 impl Thread {
+    fn path(&self, file: &str) -> String {
+        format!("/proc/{}/task/{}/{file}", self.process, self.id)
+    }
+
     fn open(&self) -> Option<File> {
-        File::open(format!("/proc/{}/task/{}/stat", self.process, self.id)).ok()
+        File::open(self.path("status")).ok()
+    }
+
+    fn children(&self) -> Vec<i32> {
+        let children = fs::read_to_string(self.path("children")).unwrap_or_default();
+        children.split_whitespace().flat_map(str::parse).collect()
+    }
+
+    /// A thread marks itself as asleep before it looks whether it need sleep, and may be preempted in
+    /// between. Only these two files ask the scheduler. Yama may forbid the first, and the second can lag.
+    fn is_blocked(&self) -> bool {
+        let place = fs::read(self.path("syscall")).or_else(|_| fs::read(self.path("wchan")));
+        place.is_ok_and(|place| place != b"running\n" && place != b"0")
     }
 
     fn read(&self) -> Option<Status> {
-        let mut line = [0; 1024];
+        let mut text = [0; 4096];
         let size = match &self.status {
-            Some(file) => file.read_at(&mut line, 0),
-            None => self.open()?.read_at(&mut line, 0),
+            Some(file) => file.read_at(&mut text, 0).ok()?,
+            None => self.open()?.read_at(&mut text, 0).ok()?,
         };
-        // The thread's name comes first, in brackets, and may hold any byte.
-        let after_name = line[..size.ok()?].rsplit(|byte| *byte == b')').next()?;
-        let mut fields = str::from_utf8(after_name).ok()?.split_whitespace();
-        let state = fields.next()?.bytes().next()?;
-        let parent = fields.next()?.parse().ok()?;
-        let resident_bytes = fields.nth(19)?.parse::<u64>().ok()? * PAGE_BYTES;
-        Some(Status { state, parent, resident_bytes })
+        match size < text.len() {
+            true => Status::parse(&text[..size]),
+            false => Status::parse(&fs::read(self.path("status")).ok()?),
+        }
+    }
+}
+
+impl Status {
+    /// The thread's name comes first, and may hold any byte but a newline.
+    fn parse(text: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(&text[memchr::memchr(b'\n', text)?..]).ok()?;
+        let field = |label: &str| {
+            let at = memchr::memmem::find(text.as_bytes(), label.as_bytes())?;
+            text[at + label.len()..].split_ascii_whitespace().next()
+        };
+        let number = |label| field(label)?.parse::<u64>().ok();
+        Some(Self {
+            state: field("\nState:")?.bytes().next()?,
+            parent: number("\nPPid:")? as i32,
+            resident_bytes: number("\nVmRSS:").unwrap_or(0) << 10,
+            threads: number("\nThreads:")? as usize,
+            switches: number("\nvoluntary_ctxt_switches:")?
+                + number("\nnonvoluntary_ctxt_switches:")?,
+        })
     }
 }
 

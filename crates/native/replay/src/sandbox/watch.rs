@@ -25,7 +25,8 @@ const OUTPUT_BYTES_MAX: usize = 2048;
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// Files cost more to measure, so only one check in this many includes them.
 const CHECKS_PER_FILE_CHECK: u64 = 16;
-/// The wall clock ends a run only after this many times its budget, and [`BACKSTOP_MIN`] more.
+/// A run has hung after this many times its budget, and [`BACKSTOP_MIN`] more. Time that it or the
+/// supervisor spends waiting for a processor does not count.
 const BACKSTOP_FACTOR: u32 = 20;
 const BACKSTOP_MIN: Duration = Duration::from_secs(10);
 const BACKSTOP_BUDGET_MAX: Duration = Duration::from_secs(60);
@@ -43,7 +44,7 @@ pub enum Stop {
     OverBudget,
     /// It ended, or sent nonsense.
     Ended,
-    /// It outlasted the wall clock, but not its budget.
+    /// It neither runs nor falls idle.
     Hung,
     /// The supervisor itself failed, perhaps for lack of descriptors.
     Failed(io::Error),
@@ -63,13 +64,12 @@ pub struct Budget {
     pub memory_bytes: u64,
     /// What each process may have in memory without being charged for it.
     pub baseline_bytes: u64,
-    pub backstop: Instant,
+    pub backstop: Duration,
 }
 
 impl Budget {
     pub fn new(processor: Duration, memory_bytes: u64) -> Self {
-        let backstop =
-            Instant::now() + BACKSTOP_MIN + processor.min(BACKSTOP_BUDGET_MAX) * BACKSTOP_FACTOR;
+        let backstop = BACKSTOP_MIN + processor.min(BACKSTOP_BUDGET_MAX) * BACKSTOP_FACTOR;
         Self { processor, own_processor: Duration::MAX, memory_bytes, baseline_bytes: 0, backstop }
     }
 }
@@ -114,6 +114,8 @@ pub struct Watch {
     consent: Option<Consent>,
     checked: Instant,
     checks: u64,
+    /// The server's processor time at the last check, and the supervisor's.
+    used: Option<(Duration, Duration)>,
     buffer: Vec<u8>,
 }
 
@@ -135,6 +137,7 @@ impl Watch {
             loose_ends: Vec::new(),
             consent: None,
             checks: 0,
+            used: None,
             checked,
             buffer,
         }
@@ -147,7 +150,7 @@ impl Watch {
     /// Gives the replay this much processor time, from now on.
     pub fn allow(&mut self, processor: Duration) {
         let own = processor.saturating_mul(SUPERVISOR_FACTOR).saturating_add(SUPERVISOR_MIN);
-        self.checked = Instant::now();
+        (self.checked, self.used) = (Instant::now(), None);
         self.budget = Budget {
             processor: self.tasks.processor_time().saturating_add(processor),
             own_processor: own_time().saturating_add(own),
@@ -166,8 +169,9 @@ impl Watch {
 
     /// Waits for a new replay to say that it is confined.
     pub fn await_ready(&mut self) -> Result<(), Stop> {
+        let began = Instant::now();
         while !self.tasks.has_root() {
-            if Instant::now() > self.budget.backstop {
+            if began.elapsed() > self.budget.backstop {
                 return Err(Stop::Hung);
             }
             self.serve(CHECK_INTERVAL * 100)?;
@@ -200,14 +204,24 @@ impl Watch {
         if self.checks.is_multiple_of(CHECKS_PER_FILE_CHECK) {
             bytes += self.tasks.written_bytes();
         }
-        if self.tasks.processor_time() > self.budget.processor
-            || own_time() > self.budget.own_processor
-            || bytes > self.budget.memory_bytes
-        {
-            return Err(Stop::OverBudget);
+        let (used, own) = (self.tasks.processor_time(), own_time());
+        match self.used.replace((used, own)) {
+            _ if !self.tasks.wants_processor() => {
+                let left = self.budget.backstop.checked_sub(CHECK_INTERVAL);
+                self.budget.backstop = left.ok_or(Stop::Hung)?;
+            }
+            // The input is not to blame for the cost of watching a server that gets no processor.
+            Some((earlier, own_earlier)) if earlier == used => {
+                let watching = own.saturating_sub(own_earlier);
+                self.budget.own_processor = self.budget.own_processor.saturating_add(watching);
+            }
+            _ => {}
         }
         self.checked = Instant::now();
-        if self.checked > self.budget.backstop { Err(Stop::Hung) } else { Ok(()) }
+        let is_over = used > self.budget.processor
+            || own > self.budget.own_processor
+            || bytes > self.budget.memory_bytes;
+        if is_over { Err(Stop::OverBudget) } else { Ok(()) }
     }
 
     /// Returns whether the server has written to a process that replays lack, such as its master.

@@ -185,6 +185,7 @@ fn await_end(processes: &[rustix::fd::OwnedFd]) {
 #[test]
 fn a_killed_snapshot_is_replaced() {
     let server = Running::shaped("workers");
+    server.sandbox.keep_warm(true);
     assert!(server.trips("boom"));
     let processes = processes_in(server.cache.path());
     processes.iter().for_each(|process| _ = pidfd_send_signal(process, Signal::KILL));

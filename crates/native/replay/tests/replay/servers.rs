@@ -169,6 +169,14 @@ fn every_sandbox_shows_the_same_machine() {
 }
 
 #[test]
+fn a_thread_that_only_looks_asleep_is_waited_for() {
+    let server = Running::shaped("blocking");
+    for _ in 0..10 {
+        assert!(server.plays(&[open(0), data(0, "reap 200000\nboom")]));
+    }
+}
+
+#[test]
 fn a_faulting_read_hides_no_later_fault_and_a_write_ends_the_replay() {
     let server = Running::shaped("epoll");
     let verdict = server.request("peek 1\npeek 3\npeek 2\nboom\nother");

@@ -8,6 +8,7 @@
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
+#include <sys/wait.h>
 #include <time.h>
 
 #include "cordon_formats.h"
@@ -138,6 +139,13 @@ static long count_forks(void) {
     return made;
 }
 
+/* While the kernel looks through a thread's children, it shows that thread as asleep. */
+static void poll_children(long times) {
+    for (int made = 0; made < 16; made++)
+        if (fork() == 0) _exit(pause());
+    while (times--) waitpid(-1, NULL, WNOHANG);
+}
+
 /* Acts as a replay that has been taken over would, and names whatever it likes. */
 static void forge(uint64_t site, uint64_t extent) {
     void (*report)(const struct cordon_fault *) = dlsym(RTLD_DEFAULT, "cordon_replay_fault");
@@ -193,6 +201,7 @@ void run_command(char *line) {
     if (!strcmp(line, "peek")) over_read(number);
     if (!strcmp(line, "far")) far_write(number);
     if (!strcmp(line, "touch")) touch_files(number);
+    if (!strcmp(line, "reap")) poll_children(number);
     if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "leave")) leave_traces();
