@@ -21,6 +21,9 @@ But discovery matched an answer, and then each datagram, by its source address, 
 
 A changed port alone draws no challenge, or every host behind NAT would get all its traffic twice. Nor does a host that was heard at the log's address in the last 3 s: a clone of a running member would otherwise hear the committee, and vote twice in its name.
 
+At first a host that had moved was known only to those that it happened to write to. The test failed in about one run in five: when the committee's draw made that host one of only two witnesses, and the detector a member
+that it had not written to. The bug was then never confirmed. Such a host now greets all the others in turn, at a fixed rate, and the test chooses those roles. Hosts behind NAT never had their address, so they send no greetings.
+
 ## Test
 
 [`networks.md`](../crates/tools/cordon/tests/transcripts/networks.md) runs nine namespaces behind a router. A clone that runs beside its original has only a unit test, and we have not measured how soon a moved host is ready. The agent looks for its address every 5 s.

@@ -183,6 +183,9 @@ pub const ROAMING_AFTER: Duration = Duration::from_secs(3);
 /// A challenge to such an address is repeated after this long, which is over a round trip.
 pub const ROAMING_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A host that has lost the log's address greets this many hosts in each sweep.
+pub const ROAMING_GREETINGS: usize = 16;
+
 /// A host with no log repeats its first search after this long, about one round trip. The wait then
 /// doubles each time.
 pub const SEARCH_INTERVAL_MIN: Duration = Duration::from_millis(125);

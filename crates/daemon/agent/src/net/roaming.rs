@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use cordon_ledger::{Digest, Fleet, HostId, Time};
 
-use crate::limits::{ROAMING_AFTER, ROAMING_CHALLENGE_INTERVAL};
+use crate::limits::{ROAMING_AFTER, ROAMING_CHALLENGE_INTERVAL, ROAMING_GREETINGS};
 
 /// Each map has at most one item for each enrolled host.
 pub(super) struct Roaming {
@@ -18,11 +18,29 @@ pub(super) struct Roaming {
     elsewhere: BTreeMap<HostId, (SocketAddr, SocketAddr)>,
     /// The time before which each host is sent no challenge.
     challenge_from: BTreeMap<HostId, Time>,
+    /// The last host that this one greeted.
+    greeted: Option<HostId>,
 }
 
 impl Roaming {
     pub fn new() -> Self {
-        Self { secret: rand::random(), elsewhere: BTreeMap::new(), challenge_from: BTreeMap::new() }
+        Self {
+            secret: rand::random(),
+            elsewhere: BTreeMap::new(),
+            challenge_from: BTreeMap::new(),
+            greeted: None,
+        }
+    }
+
+    /// The next hosts to greet while this one is away. A host learns where this one is only by hearing
+    /// from it, and any of them may need it as a witness, so all get their turn.
+    pub fn next_to_greet(&mut self, fleet: &Fleet, me: HostId) -> Vec<HostId> {
+        let last = self.greeted.unwrap_or(me);
+        let later = fleet.hosts().filter(|&host| host > last);
+        let in_turn = later.chain(fleet.hosts().filter(|&host| host <= last));
+        let hosts = Vec::from_iter(in_turn.filter(|&host| host != me).take(ROAMING_GREETINGS));
+        self.greeted = hosts.last().copied();
+        hosts
     }
 
     pub fn other_address(&self, host: HostId) -> Option<SocketAddr> {

@@ -47,6 +47,8 @@ pub(crate) struct Sockets {
     /// That address, if the main socket listens on all of the machine's, and that is one of them. The kernel
     /// might choose another to send from, and a peer's firewall would then not take the datagram for a reply.
     source: Option<IpAddr>,
+    /// The last `known_as` that was the machine's own. Behind NAT there is none.
+    owned: Option<IpAddr>,
 }
 
 impl Sockets {
@@ -94,6 +96,7 @@ impl Sockets {
             other_members: Vec::new(),
             known_as: fleet.get(me).map(HostRecord::address).or(joined_at).map(|it| it.ip()),
             source: None,
+            owned: Some(wanted.ip()),
         };
         sockets.add(socket, None)?;
         sockets.choose_source();
@@ -134,8 +137,14 @@ impl Sockets {
     }
 
     fn choose_source(&mut self) {
-        self.source =
-            self.known_as.filter(|&it| self.bound.ip().is_unspecified() && !machine_lacks(it));
+        let present = self.known_as.filter(|&it| !machine_lacks(it));
+        self.source = present.filter(|_| self.bound.ip().is_unspecified());
+        self.owned = present.or(self.owned);
+    }
+
+    /// Whether the machine has lost the address by which peers know this host.
+    pub fn is_away(&self) -> bool {
+        self.bound.ip().is_unspecified() && self.source.is_none() && self.owned == self.known_as
     }
 
     /// Sends one datagram, or several of one size.
