@@ -16,6 +16,8 @@ use crate::traffic::{self, Client, Expected, Service};
 
 const CLIENTS: u64 = 64;
 const THREADS: u64 = 4;
+/// A machine's speed drifts within seconds, so the servers take short turns.
+pub const TURN: Duration = Duration::from_millis(100);
 
 struct Connection {
     stream: TcpStream,
@@ -88,10 +90,10 @@ impl Load {
         Ok(sched_setaffinity(Pid::from_raw(server as i32), &self.server_core)?)
     }
 
-    pub fn fill(&self, service: Service) -> Result<()> {
+    pub fn fill(&self, service: Service, port: u16) -> Result<()> {
         const BATCH: usize = 100;
         self.runtime.block_on(async {
-            let mut connection = Connection::open(service.port()).await?;
+            let mut connection = Connection::open(port).await?;
             let mut keys = 0..service.keys();
             while !keys.is_empty() {
                 connection.ask(BATCH, |out| traffic::set(out, keys.next().unwrap_or(0))).await?;
@@ -100,35 +102,43 @@ impl Load {
         })
     }
 
-    pub fn ask_once(&self, service: Service) -> Result<Duration> {
+    pub fn ask_once(&self, service: Service, port: u16) -> Result<Duration> {
         let mut client = Client::new(service, 1 << 32);
-        self.runtime.block_on(async {
-            Connection::open(service.port()).await?.ask(1, |out| client.next(out)).await
-        })
+        self.runtime
+            .block_on(async { Connection::open(port).await?.ask(1, |out| client.next(out)).await })
     }
 
-    /// Returns how long each batch of `pipeline` requests took.
+    /// Gives each port `turns` turns, and returns how long each of its batches of `pipeline` requests took.
     pub fn run(
         &self,
         service: Service,
-        port: u16,
+        ports: &[u16],
         seed: u64,
         pipeline: usize,
-        seconds: f64,
-    ) -> Result<Vec<Duration>> {
-        let deadline = Instant::now() + Duration::try_from_secs_f64(seconds)?;
-        let client = move |number| async move {
-            let mut client = Client::new(service, seed.wrapping_mul(CLIENTS) + number);
-            let (mut connection, mut times) = (Connection::open(port).await?, Vec::new());
-            while Instant::now() < deadline {
-                times.push(connection.ask(pipeline, |out| client.next(out)).await?);
+        turns: usize,
+    ) -> Result<Vec<Vec<Duration>>> {
+        let began = Instant::now();
+        let client = move |number, ports: Vec<u16>| async move {
+            let (mut peers, mut times) = (Vec::new(), Vec::new());
+            for port in ports {
+                let client = Client::new(service, seed.wrapping_mul(CLIENTS) + number);
+                peers.push((client, Connection::open(port).await?));
             }
-            anyhow::Ok(times)
+            loop {
+                let turn = began.elapsed().div_duration_f64(TURN) as usize;
+                if turn >= turns * peers.len() {
+                    return anyhow::Ok(times);
+                }
+                let which = turn % peers.len();
+                let (client, connection) = &mut peers[which];
+                times.push((which, connection.ask(pipeline, |out| client.next(out)).await?));
+            }
         };
         let share = |thread| async move {
             let numbers = (thread..CLIENTS).step_by(THREADS as usize);
+            let start = |number| tokio::spawn(client(number, ports.to_vec()));
             let mut times = Vec::new();
-            for task in Vec::from_iter(numbers.map(|number| tokio::spawn(client(number)))) {
+            for task in Vec::from_iter(numbers.map(start)) {
                 while !task.is_finished() {
                     tokio::task::yield_now().await;
                 }
@@ -138,9 +148,11 @@ impl Load {
         };
         std::thread::scope(|scope| {
             let start = |thread| scope.spawn(move || runtime()?.block_on(share(thread)));
-            let mut times = Vec::new();
+            let mut times = vec![Vec::new(); ports.len()];
             for thread in Vec::from_iter((0..THREADS).map(start)) {
-                times.extend(thread.join().expect("no client panics")?);
+                for (which, time) in thread.join().expect("no client panics")? {
+                    times[which].push(time);
+                }
             }
             Ok(times)
         })

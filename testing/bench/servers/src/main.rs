@@ -1,7 +1,7 @@
 //! Measures what protection costs nginx and Redis. Run `build`, beside this crate's manifest, first.
 //!
-//! Each round starts every setup afresh and measures it, with another draw of signatures. The server has
-//! one core to itself, and every reply is checked.
+//! Each round starts every setup afresh, with another draw of signatures. The servers take turns on one core, and
+//! every reply is checked.
 
 mod agent;
 mod load;
@@ -10,7 +10,6 @@ mod server;
 mod signatures;
 mod traffic;
 
-use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -35,6 +34,9 @@ struct Options {
     /// The first is the one that the others are compared with. By default, all
     #[arg(long, value_delimiter = ',')]
     setups: Vec<Setup>,
+    /// Other protected builds in each server's folder, to measure in the same turns
+    #[arg(long, value_delimiter = ',')]
+    rivals: Vec<String>,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(1..))]
     rounds: u64,
     /// The seed of the first round's signatures and traffic
@@ -60,8 +62,29 @@ struct Bench<'a> {
     service: Service,
     folder: PathBuf,
     replayer: Replayer,
-    samples: BTreeMap<Setup, Vec<Sample>>,
+    rows: Vec<Row<'a>>,
+}
+
+struct Row<'a> {
+    setup: Setup,
+    rival: Option<&'a str>,
+    samples: Vec<Sample>,
     arming_ms: Vec<f64>,
+}
+
+struct Running {
+    proxy: Option<Proxy>,
+    server: Server,
+}
+
+impl Running {
+    fn port(&self) -> u16 {
+        if self.proxy.is_some() { proxy::PORT } else { self.server.port }
+    }
+
+    fn total(&self, of: fn(u32) -> Result<f64>) -> Result<f64> {
+        self.proxy.iter().flat_map(Proxy::pids).chain([self.server.pid()]).map(of).sum()
+    }
 }
 
 fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> f64 {
@@ -75,71 +98,104 @@ fn milliseconds(time: Duration) -> f64 {
     time.as_secs_f64() * 1e3
 }
 
-impl Bench<'_> {
-    fn measure(&mut self, load: &Load, setup: Setup, seed: u64) -> Result<()> {
-        let Options { cordon, seconds, pipeline, .. } = self.options;
-        let (dormant, armed) = (self.replayer.table(None), self.replayer.table(Some(seed)));
+impl<'a> Bench<'a> {
+    fn new(options: &'a Options, service: Service) -> Result<Self> {
+        let folder = options.work.canonicalize()?.join(service.name());
+        let mut rows = Vec::new();
+        for &setup in options.setups.iter().filter(|it| **it != Setup::NoHook || service.has_hook())
+        {
+            let has_rivals = setup.program(service) == service.protected_program();
+            let rivals = options.rivals.iter().filter(|_| has_rivals).map(|name| Some(&**name));
+            for rival in [None].into_iter().chain(rivals) {
+                rows.push(Row { setup, rival, samples: Vec::new(), arming_ms: Vec::new() });
+            }
+        }
+        Ok(Self { options, service, replayer: Replayer::new(&folder, service)?, folder, rows })
+    }
+
+    fn start(&self, load: &Load, &Row { setup, rival, .. }: &Row, seed: u64) -> Result<Running> {
+        let (cordon, service) = (&self.options.cordon, self.service);
         let has_signatures = matches!(setup, Setup::Signatures | Setup::NoHook);
         // Objects that are older than the signatures are laid out differently, so the rounds take turns.
-        let first = if has_signatures && seed.is_multiple_of(2) { &armed } else { &dormant };
-        let mut server = Server::start(cordon, &self.folder, self.service, setup, first)?;
+        let starts_armed = has_signatures && seed.is_multiple_of(2);
+        let first = self.replayer.table(starts_armed.then_some(seed));
+        let program = rival.unwrap_or(setup.program(service));
+        let mut server = Server::start(cordon, &self.folder, service, setup, program, &first)?;
         load.isolate(server.pid())?;
-        load.fill(self.service)?;
-        if has_signatures && first == &dormant {
-            server.arm(&armed)?;
+        load.fill(service, server.port)?;
+        if has_signatures && !starts_armed {
+            server.arm(&self.replayer.table(Some(seed)))?;
         }
-        let proxy =
-            (setup == Setup::Proxy).then(|| Proxy::start(cordon, &self.folder, self.service));
-        let proxy = proxy.transpose()?;
-        let port = if proxy.is_some() { proxy::PORT } else { self.service.port() };
-        let pids = Vec::from_iter(proxy.iter().flat_map(Proxy::pids).chain([server.pid()]));
-        let total = |of: fn(u32) -> Result<f64>| pids.iter().copied().map(of).sum::<Result<f64>>();
-        let run = |seed, seconds| load.run(self.service, port, seed, *pipeline, seconds);
+        let proxy = || Proxy::start(cordon, &self.folder, service, server.port);
+        Ok(Running { proxy: (setup == Setup::Proxy).then(proxy).transpose()?, server })
+    }
 
-        run(!seed, seconds / 3.0)?;
-        let (began, cpu_before) = (Instant::now(), total(server::cpu_us)?);
-        let latencies = run(seed, *seconds)?;
-        let requests = (latencies.len() * pipeline) as f64;
-        self.samples.entry(setup).or_default().push(Sample {
-            per_second: requests / began.elapsed().as_secs_f64(),
-            cpu_us: (total(server::cpu_us)? - cpu_before) / requests,
-            p99_ms: quantile(latencies.into_iter().map(milliseconds), 0.99),
-            memory_mb: total(server::peak_memory_mb)?,
-        });
-        if setup == Setup::Dormant {
-            // A server arms itself before it handles its next input.
-            let began = Instant::now();
-            server.arm(&armed)?;
-            load.ask_once(self.service)?;
-            self.arming_ms.push(milliseconds(began.elapsed()));
+    fn measure(&mut self, load: &Load, seed: u64) -> Result<()> {
+        let (service, pipeline) = (self.service, self.options.pipeline);
+        let all = self.rows.iter().map(|row| self.start(load, row, seed));
+        let mut all = all.collect::<Result<Vec<_>>>()?;
+        let ports = Vec::from_iter(all.iter().map(Running::port));
+        let turns = (self.options.seconds / load::TURN.as_secs_f64()).ceil() as usize;
+
+        load.run(service, &ports, !seed, pipeline, turns.div_ceil(3))?;
+        let before = all.iter().map(|it| it.total(server::cpu_us)).collect::<Result<Vec<_>>>()?;
+        let latencies = load.run(service, &ports, seed, pipeline, turns)?;
+        for (at, latencies) in latencies.into_iter().enumerate() {
+            let requests = (latencies.len() * pipeline) as f64;
+            self.rows[at].samples.push(Sample {
+                per_second: requests / (turns as f64 * load::TURN.as_secs_f64()),
+                cpu_us: (all[at].total(server::cpu_us)? - before[at]) / requests,
+                p99_ms: quantile(latencies.into_iter().map(milliseconds), 0.99),
+                memory_mb: all[at].total(server::peak_memory_mb)?,
+            });
+        }
+        let armed = self.replayer.table(Some(seed));
+        for (row, Running { server, .. }) in self.rows.iter_mut().zip(&mut all) {
+            if row.setup == Setup::Dormant {
+                // A server arms itself before it handles its next input.
+                let began = Instant::now();
+                server.arm(&armed)?;
+                load.ask_once(service, server.port)?;
+                row.arming_ms.push(milliseconds(began.elapsed()));
+            }
         }
         Ok(())
     }
 
     fn report(&self, table: &mut String) -> Result<()> {
         let name = self.service.name();
-        writeln!(table, "{name:10}   req/s  share (range)     CPU us  p99 ms  peak MB")?;
-        let baseline = &self.samples[&self.options.setups[0]];
-        for (setup, samples) in &self.samples {
+        writeln!(
+            table,
+            "{name:20}   req/s  share (range)     CPU us  share (range)     p99 ms  peak MB"
+        )?;
+        for Row { setup, rival, samples, arming_ms } in &self.rows {
             let median = |of: fn(&Sample) -> f64| quantile(samples.iter().map(of), 0.5);
-            let shares =
-                samples.iter().zip(baseline).map(|(it, base)| it.per_second / base.per_second);
-            let [share, least, most] = [0.5, 0.0, 1.0].map(|at| quantile(shares.clone(), at));
-            writeln!(
+            let share = |of: fn(&Sample) -> f64| {
+                let shares =
+                    samples.iter().zip(&self.rows[0].samples).map(|(it, base)| of(it) / of(base));
+                let [share, least, most] = [0.5, 0.0, 1.0].map(|at| quantile(shares.clone(), at));
+                format!("{share:.2} ({least:.2}-{most:.2})")
+            };
+            write!(
                 table,
-                "{:10} {:7.0}  {share:.2} ({least:.2}-{most:.2}) {:8.2} {:7.2} {:8.1}",
-                format!("{setup:?}"),
+                "{:20} {:7.0}  {} {:7.2}  {} {:7.2} {:8.1}",
+                format!("{setup:?} {}", rival.unwrap_or_default()),
                 median(|it| it.per_second),
+                share(|it| it.per_second),
                 median(|it| it.cpu_us),
+                share(|it| it.cpu_us.recip()),
                 median(|it| it.p99_ms),
                 quantile(samples.iter().map(|it| it.memory_mb), 1.0),
             )?;
+            if !arming_ms.is_empty() {
+                let [arming, worst] = [0.5, 1.0].map(|at| quantile(arming_ms.clone(), at));
+                write!(table, "  arming {arming:.1} ms, worst {worst:.1}")?;
+            }
+            writeln!(table)?;
         }
-        let [arming, worst] = [0.5, 1.0].map(|at| quantile(self.arming_ms.clone(), at));
         let replays =
             self.replayer.time_benign_replays(self.options.rounds)?.into_iter().map(milliseconds);
         let [replay, p99] = [0.5, 0.99].map(|at| quantile(replays.clone(), at));
-        write!(table, "arming {arming:.1} ms, worst {worst:.1}; ")?;
         Ok(writeln!(table, "warm replay {replay:.1} ms, p99 {p99:.1}")?)
     }
 }
@@ -152,16 +208,9 @@ fn main() -> Result<()> {
     }
     let (load, mut table) = (Load::new()?, String::new());
     for &service in &options.servers {
-        let folder = options.work.canonicalize()?.join(service.name());
-        let (replayer, samples) = (Replayer::new(&folder, service)?, BTreeMap::new());
-        let mut bench =
-            Bench { options: &options, service, folder, replayer, samples, arming_ms: Vec::new() };
+        let mut bench = Bench::new(&options, service)?;
         for seed in options.seed..options.seed + options.rounds {
-            for &setup in &options.setups {
-                if setup != Setup::NoHook || service.has_hook() {
-                    bench.measure(&load, setup, seed)?;
-                }
-            }
+            bench.measure(&load, seed)?;
         }
         bench.report(&mut table)?;
     }

@@ -49,7 +49,7 @@ fn post(api: &str, path: &str, body: &Path) -> Result<Value> {
 }
 
 impl Proxy {
-    pub fn start(cordon: &Path, folder: &Path, service: Service) -> Result<Self> {
+    pub fn start(cordon: &Path, folder: &Path, service: Service, upstream: u16) -> Result<Self> {
         let fleet = Fleet { cordon: cordon.into(), scratch: tempfile::tempdir()? };
         let mut up = fleet.lab("up");
         up.args(["--hosts=8", "--committee=4", "--service"]).arg(folder.join("service"));
@@ -76,7 +76,7 @@ impl Proxy {
             service.request_kind(),
         ]);
         proxy.arg(format!("--listen=127.0.0.1:{PORT}"));
-        proxy.arg(format!("--upstream=127.0.0.1:{}", service.port()));
+        proxy.arg(format!("--upstream=127.0.0.1:{upstream}"));
         let mut process = Process(proxy.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?);
         process.wait_for(|| TcpStream::connect(("127.0.0.1", PORT)))?;
         Ok(Self { process, agent: agent as u32, _fleet: fleet })

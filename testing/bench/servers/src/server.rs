@@ -1,7 +1,7 @@
 //! Starts one variant of a server, and reads what it has used.
 
 use std::fs;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cordon_native::{Table, link};
+use tempfile::TempDir;
 
 use crate::agent::Agent;
 use crate::traffic::Service;
@@ -27,6 +28,21 @@ pub enum Setup {
     /// 32 signatures, without the example's hook
     NoHook,
     Detector,
+}
+
+impl Setup {
+    pub fn is_protected(self) -> bool {
+        self >= Self::Dormant
+    }
+
+    pub fn program(self, service: Service) -> &'static str {
+        match self {
+            Self::Plain | Self::Proxy => "plain",
+            Self::Asan => "asan",
+            Self::NoHook => "unhooked",
+            _ => service.protected_program(),
+        }
+    }
 }
 
 /// A process that is killed when this is dropped.
@@ -54,6 +70,23 @@ impl Drop for Process {
 pub struct Server {
     process: Process,
     agent: Option<Agent>,
+    pub port: u16,
+    _scratch: TempDir,
+}
+
+/// Fills `into` with links to the service's files, except that the server will listen on `port`.
+fn configure(folder: &Path, into: &Path, service: Service, port: u16) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        let (from, to) = (folder.join(&name), into.join(&name));
+        if from.extension().is_some_and(|ending| ending == "conf") {
+            let text = fs::read_to_string(from)?;
+            fs::write(to, text.replace(&service.port().to_string(), &port.to_string()))?;
+        } else {
+            std::os::unix::fs::symlink(from, to)?;
+        }
+    }
+    Ok(())
 }
 
 impl Server {
@@ -62,38 +95,31 @@ impl Server {
         folder: &Path,
         service: Service,
         setup: Setup,
+        program: &str,
         table: &Table,
     ) -> Result<Self> {
-        let connect = || TcpStream::connect(("127.0.0.1", service.port()));
-        drop(
-            std::net::TcpListener::bind(("127.0.0.1", service.port()))
-                .context("the port is taken")?,
-        );
-        let program = folder.join(match setup {
-            Setup::Plain | Setup::Proxy => "plain",
-            Setup::Asan => "asan",
-            Setup::NoHook => "unhooked",
-            _ => service.protected_program(),
-        });
-        let scratch = tempfile::tempdir()?;
+        let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
+        let connect = || TcpStream::connect(("127.0.0.1", port));
+        let (program, scratch) = (folder.join(program), tempfile::tempdir()?);
+        configure(&folder.join("protected"), scratch.path(), service, port)?;
         let api = scratch.path().join("api");
         let listener = UnixListener::bind(link::socket_path(&api))?;
         listener.set_nonblocking(true)?;
-        let is_protected = setup >= Setup::Dormant;
+        let is_protected = setup.is_protected();
         let mut command = Command::new(if is_protected { cordon } else { &program });
         if is_protected {
             let detect = if setup == Setup::Detector { "always" } else { "never" };
             command.args(["run", service.name(), "--detect", detect, "--api"]).arg(api);
             command.arg("--").arg(&program);
         }
-        command.args(service.arguments()).current_dir(folder.join("protected"));
+        command.args(service.arguments()).current_dir(&scratch);
         let mut process = Process(command.stdin(Stdio::null()).spawn()?);
         let mut agent = None;
         if is_protected {
             agent.insert(Agent::new(process.wait_for(|| listener.accept())?.0)?).send(table)?;
         }
         process.wait_for(connect)?;
-        Ok(Self { process, agent })
+        Ok(Self { process, agent, port, _scratch: scratch })
     }
 
     pub fn pid(&self) -> u32 {
