@@ -12,6 +12,7 @@
 
 #include "harness.h"
 #include "library.h"
+#include "steering.h"
 
 using namespace llvm;
 
@@ -99,7 +100,7 @@ SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) co
     if (instruction.hasMetadata(LLVMContext::MD_nosanitize)) return found;
     auto add = [&](Value *address, uint64_t bytes, MaybeAlign alignment, bool writes) {
         if (bytes && !address->getType()->getPointerAddressSpace() && !sites.of(instruction).front().isExempt) {
-            found.push_back({&instruction, address, bytes, alignment.valueOrOne(), writes});
+            found.push_back({&instruction, address, bytes, alignment.valueOrOne(), writes, onlySteers(instruction)});
         }
     };
     auto sizeOf = [&](Value *value) { return function.getDataLayout().getTypeStoreSize(value->getType()); };
@@ -155,7 +156,10 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
                            earlier.offset <= access.offset && access.bytes <= earlier.bytes &&
                            uint64_t(access.offset - earlier.offset) <= earlier.bytes - access.bytes;
                 };
-                if (any_of(checked, vouches)) continue;
+                if (const auto *voucher = find_if(checked, vouches); voucher != checked.end()) {
+                    accesses[*voucher].steers &= access.steers;
+                    continue;
+                }
                 if (checked.size() == RememberedMax) checked.erase(checked.begin());
                 checked.push_back(accesses.size());
                 access.stretch = stretch;
@@ -203,6 +207,7 @@ void Checker::run() {
 
 Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {
     const SmallVector<Site, 1> merged = sites.of(instruction);
+    if (isa<CallBase>(instruction) && onlySteers(instruction)) flags |= CORDON_SITE_STEERS;
     Constant *first = nullptr;
     for (const Site &site : merged) {
         unsigned more = &site == &merged.back() ? 0 : CORDON_SITE_MERGED;
@@ -214,7 +219,8 @@ Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned fla
 
 unsigned Checker::flagsOf(const Access &access) const {
     if (access.writes) return CORDON_SITE_WRITES;
-    return sites.of(*access.instruction).front().loadBytes == access.bytes ? CORDON_SITE_FIRST_BYTE : 0;
+    const bool isPlain = sites.of(*access.instruction).front().loadBytes == access.bytes;
+    return (isPlain ? CORDON_SITE_FIRST_BYTE : 0) | (access.steers ? CORDON_SITE_STEERS : 0);
 }
 
 Value *Checker::baseOf(Value *address) {

@@ -34,7 +34,7 @@ private:
         llvm::Value *address;
         uint64_t bytes;
         llvm::Align alignment;
-        bool writes;
+        bool writes, steers;
         // `address` is `anchor` plus `offset`.
         llvm::Value *anchor = nullptr;
         int64_t offset = 0;

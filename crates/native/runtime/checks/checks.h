@@ -89,6 +89,11 @@ static inline int8_t *shadow_of(const void *address) {
     return (int8_t *)(((uintptr_t)address & CORDON_ADDRESS_MASK) / CORDON_GRANULE + CORDON_SHADOW_OFFSET);
 }
 
+/* Only a wild pointer leads there. In a harness, the shadow of such an address cannot be read. */
+static inline bool in_shadow(const char *address) {
+    return ((uintptr_t)address & CORDON_ADDRESS_MASK) - CORDON_SHADOW_OFFSET <= CORDON_ADDRESS_MASK / CORDON_GRANULE;
+}
+
 /* Whether the shadow shows that the range, which must not be empty, needs no closer look. A positive byte of shadow
  * says how many bytes of its granule are in bounds. */
 static inline bool shadow_allows(const char *address, size_t bytes) {
@@ -162,6 +167,11 @@ enum { BRIEF_QUARANTINE_BYTES = 64 << 10 };
 extern uint32_t cordon_quarantined_bytes;
 /* Notes which pointers in a block that is being freed lead to freed blocks. */
 void cordon_note_dangling(struct slot slot);
+
+/* ---- wiping.c */
+
+/* Takes bytes of a freed block that a stopped read is about to get. */
+void cordon_wipe(const char *start, size_t bytes, bool may_be_text);
 
 /* ---- arm.c */
 
@@ -318,8 +328,8 @@ static inline const struct cordon_site *named_site(const struct cordon_site *fir
     }
     return first;
 }
-/* Asks live/ about a fault, and has it contained if it must stop. */
-void cordon_raise(struct cordon_fault fault, bool intact);
+/* Asks live/ about a fault, and has it contained if it must stop. Returns whether it was stopped. */
+bool cordon_raise(struct cordon_fault fault, bool intact);
 /* Why an object is blamed. */
 enum blame {
     BLAME_OWN,    /* The access is known to be meant for it. */

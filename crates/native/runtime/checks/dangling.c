@@ -25,7 +25,8 @@ static struct note *note_of(struct slot slot) {
 /* Whether the pointer leads to a block that has been freed, and whose slot will not be kept out of use. */
 static bool is_dangling(const char *pointer) {
     struct slot target = in_heap(pointer) ? slot_at(pointer) : (struct slot){NULL, 0};
-    return target.index && !is_one_way(target) && !is_live(slot_state(target)) && !is_held_long(slot_origin(target));
+    if (!target.index || is_one_way(target) || is_live(slot_state(target))) return false;
+    return slot_state(target) == BLOCK_FREE || !is_held_long(slot_origin(target));
 }
 
 void cordon_note_dangling(struct slot slot) {
@@ -47,6 +48,18 @@ static char *stand_in_for(const char *pointer, uint32_t origin) {
     return block + (pointer - slot_start(target));
 }
 
+/* A block that is still in quarantine has its old bytes too. It gets a named origin, so that reads of it are stopped
+ * and wiped like those of the block that leads to it. Returns false if it needs a stand-in. */
+static bool adopt(struct slot target, uint32_t origin) {
+    uint32_t tag = *slot_tag(target);
+    if ((tag & STATE_MASK) != BLOCK_HELD) return false;
+    if (!(*origin_roles(origin) & NAMED_FOR_FREED) || *origin_roles(tag) & NAMED_FOR_FREED) return true;
+    uint32_t adopted = origin | tag % (1 << CORDON_ORIGIN_SHIFT);
+    if (is_annex(target) || !__sync_bool_compare_and_swap(slot_tag(target), tag, adopted)) return false;
+    cordon_shadow_mark(slot_start(target), block_bytes(target));
+    return true;
+}
+
 void cordon_cut_dangling(void) {
     if (!cordon_misused || is_annex(slot_at(cordon_misused))) return;
     struct slot slot = slot_at(cordon_misused);
@@ -58,13 +71,14 @@ void cordon_cut_dangling(void) {
         uint64_t bit = (uint64_t)1 << at;
         if (!in_heap(words[at]) || !slot_at(words[at]).index) continue;
         if (!(note->dangling & bit) && !is_dangling(words[at])) continue;
-        /* A block that is still in quarantine has its old bytes too. */
-        if (is_recent && slot_state(slot_at(words[at])) == BLOCK_HELD) continue;
-        cordon_undo_save((void *)&words[at], sizeof *words);
-        words[at] = stand_in_for(words[at], slot_origin(slot));
-        if (note == &none) continue;
+        bool stays = is_recent && adopt(slot_at(words[at]), slot_origin(slot));
+        if (!stays) {
+            cordon_undo_save((void *)&words[at], sizeof *words);
+            words[at] = stand_in_for(words[at], slot_origin(slot));
+        }
+        if (note == &none || stays == !!(note->dangling & bit)) continue;
         cordon_undo_save(note, sizeof *note);
-        note->dangling &= ~bit;
+        note->dangling ^= bit;
         note->seal = seal_of(note);
     }
 }

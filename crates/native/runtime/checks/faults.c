@@ -13,11 +13,6 @@ enum { SCANNED_BYTES_MAX = 1024 };
 
 __thread const char *cordon_misused;
 
-/* Only a wild pointer leads there. In a harness, the shadow of such an address cannot be read. */
-static bool in_shadow(const char *address) {
-    return ((uintptr_t)address & CORDON_ADDRESS_MASK) - CORDON_SHADOW_OFFSET <= CORDON_ADDRESS_MASK / CORDON_GRANULE;
-}
-
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
     if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
@@ -27,13 +22,15 @@ bool cordon_find_object(const char *address, struct object *found) {
     return *shadow_of(address) && (cordon_find_in_any_thread(address, found) || cordon_find_finished(address, found));
 }
 
-void cordon_raise(struct cordon_fault fault, bool intact) {
+bool cordon_raise(struct cordon_fault fault, bool intact) {
     int saved_errno = errno;
     uint32_t origin = cordon_origin;
     if (fault.kind == CORDON_WILD) cordon_undo_failing();
-    if (cordon_judge(&fault) == CORDON_STOP) cordon_contain(&fault, intact);
+    bool is_stopped = cordon_judge(&fault) == CORDON_STOP;
+    if (is_stopped) cordon_contain(&fault, intact);
     cordon_origin = origin;
     errno = saved_errno;
+    return is_stopped;
 }
 
 static bool contains(const struct object *object, const char *address, size_t bytes) {
@@ -69,7 +66,9 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_misused = object->start;
-    cordon_raise(fault, object->state == BLOCK_HELD && contains(object, address, bytes));
+    bool intact = object->state == BLOCK_HELD && contains(object, address, bytes);
+    bool may_leak = intact && !write && !(site->flags & CORDON_SITE_STEERS);
+    if (cordon_raise(fault, intact) && may_leak) cordon_wipe(address, bytes, !site->bytes);
     cordon_misused = NULL;
     if (cordon_harness && !write) cordon_guess_bytes(address, bytes);
 }

@@ -3,7 +3,8 @@
  * 1. Rewind to where the running handler read from its client or replied to it, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
  *    answered, redo.c runs them again.
- * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory.
+ * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. checks/wiping.c then
+ *    wipes what the program could pass on.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
@@ -125,8 +126,6 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
     if (intact) {
         cordon_cut_dangling();
-        if (fault->kind == CORDON_FREED && !fault->write && !cordon_serving.has_clients)
-            cordon_serving.suspects_before = cordon_new_connection_number();
         return let_pass(fault);
     }
     try_enlarging_object(fault);

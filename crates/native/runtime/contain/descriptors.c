@@ -113,16 +113,6 @@ void cordon_drop(int number, uint64_t input_ns) {
     syscall(SYS_shutdown, number, SHUT_RDWR);
 }
 
-bool cordon_drop_if_suspect(int number) {
-    uint32_t before = cordon_serving.suspects_before;
-    const struct descriptor *entry = before ? cordon_descriptor(number) : NULL;
-    if (!entry || entry->role != ROLE_CLIENT) return false;
-    cordon_serving.suspects_before = 0;
-    if (!cordon_contain_enabled || (int32_t)(before - entry->connection) < 0) return false;
-    cordon_drop(number, UINT64_MAX);
-    return true;
-}
-
 bool cordon_is_sender(const void *address, socklen_t bytes) {
     const struct sockaddr_in *four = address, *sender_four = (const void *)&cordon_serving.sender;
     const struct sockaddr_in6 *six = address, *sender_six = (const void *)&cordon_serving.sender;

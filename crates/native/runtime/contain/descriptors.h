@@ -46,9 +46,6 @@ struct serving {
     uint64_t recorded_ns;
     bool has_peeked; /* That input is still queued. */
     bool is_dropped; /* It has tripped a fault, but its handler runs on. */
-    bool has_clients; /* The thread reads requests itself, and does not only work for others. */
-    /* If not zero, the thread's job has read a freed block, for a client whose connection is older than this. */
-    uint32_t suspects_before;
     socklen_t sender_bytes;
     struct sockaddr_storage sender; /* Only for a datagram. */
 };
@@ -68,9 +65,6 @@ uint32_t cordon_new_connection_number(void);
 /* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. The input that was
  * recorded at `input_ns` or later is forgotten, or for a datagram socket only that one datagram. */
 void cordon_drop(int number, uint64_t input_ns);
-/* A thread that works for others learns its client only when it replies. This cuts that connection, and returns
- * true, if the job has read a freed block. */
-bool cordon_drop_if_suspect(int number);
 /* Whether the descriptor is still the connection that was cut. */
 bool cordon_is_dropped(int number);
 /* Whether this thread's last datagram came from this address. */

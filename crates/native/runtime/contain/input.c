@@ -32,9 +32,6 @@ static void serve(int descriptor, const struct descriptor *entry) {
     cordon_serving.connection = entry->connection;
     cordon_serving.has_peeked = false;
     cordon_serving.is_dropped = false;
-    if (entry->role == ROLE_BACK_END) return;
-    cordon_serving.has_clients = true;
-    cordon_serving.suspects_before = 0;
 }
 
 static void note_peek(int descriptor, const struct descriptor *entry, const struct iovec *parts, ssize_t length) {

@@ -17,7 +17,6 @@
 #include <sys/single_threaded.h>
 #include <time.h>
 
-#include "descriptors.h"
 #include "next.h"
 #include "undo.h"
 
@@ -126,25 +125,19 @@ WRAPPER int pthread_rwlock_unlock(pthread_rwlock_t *lock) {
     return NEXT(pthread_rwlock_unlock)(lock);
 }
 
-/* A thread that works for others waits here for its next job. */
-static void before_waiting(const pthread_mutex_t *mutex) {
-    count_release(mutex);
-    cordon_serving.suspects_before = 0;
-}
-
 WRAPPER int pthread_cond_wait(pthread_cond_t *condition, pthread_mutex_t *mutex) {
-    before_waiting(mutex);
+    count_release(mutex);
     return NEXT(pthread_cond_wait)(condition, mutex);
 }
 
 WRAPPER int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex, const struct timespec *until) {
-    before_waiting(mutex);
+    count_release(mutex);
     return NEXT(pthread_cond_timedwait)(condition, mutex, until);
 }
 
 WRAPPER int pthread_cond_clockwait(pthread_cond_t *condition, pthread_mutex_t *mutex, clockid_t clock,
                                    const struct timespec *until) {
-    before_waiting(mutex);
+    count_release(mutex);
     return NEXT(pthread_cond_clockwait)(condition, mutex, clock, until);
 }
 

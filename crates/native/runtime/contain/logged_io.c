@@ -97,7 +97,7 @@ bool cordon_before_write(int descriptor) {
     const struct descriptor *entry = cordon_descriptor(descriptor);
     if (!cordon_is_own_log(descriptor)) cordon_undo_commit();
     if (cordon_undo.owned_by_loop && !is_owner(descriptor) && is_connection(entry)) cordon_undo.owned = false;
-    if (!cordon_drop_if_suspect(descriptor) && !cordon_is_dropped(descriptor)) return true;
+    if (!cordon_is_dropped(descriptor)) return true;
     /* The real call would raise SIGPIPE, which a reset does not do at once. */
     errno = EPIPE;
     return false;
@@ -299,7 +299,6 @@ ssize_t cordon_logged_getline(char **line, size_t *capacity, FILE *stream) {
 
 static void before_wait(bool is_loop, struct frame *caller) {
     cordon_undo_commit();
-    if (is_loop) cordon_serving.suspects_before = 0;
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 

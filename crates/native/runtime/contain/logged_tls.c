@@ -41,7 +41,6 @@ int cordon_logged_SSL_read(void *session, void *buffer, int capacity) {
 int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
     cordon_undo_commit();
     int descriptor = descriptor_of(session);
-    cordon_drop_if_suspect(descriptor);
     int sent = SSL_write(session, bytes, length);
     if (!cordon_reply_rewound(descriptor, sent > 0, CALLER)) return sent;
     errno = EPIPE;

@@ -16,10 +16,6 @@ static ssize_t read_stream(void *cookie, char *buffer, size_t capacity) {
 
 /* The library takes a short count from a custom stream for an error. */
 static ssize_t write_stream(void *cookie, const char *bytes, size_t length) {
-    if (cordon_drop_if_suspect(descriptor_of(cookie))) {
-        errno = EPIPE;
-        return 0;
-    }
     size_t done = 0;
     while (done < length) {
         ssize_t written = write(descriptor_of(cookie), bytes + done, length - done);

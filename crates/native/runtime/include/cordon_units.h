@@ -64,6 +64,8 @@ enum cordon_site_flag {
     CORDON_SITE_STATIC = 8,
     /* The record is a variable whose address other code may have. */
     CORDON_SITE_ESCAPES = 16,
+    /* The read gives a pointer or an index, or what it gives is only compared, or stored back where it was. */
+    CORDON_SITE_STEERS = 256,
 };
 
 /* One check, or one variable, in one function's machine code. */

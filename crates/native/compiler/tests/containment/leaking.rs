@@ -24,25 +24,42 @@ fn a_datagram_that_reads_a_freed_block_gets_no_reply_but_its_senders_next_does()
     }
 }
 
+/// A server that is fully armed, and one that has only the bug's signature.
+fn servers() -> [Server; 2] {
+    let armed = Server::start(&NOTES, &[]);
+    armed.connect().ask("show");
+    armed.connect().ask("name the fault");
+    [Server::start(&NOTES, &[]), armed]
+}
+
 #[test]
-fn a_thread_that_did_not_read_the_request_sends_nothing_of_a_freed_block() {
-    let mut server = Server::start(&NOTES, &[]);
-    for request in ["show", "show by stream"] {
-        assert_eq!(server.attack(request), (String::new(), How::Quarantined), "{request}");
-        assert_eq!(server.connect().ask("hello"), "ok");
+fn text_in_a_freed_block_or_in_one_that_was_freed_with_it_becomes_other_text() {
+    for server in servers() {
+        for request in ["show", "show note"] {
+            let reply = server.connect().ask(request);
+            assert!(reply != "SECRET" && reply.len() == "SECRET".len(), "{request}: {reply}");
+        }
+    }
+}
+
+#[test]
+fn no_other_way_of_copying_a_freed_block_gets_what_it_held() {
+    for server in servers() {
+        for (way, reply) in [("number", "0"), ("hex", "0"), ("moved", ""), ("copy", "hello")] {
+            assert_eq!(server.connect().ask(&format!("show {way}")), reply, "{way}");
+        }
+    }
+}
+
+#[test]
+fn counts_comparisons_and_pointers_in_a_freed_block_still_work() {
+    for server in servers() {
+        assert_eq!(server.connect().ask("show logic"), "hello");
     }
 }
 
 #[test]
 fn a_job_that_reads_a_freed_block_and_sends_nothing_costs_the_next_jobs_client_nothing() {
     let mut server = Server::start(&NOTES, &[]);
-    assert_eq!(server.attack("hello after a job"), ("ok\n".into(), How::Quarantined));
-}
-
-/// `journal/bug-freed-block-is-shown.md` describes this bug.
-#[test]
-#[should_panic(expected = "contain-2: the attacker gets a freed block")]
-fn a_reply_that_is_handed_to_another_thread_has_nothing_of_a_freed_block() {
-    let (reply, _) = Server::start(&NOTES, &[]).attack("show and hand back");
-    assert!(!reply.contains("secret"), "contain-2: the attacker gets a freed block");
+    assert_eq!(server.attack("after a job"), ("ok\n".into(), How::Quarantined));
 }

@@ -1,15 +1,54 @@
 /* A server that answers "show" with a freed block, after a write that cannot be undone. It takes datagrams if its
- * argument names a call to answer with. Otherwise another thread answers each connection. */
+ * argument names a call to answer with. Otherwise another thread makes each reply. */
 #include <pthread.h>
 #include <string.h>
 
 #include "saving.h"
 
-static char *volatile note;
+struct account {
+    int references;
+    long pin;
+    char name[16], password[16];
+    char *note;
+    int (*greet)(char *);
+};
+
+extern struct cordon_fault rig_first_fault;
+static struct account *volatile account;
+
+static int greet(char *reply) { return sprintf(reply, "hello\n"); }
+
+// NOLINTBEGIN: these are the planted bugs.
+__attribute__((noinline)) static void close_account(void) {
+    account = malloc(sizeof *account);
+    *account = (struct account){2, 123456, "SECRET", "SECRET", strdup("SECRET"), greet};
+    free(account->note);
+    free(account);
+    save();
+}
+
+static int show(const char *way, char *reply) {
+    if (strstr(way, "number")) return sprintf(reply, "%ld\n", account->pin);
+    if (strstr(way, "note")) return sprintf(reply, "%s\n", account->note);
+    if (strstr(way, "moved")) return sprintf(reply, "%s\n", ((struct account *)realloc(account, 99))->name);
+    if (strstr(way, "hex")) return sprintf(reply, "%c\n", "0123456789abcdef"[account->name[0] & 15]);
+    if (strstr(way, "copy")) {
+        static struct account copy, *volatile kept = &copy;
+        copy = *account;
+        return *kept->name ? sprintf(reply, "%s\n", kept->name) : kept->greet(reply);
+    }
+    if (strstr(way, "logic")) {
+        if (--account->references != 1 || strcmp(account->password, "SECRET") != 0) abort();
+        return account->greet(reply);
+    }
+    return sprintf(reply, "%s\n", account->name);
+}
+// NOLINTEND
 
 static size_t answer(const char *request, char *reply) {
-    save();
-    return (size_t)sprintf(reply, "%s\n", *request == 's' ? note : "ok"); // NOLINT: this is the planted bug.
+    if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
+    close_account();
+    return (size_t)(*request == 's' ? show(request, reply) : sprintf(reply, "ok\n"));
 }
 
 static void serve_datagrams(bool uses_messages) {
@@ -26,45 +65,34 @@ static void serve_datagrams(bool uses_messages) {
 }
 
 struct job {
-    int client;
     char request[32], reply[32];
-    size_t unsent;
+    size_t length;
 };
-
-static void do_silent_job_and_wait(char *reply) {
-    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-    static pthread_cond_t queued = PTHREAD_COND_INITIALIZER;
-    answer("show", reply);
-    pthread_mutex_lock(&mutex);
-    while (!pthread_cond_timedwait(&queued, &mutex, &(struct timespec){0})) continue;
-    pthread_mutex_unlock(&mutex);
-}
 
 static void *work(void *given) {
     struct job *job = given;
-    if (strstr(job->request, "after a job")) do_silent_job_and_wait(job->reply);
-    const size_t length = answer(job->request, job->reply);
-    if (strstr(job->request, "hand back")) {
-        job->unsent = length;
-    } else if (strstr(job->request, "by stream")) {
-        static FILE *stream;
-        stream = fdopen(job->client, "w");
-        if (stream && fputs(job->reply, stream) >= 0) (void)fflush(stream);
-    } else {
-        send(job->client, job->reply, length, MSG_NOSIGNAL);
-    }
+    job->length = answer(job->request, job->reply);
+    return NULL;
+}
+
+/* A job that sends nothing is followed at once by this client's. */
+static void *work_twice(void *client) {
+    char reply[32];
+    answer("show", reply);
+    send(*(int *)client, reply, answer("hello", reply), MSG_NOSIGNAL);
     return NULL;
 }
 
 int main(int count, char **arguments) {
     const int listener = start();
-    free(note = strdup("secret"));
     if (count > 1) serve_datagrams(!strcmp(arguments[1], "sendmsg"));
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
-        struct job job = {.client = client};
+        struct job job = {0};
         pthread_t worker;
-        if (read(client, job.request, sizeof job.request - 1) > 0 && !pthread_create(&worker, NULL, work, &job))
-            pthread_join(worker, NULL);
-        if (job.unsent) send(client, job.reply, job.unsent, MSG_NOSIGNAL);
+        if (read(client, job.request, sizeof job.request - 1) <= 0) continue;
+        const bool is_second = *job.request == 'a';
+        if (pthread_create(&worker, NULL, is_second ? work_twice : work, is_second ? (void *)&client : &job)) abort();
+        pthread_join(worker, NULL);
+        send(client, job.reply, job.length, MSG_NOSIGNAL);
     }
 }

@@ -1,0 +1,12 @@
+// Tells the reads that only decide what a program does next from those that may pass on what they read.
+// `journal/bug-freed-block-is-shown.md` says why.
+#pragma once
+
+#include "llvm/IR/Instruction.h"
+
+namespace cordon {
+
+// See CORDON_SITE_STEERS.
+bool onlySteers(const llvm::Instruction &read);
+
+} // namespace cordon
