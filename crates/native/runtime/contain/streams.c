@@ -33,18 +33,50 @@ static int seek_stream(void *cookie, off64_t *offset, int whence) {
 
 static int close_stream(void *cookie) { return close(descriptor_of(cookie)); }
 
+/* A custom stream has no state for wide characters, which `freopen` needs too. So it borrows that of an ordinary
+ * *twin*, which lies this far before its state. Either use turns it into an ordinary stream. */
+static ptrdiff_t twin_offset;
+
+/* The library no longer uses `_old_offset`, so that is where a custom stream has this. */
+static off_t seal_of(const FILE *stream) { return (off_t)stream->_wide_data ^ 0x5ea1c04d0f4a3e51; }
+
 WRAPPER FILE *fdopen(int descriptor, const char *mode) {
-    if (!is_connection(cordon_descriptor(descriptor)) || dlsym(RTLD_DEFAULT, "cordon_replay_fault"))
-        return NEXT(fdopen)(descriptor, mode);
+    FILE *twin = NEXT(fdopen)(descriptor, mode);
+    if (!twin || !is_connection(cordon_descriptor(descriptor)) || dlsym(RTLD_DEFAULT, "cordon_replay_fault")) return twin;
     cookie_io_functions_t functions = {read_stream, write_stream, seek_stream, close_stream};
     FILE *stream = fopencookie((void *)(intptr_t)descriptor, mode, functions);
-    if (stream) stream->_fileno = descriptor; /* For `fileno`. */
+    if (!stream) return twin;
+    stream->_flags = twin->_flags;
+    stream->_fileno = descriptor;
+    stream->_mode = 0;
+    stream->_wide_data = twin->_wide_data;
+    stream->_old_offset = seal_of(stream);
+    twin->_fileno = -1;
+    __atomic_store_n(&twin_offset, (char *)twin->_wide_data - (char *)twin, __ATOMIC_RELAXED);
     return stream;
 }
 
 /* An ordinary stream closes its descriptor with an inner call too. */
-WRAPPER int fclose(FILE *stream) {
+static void forget_descriptor(const FILE *stream) {
     const struct descriptor *entry = cordon_descriptor(stream->_fileno);
-    if (entry && entry->role != ROLE_UNKNOWN && !is_connection(entry)) cordon_descriptor_reset(stream->_fileno, ROLE_UNKNOWN);
-    return NEXT(fclose)(stream);
+    if (entry && entry->role != ROLE_UNKNOWN) cordon_descriptor_reset(stream->_fileno, ROLE_UNKNOWN);
 }
+
+WRAPPER int fclose(FILE *stream) {
+    bool has_twin = stream->_old_offset == seal_of(stream);
+    char *wide_state = (char *)stream->_wide_data;
+    if (!has_twin || stream->_mode > 0 || !is_connection(cordon_descriptor(stream->_fileno))) forget_descriptor(stream);
+    if (has_twin) stream->_old_offset = 0;
+    int result = NEXT(fclose)(stream), saved_errno = errno;
+    if (has_twin) (void)NEXT(fclose)((FILE *)(wide_state - __atomic_load_n(&twin_offset, __ATOMIC_RELAXED)));
+    errno = saved_errno;
+    return result;
+}
+
+#define WRAP_REOPENING(name)                                               \
+    WRAPPER FILE *name(const char *path, const char *mode, FILE *stream) { \
+        forget_descriptor(stream);                                         \
+        return NEXT(name)(path, mode, stream);                             \
+    }
+WRAP_REOPENING(freopen)
+WRAP_REOPENING(freopen64)

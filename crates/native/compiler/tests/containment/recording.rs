@@ -128,12 +128,13 @@ fn input_that_was_only_peeked_at_is_recorded_once_and_can_be_rewound_to() {
     assert_eq!(pieces.count(), 2);
 }
 
-/// `journal/bug-wide-streams.md` describes this bug.
 #[test]
-#[should_panic(expected = "contain-3: a wide stream fails")]
-fn a_stream_on_a_connection_takes_wide_characters() {
+fn a_stream_on_a_connection_takes_wide_characters_and_can_be_reopened() {
     let program = build("wide", Language::C, &["wide.c", "-O2"]);
-    assert_eq!(Server::start(&program, &[]).connect().rest(), "hello");
-    let greeting = Server::start(&program, &["wide"]).connect().rest();
-    assert!(greeting == "hello", "contain-3: a wide stream fails");
+    for way in ["bytes", "wide", "reopened"] {
+        let server = Server::start(&program, &[way]);
+        for _ in 0..3 {
+            assert_eq!(server.connect().ask(""), "hello", "{way}");
+        }
+    }
 }
