@@ -125,7 +125,7 @@ constexpr FillRule FillRules[] = {
 constexpr StringRef Input =
     "read pread pread64 recv recvfrom readv recvmsg recvmmsg SSL_read SSL_read_ex accept accept4 poll ppoll select "
     "pselect epoll_wait epoll_pwait fread fread_unlocked __fread_chk fgets fgets_unlocked __fgets_chk getline getdelim "
-    "__getdelim getc fgetc getchar __uflow fscanf scanf";
+    "__getdelim getc fgetc getchar __uflow fscanf scanf SSL_peek SSL_peek_ex";
 
 bool lists(StringRef list, StringRef name) { return is_contained(split(list, ' '), name); }
 
@@ -273,7 +273,7 @@ void requireWrappedLibraries(Module &module) {
         const Function *function = module.getFunction(name);
         return function && function->isDeclaration() && !function->hasExternalWeakLinkage() && !function->use_empty();
     };
-    if (!isNeeded("SSL_read") && !isNeeded("SSL_read_ex")) return;
+    if (none_of(split("SSL_read SSL_read_ex SSL_peek SSL_peek_ex", ' '), isNeeded)) return;
     auto *unwrapped =
         cast<Constant>(module.getOrInsertFunction("SSL_write", Type::getVoidTy(module.getContext())).getCallee());
     appendToUsed(module, {new GlobalVariable(module, unwrapped->getType(), true, GlobalValue::PrivateLinkage, unwrapped,

@@ -39,7 +39,7 @@ const Row Rows[] = {
     {{Effect::ReadsInput},
      "read:ipl __read_chk:ipll readv:ipi recv:ipli __recv_chk:iplli recvfrom:iplipp __recvfrom_chk:ipllipp recvmsg:ipi "
      "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
-     "poll:pli ppoll:plpp select:ipppp"},
+     "poll:pli ppoll:plpp select:ipppp SSL_peek:ppi"},
     {{Effect::StandIn},
      "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendfile:iipl SSL_write:ppi open:pi openat:ipi close:i "
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "

@@ -59,6 +59,11 @@ pub enum Event {
     Random { bytes: Bytes },
 }
 
+impl Event {
+    /// As a datagram's `listener`, this means each datagram socket that the server has not bound.
+    pub const UNBOUND: u16 = u16::MAX;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TranscriptError {
     #[error(

@@ -11,6 +11,8 @@
 int SSL_get_fd(const void *session);
 int SSL_read(void *session, void *buffer, int capacity);
 int SSL_read_ex(void *session, void *buffer, size_t capacity, size_t *length);
+int SSL_peek(void *session, void *buffer, int capacity);
+int SSL_peek_ex(void *session, void *buffer, size_t capacity, size_t *length);
 _Noreturn void __chk_fail(void);
 
 static __thread bool inside_tls;
@@ -61,16 +63,16 @@ static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssi
     size_t capacity = 0;
     for (size_t i = 0; i < message->msg_iovlen; i++) capacity += message->msg_iov[i].iov_len;
     ssize_t length = result > 0 && (size_t)result > capacity ? (ssize_t)capacity : result;
-    if (flags & MSG_PEEK) {
-        if (!(flags & MSG_TRUNC)) note_peek(descriptor, entry, message->msg_iov, length);
-    } else if (entry->role == ROLE_RANDOM) {
-        note_random(message->msg_iov, length);
-    } else if (entry->role == ROLE_DATAGRAM && length >= 0) {
+    if (entry->role == ROLE_DATAGRAM && length >= 0) {
         serve(descriptor, entry);
         bool named = message->msg_name && message->msg_namelen <= sizeof cordon_serving.sender;
         cordon_serving.sender_bytes = named ? message->msg_namelen : 0;
         if (named) memcpy(&cordon_serving.sender, message->msg_name, message->msg_namelen);
-        cordon_record(CORDON_DATAGRAM, descriptor, message->msg_iov, length);
+        cordon_record(flags & MSG_PEEK ? RECORD_PEEKED_DATAGRAM : CORDON_DATAGRAM, descriptor, message->msg_iov, length);
+    } else if (flags & MSG_PEEK) {
+        if (!(flags & MSG_TRUNC)) note_peek(descriptor, entry, message->msg_iov, length);
+    } else if (entry->role == ROLE_RANDOM) {
+        note_random(message->msg_iov, length);
     } else if (is_connection(entry) && capacity && !(flags & MSG_TRUNC)) {
         note_stream(descriptor, entry, message->msg_iov, length);
     }
@@ -79,10 +81,11 @@ static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssi
 
 #define ONE_BUFFER(buffer, capacity) .msg_iov = &(struct iovec){buffer, capacity}, .msg_iovlen = 1
 
-/* A client's descriptor is read with `recv`, which does the same, but fails if the number has meanwhile
+/* A socket's descriptor is read with `recv`, which does the same, but fails if the number has meanwhile
  * been closed by a bare system call and given to a file. A file's contents must never be recorded. */
 static bool try_as_socket(int descriptor, const struct iovec *parts, size_t count, ssize_t *result) {
-    if (!cordon_contain_enabled || !is_connection(cordon_descriptor(descriptor)) || !count) return false;
+    const struct descriptor *entry = cordon_contain_enabled && count ? cordon_descriptor(descriptor) : NULL;
+    if (!entry || !(is_connection(entry) || entry->role == ROLE_DATAGRAM)) return false;
     int saved_errno = errno;
     struct msghdr message = {.msg_iov = (struct iovec *)parts, .msg_iovlen = count};
     *result = count == 1 ? NEXT(recv)(descriptor, parts->iov_base, parts->iov_len, 0)
@@ -176,7 +179,7 @@ WRAPPER ssize_t getrandom(void *buffer, size_t capacity, unsigned flags) {
 
 /* A connection is recorded as it arrives until OpenSSL first decrypts some of it, so a fault in a handshake
  * has its input. From then on it is a new connection, of plaintext. */
-static void note_plaintext(void *session, void *buffer, size_t length) {
+static void note_plaintext(void *session, void *buffer, size_t length, uint8_t kind) {
     int descriptor = NEXT(SSL_get_fd)(session);
     struct descriptor *entry = cordon_descriptor(descriptor);
     if (!is_connection(entry) || !length) return;
@@ -188,7 +191,8 @@ static void note_plaintext(void *session, void *buffer, size_t length) {
         entry->kept_weight = 0;
     }
     serve(descriptor, entry);
-    cordon_record(CORDON_DATA, descriptor, &(struct iovec){buffer, length}, length);
+    cordon_serving.has_peeked = kind == RECORD_PEEKED;
+    cordon_record(kind, descriptor, &(struct iovec){buffer, length}, length);
 }
 
 /* OpenSSL may hold more plaintext of a dropped connection. Reading it all leaves the library in the state
@@ -205,7 +209,7 @@ WRAPPER int SSL_read(void *session, void *buffer, int capacity) {
     do result = NEXT(SSL_read)(session, buffer, capacity);
     while (result > 0 && is_dropped(session));
     inside_tls = false;
-    if (result > 0) note_plaintext(session, buffer, result);
+    if (result > 0) note_plaintext(session, buffer, result, CORDON_DATA);
     return result;
 }
 
@@ -216,6 +220,26 @@ WRAPPER int SSL_read_ex(void *session, void *buffer, size_t capacity, size_t *le
     do result = NEXT(SSL_read_ex)(session, buffer, capacity, length);
     while (result > 0 && *length && is_dropped(session));
     inside_tls = false;
-    if (result > 0) note_plaintext(session, buffer, *length);
+    if (result > 0) note_plaintext(session, buffer, *length, CORDON_DATA);
+    return result;
+}
+
+WRAPPER int SSL_peek(void *session, void *buffer, int capacity) {
+    if (!cordon_contain_enabled) return NEXT(SSL_peek)(session, buffer, capacity);
+    if (is_dropped(session)) return SSL_read(session, buffer, capacity);
+    inside_tls = true;
+    int result = NEXT(SSL_peek)(session, buffer, capacity);
+    inside_tls = false;
+    if (result > 0) note_plaintext(session, buffer, result, RECORD_PEEKED);
+    return result;
+}
+
+WRAPPER int SSL_peek_ex(void *session, void *buffer, size_t capacity, size_t *length) {
+    if (!cordon_contain_enabled) return NEXT(SSL_peek_ex)(session, buffer, capacity, length);
+    if (is_dropped(session)) return SSL_read_ex(session, buffer, capacity, length);
+    inside_tls = true;
+    int result = NEXT(SSL_peek_ex)(session, buffer, capacity, length);
+    inside_tls = false;
+    if (result > 0) note_plaintext(session, buffer, *length, RECORD_PEEKED);
     return result;
 }

@@ -15,6 +15,7 @@
 
 #include "descriptors.h"
 #include "logged_io.h"
+#include "next.h"
 #include "undo.h"
 
 _Noreturn void __chk_fail(void);
@@ -110,14 +111,20 @@ static bool may_read_again(int descriptor, int flags) {
            fcntl(descriptor, F_GETFL) & O_NONBLOCK;
 }
 
+/* A datagram that was only peeked at is still queued. */
+static void discard_peeked(int descriptor, int flags) {
+    if (flags & MSG_PEEK && has_role(descriptor, ROLE_DATAGRAM)) NEXT(recv)(descriptor, NULL, 0, MSG_DONTWAIT);
+}
+
 /* After a rewind the call is made again. On a dropped connection it fails with ECONNRESET. */
 #define RECEIVE(descriptor, flags, call)                                                                        \
     for (;;) {                                                                                                  \
         cordon_undo_commit();                                                                                   \
         ssize_t length = (call);                                                                                \
-        bool received = length > 0 && (!((flags) & MSG_PEEK) || is_live_client(descriptor));                    \
+        bool received = length > 0 && !((flags) & MSG_PEEK && has_role(descriptor, ROLE_BACK_END));             \
         if (!cordon_input_rewound(descriptor, received, CALLER)) return cordon_redo_input(length);              \
         if (!may_read_again(descriptor, flags)) return 0;                                                       \
+        discard_peeked(descriptor, flags);                                                                      \
     }
 
 #define RECEIVE_STAGED(descriptor, buffer, capacity, call)                                                      \

@@ -7,35 +7,44 @@
 /* These are weak because most programs have no OpenSSL. One that calls a stand-in has. */
 __attribute__((weak)) int SSL_get_fd(const void *session);
 __attribute__((weak)) int SSL_write(void *session, const void *bytes, int length);
-int SSL_read(void *session, void *buffer, int capacity);
+typedef int reader(void *session, void *buffer, int capacity);
+reader SSL_read, SSL_peek;
 
 /* A program that links OpenSSL statically, and never asks for a session's descriptor, may lack the function. */
 static int descriptor_of(const void *session) { return SSL_get_fd ? SSL_get_fd(session) : -1; }
 
-static int read_paused(void *session, void *buffer, int capacity) {
+static int read_paused(reader *call, void *session, void *buffer, int capacity) {
     cordon_undo_pause();
-    int length = SSL_read(session, buffer, capacity);
+    int length = call(session, buffer, capacity);
     cordon_undo_unpause();
     return length;
 }
 
-int cordon_logged_SSL_read(void *session, void *buffer, int capacity) {
+static int receive(reader *call, void *session, void *buffer, int capacity, struct frame *caller) {
     cordon_undo_pause();
     int descriptor = descriptor_of(session);
     cordon_undo_unpause();
     char *staged = cordon_staging_for_read(descriptor, capacity);
     if (staged) {
-        int length = read_paused(session, staged, capacity);
+        int length = read_paused(call, session, staged, capacity);
         cordon_unstage(buffer, staged, length);
         return length;
     }
     cordon_undo_commit();
-    int length = read_paused(session, buffer, capacity);
-    if (!cordon_input_rewound(descriptor, length > 0, CALLER)) return length;
+    int length = read_paused(call, session, buffer, capacity);
+    if (!cordon_input_rewound(descriptor, length > 0, caller)) return length;
     /* Reading on to the reset leaves OpenSSL in a state that makes `SSL_get_error` report it. */
-    do length = read_paused(session, buffer, capacity);
+    do length = read_paused(call, session, buffer, capacity);
     while (length > 0);
     return length;
+}
+
+int cordon_logged_SSL_read(void *session, void *buffer, int capacity) {
+    return receive(SSL_read, session, buffer, capacity, CALLER);
+}
+
+int cordon_logged_SSL_peek(void *session, void *buffer, int capacity) {
+    return receive(SSL_peek, session, buffer, capacity, CALLER);
 }
 
 int cordon_logged_SSL_write(void *session, const void *bytes, int length) {

@@ -94,7 +94,7 @@ static bool reserve(void) {
 
 /* Returns the record's connection, if that is open and none of its input has been forgotten. */
 static struct descriptor *whole_connection(const struct record *record) {
-    if (record->kind == CORDON_DATAGRAM || record->kind == CORDON_RANDOM) return NULL;
+    if (is_datagram(record) || record->kind == CORDON_RANDOM) return NULL;
     struct descriptor *entry = cordon_descriptor(record->descriptor);
     return is_connection(entry) && entry->connection == record->connection && !entry->forgotten ? entry : NULL;
 }
@@ -171,12 +171,14 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
     struct record header = {.kind = kind, .descriptor = descriptor};
     const struct descriptor *entry = cordon_descriptor(descriptor);
     if (entry) {
-        header.connection = kind == CORDON_DATAGRAM ? hash_sender() : entry->connection;
+        header.connection = is_datagram(&header) ? hash_sender() : entry->connection;
         header.listener = entry->listener;
         header.tls = entry->tls;
         header.dialled = entry->role == ROLE_BACK_END;
     }
-    if (kind == CORDON_DATAGRAM || (kind != CORDON_RANDOM && header.connection != offender)) offender = 0;
+    if (is_datagram(&header) || (kind != CORDON_RANDOM && header.connection != offender)) offender = 0;
+    /* A later piece would be taken for another peek. */
+    if (kind == RECORD_PEEKED && length > PAYLOAD_BYTES_MAX) length = PAYLOAD_BYTES_MAX;
     int saved_errno = errno;
     if (!lock()) return;
     if (lists[KEPT].bytes || reserve()) {
@@ -202,7 +204,7 @@ void cordon_record_withdraw(int descriptor, uint64_t input_ns) {
         for (size_t offset = 0; offset < list->used; offset += record_bytes(record_at(list, offset)->length)) {
             struct record *record = record_at(list, offset);
             bool matches = is_stream_input(record) ? record->time_ns >= input_ns
-                                                   : record->kind == CORDON_DATAGRAM && record->time_ns == input_ns;
+                                                   : is_datagram(record) && record->time_ns == input_ns;
             if (!matches || record->descriptor != descriptor) continue;
             record->kind = RECORD_WITHDRAWN;
             offender = record->connection;

@@ -20,8 +20,9 @@ enum {
     RECORD_SUPERSEDED = 255,
     /* Input that tripped a fault which was contained. In a replay it would hide any later fault. */
     RECORD_WITHDRAWN = 254,
-    /* Input that was looked at and left queued. It counts only until the connection's next read, which has it again. */
+    /* Input that was looked at and left queued. It counts only until reads have had all of it again. */
     RECORD_PEEKED = 253,
+    RECORD_PEEKED_DATAGRAM = 252,
 };
 
 /* `length` bytes of payload follow. */
@@ -31,7 +32,7 @@ struct record {
     uint32_t length;
     int descriptor;
     uint16_t listener;
-    uint8_t kind; /* An `enum cordon_event_kind`, or one of the three above. */
+    uint8_t kind; /* An `enum cordon_event_kind`, or one of the four above. */
     bool tls : 1;
     bool dialled : 1;
 };
@@ -48,6 +49,10 @@ static inline size_t record_bytes(size_t payload_bytes) {
 
 static inline bool is_stream_input(const struct record *record) {
     return record->kind == CORDON_DATA || record->kind == RECORD_PEEKED;
+}
+
+static inline bool is_datagram(const struct record *record) {
+    return record->kind == CORDON_DATAGRAM || record->kind == RECORD_PEEKED_DATAGRAM;
 }
 
 static inline struct record *record_at(const struct records *records, size_t offset) {

@@ -12,9 +12,13 @@
 static uint16_t listeners;
 static uint16_t datagram_sockets;
 
+static bool is_network(int family) { return family == AF_INET || family == AF_INET6; }
+
 WRAPPER int socket(int family, int type, int protocol) {
     int made = NEXT(socket)(family, type, protocol);
-    cordon_descriptor_reset(made, ROLE_OTHER);
+    bool takes_datagrams = is_network(family) && (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_DGRAM;
+    struct descriptor *entry = cordon_descriptor_reset(made, takes_datagrams ? ROLE_DATAGRAM : ROLE_OTHER);
+    if (entry && takes_datagrams) entry->listener = CORDON_UNBOUND;
     return made;
 }
 
@@ -38,15 +42,11 @@ static struct descriptor *change_role(int descriptor, enum role role) {
     return entry;
 }
 
-static bool is_network(const struct sockaddr *address) {
-    return address->sa_family == AF_INET || address->sa_family == AF_INET6;
-}
-
 WRAPPER int bind(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
     int result = NEXT(bind)(descriptor, address, bytes);
-    if (result || !is_network(address.__sockaddr__) || socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
+    if (result || !is_network(address.__sockaddr__->sa_family) || socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
     struct descriptor *entry = change_role(descriptor, ROLE_DATAGRAM);
-    if (entry) entry->listener = __atomic_fetch_add(&datagram_sockets, 1, __ATOMIC_RELAXED);
+    if (entry) entry->listener = __atomic_fetch_add(&datagram_sockets, 1, __ATOMIC_RELAXED) % CORDON_UNBOUND;
     return result;
 }
 

@@ -5,20 +5,25 @@
 #include "recorder.h"
 
 /* Shorter gaps are added to the next pause. */
-enum { PAUSE_NS_MIN = 1000000, NAMES = 1 << 17 };
+enum { PAUSE_NS_MIN = 1000000, NAMES = 1 << 18 };
 
 _Static_assert(3 * RECORDS_MAX <= CORDON_TRANSCRIPT_EVENTS_MAX, "a record may need a pause and an opening");
-_Static_assert((int)RECORDS_MAX < NAMES, "the table of names never fills");
+_Static_assert(2 * RECORDS_MAX < NAMES, "the table of names never fills");
 
-/* A connection or a sender. The transcript numbers them afresh, so that it says nothing of addresses. */
+enum named { CONNECTION, SENDER, DATAGRAM_SOCKET };
+
+/* One of those. The transcript numbers them afresh, so that it says nothing of addresses. */
 struct name {
     uint32_t recorded;
-    uint32_t number : 28;
+    uint32_t number : 27;
     uint32_t used : 1;
-    uint32_t sender : 1;
+    uint32_t what : 2;
     uint32_t superseded : 1;
     uint32_t introduced : 1;
-    const struct record *last_input;
+    /* The peek that has seen furthest past the reads, and how far that is. */
+    const struct record *peek;
+    uint32_t unread;
+    bool is_past_peek;
 };
 
 struct writer {
@@ -30,13 +35,20 @@ struct writer {
     uint64_t time_ns;
 };
 
-static struct name *name_of(struct writer *writer, const struct record *record) {
-    bool sender = record->kind == CORDON_DATAGRAM;
-    for (uint32_t at = record->connection;; at++) {
+static struct name *find_name(struct writer *writer, enum named what, uint32_t recorded) {
+    for (uint32_t at = recorded;; at++) {
         struct name *name = &writer->names[at % NAMES];
-        if (!name->used) *name = (struct name){.recorded = record->connection, .used = 1, .sender = sender};
-        if (name->recorded == record->connection && name->sender == sender) return name;
+        if (!name->used) *name = (struct name){.recorded = recorded, .used = 1, .what = what};
+        if (name->recorded == recorded && name->what == what) return name;
     }
+}
+
+static struct name *name_of(struct writer *writer, const struct record *record) {
+    return find_name(writer, is_datagram(record) ? SENDER : CONNECTION, record->connection);
+}
+
+static struct name *socket_of(struct writer *writer, const struct record *record) {
+    return find_name(writer, DATAGRAM_SOCKET, record->descriptor);
 }
 
 static void put(struct writer *writer, const void *bytes, size_t length) {
@@ -49,11 +61,19 @@ static void put_event(struct writer *writer, struct cordon_event event, const vo
     put(writer, payload, event.length);
 }
 
+/* Whether the record's bytes are in the transcript through another. */
+static bool is_repeated(struct writer *writer, struct name *name, const struct record *record) {
+    if (record->kind == RECORD_PEEKED_DATAGRAM) return record != socket_of(writer, record)->peek;
+    name->is_past_peek |= record == name->peek;
+    return record != name->peek && (record->kind == RECORD_PEEKED || (record->kind == CORDON_DATA && name->is_past_peek));
+}
+
 static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
-    struct cordon_event event = {.kind = is_stream_input(record) ? CORDON_DATA : record->kind, .length = record->length};
+    uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : record->kind;
+    struct cordon_event event = {.kind = kind, .length = record->length};
     struct name *name = record->kind == CORDON_RANDOM ? NULL : name_of(writer, record);
-    if (name && (name->superseded || (record->kind == RECORD_PEEKED && record != name->last_input))) return;
+    if (name && (name->superseded || is_repeated(writer, name, record))) return;
     uint64_t pause_ns = record->time_ns - writer->time_ns;
     if (pause_ns >= PAUSE_NS_MIN) {
         put_event(writer, (struct cordon_event){.kind = CORDON_PAUSE, .length = sizeof pause_ns}, &pause_ns);
@@ -67,19 +87,30 @@ static void put_record(struct writer *writer, const struct record *record) {
                                        .tls = record->tls,
                                        .listener = record->listener,
                                        .connection = name->number};
-        if (!name->sender) put_event(writer, opening, NULL);
+        if (name->what == CONNECTION) put_event(writer, opening, NULL);
     }
     if (record->kind == CORDON_OPEN) return;
     event.connection = name ? name->number : 0;
-    event.listener = record->kind == CORDON_DATAGRAM ? record->listener : 0;
+    event.listener = is_datagram(record) ? record->listener : 0;
     put_event(writer, event, record + 1);
+}
+
+static void note_stream_input(struct name *name, const struct record *record) {
+    bool is_peek = record->kind == RECORD_PEEKED;
+    if (record->length >= name->unread) {
+        name->peek = is_peek ? record : NULL;
+        name->unread = is_peek ? record->length : 0;
+    } else if (!is_peek) {
+        name->unread -= record->length;
+    }
 }
 
 static void note_record(struct writer *writer, const struct record *record) {
     if (!writer->time_ns) writer->time_ns = record->time_ns;
     if (record->kind == RECORD_SUPERSEDED) name_of(writer, record)->superseded = 1;
-    if (is_stream_input(record)) name_of(writer, record)->last_input = record;
-    if (record->kind == RECORD_WITHDRAWN) name_of(writer, record)->last_input = NULL;
+    if (is_stream_input(record)) note_stream_input(name_of(writer, record), record);
+    if (is_datagram(record)) socket_of(writer, record)->peek = record;
+    if (record->kind == RECORD_WITHDRAWN) name_of(writer, record)->peek = NULL, socket_of(writer, record)->peek = NULL;
 }
 
 static void for_each_record(const struct records *lists, size_t count, struct writer *writer,

@@ -60,6 +60,8 @@ enum cordon_event_kind {
     CORDON_DIAL = 7,
 };
 
+enum { CORDON_UNBOUND = 0xffff };
+
 /* `length` bytes of payload follow. */
 struct cordon_event {
     uint8_t kind; /* An `enum cordon_event_kind`. */

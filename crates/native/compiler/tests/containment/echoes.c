@@ -33,8 +33,12 @@ static void exchange_datagrams(void) {
         sendto(i == 1 ? second : first, texts[i], strlen(texts[i]), 0, &address, sizeof address);
         assert(recv(server, buffer, capacity, MSG_PEEK) > 0);
         assert(recvfrom(server, buffer, capacity, 0, &sender, &(socklen_t){sizeof sender}) > 0);
+        if (i == 1) assert(sendto(server, "reply", 5, 0, &sender, sizeof sender) == 5 && read(second, buffer, capacity) == 5);
         usleep(2000);
     }
+    assert(sendto(first, "four", 4, 0, &address, sizeof address) == 4 && recv(server, buffer, capacity, MSG_PEEK) == 4);
+    syscall(SYS_close, second);
+    assert(open("/dev/zero", O_RDONLY) == second && read(second, buffer, capacity) > 0);
 }
 
 static void call_back_end(int listener, const struct sockaddr_in *address) {
@@ -64,10 +68,11 @@ static void receive_secret(int listener, const struct sockaddr_in *address) {
         int client = socket(AF_INET, SOCK_STREAM, 0);
         assert(!connect(client, address, sizeof *address));
         SSL *tls = session(TLS_client_method(), client);
-        _exit(SSL_connect(tls) != 1 || SSL_write(tls, "secret", 6) != 6);
+        _exit(SSL_connect(tls) != 1 || SSL_write(tls, "secret", 6) != 6 || SSL_write(tls, "more", 4) != 4);
     }
     SSL *tls = session(TLS_server_method(), accept(listener, NULL, NULL));
-    assert(SSL_accept(tls) == 1 && SSL_read(tls, buffer, sizeof buffer) == 6);
+    assert(SSL_accept(tls) == 1 && SSL_peek_ex(tls, buffer, 3, &(size_t){0}) && SSL_read(tls, buffer, sizeof buffer) == 6);
+    assert(SSL_peek(tls, buffer, sizeof buffer) == 4 && SSL_read(tls, buffer, 1) == 1);
 }
 
 int main(void) {

@@ -52,11 +52,9 @@ static size_t answer(const char *request, char *reply) {
 }
 
 static void serve_datagrams(bool uses_messages) {
-    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    struct sockaddr_in address;
     socklen_t bytes = sizeof address;
-    const int own = socket(AF_INET, SOCK_DGRAM, 0);
-    if (own < 0 || bind(own, &address, bytes) || getsockname(own, &address, &bytes)) abort();
-    dprintf(STDOUT_FILENO, "%d\n", ntohs(address.sin_port));
+    const int own = take_datagrams();
     for (char request[32], reply[32]; recvfrom(own, request, sizeof request, 0, &address, &bytes) > 0;) {
         struct iovec part = {reply, answer(request, reply)};
         const struct msghdr message = {.msg_name = &address, .msg_namelen = bytes, .msg_iov = &part, .msg_iovlen = 1};

@@ -13,9 +13,20 @@ static void send_transcript(int client) {
     send(client, transcript, length, MSG_NOSIGNAL);
 }
 
-int main(void) {
+static void echo_datagrams(void) {
+    struct sockaddr_in sender;
+    socklen_t bytes = sizeof sender;
+    const int own = take_datagrams();
+    for (char line[32]; recvfrom(own, line, sizeof line, MSG_PEEK, &sender, &bytes) > 0;) {
+        if (*line == '!') block[past_end] = 1; // NOLINT: this is the planted bug.
+        sendto(own, line, recv(own, line, sizeof line, 0), 0, &sender, bytes);
+    }
+}
+
+int main(int count, char **arguments) {
     const int listener = start();
     block = malloc(past_end);
+    if (!strcmp(arguments[count - 1], "datagrams")) echo_datagrams();
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
         for (char line[32]; recv(client, line, 1, MSG_PEEK) > 0 && recv(client, line, sizeof line, MSG_PEEK) > 0;) {
             if (*line == '!') block[past_end] = 1; // NOLINT: this is the planted bug.

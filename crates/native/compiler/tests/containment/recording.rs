@@ -1,11 +1,16 @@
 //! The recorder's transcript is valid, bounded, and has what a replay needs.
 
+use std::path::PathBuf;
 use std::process::Command;
+use std::sync::LazyLock;
 
 use cordon_compiler::Language;
 use cordon_native::{Event, Transcript};
 
 use crate::rig::{How, LEDGER, Server, build};
+
+static PEEKS: LazyLock<PathBuf> =
+    LazyLock::new(|| build("peeks", Language::C, &["peeks.c", "-O2"]));
 
 /// All that each connection sent, in the order in which they were opened.
 fn inputs(transcript: &Transcript) -> Vec<String> {
@@ -95,14 +100,17 @@ fn datagrams_pauses_back_ends_and_plaintext_are_recorded() {
     let expected = [
         datagram(0, "one"),
         datagram(1, "two"),
+        Event::Datagram { peer: 2, listener: Event::UNBOUND, bytes: "reply".into() },
         datagram(0, "three"),
-        Event::Dial { connection: 2, tls: false },
-        Event::Open { connection: 3, listener: 1, tls: false },
-        data(3, "request"),
-        data(2, "answer"),
-        Event::Close { connection: 2 },
-        Event::Open { connection: 4, listener: 0, tls: true },
-        data(4, "secret"),
+        datagram(2, "four"),
+        Event::Dial { connection: 3, tls: false },
+        Event::Open { connection: 4, listener: 1, tls: false },
+        data(4, "request"),
+        data(3, "answer"),
+        Event::Close { connection: 3 },
+        Event::Open { connection: 5, listener: 0, tls: true },
+        data(5, "secret"),
+        data(5, "more"),
     ];
     assert_eq!(events, expected);
 }
@@ -118,7 +126,7 @@ fn a_program_may_define_a_wrapped_name_or_link_openssl_statically() {
 
 #[test]
 fn input_that_was_only_peeked_at_is_recorded_once_and_can_be_rewound_to() {
-    let mut server = Server::start(&build("peeks", Language::C, &["peeks.c", "-O2"]), &[]);
+    let mut server = Server::start(&PEEKS, &[]);
     assert_eq!(server.connect().ask("hello"), "ok");
     assert_eq!(server.attack("!"), (String::new(), How::Rewound));
     let transcript = server.connect().transcript();
@@ -126,6 +134,18 @@ fn input_that_was_only_peeked_at_is_recorded_once_and_can_be_rewound_to() {
     // A replay would give the server each piece of a request by itself.
     let pieces = transcript.events.iter().filter(|event| matches!(event, Event::Data { .. }));
     assert_eq!(pieces.count(), 2);
+}
+
+#[test]
+fn a_datagram_that_faults_after_a_peek_is_dropped() {
+    let mut server = Server::start(&PEEKS, &["datagrams"]);
+    server.port = server.line().parse().unwrap();
+    let (socket, mut reply) = (server.datagrams(), [0; 32]);
+    socket.send(b"!").unwrap();
+    assert_eq!(server.contained(), How::Rewound);
+    socket.send(b"hello").unwrap();
+    let length = socket.recv(&mut reply).unwrap();
+    assert_eq!(&reply[..length], b"hello");
 }
 
 #[test]

@@ -25,3 +25,13 @@ static int start(void) {
     cordon_arm(NULL, 0, true);
     return listener;
 }
+
+/* Prints a second port, and returns its socket. */
+__attribute__((unused)) static int take_datagrams(void) {
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t bytes = sizeof address;
+    const int own = socket(AF_INET, SOCK_DGRAM, 0);
+    if (own < 0 || bind(own, (void *)&address, bytes) || getsockname(own, (void *)&address, &bytes)) abort();
+    dprintf(STDOUT_FILENO, "%d\n", ntohs(address.sin_port));
+    return own;
+}

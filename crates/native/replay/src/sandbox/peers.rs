@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use bytes::{Buf, Bytes};
+use cordon_native::Event;
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, Shutdown, SocketType, recv, send, shutdown};
@@ -40,6 +41,8 @@ struct Peer {
     drained: bool,
     /// Whether the server takes it for a netlink socket.
     is_routing: bool,
+    /// Whether the server takes it for a UDP socket.
+    is_udp: bool,
     last_used: u64,
 }
 
@@ -61,9 +64,13 @@ pub struct Peers {
 impl Peers {
     pub fn add_socket(&mut self, inode: u64, family: u32, socket: OwnedFd) {
         if self.peers.range(..Key::Connection(0)).count() < SOCKETS_MAX {
+            let is_udp = [libc::AF_INET, libc::AF_INET6].contains(&(family as i32))
+                && rustix::net::sockopt::socket_type(&socket) == Ok(SocketType::SEQPACKET);
             self.insert(Key::Socket(inode), socket);
             let peer = self.peers.entry(Key::Socket(inode));
-            peer.and_modify(|peer| peer.is_routing = family == libc::AF_NETLINK as u32);
+            peer.and_modify(|peer| {
+                (peer.is_routing, peer.is_udp) = (family == libc::AF_NETLINK as u32, is_udp)
+            });
         }
     }
 
@@ -78,6 +85,7 @@ impl Peers {
             closed: false,
             drained: false,
             is_routing: false,
+            is_udp: false,
             last_used,
         };
         self.peers.insert(key, peer);
@@ -136,7 +144,13 @@ impl Peers {
 
     pub fn send_datagram(&self, position: u16, bytes: &[u8]) {
         // As on a network, a datagram is lost if it is too large or the server's queue is full.
-        self.listener(&self.datagram_sockets, position).map(|socket| send_with(socket, bytes, &[]));
+        let send = |socket| _ = send_with(socket, bytes, &[]);
+        if position != Event::UNBOUND {
+            return self.listener(&self.datagram_sockets, position).into_iter().for_each(send);
+        }
+        let is_bound = |key| self.datagram_sockets.iter().any(|it| Key::Socket(it.0) == key);
+        let unbound = self.peers.iter().filter(|(key, peer)| peer.is_udp && !is_bound(**key));
+        unbound.for_each(|(_, peer)| send(peer.socket.as_fd()));
     }
 
     pub fn queue(&mut self, number: u32, bytes: &Bytes) {

@@ -130,6 +130,14 @@ fn the_transcript_sets_the_date() {
 }
 
 #[test]
+fn a_datagram_reaches_a_socket_that_was_never_bound_and_no_other() {
+    let server = Running::shaped("datagrams");
+    let datagram = |listener, text| Event::Datagram { peer: 0, listener, bytes: bytes(text) };
+    assert!(server.plays(&[datagram(0, "query"), datagram(Event::UNBOUND, "boom")]));
+    assert!(!server.plays(&[datagram(Event::UNBOUND, "boom")]));
+}
+
+#[test]
 fn random_bytes_and_back_ends_answer_the_event_before_them() {
     let server = Running::shaped("epoll");
     assert!(!server.trips("random abc"));

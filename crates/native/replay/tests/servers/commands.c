@@ -97,9 +97,9 @@ static int count_traces(void) {
            (lseek(config_file, 0, SEEK_CUR) != 0);
 }
 
-static bool back_end_says_boom(void) {
+static bool back_end_says_boom(int type) {
     char reply[8] = {0};
-    const int back_end = socket(AF_INET, SOCK_STREAM, 0);
+    const int back_end = socket(AF_INET, type, 0);
     const struct sockaddr_in address = loopback(7001);
     if (back_end < 0) abort();
     const bool said = connect(back_end, (const void *)&address, sizeof address) == 0 &&
@@ -185,7 +185,8 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "differs")) return !acts_as_linux(number);
     if (!strcmp(name, "after")) return time(NULL) >= number;
     if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
-    if (!strcmp(name, "dial")) return back_end_says_boom();
+    if (!strcmp(name, "dial")) return back_end_says_boom(SOCK_STREAM);
+    if (!strcmp(name, "query")) return back_end_says_boom(SOCK_DGRAM);
     if (!strcmp(name, "alarm")) return signal(SIGALRM, on_alarm), alarm(number), sleep(1000) && rang;
     if (!strcmp(name, "forks")) return count_forks() > number;
     if (!strcmp(name, "escapes")) return count_escapes(argument) > 0;
