@@ -19,6 +19,7 @@ mod run;
 mod sidecar;
 mod standby;
 mod table;
+mod title;
 
 pub use priority::wake_promptly;
 pub use run::Run;

@@ -9,7 +9,9 @@ use std::time::Duration;
 use nix::sys::prctl::{set_name, set_pdeathsig};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::wait::waitpid;
-use nix::unistd::{ForkResult, Pid, fork, getpid, getppid};
+use nix::unistd::{ForkResult, Pid, fork, getpid, getppid, setsid};
+
+use crate::title;
 
 /// A machine that is short of memory or processes is not asked for a standby more often than this.
 const REPLACE_AFTER: Duration = Duration::from_millis(10);
@@ -27,11 +29,14 @@ pub struct Predecessor(Pid);
 #[expect(unsafe_code)]
 pub fn split() -> Role {
     let sidecar = getpid();
+    title::restore();
     set_name(c"cordon-sidecar").ok();
     // SAFETY: The C library makes its allocator usable in the child, and the caller sees to other locks.
     match unsafe { fork() } {
         Ok(ForkResult::Child) => {
-            // A name of its own spares it when the sidecar, or all of Cordon, is killed by name.
+            // So no kill by name, command line, group or session takes both.
+            setsid().ok();
+            title::set(b"table-standby");
             set_name(c"table-standby").ok();
             Role::Standby(Predecessor(sidecar))
         }

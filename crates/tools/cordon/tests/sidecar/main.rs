@@ -246,6 +246,24 @@ fn run_becomes_only_a_program_that_it_can_protect() {
 }
 
 #[test]
+fn a_sidecar_and_its_standby_share_no_command_line_group_or_session() {
+    let host = Host::new();
+    let _server = host.start("");
+    for _ in 0..3 {
+        for (id, name) in host.pair() {
+            let read = |file| std::fs::read_to_string(format!("/proc/{id}/{file}")).unwrap();
+            if name == "table-standby" {
+                assert_eq!(read("cmdline").trim_end_matches('\0'), name);
+                assert_eq!(Vec::from_iter(read("stat").split(' '))[4..6], [&id, &id]);
+            } else {
+                assert!(read("cmdline").ends_with("\0depot\0"));
+            }
+        }
+        host.kill("cordon-sidecar");
+    }
+}
+
+#[test]
 fn a_killed_sidecar_is_replaced_and_so_is_a_killed_standby() {
     let (host, mut table) = (Host::new(), certified([name(1, 2)]));
     let (mut server, mut agent) = host.linked("", &table);

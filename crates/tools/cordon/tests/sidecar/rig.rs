@@ -61,7 +61,7 @@ impl Host {
     pub fn start(&self, options: &str) -> Server {
         let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
         command.args(["run", "depot", "--api", "run/api.sock"]).args(options.split_whitespace());
-        command.arg("--").arg(puppet()).current_dir(&self.0);
+        command.arg("--").arg(puppet()).current_dir(&self.0).env("TEST_HOST", self.api());
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
         let mut server = Server { child, output };
@@ -80,10 +80,11 @@ impl Host {
 
     /// Returns the ids and names of this host's sidecars and standbys, once they are as wanted.
     pub fn wait_for_processes(&self, is_wanted: impl Fn(&Processes) -> bool) -> Processes {
-        let (api, since) = (format!("\0{}\0", self.api().display()), Instant::now());
+        let (api, since) = (format!("TEST_HOST={}\0", self.api().display()), Instant::now());
         let describe = |process: fs::DirEntry| {
             let read = |file| fs::read_to_string(process.path().join(file)).ok();
-            read("cmdline").filter(|it| it.contains(&api))?;
+            read("environ").filter(|it| it.contains(&api))?;
+            fs::read_link(process.path().join("exe")).ok().filter(|it| it.ends_with("cordon"))?;
             Some((process.file_name().into_string().ok()?, read("comm")?.trim().to_owned()))
         };
         let list = || fs::read_dir("/proc").unwrap().flatten().filter_map(describe).collect();
@@ -93,7 +94,14 @@ impl Host {
 
     pub fn pair(&self) -> Processes {
         let names = ["cordon-sidecar", "table-standby"];
-        self.wait_for_processes(|all| names.iter().all(|name| all.values().any(|it| it == name)))
+        let is_pair = |all: &Processes| names.iter().all(|name| all.values().any(|it| it == name));
+        // One look may see a standby before it takes over, and its child before that has its name.
+        loop {
+            let pair = self.wait_for_processes(is_pair);
+            if pair == self.wait_for_processes(is_pair) {
+                return pair;
+            }
+        }
     }
 
     /// Kills the sidecar or the standby, once there is one of each.
