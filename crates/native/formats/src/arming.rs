@@ -74,6 +74,17 @@ impl Table {
         (observes(self) && !observes(earlier)) || self.lifted().any(|name| !known.contains(&name))
     }
 
+    /// Lets through all that `later` does.
+    pub fn lift_as(&mut self, later: &Self) {
+        self.certified.retain(|name| !later.revoked.contains(name));
+        self.revoked.extend(&later.revoked);
+        if let Some(overridden) = &later.overridden {
+            self.overridden.get_or_insert_default().extend(overridden);
+        }
+        self.observed |= later.observed;
+        self.switched_off |= later.switched_off;
+    }
+
     /// The contents of the table's file. A checksum ends it.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, TABLE_FORMAT.to_vec()).expect("it is plain data");

@@ -29,6 +29,11 @@ pub fn tables_path(api: &Path) -> PathBuf {
     api.with_added_extension("tables")
 }
 
+/// The folder for a table that lifts more than the saved one, until that has been replaced.
+pub fn unsaved_path(api: &Path) -> PathBuf {
+    api.with_added_extension("unsaved")
+}
+
 /// Whether a server runs fully armed, to find bugs that have no signature yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Detect {

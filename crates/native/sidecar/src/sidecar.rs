@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::{Arc, Barrier, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -80,8 +81,11 @@ impl Sidecar {
         let writer = TableWriter::new(&io::stdin().as_fd().try_clone_to_owned()?.into())?;
         let mailbox = File::options().read(true).write(true).open("/proc/self/fd/1");
         let mailbox = Mailbox::new(mailbox.context("cannot open the mailbox; mount /proc")?)?;
-        let saved = fs::read(link::tables_path(&self.link.api).join(&self.link.name));
-        let table = saved.ok().and_then(|bytes| Table::decode(&bytes)).unwrap_or_default();
+        let read = |folder: PathBuf| Table::decode(&fs::read(folder.join(&self.link.name)).ok()?);
+        // The agent removes the first only after it has replaced the second.
+        let unsaved = read(link::unsaved_path(&self.link.api)).unwrap_or_default();
+        let mut table = read(link::tables_path(&self.link.api)).unwrap_or_default();
+        table.lift_as(&unsaved);
         let armed = Armed { pid: std::os::unix::process::parent_id(), ..Armed::default() };
         let state = Mutex::new(State { writer, table, chosen: false, armed, connection: None });
         let shared = Shared { arguments: self, mailbox, state, last_table: LastTable::new()? };

@@ -12,13 +12,14 @@ mod link;
 mod reports;
 mod stops;
 mod tables;
+mod unsaved;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use cordon_ledger::{BuildId, RateLimiter, Time};
 use cordon_native::Table;
-use cordon_native::link::{Armed, Detect};
+use cordon_native::link::{Armed, Detect, tables_path, unsaved_path};
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
@@ -68,6 +69,8 @@ pub(crate) struct Servers {
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
     /// Signalled when one of those has been replaced.
     saves: watch::Sender<()>,
+    /// The tables that lift more than those do.
+    unsaved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
     pub stops: Mutex<stops::Stops>,
     /// Signalled when the tables may have changed for a reason that the guard does not know.
@@ -94,7 +97,8 @@ impl Servers {
             groups: Mutex::default(),
             log_lines: Mutex::default(),
             stops: Mutex::default(),
-            saved: Mutex::new(tables::load(config)),
+            saved: Mutex::new(tables::load(&tables_path(&config.api))),
+            unsaved: Mutex::new(tables::load(&unsaved_path(&config.api))),
             saves: watch::Sender::default(),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),
@@ -150,7 +154,11 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
         };
         std::thread::Builder::new().name("servers".into()).spawn(|| log_failure(work())).map(drop)
     };
-    tokio::join!(async { log_failure(start_thread.await) }, tables::keep_saving(agent.clone()));
+    tokio::join!(
+        async { log_failure(start_thread.await) },
+        unsaved::keep_noting(agent.clone()),
+        tables::keep_saving(agent.clone())
+    );
 }
 
 fn log_failure(outcome: std::io::Result<()>) {

@@ -5,6 +5,7 @@
 //! to it before any server is told.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
@@ -12,7 +13,6 @@ use cordon_native::Table;
 use cordon_native::link::{Detect, tables_path};
 use tokio::time::{Instant, timeout_at};
 
-use crate::files::config::Config;
 use crate::files::replace::replace_file;
 use crate::guard::lanes::Lane;
 use crate::guard::tolerance::tolerated;
@@ -38,6 +38,9 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<ProgramHash>
     table.tolerated = (!bundles.is_empty() && !lacks_module).then(|| tolerated(&bundles));
     let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
     let mut saved = saved.unwrap_or_default();
+    if let Some(unsaved) = lock_mutex(&agent.servers.unsaved).get(service) {
+        Arc::make_mut(&mut saved).lift_as(unsaved);
+    }
     if lacks_module && standing.has_log() && standing.may_block {
         // A missing module casts no doubt on what the log has lifted.
         let saved = Arc::make_mut(&mut saved);
@@ -48,7 +51,7 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<ProgramHash>
 }
 
 /// Calls `update` now, and after every change that may concern a table.
-async fn follow<F: Future<Output = ()>>(agent: &Agent, mut update: impl FnMut() -> F) {
+pub(super) async fn follow<F: Future<Output = ()>>(agent: &Agent, mut update: impl FnMut() -> F) {
     let (mut guard, mut others) = (agent.guard.changes(), agent.servers.changed.subscribe());
     loop {
         guard.mark_unchanged();
@@ -125,19 +128,14 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
 }
 
 /// Reads the files that an earlier agent wrote. A damaged one counts as absent.
-pub(super) fn load(config: &Config) -> BTreeMap<String, Arc<Table>> {
+pub(super) fn load(folder: &Path) -> BTreeMap<String, Arc<Table>> {
     let read = |file: fs::DirEntry| {
         let table = Table::decode(&fs::read(file.path()).ok()?)?;
         let service = file.file_name().into_string().ok()?;
         // A name that begins with a dot is that of a file which a killed agent was writing.
         (!service.starts_with('.')).then(|| (service, Arc::new(table)))
     };
-    fs::read_dir(tables_path(&config.api))
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter_map(read)
-        .collect()
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(read).collect()
 }
 
 /// Rewrites each file whose table has changed, until the process ends.
@@ -190,10 +188,7 @@ fn save_one(agent: &Agent, service: String) -> io::Result<()> {
     if saved.as_ref() == Some(&table) && file.exists() {
         return Ok(());
     }
-    // Whatever the umask, those who may use the socket must not be able to replace a table.
-    fs::create_dir_all(&folder)?;
-    fs::set_permissions(&folder, std::os::unix::fs::PermissionsExt::from_mode(0o755))?;
-    replace_file(&file, &table.encode(), 0o644, true).inspect_err(|_| {
+    write(&folder, &service, &table, true).inspect_err(|_| {
         // No table is better than one that blocks what is revoked, and a full disk still allows this.
         if saved.is_some_and(|saved| table.lifts_more_than(&saved)) {
             fs::remove_file(&file).and_then(|()| fs::File::open(&folder)?.sync_all()).ok();
@@ -202,4 +197,11 @@ fn save_one(agent: &Agent, service: String) -> io::Result<()> {
     lock_mutex(&agent.servers.saved).insert(service, table);
     agent.servers.saves.send_replace(());
     Ok(())
+}
+
+pub(super) fn write(folder: &Path, service: &str, table: &Table, sync: bool) -> io::Result<()> {
+    // Whatever the umask, those who may use the socket must not be able to replace a table.
+    fs::create_dir_all(folder)?;
+    fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o755))?;
+    replace_file(&folder.join(service), &table.encode(), 0o644, sync)
 }

@@ -67,37 +67,35 @@ fn a_full_disk_keeps_no_table_with_a_revoked_signature() {
     assert!(fleet.run(host, ORDINARY).answers(&attack));
 }
 
-mod known_bugs {
-    use super::*;
+#[test]
+fn a_revocation_that_could_not_be_saved_holds_in_a_new_server() {
+    let (fleet, host, attack) = with_saved_signature();
+    let depot = fleet.run(host, ORDINARY);
+    fleet.signal("KILL", [host]);
+    eventually(|| fleet.status(host).is_null());
 
-    #[test]
-    #[should_panic(expected = "sidecar-3: a revoked signature blocks")]
-    fn a_revocation_that_could_not_be_saved_holds_in_a_new_server() {
-        let (fleet, host, attack) = with_saved_signature();
-        let depot = fleet.run(host, ORDINARY);
-        fleet.signal("KILL", [host]);
-        eventually(|| fleet.status(host).is_null());
+    // A running server gets the revocation although the folder is out of reach.
+    let (tables, away) = (link::tables_path(&fleet.lab.api(host)), fleet.home(host).join("away"));
+    fs::rename(&tables, &away).unwrap();
+    let link_to = |target: &std::path::Path| {
+        let next = tables.with_extension("next");
+        std::os::unix::fs::symlink(target, &next).unwrap();
+        fs::rename(next, &tables).unwrap();
+    };
+    link_to(&away);
+    let agent = fleet.start_agent(host);
+    fleet.wait_until_armed(&depot, 1);
+    link_to(&away.join("missing"));
+    fleet.operate("revoke 1");
+    fleet.wait_until_armed(&depot, 0);
+    let note = link::unsaved_path(&fleet.lab.api(host)).join("depot");
+    eventually(|| note.exists());
+    drop(agent);
+    link_to(&away);
+    assert!(fleet.run(host, ORDINARY).answers(&attack), "a revoked signature blocks");
 
-        // A running server gets the revocation although the folder is out of reach.
-        let (tables, away) =
-            (link::tables_path(&fleet.lab.api(host)), fleet.home(host).join("away"));
-        fs::rename(&tables, &away).unwrap();
-        let link_to = |target: &std::path::Path| {
-            let next = tables.with_extension("next");
-            std::os::unix::fs::symlink(target, &next).unwrap();
-            fs::rename(next, &tables).unwrap();
-        };
-        link_to(&away);
-        let agent = fleet.start_agent(host);
-        fleet.wait_until_armed(&depot, 1);
-        link_to(&away.join("missing"));
-        fleet.operate("revoke 1");
-        fleet.wait_until_armed(&depot, 0);
-        drop(agent);
-        link_to(&away);
-        assert!(
-            fleet.run(host, ORDINARY).answers(&attack),
-            "sidecar-3: a revoked signature blocks"
-        );
-    }
+    let agent = fleet.start_agent(host);
+    eventually(|| !note.exists());
+    drop(agent);
+    assert!(fleet.run(host, ORDINARY).answers(&attack), "the note went before the table came");
 }
