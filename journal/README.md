@@ -190,10 +190,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
-| sidecar-3 | [A server starts unarmed after a reboot](bug-unarmed-after-reboot.md) |
 | contain-1 | [A stopped attack ends its worker](bug-stopped-attack-ends-worker.md) |
-| contain-2 | [A confirmed use after free could show the attacker the freed block](bug-freed-block-is-shown.md) |
-| contain-3 | [A stream on a connection takes no wide characters](bug-wide-streams.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 
 ### Fixed
@@ -254,6 +251,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-24 | [A traitor's repeated answers kept a restarted member busy](bug-repeated-recovery-answers.md) |
 | committee-25, committee-26 | [A block did not carry its vouchers, and a voucher did not keep its evidence](abstention.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
+| contain-2 | [A confirmed use after free could show the attacker the freed block](bug-freed-block-is-shown.md) |
+| contain-3 | [A stream on a connection takes no wide characters](bug-wide-streams.md) |
+| sidecar-3 | [A server starts unarmed after a reboot](bug-unarmed-after-reboot.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |
 | ledger-3 | [A lying nominee got the correct nominees voted out](bug-many-acceptances.md) |

@@ -1,6 +1,6 @@
 # A confirmed use after free could show the attacker the freed block
 
-Ids: contain-2. Open. Ids: contain-4. Fixed.
+Ids: contain-2, contain-4. Fixed.
 
 **How it showed.** One client stored a note, which was then freed. Another asked for it, on a server that had the bug's signature, and got the note.
 
@@ -9,19 +9,23 @@ A datagram has no connection to cut. And a thread that did not read the request,
 
 **Fix (contain-4).** Until its handler ends, what the thread sends to a dropped datagram's sender with `send`, `sendto` or `sendmsg` is discarded.
 
-**Fix (part of contain-2).** A thread that has never read from a client works for others, and names its client by replying. After it reads a freed block, the first connection that it writes to is cut before any byte is sent.
-That lapses when the thread waits on a condition or in an event loop, and it spares a connection that is newer than the fault.
-The cost is at most one innocent client for each faulty job: if the job broadcasts, or if it sends nothing and the next job starts without such a wait.
+**A fix that failed (contain-2).** After a worker thread had read a freed block, we cut the next connection that it wrote to. That could be an innocent client's, and it missed a reply that another thread or a later turn sent, and bytes that the program stored. It is deleted.
 
-**Still open (contain-2).** The reply still goes out if a later turn of an event loop serves the request, if the thread hands the reply to another, waits first, writes to another client first or uses `dprintf`, if another thread answers a datagram, if a datagram is answered by `sendmmsg`, `write` or a library, or if the program stores what it read and the attacker asks for that later.
-We built none of these options, so the objections are reasoning.
+**Fix (contain-2).** The bytes are wiped before a stopped read gets them, so no reply needs to be traced. We built only the last option, so the objections are reasoning.
 
 | Option | Against |
 |---|---|
 | End the worker when the client is unknown | Timers and clean-up often use freed blocks, and each such attack would drop every client |
-| Drop the next client that an event loop writes to | It is often innocent, as after a timer |
-| Let a new thread inherit its maker's client | A pool's threads are older than their jobs |
 | Drop any reply that contains the bytes that were read | It misses encoded ones, and an attacker could choose bytes that every reply has |
-| Wipe the bytes that are read | A wiped password equals an empty one, and a wiped pointer crashes |
+| Wipe a named allocation's blocks as they are freed | It costs every request, misses older blocks, and breaks tolerated reads. Redis aborts on a reference count of zero |
+| Zero whatever a stopped read touches | The same abort. A wiped pointer crashes, and a wiped password equals an empty one |
+| **Wipe only for a read that could pass the bytes on** | The program's decisions still depend on the old bytes |
+
+The pass marks the reads that only *steer*: pointers, indices, values that are only compared or stored back in place, and `strcmp`, `memcmp` and `strlen`. That is a flag in the site's record, and adds no instruction.
+For any other, text becomes random letters of the same length, and the rest becomes zeros, except for words that are mapped addresses. `realloc` of a freed block is wiped too.
+A block that was freed with the named one, and that it points to, takes on its origin. Otherwise no signature would cover the reads of that block.
+
+**The bound.** An attacker whose connection is not cut can learn what the program's branches reveal, a text's length, and an address if the program prints it. To hide those, the program would have to run on invented counts and pointers, or not at all.
+Code that was built without `cordon cc` reads the old bytes, since no read of its is stopped.
 
 The tests are in `crates/native/compiler/tests/containment/leaking.rs`.

@@ -18,7 +18,8 @@ We built only that. The objections to the other options are reasoning.
 | The server notices, and starts a new sidecar | A worker that has dropped its privileges or changed its root cannot reach the agent, and seccomp may kill it for trying |
 | The server notices, and exits so that it is restarted | It loses whatever it keeps in memory |
 
-**Still open (sidecar-2).** If both get SIGKILL before either has forked again, nothing can write the table. They have the same command line, so one kill by pattern can do that.
+**Still open (sidecar-2).** If both get SIGKILL before either has forked again, nothing can write the table. They used to share a command line, a process group and a session, so one kill by pattern did that. Now it takes both ids, or `killall` with the program's path.
+More standbys would not help, since any set of processes can be killed, and the table above says why the server and the agent cannot take their place.
 The agent logs `lost a server's sidecar`, and the server leaves `servers` in the status.
 
 The tests are `a_killed_sidecar_is_replaced_and_so_is_a_killed_standby` and `known_bugs` in `crates/tools/cordon/tests/sidecar`. [Arming a running server](arming.md) explains the design.

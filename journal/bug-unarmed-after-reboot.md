@@ -1,6 +1,6 @@
 # A server starts unarmed after a reboot
 
-Ids: sidecar-3. Partly fixed.
+Ids: sidecar-3. Fixed.
 
 **How it showed.** The audit killed a host's agent and server, emptied the folder of saved tables as a reboot empties `/run`, and started the server as soon as the agent answered. Its first requests were confirmed exploits, and they passed.
 
@@ -21,5 +21,8 @@ Ids: sidecar-3. Partly fixed.
 A new signature waits only if it comes in that time. If the file cannot be replaced, as on a full disk, it is deleted. A host that lacked one of the service's modules never put a revocation in the file, and now does.
 The tests are `servers/reboots.rs` and `transcripts/package.md`.
 
-**What is left.** A disk that takes neither a write nor a deletion keeps the old table, and running servers must get the revocation all the same. The test is `a_revocation_that_could_not_be_saved_holds_in_a_new_server`.
-The API's `check` and status do not wait for the file either, so they can show a revocation for 100 ms and one sync before it is safe from a crash.
+**A disk that takes neither a write nor a deletion** keeps the old table, and running servers must get the revocation all the same. So while the saved table is behind, the agent keeps a note in `SOCKET.unsaved`, which is in memory under `/run`.
+A thread of its own writes it, since the one that saves may hang. A note can only lift, so a stale one cannot block anything. The test is `a_revocation_that_could_not_be_saved_holds_in_a_new_server`.
+
+**The bound.** If that host then reboots, nothing on it has changed since before the revocation. No design can tell it from a host that was off at the time, and both enforce the old table until their agent has caught up.
+The API's `check` and status do not wait for either file, so they can show a revocation for 100 ms before it is safe from a crash.

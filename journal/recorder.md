@@ -22,7 +22,9 @@ ordinary clients with 80 KB each. The first event of any kind stands for a conne
 - **The wrappers are weak, and call the next definition.** A program's own `read` wins, and so does a statically linked OpenSSL, whose connections are then recorded as ciphertext.
 - **A connection is recorded raw until OpenSSL first decrypts some of it**, so a bug in a handshake has its input. The raw part is then left out. So is the plain part before a `STARTTLS`.
 - **A client's descriptor is read with `recv`.** libuv closes descriptors with a bare system call, and the number may then go to a file, whose contents must not be recorded.
-- **`fdopen` on a connection makes a custom stream**, because the C library's own streams read with a call that cannot be wrapped. Such a stream cannot be wide-oriented.
+- **`fdopen` on a connection makes a custom stream**, because the C library's own streams read with a call that cannot be wrapped. [A wide stream](bug-wide-streams.md) is not recorded.
+- **A peek counts until reads have had all of its bytes**, under TLS and for datagrams too. Until then it stands in for those reads.
+- **A UDP socket that was never bound has no position.** The C library's own such sockets are seen by the sandbox and not by the recorder, so the two would count differently. A replay gives its datagram to every unbound socket, from the loopback address.
 - **Random bytes are recorded only on a thread that has served input, and never inside `SSL_read`**, where they become keys.
 - **Input that was rewound is withdrawn.** A replay ends at its first fault, so a known exploit would hide a new one. A hook drops its client itself, so that input stays.
 - **Connections and senders are numbered afresh in each transcript**, which therefore says nothing of addresses.

@@ -27,8 +27,6 @@ ROWS_OF = {
     "committee-14": "D17",
     "committee-22": "B7 B8 D1 D17 D45",
     "contain-1": "B4 S3 S4",
-    "contain-2": "S1",
-    "contain-3": "S3",
     "crowded-1": "B8 B9 D28",
     "ledger-3": "B15 D40",
     "ledger-4": "B9",
@@ -80,7 +78,6 @@ ROWS_OF = {
     "servers-9": "D2 D10 D70",
     "servers-10": "B4",
     "sidecar-2": "S1 S5",
-    "sidecar-3": "S5",
     "storage-18": "D19 D52",
 }
 
