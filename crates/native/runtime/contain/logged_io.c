@@ -15,6 +15,7 @@
 
 #include "descriptors.h"
 #include "logged_io.h"
+#include "next.h"
 #include "undo.h"
 
 _Noreturn void __chk_fail(void);
@@ -97,7 +98,7 @@ bool cordon_before_write(int descriptor) {
     const struct descriptor *entry = cordon_descriptor(descriptor);
     if (!cordon_is_own_log(descriptor)) cordon_undo_commit();
     if (cordon_undo.owned_by_loop && !is_owner(descriptor) && is_connection(entry)) cordon_undo.owned = false;
-    if (!cordon_drop_if_suspect(descriptor) && !cordon_is_dropped(descriptor)) return true;
+    if (!cordon_is_dropped(descriptor)) return true;
     /* The real call would raise SIGPIPE, which a reset does not do at once. */
     errno = EPIPE;
     return false;
@@ -110,14 +111,20 @@ static bool may_read_again(int descriptor, int flags) {
            fcntl(descriptor, F_GETFL) & O_NONBLOCK;
 }
 
+/* A datagram that was only peeked at is still queued. */
+static void discard_peeked(int descriptor, int flags) {
+    if (flags & MSG_PEEK && has_role(descriptor, ROLE_DATAGRAM)) NEXT(recv)(descriptor, NULL, 0, MSG_DONTWAIT);
+}
+
 /* After a rewind the call is made again. On a dropped connection it fails with ECONNRESET. */
 #define RECEIVE(descriptor, flags, call)                                                                        \
     for (;;) {                                                                                                  \
         cordon_undo_commit();                                                                                   \
         ssize_t length = (call);                                                                                \
-        bool received = length > 0 && (!((flags) & MSG_PEEK) || is_live_client(descriptor));                    \
+        bool received = length > 0 && !((flags) & MSG_PEEK && has_role(descriptor, ROLE_BACK_END));             \
         if (!cordon_input_rewound(descriptor, received, CALLER)) return cordon_redo_input(length);              \
         if (!may_read_again(descriptor, flags)) return 0;                                                       \
+        discard_peeked(descriptor, flags);                                                                      \
     }
 
 #define RECEIVE_STAGED(descriptor, buffer, capacity, call)                                                      \
@@ -299,7 +306,6 @@ ssize_t cordon_logged_getline(char **line, size_t *capacity, FILE *stream) {
 
 static void before_wait(bool is_loop, struct frame *caller) {
     cordon_undo_commit();
-    if (is_loop) cordon_serving.suspects_before = 0;
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 

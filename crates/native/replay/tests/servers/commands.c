@@ -8,6 +8,7 @@
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
+#include <sys/wait.h>
 #include <time.h>
 
 #include "cordon_formats.h"
@@ -96,9 +97,9 @@ static int count_traces(void) {
            (lseek(config_file, 0, SEEK_CUR) != 0);
 }
 
-static bool back_end_says_boom(void) {
+static bool back_end_says_boom(int type) {
     char reply[8] = {0};
-    const int back_end = socket(AF_INET, SOCK_STREAM, 0);
+    const int back_end = socket(AF_INET, type, 0);
     const struct sockaddr_in address = loopback(7001);
     if (back_end < 0) abort();
     const bool said = connect(back_end, (const void *)&address, sizeof address) == 0 &&
@@ -136,6 +137,13 @@ static long count_forks(void) {
     for (pid_t child; made < 1000 && (child = fork()) >= 0; made++)
         if (child == 0) _exit(pause());
     return made;
+}
+
+/* While the kernel looks through a thread's children, it shows that thread as asleep. */
+static void poll_children(long times) {
+    for (int made = 0; made < 16; made++)
+        if (fork() == 0) _exit(pause());
+    while (times--) waitpid(-1, NULL, WNOHANG);
 }
 
 /* Acts as a replay that has been taken over would, and names whatever it likes. */
@@ -177,7 +185,8 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "differs")) return !acts_as_linux(number);
     if (!strcmp(name, "after")) return time(NULL) >= number;
     if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
-    if (!strcmp(name, "dial")) return back_end_says_boom();
+    if (!strcmp(name, "dial")) return back_end_says_boom(SOCK_STREAM);
+    if (!strcmp(name, "query")) return back_end_says_boom(SOCK_DGRAM);
     if (!strcmp(name, "alarm")) return signal(SIGALRM, on_alarm), alarm(number), sleep(1000) && rang;
     if (!strcmp(name, "forks")) return count_forks() > number;
     if (!strcmp(name, "escapes")) return count_escapes(argument) > 0;
@@ -193,6 +202,7 @@ void run_command(char *line) {
     if (!strcmp(line, "peek")) over_read(number);
     if (!strcmp(line, "far")) far_write(number);
     if (!strcmp(line, "touch")) touch_files(number);
+    if (!strcmp(line, "reap")) poll_children(number);
     if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "leave")) leave_traces();
