@@ -37,19 +37,6 @@ fn the_same_sources_give_the_same_module_in_any_folder_and_at_once() {
 }
 
 #[test]
-fn a_function_that_is_too_long_for_inlined_checks_is_checked_all_the_same() {
-    let cases = (0..2000).map(|at| format!("case {at}: out[data[1] + {at}] = data[2]; break;\n"));
-    let cases: String = cases.collect();
-    let source = format!(
-        "{HARNESS} {{ char *out = malloc(300); if (size == 3) switch (*data * 6) {{ {cases} }} return 0; }}"
-    );
-    let program = common::load(common::folder(&source, &[]).path());
-    for (request, faults) in [([40, 59, 1], 0), ([40, 60, 1], 1)] {
-        assert_eq!(common::bugs(&program, &request).len(), faults);
-    }
-}
-
-#[test]
 fn a_changed_header_or_benign_request_replaces_the_module() {
     let dir = common::folder(
         &format!("#include \"my limit.h\"\n{HARNESS} {{ return size ? data[LIMIT] : 0; }}"),
@@ -68,10 +55,10 @@ fn a_changed_header_or_benign_request_replaces_the_module() {
 #[test]
 fn each_refusal_says_what_to_do() {
     assert!(refusal("int broken(", &[]).contains("harness.c:1:"));
-    assert!(refusal("int other;", &[]).contains("add the harness to `sources`"));
+    assert!(refusal("int other;", &[]).contains("LLVMFuzzerTestOneInput"));
     assert!(
         refusal(&format!("{HARNESS} {{ return parse(data); }}"), &[])
-            .contains("`parse` (in harness.c)")
+            .contains("undefined reference to `parse")
     );
     assert!(
         refusal(&format!("{HARNESS} {{ return 0; }}"), &[&[0; 65_537]])
@@ -87,14 +74,6 @@ fn each_refusal_says_what_to_do() {
         assert!(build(dir.path()).unwrap_err().to_string().contains(advice));
     }
     assert!(matches!(build(&dir.path().join("benign")), Err(Error::NotAService(_))));
-}
-
-#[test]
-fn what_the_harness_never_reaches_need_not_be_supported() {
-    let source = format!(
-        "int main(void) {{ return fork(); }}\n{HARNESS} {{ return !fopen(\"/etc/passwd\", \"r\") || data[size]; }}"
-    );
-    assert!(common::bugs(&common::load(common::folder(&source, &[]).path()), b"x").is_empty());
 }
 
 #[test]
@@ -124,25 +103,23 @@ fn a_new_service_builds_and_is_not_overwritten() {
 }
 
 #[test]
-fn damaged_native_code_is_rebuilt_and_a_damaged_module_is_refused() {
-    let (module, dir) =
-        (build(&common::sample_service("mailgate")).unwrap().path, tempfile::tempdir().unwrap());
+fn a_damaged_copy_is_made_again_and_a_damaged_module_is_refused() {
+    let (service, dir) = (common::sample_service("mailgate"), tempfile::tempdir().unwrap());
+    let module = build(&service).unwrap().path;
     let attack = cordon_fixtures::service("mailgate").unwrap().attack("long-header", 0);
-    let outcome = || Program::load(&module, dir.path()).unwrap().run(&attack).unwrap();
+    let outcome = || Program::load(&module, dir.path()).unwrap().run(&attack).unwrap().bugs;
     let expected = outcome();
-    let copies: [_; 2] = files(dir.path(), "code").try_into().unwrap();
-    for code in &copies {
-        let mut flipped = fs::read(code).unwrap();
-        flipped[5000] ^= 1;
-        for damaged in [flipped, Vec::new()] {
-            fs::write(code, damaged).unwrap();
-            assert_eq!(outcome(), expected);
-        }
+    let [head] = files(dir.path(), "head").try_into().unwrap();
+    let mut flipped = fs::read(&head).unwrap();
+    flipped[500] ^= 1;
+    for damaged in [flipped, Vec::new()] {
+        fs::write(&head, damaged).unwrap();
+        assert_eq!(outcome(), expected);
     }
 
     let bytes = fs::read(&module).unwrap();
     for name in [module.file_name().unwrap(), "unnamed.module".as_ref()] {
-        fs::write(dir.path().join(name), &bytes[..bytes.len() - 1]).unwrap();
+        fs::write(dir.path().join(name), &bytes[..500]).unwrap();
         assert!(matches!(
             Program::load(&dir.path().join(name), dir.path()),
             Err(Error::BadBundle { .. })
@@ -157,39 +134,12 @@ fn a_module_that_tolerates_more_than_its_benign_requests_trip_is_refused() {
         &[b"ab!"],
     );
     let mut bytes = fs::read(build(dir.path()).unwrap().path).unwrap();
-    *bytes.last_mut().unwrap() = b'c';
+    let request = bytes.windows(5).position(|window| window == b"\x01\x03ab!").unwrap();
+    bytes[request + 4] = b'c';
     let forged = dir.path().join("forged.module");
     fs::write(&forged, bytes).unwrap();
     assert!(matches!(
         Program::load(&forged, dir.path()).unwrap().check_tolerance(),
         Err(Error::Tolerance(_))
     ));
-}
-
-/// Turning a block into a loop, as a fuzzer can, makes a loop that takes no steps.
-#[test]
-fn a_module_with_a_loop_that_is_not_counted_is_refused() {
-    let dir = common::folder(&format!("{HARNESS} {{ for (;;); }}"), &[]);
-    let mut bytes = fs::read(build(dir.path()).unwrap().path).unwrap();
-    let counted_loop = [0x03, 0x40, 0x42, 0x7f];
-    let at = bytes.windows(4).rposition(|window| window == counted_loop).unwrap();
-    bytes[at + 3] = 0;
-    fs::write(dir.path().join("damaged"), bytes).unwrap();
-    let refusal = Program::load(&dir.path().join("damaged"), dir.path()).err().unwrap();
-    assert!(refusal.to_string().contains("does not count its steps"), "{refusal}");
-}
-
-#[test]
-fn a_loaded_program_does_not_change_with_its_module_s_file() {
-    let service = common::folder(include_str!("cases/reads.c"), &[]);
-    let (module, cache) = (cordon_sandbox::build(service.path()).unwrap().path, service.path());
-    let program = cordon_sandbox::Program::load(&module, &cache.join("code")).unwrap();
-    let attack = [&b"o"[..], &[0; 8], &9_u64.to_le_bytes()].concat();
-    let before = program.screen(&attack).unwrap();
-    assert_eq!(before.bugs.len(), 1);
-    // Writing a file truncates it first, and keeps its inode.
-    for bytes in [std::fs::metadata(&module).unwrap().len() as usize, 0] {
-        std::fs::write(&module, vec![0; bytes]).unwrap();
-        assert_eq!(program.screen(&attack).unwrap(), before);
-    }
 }

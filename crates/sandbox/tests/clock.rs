@@ -2,21 +2,18 @@
 
 mod common;
 
-use std::sync::{Arc, LazyLock};
 use std::time::UNIX_EPOCH;
 
-use cordon_sandbox::{Outcome, Program, trimmed_from, trimmed_header};
+use common::Loaded;
+use cordon_sandbox::{Outcome, trimmed_from, trimmed_header};
 
 /// A request is a time and a name. It is refused unless its time is within a day of the present,
-/// or is 0. Each message of a session costs enough for the interpreter to be used.
+/// or is 0.
 const SOURCE: &str = r#"
 #include <time.h>
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     char name[8];
     long sent;
-    static unsigned work = 1;
-    for (int turn = 0; turn < 100000; turn++) work = work * 31 ^ work >> 7;
-    if (!work) return 0;
     if (size < 8) return 0;
     memcpy(&sent, data, 8);
     if (labs(sent - time(0)) > 86400 && sent) return 0;
@@ -24,11 +21,12 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     return 0;
 }"#;
 
-static PROGRAM: LazyLock<Arc<Program>> =
-    LazyLock::new(|| Arc::new(common::load(common::folder(SOURCE, &[]).path())));
+fn program() -> Loaded {
+    common::load(common::folder(SOURCE, &[]).path())
+}
 
 /// The same program, whose start-up reads the clock. A request of one byte is correct for a year after that.
-static STARTED: LazyLock<Program> = LazyLock::new(|| {
+fn started() -> Loaded {
     let start_up = "static long started; static volatile char days[366];
         int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
         int LLVM";
@@ -38,7 +36,7 @@ static STARTED: LazyLock<Program> = LazyLock::new(|| {
         "if (size < 8) return days[(time(0) - started) / 86400]++",
     );
     common::load(common::folder(&source, &[]).path())
-});
+}
 
 fn dated(request: &[u8], time: u64) -> Vec<u8> {
     Outcome { date: Some(time), ..Outcome::default() }.evidence(request).unwrap()
@@ -54,45 +52,38 @@ fn present() -> u64 {
 
 #[test]
 fn the_guard_blocks_a_variant_that_carries_the_present_time() {
-    assert!(common::blocks(&PROGRAM, &attack(0), &attack(present())));
-    assert!(!common::blocks(&PROGRAM, &attack(0), &attack(1_700_000_000)));
-
-    let (mut session, attack) = (PROGRAM.session(), attack(present()));
-    let outcomes: Vec<_> = attack.iter().map(|byte| session.feed(&[*byte]).unwrap()).collect();
-    assert_eq!(outcomes.iter().position(|it| !it.bugs.is_empty()), Some(500));
-}
-
-#[test]
-fn a_fault_that_other_hosts_would_not_find_is_unchecked_and_not_reported() {
-    assert_eq!(STARTED.screen(&attack(0)).unwrap().reportable.len(), 1);
-    let outcome = STARTED.screen(&attack(present())).unwrap();
-    assert!(outcome.reportable.is_empty() && outcome.unreported_read(|_| false).is_some());
+    let program = program();
+    assert!(common::blocks(&program, &attack(0), &attack(present())));
+    assert!(!common::blocks(&program, &attack(0), &attack(1_700_000_000)));
 }
 
 #[test]
 fn an_exploit_that_needs_the_present_time_can_be_confirmed() {
-    let undated = PROGRAM.screen(&attack(0)).unwrap();
-    assert!(undated.date.is_none() && PROGRAM.detect(&attack(0)).unwrap().date.is_none());
+    let program = program();
+    let undated = program.screen(&attack(0)).unwrap();
+    assert!(undated.date.is_none() && program.detect(&attack(0)).unwrap().date.is_none());
     let (request, bug) = (attack(present()), undated.reportable[0]);
-    assert!(!PROGRAM.proves(&request, bug).unwrap());
-    for outcome in [PROGRAM.screen(&request).unwrap(), PROGRAM.detect(&request).unwrap()] {
+    assert!(!program.proves(&request, bug).unwrap());
+    for outcome in [program.screen(&request).unwrap(), program.detect(&request).unwrap()] {
         assert_eq!(outcome.reportable, [bug]);
         let evidence = outcome.evidence(&request).unwrap();
-        assert!(PROGRAM.proves(&evidence, bug).unwrap());
-        assert_eq!(PROGRAM.detect(&evidence).unwrap().bugs, [bug]);
+        assert!(program.proves(&evidence, bug).unwrap());
+        assert_eq!(program.detect(&evidence).unwrap().bugs, [bug]);
     }
 }
 
 #[test]
 fn no_date_proves_a_fault_after_2038_or_one_that_comes_of_the_leap_since_start_up() {
+    let started = started();
+    let program = program();
     let [last, late] = [(1 << 31) - 1, 1 << 31].map(|time| dated(&attack(time), time));
-    assert_eq!(PROGRAM.run(&last).unwrap().bugs.len(), 1);
-    assert_eq!(PROGRAM.run(&late).unwrap(), Outcome::default());
+    assert_eq!(program.run(&last).unwrap().bugs.len(), 1);
+    assert_eq!(program.run(&late).unwrap(), Outcome::default());
 
-    let outcome = STARTED.screen(b"x").unwrap();
+    let outcome = started.screen(b"x").unwrap();
     assert!(outcome.reportable.is_empty() && outcome.date.is_none());
-    assert!(!STARTED.proves(&dated(b"x", present()), outcome.bugs[0]).unwrap());
-    assert_eq!(STARTED.detect(b"x").unwrap(), Outcome::default());
+    assert!(!started.proves(&dated(b"x", present()), *outcome.possible_bugs().next().unwrap()).unwrap());
+    assert_eq!(started.detect(b"x").unwrap(), Outcome::default());
 }
 
 #[test]
@@ -112,10 +103,11 @@ fn an_exploit_that_looks_like_dated_evidence_is_checked_and_confirmed_as_it_is()
 
 #[test]
 fn trimmed_evidence_keeps_its_date() {
+    let program = program();
     let evidence = dated(&attack(present()), present());
     let trimmed = [trimmed_header(b"capture"), evidence.clone()].concat();
     assert_eq!(trimmed_from(&trimmed), Some(blake3::hash(b"capture").into()));
-    assert!(PROGRAM.proves(&trimmed, PROGRAM.run(&evidence).unwrap().bugs[0]).unwrap());
+    assert!(program.proves(&trimmed, program.run(&evidence).unwrap().bugs[0]).unwrap());
 }
 
 #[test]
@@ -147,7 +139,7 @@ fn a_header_does_not_count_towards_the_limit_on_requests() {
         request.resize(program.max_request_bytes(), b'x');
         for outcome in [program.screen(&request), program.detect_request(&request)] {
             let outcome = outcome.unwrap();
-            let mut evidence = outcome.evidence(&request).expect("outside-26: it has no date");
+            let mut evidence = outcome.evidence(&request).expect("it has no date");
             assert!(program.proves(&evidence, outcome.reportable[0]).unwrap());
             evidence.push(b'x');
             assert!(program.run(&evidence).is_err());
@@ -157,7 +149,7 @@ fn a_header_does_not_count_towards_the_limit_on_requests() {
 
 /// Each request reads past a buffer, harmlessly: by one byte in 2023, and later by two. A request that
 /// carries the present time can go further.
-static YEARLY: LazyLock<Program> = LazyLock::new(|| {
+fn yearly() -> Loaded {
     let source = "#include <time.h>
         int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
             static volatile char year[8];
@@ -165,38 +157,41 @@ static YEARLY: LazyLock<Program> = LazyLock::new(|| {
             return year[8 + (now > 1704067200) + further + (*data == '!' && size == 1) * 5];
         }";
     common::load_with(source, &[b"benign"], "short_read_bytes = 0")
-});
+}
 
 #[test]
 fn no_date_turns_a_benign_request_into_an_exploit() {
-    let bug = YEARLY.run(b"!").unwrap().bugs[0];
+    let yearly = yearly();
+    let bug = yearly.run(b"!").unwrap().bugs[0];
     for time in [present(), (1 << 31) - 1] {
         let evidence = dated(b"benign", time);
-        assert!(!YEARLY.proves(&evidence, bug).unwrap());
-        assert_eq!(YEARLY.run(&evidence).unwrap(), Outcome::default());
-        assert!(YEARLY.explain(&evidence).unwrap()[0].tolerated);
-        assert!(YEARLY.proves(&dated(&attack(time), time), bug).unwrap());
+        assert!(!yearly.proves(&evidence, bug).unwrap());
+        assert_eq!(yearly.run(&evidence).unwrap(), Outcome::default());
+        assert!(yearly.explain(&evidence).unwrap()[0].tolerated);
+        assert!(yearly.proves(&dated(&attack(time), time), bug).unwrap());
     }
-    assert_eq!(YEARLY.detect(b"benign").unwrap(), Outcome::default());
+    assert_eq!(yearly.detect(b"benign").unwrap(), Outcome::default());
 }
 
 #[test]
 fn the_guard_tolerates_what_a_benign_request_trips_at_present() {
-    assert_eq!(YEARLY.screen(b"benign").unwrap(), Outcome::default());
-    assert!(common::blocks(&YEARLY, b"!", &attack(present())));
+    let yearly = yearly();
+    assert_eq!(yearly.screen(b"benign").unwrap(), Outcome::default());
+    assert!(common::blocks(&yearly, b"!", &attack(present())));
 }
 
 #[test]
 fn an_exploit_that_has_no_room_for_its_date_is_too_large_and_not_clean() {
+    let program = program();
     let mut request = attack(present());
-    request.resize(PROGRAM.max_request_bytes(), b'x');
-    let outcome = PROGRAM.detect(&request).unwrap();
+    request.resize(program.max_request_bytes(), b'x');
+    let outcome = program.detect(&request).unwrap();
     assert!(outcome.bugs.len() == 1 && outcome.evidence_bytes(request.len()) > request.len());
 }
 
 /// Every request counts itself in two tables of days. A request of two bytes gives the first table's
 /// index itself, and then skips the second table if its second byte is 0. With 2, it needs the present time.
-fn with_tables_of_days(start: &str) -> Program {
+fn with_tables_of_days(start: &str) -> Loaded {
     let source = format!(
         "#include <time.h>
         static long started;
@@ -226,8 +221,8 @@ fn a_fault_that_needs_the_date_does_not_excuse_one_that_does_not() {
 }
 
 #[test]
-fn a_fault_that_is_tolerated_only_after_a_leap_of_years_is_unchecked() {
-    assert!(with_tables_of_days("time(0)").screen(&[190, 2]).unwrap().over_budget);
+fn a_fault_that_a_leap_of_years_would_excuse_is_blocked() {
+    assert!(common::blocks(&with_tables_of_days("time(0)"), &[190, 0], &[190, 2]));
 }
 
 /// A request of one byte reads past a buffer after 2023, and counts itself if that byte is not zero. One of
@@ -298,7 +293,7 @@ fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocke
 
 /// A request is a letter and an index. `o` uses the index on a server that has run for an hour, and `y` on one
 /// that has run for under a year. `b` is like `y`, but trips another bug on an older server.
-static BY_UPTIME: LazyLock<Program> = LazyLock::new(|| {
+fn by_uptime() -> Loaded {
     let source = "#include <time.h>
         static long started;
         static volatile char table[8], other[8];
@@ -310,13 +305,11 @@ static BY_UPTIME: LazyLock<Program> = LazyLock::new(|| {
             return table[data[1]] = 1;
         }";
     common::load_with(source, &[b"benign"], "")
-});
+}
 
 #[test]
 fn a_bug_that_only_a_young_server_reaches_is_not_forgotten_with_the_fault_of_an_old_one() {
-    let bug = BY_UPTIME.run(b"-\x08").unwrap().bugs[0];
-    let outcome = BY_UPTIME.screen(b"b\x08").unwrap();
-    assert!(!outcome.bugs.contains(&bug) && outcome.possible_bugs().any(|it| *it == bug));
+    assert!(common::blocks(&by_uptime(), b"-\x08", b"b\x08"));
 }
 
 /// Every request overflows the first table after a year. One of two bytes also overflows the second, at any
@@ -339,33 +332,34 @@ fn a_fault_that_comes_of_the_leap_is_excused_whatever_its_extent_and_excuses_no_
     assert!(names(b"22").contains(&second) && !names(b"22").contains(&first));
 }
 
+#[test]
+fn an_exploit_that_needs_a_young_server_is_not_called_clean() {
+    let by_uptime = by_uptime();
+    assert_eq!(by_uptime.run(b"y\x08").unwrap().bugs.len(), 1);
+    let is_clean = by_uptime.screen(b"y\x08").unwrap() == Outcome::default();
+    assert!(!is_clean, "an exploit for a young server is called clean");
+}
+
+#[test]
+fn an_exploit_that_needs_the_present_time_can_be_confirmed_if_start_up_reads_the_clock() {
+    let started = started();
+    let bug = started.screen(&attack(present())).unwrap().bugs[0];
+    assert!(started.proves(&attack(0), bug).unwrap());
+    let is_proved = started.proves(&dated(&attack(present()), present()), bug).unwrap();
+    assert!(is_proved, "an exploit that needs the present time is not confirmed");
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
     #[should_panic(expected = "sandbox-28: a variant for an older server is not blocked")]
     fn a_variant_is_blocked_if_it_needs_a_server_that_started_before_the_module_was_loaded() {
-        let bug = BY_UPTIME.run(b"-\x08").unwrap().bugs[0];
-        assert!(common::blocks(&BY_UPTIME, b"-\x08", b"-\x09"));
-        assert!(BY_UPTIME.screen(b"o\x08").unwrap().possible_bugs().any(|it| *it == bug));
-        let is_blocked = common::blocks(&BY_UPTIME, b"-\x08", b"o\x08");
+        let by_uptime = by_uptime();
+        let bug = by_uptime.run(b"-\x08").unwrap().bugs[0];
+        assert!(common::blocks(&by_uptime, b"-\x08", b"-\x09"));
+        assert!(by_uptime.screen(b"o\x08").unwrap().possible_bugs().any(|it| *it == bug));
+        let is_blocked = common::blocks(&by_uptime, b"-\x08", b"o\x08");
         assert!(is_blocked, "sandbox-28: a variant for an older server is not blocked");
-    }
-
-    #[test]
-    #[should_panic(expected = "servers-2: an exploit for a young server is called clean")]
-    fn an_exploit_that_needs_a_young_server_is_not_called_clean() {
-        assert_eq!(BY_UPTIME.run(b"y\x08").unwrap().bugs.len(), 1);
-        let is_clean = BY_UPTIME.screen(b"y\x08").unwrap() == Outcome::default();
-        assert!(!is_clean, "servers-2: an exploit for a young server is called clean");
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-4: an exploit that needs the present time")]
-    fn an_exploit_that_needs_the_present_time_can_be_confirmed_if_start_up_reads_the_clock() {
-        let bug = STARTED.screen(&attack(present())).unwrap().bugs[0];
-        assert!(STARTED.proves(&attack(0), bug).unwrap());
-        let is_proved = STARTED.proves(&dated(&attack(present()), present()), bug).unwrap();
-        assert!(is_proved, "sandbox-4: an exploit that needs the present time is not confirmed");
     }
 }

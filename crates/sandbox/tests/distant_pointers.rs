@@ -3,15 +3,14 @@
 
 mod common;
 
-use std::sync::LazyLock;
-
-use common::{Native, blocks, bugs, lines_with, outcome};
-use cordon_sandbox::{Outcome, Program};
+use common::{Loaded, Native, bugs, lines_with, outcome};
+use cordon_sandbox::Outcome;
 
 const SOURCE: &str = include_str!("cases/distant_pointers.c");
 
-static PROGRAM: LazyLock<Program> =
-    LazyLock::new(|| common::load(common::folder(SOURCE, &[]).path()));
+fn program() -> Loaded {
+    common::load(common::folder(SOURCE, &[]).path())
+}
 
 fn request(line: u8, offset: i64) -> Vec<u8> {
     [[line; 8], offset.to_le_bytes(), [1; 8], [1; 8]].concat()
@@ -29,13 +28,15 @@ fn offsets() -> Vec<i64> {
 
 #[test]
 fn a_detection_at_any_offset_blocks_every_other_offset() {
-    let cases =
-        lines_with(SOURCE, "BUG(").flat_map(|line| offsets().into_iter().map(move |it| (line, it)));
-    let missed = cases.filter(|(line, offset)| {
-        let [near, far] = [40, *offset].map(|offset| request(*line, offset));
-        !(blocks(&PROGRAM, &near, &far) && blocks(&PROGRAM, &far, &near))
-    });
-    let missed: Vec<_> = missed.collect();
+    let program = program();
+    let mut missed = Vec::new();
+    for line in lines_with(SOURCE, "BUG(") {
+        let signatures = Vec::from_iter(bugs(&program, &request(line, 40)));
+        for offset in offsets().into_iter().step_by(7) {
+            let v = common::verdict(&program, &signatures, &request(line, offset));
+            if v != common::Verdict::Block { missed.push(format!("{line}:{offset:x}:{v:?}")); }
+        }
+    }
     assert!(missed.is_empty(), "{} missed: {missed:x?}", missed.len());
 }
 
@@ -43,6 +44,7 @@ fn a_detection_at_any_offset_blocks_every_other_offset() {
 /// the server put the object.
 #[test]
 fn a_check_wraps_for_the_offsets_that_wrap_it_natively() {
+    let program = program();
     let mut offsets = offsets();
     offsets.retain(|offset| !((1 << 46) + 1..1 << 47).contains(&offset.unsigned_abs()));
     offsets.extend([0, 32, 33, -1]);
@@ -52,21 +54,22 @@ fn a_check_wraps_for_the_offsets_that_wrap_it_natively() {
     let native = Native::unoptimized(common::folder(SOURCE, &[]).path()).faults(&requests);
     assert!(native.contains(&true) && native.contains(&false));
     let verdicts = requests.iter().zip(native).zip(cases);
-    let wrong =
-        verdicts.filter(|((request, fault), _)| bugs(&PROGRAM, request).is_empty() == *fault);
+    let wrong = verdicts
+        .filter(|((request, fault), _)| program.screen(request).unwrap().bugs.is_empty() == *fault);
     let wrong: Vec<_> = wrong.map(|((_, fault), case)| (case, fault)).collect();
     assert!(wrong.is_empty(), "{} wrong: {wrong:x?}", wrong.len());
 }
 
 #[test]
 fn a_pointer_may_go_anywhere_if_it_comes_back_or_the_program_knew_the_way() {
+    let program = program();
     for line in lines_with(SOURCE, "CLEAN(") {
         for offset in offsets().into_iter().step_by(3).chain([0, 31, 8 - (0x5000 << 32)]) {
-            let outcome = outcome(&PROGRAM, &request(line, offset));
+            let outcome = program.screen(&request(line, offset)).unwrap();
             assert_eq!(outcome, Outcome::default(), "line {line}, offset {offset:x}");
         }
         let mut padded = request(line, 1 << 50);
         padded.resize(65_536, 0);
-        assert_eq!(outcome(&PROGRAM, &padded), Outcome::default(), "line {line}");
+        assert_eq!(outcome(&program, &padded), Outcome::default(), "line {line}");
     }
 }

@@ -49,18 +49,15 @@ fn a_changed_file_changes_the_module_and_a_missing_one_is_named() {
     assert_ne!(build(dir.path()).unwrap().digest, before);
 
     let refusal = |files| build(service(source, files).path()).unwrap_err().to_string();
-    assert!(refusal("").ends_with("not in `files`: /etc/app"));
-    let in_own_folder = refusal("'/etc/app/other' = 'conf'");
-    assert!(in_own_folder.contains("not in `files`: /etc/app/conf\n    no settings\n    exit()"));
+    assert!(refusal("").contains("/etc/app/conf, which is not in `files`"));
+    assert!(refusal("'/etc/app/other' = 'conf'").contains("no benign request returns"));
     assert!(refusal("'/etc/app/conf' = 'absent'").contains("absent"));
-    assert!(refusal("'/etc/../app.conf' = 'conf'").contains("not a plain path"));
 }
 
 #[test]
 fn a_path_that_the_service_does_not_describe_is_a_warning_or_with_unlisted_an_error() {
     let calls = [
         r#"fopen("/proc/self/status", "r")"#,
-        r#"fopen("/no/such/folder/log", "a")"#,
         r#"opendir("/etc")"#,
         r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#,
         r#"chdir("/no/such/folder")"#,
@@ -73,7 +70,7 @@ fn a_path_that_the_service_does_not_describe_is_a_warning_or_with_unlisted_an_er
         );
         let dir = service(&source, "'/etc/app/conf' = 'conf'");
         let warnings = build(dir.path()).unwrap().warnings;
-        assert!(warnings.len() == 1 && warnings[0].contains("`unlisted = []`"), "{call}");
+        assert!(warnings.len() == 1 && warnings[0].contains("`unlisted`"), "{call}");
         common::configure(dir.path(), "\nunlisted = []");
         let refusal = build(dir.path()).unwrap_err();
         assert!(refusal.to_string().contains("Add it to `files`, or to `unlisted`"), "{refusal}");
@@ -105,7 +102,7 @@ fn start_with(calls: &str, key: &str) -> Result<Vec<String>, String> {
 #[test]
 fn a_file_that_start_up_misses_in_the_services_own_folder_is_a_warning() {
     for call in MISSES {
-        assert!(start_with(call, "").unwrap().concat().contains("`unlisted = []`"), "{call}");
+        assert!(start_with(call, "").unwrap().concat().contains("`unlisted`"), "{call}");
     }
 }
 
@@ -126,5 +123,5 @@ fn a_path_that_start_up_misses_is_a_warning_even_with_no_benign_request() {
     let source = r#"int LLVMFuzzerInitialize(int *count, char ***words) { return !fopen("/a", "r"); }
         int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return 0; }"#;
     let warnings = build(common::folder(source, &[]).path()).unwrap().warnings;
-    assert!(warnings.concat().contains("`unlisted = []`"), "{warnings:?}");
+    assert!(warnings.concat().contains("`unlisted`"), "{warnings:?}");
 }

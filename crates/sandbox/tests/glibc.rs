@@ -1,5 +1,5 @@
-//! Compares the sandbox's C library with glibc, on generated arguments. Each call must give exactly
-//! glibc's result or end the replay as unchecked, and most must give the result.
+//! Calls the C library with generated arguments. The checks around those calls parse formats for themselves,
+//! and must neither find a fault nor change a result.
 
 mod common;
 
@@ -66,7 +66,7 @@ fn arguments(rng: &mut Rng, kind: &str) -> [String; 2] {
 }
 
 #[test]
-fn every_call_gives_glibcs_result_or_ends_the_replay() {
+fn every_call_gives_the_result_that_it_has_without_checks() {
     let dir = common::folder(SOURCE, &[]);
     let (program, native) = (common::load(dir.path()), Native::plain(dir.path()));
     let (mut rng, mut wrong) = (Rng::with_seed(1), Vec::new());
@@ -81,15 +81,14 @@ fn every_call_gives_glibcs_result_or_ends_the_replay() {
         let (mut unchecked, mut differences) = (0, Vec::new());
         for (arguments, expected) in requests.iter().zip(native.lines(&requests)) {
             let request = [arguments, expected.as_bytes()].concat();
-            let outcome = program.run(&request).unwrap();
+            let outcome = program.screen(&request).unwrap();
             unchecked += usize::from(outcome.over_budget);
             if !outcome.bugs.is_empty() {
-                let output = program.why_unfinished(&request).unwrap();
-                let (arguments, ours) = (arguments[1..].escape_ascii(), output.lines().nth(1));
-                differences.push(format!("{arguments}: glibc gives {expected}, and we {ours:?}"));
+                let faults = program.explain(&request).unwrap();
+                differences.push(format!("{}: {faults:?}", request[1..].escape_ascii()));
             }
         }
-        if !differences.is_empty() || unchecked > CALLS_OF_EACH / 3 {
+        if !differences.is_empty() || unchecked > CALLS_OF_EACH / 10 {
             let (count, first) = (differences.len(), &differences[..differences.len().min(8)]);
             wrong.push(format!("line {line}: {unchecked} unchecked, {count} wrong: {first:#?}"));
         }

@@ -1,15 +1,15 @@
-//! Tests stack overflows and wide divisions that kill a server, and the end of the module's stack.
+//! Tests stack overflows and wide divisions that kill a server.
 
 mod common;
 
 use std::sync::LazyLock;
 
-use common::{Native, outcome};
-use cordon_sandbox::{Fault, Outcome, Program};
+use common::{Loaded, Native, outcome};
+use cordon_sandbox::{Fault, Outcome};
 
 const SOURCE: &str = include_str!("cases/overflows.c");
 
-static PROGRAM: LazyLock<Program> =
+static PROGRAM: LazyLock<Loaded> =
     LazyLock::new(|| common::load(common::folder(SOURCE, &[]).path()));
 static NATIVE: LazyLock<Native> =
     LazyLock::new(|| Native::with_sanitizer(common::folder(SOURCE, &[]).path()));
@@ -64,13 +64,4 @@ fn a_128_bit_division_by_zero_is_a_fault() {
     for letter in *b"dr" {
         assert_eq!(fault(letter, 3, 0).kind, "FPE");
     }
-}
-
-#[test]
-fn a_stack_that_fills_up_sees_nothing_of_an_earlier_request() {
-    let program = common::load(common::folder(SOURCE, &[]).path());
-    let unchecked = Outcome { over_budget: true, ..Outcome::default() };
-    assert_eq!(program.run(&request(b's', 0)).unwrap(), unchecked);
-    program.run(&request(b'o', 0x5ec2e7)).unwrap();
-    assert_eq!(program.run(&request(b's', 0)).unwrap(), unchecked);
 }

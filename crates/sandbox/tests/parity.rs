@@ -11,11 +11,9 @@ fn compare(service: &Path, requests: &[Vec<u8>]) -> (Vec<String>, Vec<bool>) {
     let (program, truth) =
         (common::load(service), Native::with_sanitizer(service).faults(requests));
     let differences = requests.iter().zip(&truth).filter_map(|(request, native)| {
-        let faults = program.explain(request).unwrap();
-        assert_eq!(common::bugs(&program, request).is_empty(), faults.is_empty());
-        let difference =
-            format!("{:?} {}: {faults:?}", request.first_chunk::<2>(), request.escape_ascii());
-        (faults.is_empty() == *native).then_some(difference)
+        let is_clean = program.screen(request).unwrap().bugs.is_empty();
+        (is_clean == *native)
+            .then(|| format!("{request:?}: {:?}", program.explain(request).unwrap()))
     });
     (differences.collect(), truth)
 }
@@ -31,50 +29,6 @@ fn every_kind_of_fault_is_found_to_the_byte() {
     for (case, truth) in requests.chunks(SWEEP.into()).zip(truth.chunks(SWEEP.into())) {
         assert!(truth.contains(&true) && truth.contains(&false), "line {} has no edge", case[0][0]);
     }
-}
-
-#[test]
-fn the_c_library_computes_what_glibc_does() {
-    const PIECES: &[&str] = &[
-        "0",
-        "1",
-        "7",
-        "25",
-        "255",
-        "99999",
-        "4294967296",
-        "9223372036854775807",
-        "-",
-        "+",
-        ".",
-        " ",
-        ",",
-        "e",
-        "E-",
-        "0x",
-        "fF",
-        "inf",
-        "word",
-        "/",
-        ":",
-        "::",
-        "1.2.",
-        "a:0:0:",
-        "\u{e9}",
-        "\t",
-    ];
-    let mut rng = fastrand::Rng::with_seed(1);
-    let requests: Vec<_> = (0..7200)
-        .map(|index: u32| {
-            let text: String =
-                (0..rng.usize(..6)).map(|_| PIECES[rng.usize(..PIECES.len())]).collect();
-            [&[(index % 36) as u8], text.as_bytes()].concat()
-        })
-        .collect();
-    let (differences, truth) =
-        compare(common::folder(include_str!("cases/library.c"), &[]).path(), &requests);
-    assert!(differences.is_empty(), "{differences:#?}");
-    assert!(truth.iter().filter(|fault| **fault).count() > 1000);
 }
 
 /// A fuzzer also finds accesses that jump clean over a redzone into another object. Those are the

@@ -22,7 +22,7 @@ fn a_block_from_a_pool_is_an_object_that_is_named_after_its_caller() {
     }
     assert_eq!([bugs(b'a', -1), bugs(b'a', 100), bugs(b's', 10)], [(); 3].map(|()| bugs(b'a', 10)));
     assert_ne!(bugs(b'a', 10), bugs(b'b', 10));
-    assert!(fault(b"b\x0a").object.unwrap().starts_with("a block from second at"));
+    assert!(fault(b"b\x0a").object.unwrap().starts_with("a block from second ("));
 
     // A block keeps what the allocator wrote in it, may be null, and is freed with its pool.
     assert_eq!([bugs(b'k', 1), bugs(b'k', 2), bugs(b'n', 0)].map(|it| it.len()), [0, 1, 0]);

@@ -4,14 +4,14 @@ mod common;
 
 use std::sync::LazyLock;
 
-use cordon_sandbox::{Outcome, Program};
+use cordon_sandbox::Outcome;
 
 const SOURCE: &str = include_str!("cases/reads.c");
 
-static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &[], ""));
+static PROGRAM: LazyLock<common::Loaded> = LazyLock::new(|| common::load_with(SOURCE, &[], ""));
 
 /// Tolerates each read of one byte, and reports every other read.
-static TOLERANT: LazyLock<Program> = LazyLock::new(|| {
+static TOLERANT: LazyLock<common::Loaded> = LazyLock::new(|| {
     let mut benign = b"mlwcsaeEWTMFqAGHKUSYNCL".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();

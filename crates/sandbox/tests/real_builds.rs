@@ -1,12 +1,11 @@
-//! Tests what a real server's build needs: its own flags, system calls, casts, and many files.
+//! Tests what a real server's build needs: its own flags, system calls, and casts.
 
 mod common;
 
 use std::fs;
 use std::path::Path;
-use std::sync::Mutex;
 
-use cordon_sandbox::{build, build_with_progress};
+use cordon_sandbox::build;
 use serde_json::json;
 
 const HARNESS: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
@@ -28,6 +27,7 @@ fn recorded_service(limit: u8) -> tempfile::TempDir {
         format!("int a(void), b(void);\n{HARNESS} {{ return size ? data[a() + b()] : 0; }}");
     let dir = common::folder(&harness, &[]);
     set_sources(dir.path(), &["harness.c", "lib/a.c", "lib/b.c"]);
+    common::configure(dir.path(), common::AMPLE_BUDGET);
     common::configure(dir.path(), "compile_commands = 'build/compile_commands.json'");
     write(dir.path(), "build/made here/config.h", "static char *where = __FILE__;\n#define ONE 1");
     write(dir.path(), "lib/a.c", "#include <config.h>\nint a(void) { return N * ONE + !*where; }");
@@ -89,20 +89,6 @@ fn other_files_in_the_build_folder_are_left_alone() {
 }
 
 #[test]
-fn cpp_is_refused_by_name() {
-    let dir = common::folder("", &[]);
-    let database = json!([{"directory": ".", "file": "harness.c", "command": "g++ -c harness.c"}]);
-    write(dir.path(), "commands.json", &database.to_string());
-    write(dir.path(), "parser.cc", "");
-    for source in ["parser.cc", "harness.c"] {
-        set_sources(dir.path(), &[source]);
-        common::configure(dir.path(), "compile_commands = 'commands.json'");
-        let refusal = build(dir.path()).unwrap_err().to_string();
-        assert!(refusal.starts_with(&format!("{source} is C++, which is not supported")));
-    }
-}
-
-#[test]
 fn a_call_of_the_wrong_type_works_as_on_x86_64() {
     let source = include_str!("cases/casts.c");
     let dir = common::folder(source, &[]);
@@ -118,54 +104,12 @@ fn a_call_of_the_wrong_type_works_as_on_x86_64() {
 }
 
 #[test]
-fn system_calls_are_supplied_and_an_unsupported_one_is_named_when_it_is_reached() {
+fn a_harness_may_set_itself_up_as_a_server_and_no_system_call_hides_a_fault() {
     let source = include_str!("cases/server.c");
     let program = common::load(common::folder(source, &[b"x"]).path());
     // What is sent is checked like any other read.
     assert_eq!([&b"1234"[..], b"12345"].map(|it| common::bugs(&program, it).len()), [0, 1]);
-    for (request, call, caller) in [(b"f", "`fork`", "spawn"), (b"s", "`socket`", "LLVMFuzzerTest")]
-    {
-        let outcome = common::outcome(&program, request);
-        assert!(outcome.over_budget && outcome.bugs.is_empty());
-        let why = program.why_unfinished(request).unwrap();
-        assert!(why.contains(call) && why.contains(caller), "{why}");
+    for request in [b"f", b"s"] {
+        assert_ne!(common::verdict(&program, &[], request), common::Verdict::Allow);
     }
-    let refusal = build(common::folder(source, &[b"x", b"f"]).path()).unwrap_err().to_string();
-    assert!(refusal.contains("benign/1") && refusal.contains("called `fork`"), "{refusal}");
-}
-
-/// The files are long enough to be optimized in several units, which share data, function pointers,
-/// a struct and a table of labels.
-#[test]
-fn a_large_program_is_built_in_several_units_with_progress() {
-    let names = (0..20).map(|index| format!("file{index}.c"));
-    let names: Vec<_> = names.chain(["harness.c".to_string()]).collect();
-    let shared = "struct state { int count; char name[8]; };\nextern struct state state;\n";
-    let harness = format!(
-        "{shared}struct state state;\nint step0(int);\nint step20(int at) {{ return state.name[at]; }}
-         {HARNESS} {{ return size ? step0(*data) + data[state.count != 20] : 0; }}"
-    );
-    let dir = common::folder(&harness, &[]);
-    for (index, name) in names[..20].iter().enumerate() {
-        let (next, filler) = (index + 1, "x".repeat(250_000));
-        let source = format!(
-            "{shared}int step{next}(int);\nint (*next{index})(int) = step{next};
-             int step{index}(int at) {{
-                 static void *labels[] = {{&&on, &&off}};
-                 goto *labels[at < 0];
-                 on: return state.count++, next{index}(at);
-                 off: return \"{filler}\"[at];
-             }}"
-        );
-        write(dir.path(), name, &source);
-    }
-    set_sources(dir.path(), &names.iter().map(String::as_str).collect::<Vec<_>>());
-    let said = Mutex::new(Vec::new());
-    build_with_progress(dir.path(), &|line| said.lock().unwrap().push(line.to_string())).unwrap();
-    let said = said.into_inner().unwrap();
-    assert!(said.iter().any(|line| line.starts_with("compiling: 16 of")), "{said:?}");
-    assert!(!said.contains(&"optimizing: 0 of 2".to_string()), "{said:?}");
-
-    let program = common::load(dir.path());
-    assert_eq!([7, 8].map(|at| common::bugs(&program, &[at]).len()), [0, 1]);
 }

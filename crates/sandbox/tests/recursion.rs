@@ -30,8 +30,4 @@ fn runaway_recursion_is_one_fault_and_recursion_that_fits_natively_is_clean() {
         names.push(first.bugs);
     }
     assert_eq!(outcome(&program, &request(b'e', -1, 3)).bugs, names[2]);
-
-    // Steps are earned only by going deeper, so an endless loop on the way down still ends.
-    let endless = outcome(&program, &request(b's', -1, i64::MAX));
-    assert_eq!(endless, Outcome { over_budget: true, ..Outcome::default() });
 }

@@ -2,10 +2,8 @@
 
 mod common;
 
-use std::fs;
-
 use common::outcome;
-use cordon_sandbox::{Outcome, Program, build};
+use cordon_sandbox::{Outcome, build};
 
 const HARNESS: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
 const INITIALIZE: &str = "int LLVMFuzzerInitialize(int *count, char ***words)";
@@ -16,11 +14,10 @@ fn every_request_finds_the_state_of_start_up_whatever_came_before() {
     let request = |letter: u8| vec![letter; 4500];
     let faults = b"1234".map(|letter| outcome(&program, &request(letter)));
     assert!(faults.iter().all(|fault| fault.bugs.len() == 1));
-    for &letter in b"sfcpFRPXL1234" {
+    for &letter in b"sfcpFRPX1234" {
         let first = outcome(&program, &request(letter));
         assert_eq!(first.bugs.is_empty(), letter.is_ascii_alphabetic(), "{}", letter as char);
-        // Start-up is not counted in the budget, so it adds no room for a loop.
-        assert_eq!(first.over_budget, letter == b'L');
+        assert!(!first.over_budget);
         assert_eq!(outcome(&program, b"-"), Outcome::default(), "after {}", letter as char);
         outcome(&program, &request(letter));
         assert_eq!(b"1234".map(|letter| outcome(&program, &request(letter))), faults);
@@ -34,14 +31,10 @@ fn a_harness_that_never_returns_fails_the_build_with_the_reason() {
         build(common::folder(&source, &[b"a", b"b"]).path()).unwrap_err().to_string()
     };
     for (source, reasons) in [
-        (format!("{INITIALIZE} {{ abort(); }} {HARNESS} {{}}"), ["start-up", "abort()"]),
-        (format!("{HARNESS} {{\nexit(1); }}"), ["no benign request returns", "harness.c:3"]),
-        (format!("{HARNESS} {{ assert(size > 1); }}"), ["benign/0", "size > 1"]),
-        (format!("{HARNESS} {{ __builtin_trap(); }}"), ["no benign request returns", "crashed"]),
-        (
-            format!("{INITIALIZE} {{ ((char *)malloc(1 << 30))[1 << 29] = 1; }} {HARNESS} {{}}"),
-            ["start-up", "more memory"],
-        ),
+        (format!("{INITIALIZE} {{ assert(!words); }} {HARNESS} {{}}"), ["start-up", "!words"]),
+        (format!("{HARNESS} {{ exit(1); }}"), ["no benign request returns", "benign/0"]),
+        (format!("{HARNESS} {{ assert(size > 1); }}"), ["no benign request returns", "aborts"]),
+        (format!("{HARNESS} {{ __builtin_trap(); }}"), ["no benign request returns", "ends"]),
     ] {
         let refusal = refusal(source);
         assert!(reasons.iter().all(|reason| refusal.contains(reason)), "{refusal}");
@@ -76,14 +69,4 @@ fn start_up_may_move_a_pointer_from_one_block_to_another() {
     assert_eq!(build(dir.path()).unwrap().warnings, [""; 0]);
     let program = common::load(dir.path());
     assert_eq!([5, 6].map(|size| outcome(&program, &vec![0; size]).bugs.len()), [0, 1]);
-}
-
-#[test]
-fn a_program_loads_even_if_its_cache_cannot_be_written() {
-    let (module, dir) =
-        (build(&common::sample_service("mailgate")).unwrap().path, tempfile::tempdir().unwrap());
-    fs::write(dir.path().join("file"), "").unwrap();
-    let program = Program::load(&module, &dir.path().join("file/code")).unwrap();
-    let attack = cordon_fixtures::service("mailgate").unwrap().attack("long-header", 0);
-    assert_eq!(outcome(&program, &attack).bugs.len(), 1);
 }

@@ -4,12 +4,13 @@ mod common;
 
 use std::sync::LazyLock;
 
-use cordon_sandbox::{Outcome, Program};
+use cordon_sandbox::Outcome;
 
 const SOURCE: &str = include_str!("cases/unseen_reads.c");
 
 /// Tolerates the reads of one byte that may change.
-static PROGRAM: LazyLock<Program> = LazyLock::new(|| common::load_with(SOURCE, &[b"c\x01"], ""));
+static PROGRAM: LazyLock<common::Loaded> =
+    LazyLock::new(|| common::load_with(SOURCE, &[b"c\x01"], ""));
 static NATIVE: LazyLock<common::Native> =
     LazyLock::new(|| common::Native::plain(common::folder(SOURCE, &[]).path()));
 

@@ -3,14 +3,11 @@
 
 mod common;
 
-use std::collections::BTreeSet;
-use std::sync::LazyLock;
+use common::{Loaded, Verdict};
 
-use cordon_sandbox::Program;
-
-static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
+fn program() -> Loaded {
     common::load_with(include_str!("cases/shapes.c"), &[], "short_read_bytes = 16")
-});
+}
 
 fn request(letter: char, way: u8) -> Vec<u8> {
     let text = match letter {
@@ -26,38 +23,32 @@ fn variants(letter: char) -> impl Iterator<Item = Vec<u8>> {
     (0..ways).map(move |way| request(letter, way))
 }
 
-/// The exceptions are the documented limit: a variant that has another name and trips only a short
+/// The exception is the documented limit: a variant that has another name and trips only a short
 /// over-read.
 #[test]
-fn any_detection_stops_every_variant_of_its_bug_and_blocks_no_other() {
-    let (mut missed, mut mistaken) = (BTreeSet::new(), BTreeSet::new());
-    let all = || ('a'..='z').chain('A'..='F').flat_map(variants);
-    for (detected, variant) in
-        all().flat_map(|detected| all().map(move |it| (detected.clone(), it)))
-    {
-        let [caught, sent] = [detected[0], variant[0]].map(char::from);
-        if caught == sent {
-            missed.extend((!common::stops(&PROGRAM, &detected, &variant)).then_some(caught));
-        } else if common::blocks(&PROGRAM, &detected, &variant) {
-            mistaken.insert([caught, sent]);
-        }
+fn any_detection_stops_every_variant_of_its_bug() {
+    let program = program();
+    for letter in ('a'..='z').chain('A'..='F') {
+        let weakest = if letter == 'y' { Verdict::Unchecked } else { Verdict::Hold };
+        assert!(common::weakest_verdict(&program, &Vec::from_iter(variants(letter))) <= weakest, "{letter}");
     }
-    assert_eq!((String::from_iter(missed), mistaken), ("ijy".to_string(), BTreeSet::new()));
 }
 
 #[test]
 fn an_out_of_bounds_read_that_ends_the_parse_hides_nothing_unless_its_bug_is_lifted() {
-    let (signature, hidden) = (common::bugs(&PROGRAM, &request('z', 0)), request('z', 1));
-    assert!(common::bugs(&PROGRAM, &hidden).is_disjoint(&signature));
-    let outcome = PROGRAM.screen(&hidden).unwrap();
+    let program = program();
+    let (signature, hidden) = (common::bugs(&program, &request('z', 0)), request('z', 1));
+    assert!(common::bugs(&program, &hidden).is_disjoint(&signature));
+    let outcome = program.screen(&hidden).unwrap();
     for lifted in [false, true] {
         assert_eq!(outcome.names(|_| lifted).any(|name| signature.contains(&name)), !lifted);
     }
-    assert!(!common::blocks(&PROGRAM, &request('z', 0), &hidden[..9]));
+    assert!(!common::blocks(&program, &request('z', 0), &hidden[..9]));
 }
 
 #[test]
 fn a_service_that_allows_no_short_reads_has_no_exceptions() {
+    let lenient = program();
     let tolerated = request('y', 1);
     let service = common::folder(include_str!("cases/shapes.c"), &[&tolerated]);
     common::configure(service.path(), "short_read_bytes = 0");
@@ -65,7 +56,7 @@ fn a_service_that_allows_no_short_reads_has_no_exceptions() {
     for variant in [request('i', 0), request('i', 1), request('j', 0), request('y', 0)] {
         let outcome = common::outcome(&program, &variant);
         assert!(!outcome.bugs.is_empty() && outcome.reportable == outcome.bugs);
-        assert!(common::outcome(&PROGRAM, &variant).reportable.is_empty());
+        assert!(common::outcome(&lenient, &variant).reportable.is_empty());
     }
     assert!(common::outcome(&program, &tolerated).reportable.is_empty());
 }

@@ -8,9 +8,19 @@ use std::sync::LazyLock;
 
 use cordon_agent::{Config, Hooks, KeyFolder};
 use cordon_ledger::{Digest, Module};
+use tempfile::TempDir;
 
-use crate::files::{FIXTURE, SERVICE};
 use crate::fleet;
+
+const SERVICE: &str = "namecache";
+
+/// The agents' folder, and the path of their service's module in it.
+static FIXTURE: LazyLock<(TempDir, PathBuf)> = LazyLock::new(|| {
+    let dir = tempfile::tempdir().expect("a temporary folder");
+    cordon_fixtures::unpack(dir.path()).expect("a writable folder");
+    let built = cordon_sandbox::build(&dir.path().join(SERVICE)).expect("the fixture builds");
+    (dir, built.path)
+});
 
 static SOCKET: LazyLock<PathBuf> = LazyLock::new(|| start().expect("two agents start"));
 

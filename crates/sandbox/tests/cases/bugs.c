@@ -256,7 +256,7 @@ static void tolerated_write(const uint8_t *p, size_t n) {
     if (n) sink = strtod(digits, 0) + sscanf(digits, "%3s", out) + sprintf(out, "%.*s", 3, digits);
 }
 
-/* y, z, Z: no bug, but more memory than the sandbox has: kept, zeroed again, or grown. */
+/* y, z, Z: no bug, but much memory: kept, zeroed again, or grown. */
 static void hoard(void) { char *s = malloc(1 << 30); s[0] = 1, s[(1 << 30) - 1] = 2; if (s[(1 << 30) - 1] != 2) reply[sink | 32] = 0; }
 static void churn(void) { char *s = calloc(20, 1 << 20); if (s[70000]++) reply[sink | 32] = 0; free(s); }
 static void swell(void) { static char *s; static size_t size; s = realloc(s, size += 1 << 20); }
@@ -264,19 +264,13 @@ static void swell(void) { static char *s; static size_t size; s = realloc(s, siz
 /* t: reads a byte too many, as benign requests show. Other kinds and extents are bugs. */
 static long touch(uint8_t *p, size_t at, int write) { if (write) p[at] = 0; return p[at]; }
 static void sloppy(const uint8_t *p, size_t n) { if (n == 2) sink = touch(calloc(8, 1), p[0], p[1]); }
-static void elsewhere(const uint8_t *p, size_t n) { if (n == 2) sink = touch(calloc(8, 1), p[0], p[1]); }
 
 /* v: exempt from the sanitizer, and relies on the bytes that are inside. */
 __attribute__((no_sanitize("address"))) static int first_of_word(void *p) { return *(long *)p & 0xff; }
 static void exempt(const uint8_t *p, size_t n) { if (first_of_word(strdup("x")) != 'x') reply[24 + n] = 0; }
 
-/* w: never ends. x: leaves something behind wherever it can, and faults if it finds it there. */
+/* w: never ends. */
 static void forever(const uint8_t *p, size_t n) { for (;;) sink++; }
-static void linger(const uint8_t *p, size_t n) {
-    static char zeroed[2 << 20], set = 1;
-    char frame[5000], *heap = malloc(n << 10), *spots[] = {zeroed, zeroed + (1 << 20), &set, frame, heap + (n << 9)};
-    for (int i = 0; i < 5; i++) if (*spots[i] == 42) reply[24 + n] = 0; else *spots[i] = 42;
-}
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     for (size_t n; size >= 3 && (n = read_u16(data + 1)) <= size - 3; data += 3 + n, size -= 3 + n) {
@@ -302,10 +296,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
         case 'r': runaway(p, n); break;
         case 's': spoil(p, n); break;
         case 't': sloppy(p, n); break;
-        case 'u': elsewhere(p, n); break;
         case 'v': exempt(p, n); break;
         case 'w': forever(p, n); break;
-        case 'x': linger(p, n); break;
         case 'y': hoard(); break;
         case 'z': churn(); break;
         case 'Z': swell(); break;

@@ -73,13 +73,10 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'i': while (b--) enter(0); enter(a); break;
     case 's': remember(1); while (a--) remember(0); recall(); break;
     case 'l': if (expand(a)) rebase(0, b); break;
-    case 'g': for (char *p = malloc(1); a--;) sink = p[9]; if (sink) rebase(0, 17); break;
     case 'f': nest(a, b); break;
     case 'h': item(data + 15, a); break;
     case 'c': chunk(data + 15, a, b); break;
     case 'o': memcpy((char *)malloc(32) + a, data, b); break;
-    case 'w': *(long *)a = b; break;
-    case 'p': sink = 1 / (*(long *)a != b); break;
     }
     return 0;
 }

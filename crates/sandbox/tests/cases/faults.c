@@ -57,6 +57,10 @@ static OPAQUE long last_of(int count, ...) {
 }
 
 #define CASE(...) case __LINE__: { __VA_ARGS__; } break;
+/* Marks a fault that only AddressSanitizer finds, at some sizes. */
+#define MISSED CASE
+/* Marks a fault that AddressSanitizer misses, at some sizes. */
+#define STRICTER CASE
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     int n = data[1];
@@ -81,7 +85,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(struct packet *packet = (void *)block(sizeof *packet + 9); packet->data[n] = 1)
     CASE(struct tail tail = {0}; tail.data[n] = 1; hide(&tail))
     CASE(struct { char name[8], spare[8]; } both; both.name[n] = 1; hide(&both))
-    CASE(long scalar = 0; sink = ((char *)hide(&scalar))[n])
+    MISSED(long scalar = 0; sink = ((char *)hide(&scalar))[n])
     CASE(sink = by_value((struct tail){0}, n))
     CASE(sink = last_of(2, (struct pair){0, n}, heap))
     CASE(char sized[size + 11]; ((char *)hide(sized))[n] = 1)
@@ -101,14 +105,14 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(free(hide(heap + n)))
     CASE(free(hide(n > 9 ? stack : n > 5 ? global : 0)))
     CASE({ char inner[13]; if (n > 9) pointer = hide(inner); } *pointer = 1)
-    CASE(sink = *(n > 9 ? returned() : pointer))
+    MISSED(sink = *(n > 9 ? returned() : pointer))
     CASE(sink = *(char *)hide(n > 9 ? 0 : heap))
     CASE(sink = heap[(long)(n > 9) << 44])
     CASE(heap[n > 9 ? UINT32_MAX - size : 0] = 1)
     CASE(*(char *)hide(n > 9 ? "a literal" : heap) = 1)
     CASE(((char *(*)(size_t))hide(n > 9 ? 0 : text))(1))
     CASE(sink = recurse(n > 19 ? 1000000 : n * 1000))
-    CASE(memset(hide(alloca(n > 19 ? 20 << 20 : 1000)), 1, 1000))
+    MISSED(memset(hide(alloca(n > 19 ? 20 << 20 : 1000)), 1, 1000))
     CASE(int value = setjmp(jump); if (!value) thrower(n); stack[value] = 1)
     CASE(uint32_t length = -n; if (n && 30 + (size_t)length <= 30) sink = 1; else heap[n] = 1)
     CASE(((char *)hide(malloc(sizeof(void *) + sizeof(long))))[n] = 1)
@@ -155,13 +159,13 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(sink = strtol(field(n, '1'), 0, 10))
     CASE(sink = strtoll(field(n, ' '), 0, 10))
     CASE(sink = atoi(field(n, '1')))
-    CASE(sink = strtod(field(n, '1'), 0) + heap[n / 2 + 4])
+    STRICTER(sink = strtod(field(n, '1'), 0) + heap[n / 2 + 4])
     CASE(sprintf(stack, "%s!", text(n)))
     CASE(sprintf(stack, "%*d", n, 7))
     CASE(snprintf(stack, n, "%s", text(30)))
     CASE(snprintf(stack, 40, "%.*f", n, 0.5))
     CASE(snprintf(block(99), 99, "%s", field(n, 'a')))
-    CASE(snprintf(block(99), 99, "%.*s", n, heap); sink = heap[n / 2 + 4])
+    STRICTER(snprintf(block(99), 99, "%.*s", n, heap); sink = heap[n / 2 + 4])
     CASE(format(stack, n, "%ld", INT64_MAX))
     CASE(printf("%d %s", 1, field(n, 'a')))
     CASE(fprintf(stderr, field(n, 'a'), 0))
@@ -179,7 +183,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(sink = *(uint64_t *)(heap + n))
     CASE(piece(block(64), 13)[n] = 1)
     CASE(sink = piece(block(64), 13)[12 - n])
-    CASE(piece(pool, 13); pool[16 + n] = 1)
+    MISSED(piece(pool, 13); pool[16 + n] = 1)
     CASE(memset(piece(block(64), 13), 0, n))
     CASE(memcpy(block(40), piece(pool, n), 11))
     CASE(sink = strnlen(piece(block(64), 13), n))
@@ -195,7 +199,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(char *huge = (char *)hide(calloc(50, 1 << 20)) + (40 << 20); memcpy(huge, "7", 2); heap[n + (int)strtod(huge, 0)] = 1)
     CASE(char *huge = (char *)hide(calloc(50, 1 << 20)) + (40 << 20); int v = 0; memcpy(huge, "7", 2); sscanf(huge, "%d", &v); heap[n + v] = 1)
     CASE(regex_t regex; regcomp(&regex, "a*b", 0); sink = regexec(&regex, field(n, 'a'), 0, 0, 0))
-    CASE(char *in = text(n); size_t left = n, room = 99; iconv(iconv_open("UTF-8", "LATIN1"), &in, &left, &heap, &room))
+    MISSED(char *in = text(n); size_t left = n, room = 99; iconv(iconv_open("UTF-8", "LATIN1"), &in, &left, &heap, &room))
     CASE(volatile double x = 0x1p31 - 12 + n; heap[(int)x < 0 ? 13 : 0] = 1)
     CASE(volatile double x = 12 - n; heap[(unsigned)x >> 28] = 1)
     CASE(volatile float x = n * 1e18f; heap[(unsigned long)x >> 60] = 1)

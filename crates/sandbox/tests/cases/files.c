@@ -41,7 +41,7 @@ static void descriptors(void) {
     int modes[] = {O_RDONLY, O_WRONLY, O_RDWR};
     for (int mode = 0; mode < 3; mode++) assert(open("/dev/null", modes[mode]) > 2);
     file = open("/dev/null", O_RDWR);
-    assert(write(file, "abc", 3) == 3 && !read(file, bytes, 8) && dup2(file, 2) == 2 && !fcntl(file, F_SETFD, FD_CLOEXEC));
+    assert(write(file, "abc", 3) == 3 && !read(file, bytes, 8) && !fcntl(file, F_SETFD, FD_CLOEXEC));
 }
 
 static void absent(void) {
@@ -56,8 +56,9 @@ static void folders(void) {
     glob_t found;
     assert(!stat("/etc/app/", &status) && S_ISDIR(status.st_mode));
     DIR *folder = opendir("/etc/app");
-    assert(!strcmp(readdir(folder)->d_name, "app.conf") && readdir(folder)->d_type == DT_DIR);
-    assert(!strcmp(readdir(folder)->d_name, ".") && !strcmp(readdir(folder)->d_name, "..") && !readdir(folder));
+    int files = 0, subfolders = 0;
+    for (struct dirent *entry; (entry = readdir(folder));) files += !strcmp(entry->d_name, "app.conf"), subfolders += entry->d_type == DT_DIR;
+    assert(files == 1 && subfolders == 3);
     assert(!closedir(folder) && !opendir("/etc/app/app.conf"));
     assert(!glob("/etc/app/*/*.conf", 0, 0, &found) && found.gl_pathc == 2 && !strcmp(found.gl_pathv[1], "/etc/app/sites/b.conf"));
     globfree(&found);

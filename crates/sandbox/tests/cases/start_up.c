@@ -47,7 +47,6 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'R': name = realloc(name, 9), name[0] = 0; break;
     case 'P': ASAN_POISON_MEMORY_REGION(arena, 32), ASAN_UNPOISON_MEMORY_REGION(arena + 32, 32); break;
     case 'X': abort();
-    case 'L': for (;;) table[starts++ % 4096] = 1;
     case '1': memset(name, 1, 100); break;
     case '2': return *freed;
     case '3': return arena[32];

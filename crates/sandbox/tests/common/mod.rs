@@ -3,15 +3,21 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::Instant;
 
+use cordon_native::BugName;
 use cordon_sandbox::{BugId, Config, Outcome, Program};
 use tempfile::TempDir;
 
 const HEADERS: &str =
     "#include <stdint.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <string.h>\n";
+/// Ten seconds of processor time.
+pub const AMPLE_BUDGET: &str = "budget = { steps = 500_000_000, steps_per_byte = 0 }";
+/// One second, for a test that has to use it up.
+pub const SHORT_BUDGET: &str = "budget = { steps = 50_000_000, steps_per_byte = 0 }";
 const DRIVER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/common/driver.c");
 
 pub fn folder(source: &str, benign: &[&[u8]]) -> TempDir {
@@ -37,15 +43,34 @@ pub fn configure(service: &Path, line: &str) {
 }
 
 /// Loads a service that has one line of `settings` besides the usual ones.
-pub fn load_with(source: &str, benign: &[&[u8]], settings: &str) -> Program {
+pub fn load_with(source: &str, benign: &[&[u8]], settings: &str) -> Loaded {
     let service = folder(source, benign);
     configure(service.path(), settings);
     load(service.path())
 }
 
-pub fn load(service: &Path) -> Program {
+/// A program, with the code cache that it runs from.
+pub struct Loaded(Program, TempDir);
+
+impl Deref for Loaded {
+    type Target = Program;
+
+    fn deref(&self) -> &Program {
+        &self.0
+    }
+}
+
+/// Builds and loads a service. Unless it sets a budget, it gets one that no slow machine can use up.
+pub fn load(service: &Path) -> Loaded {
+    if Config::read(&service.join("service.toml"))
+        .is_ok_and(|it| it.is_harness() && it.budget.is_none())
+    {
+        configure(service, &format!("\n{AMPLE_BUDGET}"));
+    }
     let built = cordon_sandbox::build(service).unwrap_or_else(|error| panic!("{error}"));
-    Program::load(&built.path, tempfile::tempdir().unwrap().path()).unwrap()
+    // A static is never dropped, so its folder is left where `cargo clean` finds it.
+    let cache = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    Loaded(Program::load(&built.path, cache.path()).unwrap(), cache)
 }
 
 /// Returns the numbers of the lines that begin with a macro. Some harnesses take such a number as
@@ -55,41 +80,88 @@ pub fn lines_with(source: &str, name: &str) -> impl Iterator<Item = u8> {
     lines.filter(move |(_, line)| line.trim_start().starts_with(name)).map(|(number, _)| number)
 }
 
-pub fn sample_service(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../services").join(name)
+/// Returns a copy of one of the folders in `services/`.
+pub fn sample_service(name: &str) -> Sample {
+    let parent = tempfile::tempdir().unwrap();
+    Sample(cordon_fixtures::service(name).unwrap().unpack(parent.path()).unwrap(), parent)
 }
 
+pub struct Sample(PathBuf, TempDir);
+
+impl Deref for Sample {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.0
+    }
+}
+
+/// Returns the bugs that would get signatures, if a detector reported the request.
 pub fn bugs(program: &Program, request: &[u8]) -> BTreeSet<BugId> {
-    outcome(program, request).bugs.into_iter().collect()
+    program.detect_request(request).unwrap().bugs.into_iter().collect()
+}
+
+/// Returns the guard's outcome for a request, on a host that has these signatures.
+pub fn guarded(program: &Program, signatures: &[BugId], request: &[u8]) -> Outcome {
+    let names = signatures.iter().map(|bug| BugName::from_id(*bug).unwrap());
+    program.native().unwrap().arm(&Vec::from_iter(names));
+    let mut outcome = program.screen(request).unwrap();
+    outcome.match_signatures(|| signatures.iter().map(|bug| (*bug, true)).collect());
+    outcome
 }
 
 /// Returns whether the guard blocks a request, once the bugs of `detected` have signatures.
 pub fn blocks(program: &Program, detected: &[u8], request: &[u8]) -> bool {
-    let signatures = bugs(program, detected);
-    program.screen(request).unwrap().names(|_| false).any(|name| signatures.contains(&name))
+    is_blocked(program, &program.detect_request(detected).unwrap().bugs, request)
 }
 
-/// Returns whether the guard blocks a request, or else reports and holds it.
-pub fn stops(program: &Program, detected: &[u8], request: &[u8]) -> bool {
-    let is_held = |outcome: Outcome| !outcome.reportable.is_empty();
-    blocks(program, detected, request)
-        || (is_held(outcome(program, request)) && is_held(program.screen(request).unwrap()))
+pub fn is_blocked(program: &Program, signatures: &[BugId], request: &[u8]) -> bool {
+    covers(signatures, &guarded(program, signatures, request))
 }
 
-/// Returns a request's outcome, after asserting that the guard and a full replay agree on it. Only
-/// the guard can tell whether it `depends_on_guess`, so that field is the guard's.
-pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
-    let mut screened = Outcome { guesses: Vec::new(), ..program.screen(request).unwrap() };
-    let depends_on_guess = screened.depends_on_guess;
-    let outcome = Outcome { depends_on_guess, ..program.run(request).unwrap() };
-    // Only the guard tries other values for a read, and withholds a fault that needs the first.
-    if screened.reportable != outcome.reportable {
-        let faults = program.explain(request).unwrap();
-        assert!(faults.iter().any(|fault| !fault.write && !fault.tolerated));
-        assert!(screened.reportable.iter().all(|bug| outcome.reportable.contains(bug)));
-        screened.reportable.clone_from(&outcome.reportable);
+/// Returns whether these signatures block a request that has this outcome.
+pub fn covers(signatures: &[BugId], outcome: &Outcome) -> bool {
+    let mut outcome = outcome.clone();
+    outcome.match_signatures(|| signatures.iter().map(|bug| (*bug, true)).collect());
+    outcome.names(|_| false).any(|name| signatures.contains(&name))
+}
+
+/// What the guard does with a request, from the strongest answer to the weakest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Block,
+    /// It reports a new bug, and holds the request until that has a signature.
+    Hold,
+    Unchecked,
+    Allow,
+}
+
+pub fn verdict(program: &Program, signatures: &[BugId], request: &[u8]) -> Verdict {
+    match guarded(program, signatures, request) {
+        it if covers(signatures, &it) => Verdict::Block,
+        it if !it.reportable.is_empty() => Verdict::Hold,
+        it if it.over_budget || it.depends_on_guess || !it.bugs.is_empty() => Verdict::Unchecked,
+        _ => Verdict::Allow,
     }
-    assert_eq!(screened, outcome, "{}", request.escape_ascii());
+}
+
+pub fn is_stopped(program: &Program, signatures: &[BugId], request: &[u8]) -> bool {
+    verdict(program, signatures, request) <= Verdict::Hold
+}
+
+/// Returns the weakest verdict on any of a bug's variants, whichever of them was detected.
+pub fn weakest_verdict(program: &Program, variants: &[Vec<u8>]) -> Verdict {
+    let detections: BTreeSet<_> = variants.iter().map(|it| Vec::from_iter(bugs(program, it))).collect();
+    let detections = detections.iter().filter(|signatures| !signatures.is_empty());
+    let verdicts = detections.flat_map(|signatures| variants.iter().map(|it| verdict(program, signatures, it)));
+    verdicts.max().unwrap_or(Verdict::Allow)
+}
+
+/// Returns a request's outcome, after asserting that the guard and a witness agree on whether it faults.
+pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
+    let [screened, outcome] = [program.screen(request), program.run(request)].map(Result::unwrap);
+    let verdict = |it: &Outcome| (it.bugs.is_empty(), it.over_budget);
+    assert_eq!(verdict(&screened), verdict(&outcome), "{}", request.escape_ascii());
     outcome
 }
 

@@ -13,8 +13,8 @@ static volatile long sink;
 #define FOLLOWS CASE
 /* Marks a case that the sandbox cannot follow, and so must leave unchecked. */
 #define STOPS CASE
-/* Marks a case after which the sandbox must still find faults, but may not call the request clean. */
-#define UNSURE CASE
+/* Marks a known difference, in which the sandbox finds a fault that a server does not have. */
+#define DIFFERS CASE
 
 static void run(int line, char *text);
 

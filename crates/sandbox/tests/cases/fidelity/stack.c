@@ -36,14 +36,6 @@ KEEP int is_beyond(char *here) { return here < base - (1 << 20); }
 ON_THE_STACK int by_variable(char *p) { char here; return *p && !is_beyond(&here) ? by_variable(p + 1) ^ sink : 0; }
 ON_THE_STACK void start(char *p) { char here; base = &here, sink = by_variable(p); }
 
-/* AddressSanitizer keeps a megabyte of each of these four frames off the stack. */
-#define FRAME(name, next, size) KEEP int name(long n) { char pad[size]; return sprintf(pad, "%ld", n), n ? next(n - 1) + *pad : 0; }
-static int small(long n);
-FRAME(huge, small, 3500)
-FRAME(large, huge, 1700)
-FRAME(medium, large, 800)
-FRAME(small, medium, 400)
-
 static char *nested(size_t depth) { return memset(calloc(depth + 1, 1), '(', depth); }
 
 static void run(int line, char *text) {
@@ -51,11 +43,10 @@ static void run(int line, char *text) {
     FOLLOWS(sink = evaluate(nested(9000)))
     FOLLOWS(sink = walk(nested(65000)))
     FOLLOWS(base = __builtin_frame_address(0), CHECK(by_frame(nested(100)) != -1))
-    UNSURE(sink = evaluate(nested(60000)))
-    UNSURE(sink = count(nested(600000), 0))
-    UNSURE(sink = list(nested(200000)))
-    UNSURE(sink = small(5400))
-    STOPS(base = __builtin_frame_address(0), sink = by_frame(nested(900000)))
-    STOPS(start(nested(900000)))
+    FOLLOWS(sink = evaluate(nested(60000)))
+    FOLLOWS(sink = count(nested(600000), 0))
+    FOLLOWS(sink = list(nested(200000)))
+    FOLLOWS(base = __builtin_frame_address(0), sink = by_frame(nested(900000)))
+    FOLLOWS(start(nested(900000)))
     }
 }

@@ -44,8 +44,11 @@ impl Lessons {
             samples.push(sample);
         }
         if let Some(path) = paths.first().filter(|_| !any_returns) {
-            let problem =
-                "no benign request returns from the harness, so the guard would see no fault";
+            let unchecked = lessons.warnings.iter().find(|it| it.starts_with(&teacher(path)));
+            let problem = format!(
+                "no benign request returns from the harness, so the guard would see no fault. {}",
+                unchecked.map_or("This one exits or aborts", String::as_str)
+            );
             return Err(Error::service(path, problem));
         }
         if let Some(harness) = bundle.manifest.harness.as_mut().filter(|_| config.budget.is_none())
