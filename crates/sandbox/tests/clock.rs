@@ -82,7 +82,9 @@ fn no_date_proves_a_fault_after_2038_or_one_that_comes_of_the_leap_since_start_u
 
     let outcome = started.screen(b"x").unwrap();
     assert!(outcome.reportable.is_empty() && outcome.date.is_none());
-    assert!(!started.proves(&dated(b"x", present()), *outcome.possible_bugs().next().unwrap()).unwrap());
+    assert!(
+        !started.proves(&dated(b"x", present()), *outcome.possible_bugs().next().unwrap()).unwrap()
+    );
     assert_eq!(started.detect(b"x").unwrap(), Outcome::default());
 }
 

@@ -34,7 +34,9 @@ fn a_detection_at_any_offset_blocks_every_other_offset() {
         let signatures = Vec::from_iter(bugs(&program, &request(line, 40)));
         for offset in offsets().into_iter().step_by(7) {
             let v = common::verdict(&program, &signatures, &request(line, offset));
-            if v != common::Verdict::Block { missed.push(format!("{line}:{offset:x}:{v:?}")); }
+            if v != common::Verdict::Block {
+                missed.push(format!("{line}:{offset:x}:{v:?}"));
+            }
         }
     }
     assert!(missed.is_empty(), "{} missed: {missed:x?}", missed.len());

@@ -17,10 +17,9 @@ fn check_cases(source: &str, build: fn(&Path) -> Native) {
     let (program, native) = (common::load(dir.path()), build(dir.path()));
     let mut wrong = Vec::new();
     // Each kind of case has its bugs and whether it is unchecked: alone, and with the overrun.
-    for (kind, expected) in [
-        ("FOLLOWS(", [(0, false), (1, false)]),
-        ("STOPS(", [(0, true), (0, true)]),
-    ] {
+    for (kind, expected) in
+        [("FOLLOWS(", [(0, false), (1, false)]), ("STOPS(", [(0, true), (0, true)])]
+    {
         for line in lines_with(source, kind) {
             let requests = [vec![line, 0], vec![line, 1]];
             if cfg!(target_arch = "x86_64") {
@@ -187,7 +186,10 @@ mod known_bugs {
         let program = common::load_with(&format!("{HARNESS}#line 1\n{source}"), &[], "");
         let is_clean = |line| common::bugs(&program, &[line, 0]).is_empty();
         assert!(is_clean(0));
-        assert!(lines_with(source, "DIFFERS(").all(is_clean), "sandbox-23: a correct program has a fault");
+        assert!(
+            lines_with(source, "DIFFERS(").all(is_clean),
+            "sandbox-23: a correct program has a fault"
+        );
     }
 
     #[test]

@@ -73,7 +73,8 @@ fn any_detection_stops_every_variant_of_its_bug() {
     let (program, mut missed) = (program(), Vec::new());
     for mut variants in variants() {
         let letter = char::from(variants[0][0]);
-        variants.push([record('.', vec![0; 65_533 - variants[0].len()]), variants[0].clone()].concat());
+        variants
+            .push([record('.', vec![0; 65_533 - variants[0].len()]), variants[0].clone()].concat());
         let verdict = common::weakest_verdict(&program, &variants);
         if verdict > if "q".contains(letter) { Verdict::Unchecked } else { Verdict::Hold } {
             missed.push((letter, verdict));

@@ -70,3 +70,13 @@ fn start_up_may_move_a_pointer_from_one_block_to_another() {
     let program = common::load(dir.path());
     assert_eq!([5, 6].map(|size| outcome(&program, &vec![0; size]).bugs.len()), [0, 1]);
 }
+
+#[test]
+fn a_program_loads_even_if_its_cache_cannot_be_written() {
+    let service = common::sample_service("mailgate");
+    let module = build(&service).unwrap().path;
+    let program =
+        cordon_sandbox::Program::load(&module, &service.join("service.toml/code")).unwrap();
+    let attack = cordon_fixtures::service("mailgate").unwrap().attack("long-header", 0);
+    assert_eq!(outcome(&program, &attack).bugs.len(), 1);
+}

@@ -30,7 +30,10 @@ fn any_detection_stops_every_variant_of_its_bug() {
     let program = program();
     for letter in ('a'..='z').chain('A'..='F') {
         let weakest = if letter == 'y' { Verdict::Unchecked } else { Verdict::Hold };
-        assert!(common::weakest_verdict(&program, &Vec::from_iter(variants(letter))) <= weakest, "{letter}");
+        assert!(
+            common::weakest_verdict(&program, &Vec::from_iter(variants(letter))) <= weakest,
+            "{letter}"
+        );
     }
 }
 

@@ -97,7 +97,7 @@ impl CliCommand {
 
 impl Fixed {
     fn parse(&self, name: &str, text: &str) -> Result<Scenario> {
-        Scenario::parse(name, text, self.overrides)
+        Scenario::parse(name, text, self.overrides.clone())
     }
 
     fn run(&self, scenario: Scenario) -> Result<bool> {

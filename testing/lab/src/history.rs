@@ -292,6 +292,9 @@ pub struct Call {
     pub bytes: usize,
     pub took_us: Micros,
     pub reply: Reply,
+    /// It went to the host's real server, and not to its API.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub live: bool,
 }
 
 impl Call {

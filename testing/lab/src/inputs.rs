@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cordon_control_block::OutbreakSignature;
-use cordon_fixtures::{fresh, parser};
+use cordon_fixtures::{depot, fresh, parser};
 pub use cordon_sandbox::Built;
 use cordon_sandbox::Program;
 use rand::{Rng, seq::SliceRandom};
@@ -141,12 +142,16 @@ impl Inputs {
         warnings.for_each(|warning| eprintln!("warning: {warning}"));
         let missing: Vec<_> = named.iter().filter(|name| !inputs.0.contains_key(**name)).collect();
         for name in missing {
-            let service = cordon_fixtures::service(name);
+            let is_server = *name == depot::SERVICE.name;
+            let service = cordon_fixtures::service(name).or(is_server.then_some(&depot::SERVICE));
             let service = service.with_context(|| {
                 format!("no service is called `{name}`: add its folder to `services`")
             })?;
             let folder = service.unpack(&scratch.join("fixtures"));
             let folder = folder.context("cannot unpack the built-in services")?;
+            if is_server {
+                compile_server(&folder)?;
+            }
             let advice = || {
                 format!("cannot build `{name}` here: add a built copy of its folder to `services`")
             };
@@ -163,6 +168,11 @@ impl Inputs {
         let legit = read_all(&dir.join("legit"), &format!("{name}/legit"))?;
         self.0.insert(name, Service { dir, built, program, legit });
         Ok(())
+    }
+
+    /// The program that real servers run, if the scenario uses it.
+    pub fn server(&self) -> Option<PathBuf> {
+        Some(self.0.get(depot::SERVICE.name)?.dir.join("depot")).filter(|it| it.is_file())
     }
 
     pub fn built(&self) -> Vec<Built> {
@@ -205,7 +215,8 @@ impl Inputs {
 
     /// The bug, if any, that a guard reports by itself when it is shown this input.
     pub fn reportable(&self, input: &Input) -> Vec<String> {
-        let outcome = self.0[input.service()].program.run(&input.bytes).unwrap_or_default();
+        let outcome =
+            self.0[input.service()].program.detect_request(&input.bytes).unwrap_or_default();
         outcome.reportable.iter().take(1).map(hex::encode).collect()
     }
 
@@ -221,7 +232,13 @@ impl Inputs {
 
 impl Service {
     fn trips(&self, input: &[u8]) -> Vec<String> {
-        self.program.run(input).unwrap_or_default().bugs.iter().map(hex::encode).collect()
+        self.program
+            .detect_request(input)
+            .unwrap_or_default()
+            .bugs
+            .iter()
+            .map(hex::encode)
+            .collect()
     }
 
     fn exploit(
@@ -235,6 +252,14 @@ impl Service {
         let signature = OutbreakSignature { program: self.built.digest, bug };
         Exploit { service: self.built.name.clone(), name, bugs, signature, variants }
     }
+}
+
+fn compile_server(folder: &Path) -> Result<()> {
+    let mut cordon = Command::new(std::env::current_exe()?);
+    let status =
+        cordon.args(["cc", "-O2", "depot.c", "-o", "depot"]).current_dir(folder).status()?;
+    ensure!(status.success(), "cannot compile `depot`");
+    Ok(())
 }
 
 /// A folder's files, in order of name. A folder that is missing has none.

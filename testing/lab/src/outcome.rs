@@ -66,6 +66,7 @@ pub struct Outcome {
     pub catch_up_ms: CatchUp,
     pub legit: Legit,
     pub attacks: Attacks,
+    pub servers: Servers,
     pub infected: usize,
     pub busy_replies: u64,
     pub junk_sent: u64,
@@ -178,6 +179,14 @@ pub struct Attacks {
     pub allowed: u64,
 }
 
+/// The requests that went to real servers. An attack counts once its deadline has passed.
+#[derive(Debug, Default, Serialize)]
+pub struct Servers {
+    pub hosts: usize,
+    pub legit: Legit,
+    pub attacks: Attacks,
+}
+
 /// The liars count `offered`, `answered` and `busy_replies`. The members count `received`, `queued`
 /// and `refused`, which include true reports.
 #[derive(Debug, Default, Serialize)]
@@ -272,6 +281,15 @@ impl fmt::Display for Outcome {
         if self.catch_up_ms.hosts > 0 {
             let CatchUp { hosts, max, .. } = self.catch_up_ms;
             writeln!(f, "time to catch up: {} (the slowest of {hosts} returns)", words(max))?;
+        }
+        if let Servers { hosts: hosts @ 1.., legit, attacks } = &self.servers {
+            let (dropped, answered) = (attacks.sent - attacks.allowed, legit.sent - legit.blocked);
+            writeln!(
+                f,
+                "real servers: {hosts}, which dropped {dropped} of {} attacks after the deadline, and answered \
+                 {answered} of {} other clients",
+                attacks.sent, legit.sent
+            )?;
         }
         writeln!(f, "hosts infected: {} of {}", self.infected, self.hosts)?;
         writeln!(f, "legitimate requests blocked: {} of {}", self.legit.blocked, self.legit.sent)?;

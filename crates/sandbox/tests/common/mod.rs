@@ -151,9 +151,11 @@ pub fn is_stopped(program: &Program, signatures: &[BugId], request: &[u8]) -> bo
 
 /// Returns the weakest verdict on any of a bug's variants, whichever of them was detected.
 pub fn weakest_verdict(program: &Program, variants: &[Vec<u8>]) -> Verdict {
-    let detections: BTreeSet<_> = variants.iter().map(|it| Vec::from_iter(bugs(program, it))).collect();
+    let detections: BTreeSet<_> =
+        variants.iter().map(|it| Vec::from_iter(bugs(program, it))).collect();
     let detections = detections.iter().filter(|signatures| !signatures.is_empty());
-    let verdicts = detections.flat_map(|signatures| variants.iter().map(|it| verdict(program, signatures, it)));
+    let verdicts = detections
+        .flat_map(|signatures| variants.iter().map(|it| verdict(program, signatures, it)));
     verdicts.max().unwrap_or(Verdict::Allow)
 }
 

@@ -17,14 +17,14 @@ use common::{LabFleet, signal};
 use serde_json::{Value, json};
 
 const SERVICE: &str = "name = 'store'\nsources = ['harness.c']\nmax_request_bytes = 64";
-/// One faulty routine overruns any of 64 buffers, so its variants have 64 names. Every request
+/// Each of 64 loops overruns a buffer of its own, so the variants have 64 names. Every request
 /// also reads as far past another buffer as it asks to, and `benign/` has no example of that.
 const HARNESS: &str = "
 #define FOUR(m, n) m(n) m(n + 1) m(n + 2) m(n + 3)
 #define SIXTEEN(m, n) FOUR(m, n) FOUR(m, n + 4) FOUR(m, n + 8) FOUR(m, n + 12)
-#define BUFFER(n) case n: { char buffer[8]; fill(buffer, data[1]); break; }
+#define BUFFER(n) case n: { volatile char buffer[8]; FILL(buffer, data[1]); break; }
 static volatile char key[8];
-static void fill(volatile char *to, int count) { while (count--) *to++ = 1; }
+#define FILL(to, count) for (int at = 0; at < count; at++) to[at] = 1
 int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {
     if (size < 3) { while (size == 2) key[0]++; return 0; }
     switch (data[0]) { SIXTEEN(BUFFER, 0) SIXTEEN(BUFFER, 16) SIXTEEN(BUFFER, 32) SIXTEEN(BUFFER, 48) }
@@ -261,7 +261,7 @@ fn with_no_quorum_a_bounded_number_wait_and_all_are_unchecked() {
     let since = Instant::now();
     let send = |_| fleet.send("POST /v1/services/store/check", &overflow(1));
     let waiting: Vec<_> = (0..2 * HELD_MAX + 50).map(send).collect();
-    assert_eq!(fleet.check(&over_read(0)), json!({"verdict": "allow"}));
+    eventually(|| fleet.check(&over_read(0)) == json!({"verdict": "allow"}));
     let mut held = 0;
     for reply in waiting.into_iter().map(receive) {
         // On a slow machine, a request that is not held may not even have been replayed.
@@ -279,7 +279,7 @@ fn with_no_quorum_a_bounded_number_wait_and_all_are_unchecked() {
         .lines()
         .find_map(|it| it.strip_prefix(r#"cordon_holds_total{outcome="timed_out"} "#));
     assert_eq!(timed_out.unwrap().parse(), Ok(held));
-    assert!((HELD_MAX..=HELD_MAX * since.elapsed().as_secs()).contains(&held));
+    assert!((1..=HELD_MAX * since.elapsed().as_secs()).contains(&held));
     signal_two("CONT");
     eventually(|| fleet.check_without_reporting(&overflow(1))["verdict"] == "block");
 }

@@ -61,6 +61,17 @@ fn a_worm_is_stopped_while_legitimate_traffic_flows() {
 }
 
 #[test]
+fn real_servers_catch_a_worm_and_keep_their_other_clients() {
+    let result = play(
+        3,
+        r#"{ at = "0s", do = "traffic", service = "depot", rate = 200 },
+           { at = "0s", do = "worm", service = "depot", bug = "long-value", doubling = "100ms", infected = 1, detectors = "90%" }"#,
+    );
+    assert_eq!(result["signatures"], result["outbreaks"].as_array().unwrap().len());
+    assert!(result["servers"]["legit"]["sent"].as_u64() > Some(0));
+}
+
+#[test]
 fn a_second_worm_is_listed_though_a_guard_reports_it_first() {
     let result = play(
         3,

@@ -1,13 +1,16 @@
 //! The promises to clients: `no_false_block`, `variants_blocked` and `explicit_busy`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::catch_up::CATCH_UP_WITHIN;
-use super::outbreaks::Outbreak;
+use super::outbreaks::{IMMUNE_WITHIN, Outbreak};
 use super::verdict::Verdict;
 use crate::facts::Facts;
-use crate::history::{Call, Micros, Purpose, Record, Reply};
-use crate::outcome::{Attacks, Legit, Promise};
+use crate::history::{Call, Micros, Purpose, Record, Reply, SECOND};
+use crate::outcome::{Attacks, Legit, Promise, Servers};
+
+/// A server may have to connect again, if its agent has just restarted.
+const ARMED_WITHIN: Micros = SECOND;
 
 pub fn no_false_block(facts: &Facts, verdict: &mut Verdict) -> Legit {
     let mut legit = Legit::default();
@@ -37,6 +40,10 @@ pub fn variants_blocked(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Ver
             continue;
         }
         let allowed = call.reply.may_pass();
+        if allowed && call.live {
+            // `servers` judges this, since a server hears of a signature a little after its agent.
+            continue;
+        }
         if call.purpose == Purpose::Unseen(id) || allowed {
             attacks.sent += 1;
             attacks.allowed += u64::from(allowed);
@@ -47,6 +54,34 @@ pub fn variants_blocked(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Ver
         }
     }
     attacks
+}
+
+/// A real server must drop every attack once the outbreak's deadline has passed. If its host became immune
+/// later than that, it has [`ARMED_WITHIN`].
+pub fn servers(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Verdict) -> Servers {
+    let (mut servers, mut hosts) = (Servers::default(), HashSet::new());
+    for (at, call) in facts.checks().filter(|(_, call)| call.live) {
+        hosts.insert(call.host);
+        let (Purpose::Unseen(id) | Purpose::Outbreak(id)) = call.purpose else {
+            servers.legit.sent += 1;
+            servers.legit.blocked += u64::from(!call.reply.may_pass());
+            continue;
+        };
+        let due = outbreaks.iter().find(|it| it.id == id).and_then(|outbreak| {
+            let immune_at = outbreak.immune_at(facts, call.host)?;
+            Some((immune_at + ARMED_WITHIN).max(outbreak.start + IMMUNE_WITHIN))
+        });
+        if due.is_some_and(|due| at >= due) && facts.faults.correct(call.host, at) {
+            servers.attacks.sent += 1;
+            if call.reply.may_pass() {
+                servers.attacks.allowed += 1;
+                let text =
+                    format!("host {} was immune, and its server took {}", call.host, call.input);
+                verdict.breach(Promise::Deadline, text);
+            }
+        }
+    }
+    Servers { hosts: hosts.len(), ..servers }
 }
 
 /// A correct host answers every call, says when to retry if it refuses, and never loses a detection

@@ -37,6 +37,7 @@ pub fn check(facts: &Facts) -> Outcome {
         catch_up_ms: catch_up::check(facts, verdict),
         legit: clients::no_false_block(facts, verdict),
         attacks: clients::variants_blocked(facts, &outbreaks, verdict),
+        servers: clients::servers(facts, &outbreaks, verdict),
         infected: (0..facts.run.hosts).filter(infected).count(),
         busy_replies: clients::explicit_busy(facts, verdict) + junk.busy_replies,
         junk_sent: junk.offered,

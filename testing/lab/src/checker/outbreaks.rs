@@ -44,10 +44,10 @@ impl<'a> Outbreak<'a> {
                     names.insert(*outbreak, (service.as_str(), bug.as_str()));
                 }
                 Record::Detection { call, needs } if facts.faults.correct(call.host, line.t) => {
-                    // A guard's own report counts only if it is the outbreak's first. A later one
+                    // A guard's or a server's own report counts only if it is the first. A later one
                     // is of a variant that was blocked, so immunity does not wait for its
                     // signature.
-                    let by_guard = matches!(call.reply, Reply::Block { .. });
+                    let by_guard = call.live || matches!(call.reply, Reply::Block { .. });
                     if let Purpose::Outbreak(id) = call.purpose
                         && !(by_guard && detections.contains_key(&id))
                     {

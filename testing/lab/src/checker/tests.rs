@@ -161,7 +161,7 @@ fn reading(host: HostId) -> Reading {
 }
 
 fn call(host: HostId, purpose: Purpose, reply: Reply) -> Call {
-    Call { host, purpose, input: "mail/b1/0".into(), bytes: 9, took_us: MS, reply }
+    Call { host, purpose, input: "mail/b1/0".into(), bytes: 9, took_us: MS, reply, live: false }
 }
 
 fn lying() -> FaultKind {

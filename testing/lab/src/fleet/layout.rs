@@ -102,7 +102,7 @@ impl Layout {
         self.home(host).join("data")
     }
 
-    /// Holds what the machine's hosts share: the roster, the modules and their compiled code.
+    /// Holds what the machine's hosts share: the roster, the modules and their unpacked copies.
     pub fn shared(&self) -> PathBuf {
         self.dir.join("shared")
     }

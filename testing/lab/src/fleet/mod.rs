@@ -5,6 +5,8 @@ mod founding;
 pub mod layout;
 pub mod operator;
 pub mod processes;
+mod sandboxes;
+pub mod servers;
 mod up_down;
 
 use std::fs::{self, OpenOptions};

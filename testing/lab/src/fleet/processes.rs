@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 use rustix::process::setpriority_pgrp;
 
+use super::sandboxes::Sandboxes;
 use crate::history::HostId;
 
 /// Ends its processes when dropped.
@@ -24,6 +25,7 @@ pub struct Processes {
     dying: Mutex<Vec<Child>>,
     /// The CPU time of hosts that the lab has killed.
     spent_us: AtomicU64,
+    sandboxes: RwLock<Sandboxes>,
     /// Read-locked while a host is being started, so that no host starts after `close`.
     closed: RwLock<bool>,
 }
@@ -31,12 +33,12 @@ pub struct Processes {
 impl Processes {
     pub fn new() -> Result<Self> {
         let parents = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
-        let (children, dying, spent_us, closed) = Default::default();
-        Ok(Self { parents, children, dying, spent_us, closed })
+        let (children, dying, spent_us, sandboxes, closed) = Default::default();
+        Ok(Self { parents, children, dying, spent_us, sandboxes, closed })
     }
 
     /// Starts `hosts` several at a time. `command` is called just before each starts, and gives
-    /// its arguments and the file for its standard error.
+    /// its arguments and the file for its output.
     pub fn start(
         &self,
         hosts: &[HostId],
@@ -47,7 +49,7 @@ impl Processes {
             ensure!(!*closed, "the fleet is shutting down");
             let (argv, log) = command(host)?;
             let mut command = Command::new(&argv[0]);
-            command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null());
+            command.args(&argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?);
             // In its own process group, a host does not get the terminal's Ctrl-C, and the kernel
             // sends it SIGHUP if it is orphaned while paused.
             let child = command.stderr(log).process_group(0).spawn();
@@ -123,9 +125,15 @@ impl Processes {
         dead
     }
 
+    /// The measurements of hosts include the sandboxes that this last found.
+    pub fn find_sandboxes(&self) {
+        let hosts = self.pids().into_iter().map(|(host, pid)| (pid.as_raw() as u32, host));
+        self.sandboxes.write().scan(&hosts.collect());
+    }
+
     pub fn cpu_us(&self) -> u64 {
         let running: u64 = self.pids().into_iter().map(|(_, pid)| cpu_us(pid)).sum();
-        running + self.spent_us.load(Relaxed)
+        running + self.spent_us.load(Relaxed) + self.sandboxes.read().cpu_us()
     }
 
     /// How long the host's engine has waited for a core since the host started.
@@ -135,7 +143,7 @@ impl Processes {
     }
 
     pub fn memory_kb(&self, host: HostId, field: Memory) -> Option<u64> {
-        memory_kb(self.pid(host)?, field)
+        Some(memory_kb(self.pid(host)?, field)? + self.sandboxes.read().memory_kb(host))
     }
 
     fn pids(&self) -> Vec<(HostId, Pid)> {
@@ -181,6 +189,10 @@ pub fn memory_kb(pid: u32, field: Memory) -> Option<u64> {
         Memory::Own => "RssAnon:",
         Memory::Peak => "VmHWM:",
     };
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
+    kilobytes(pid, "status", name)
+}
+
+pub(super) fn kilobytes(pid: u32, file: &str, name: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
 }

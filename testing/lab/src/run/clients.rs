@@ -1,7 +1,6 @@
 //! The lab as the hosts' clients: detections, the worm, legitimate traffic, and probes of the
 //! guards.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use super::clock::micros;
 use super::machine::Machine;
 use super::reader::{Depth, sweep};
 use super::state::{Harm, RunState};
-use crate::history::{Cause, FaultKind, HostId, Micros, Purpose, Record, Reply, SECOND};
+use crate::history::{Call, Cause, FaultKind, HostId, Micros, Purpose, Record, Reply, SECOND};
 use crate::inputs::Input;
 use crate::scenario::event;
 
@@ -163,6 +162,9 @@ impl Machine {
     async fn attack_host(self: Arc<Self>, step: usize, host: HostId, variant: u64, detects: bool) {
         let outbreak = self.plan.outbreaks[step].start;
         let input = self.plan.exploits[outbreak as usize].seen(variant);
+        if detects && self.is_caught_by_server(host, Purpose::Outbreak(outbreak), &input).await {
+            return;
+        }
         if !self.check(host, Purpose::Outbreak(outbreak), &input).await.may_pass() {
             return;
         }
@@ -174,6 +176,16 @@ impl Machine {
         self.record(Record::Fault { cause, kind, hosts: vec![host] });
     }
 
+    /// A detector's server drops an attack and reports it, with no help from the lab.
+    async fn is_caught_by_server(&self, host: HostId, purpose: Purpose, input: &Input) -> bool {
+        let sent = self.now();
+        let call = self.send_to_server(host, purpose, input).await;
+        let Some(call) = call.filter(|call| !call.reply.may_pass()) else { return false };
+        let call = Call { reply: Reply::Reported, ..call };
+        self.record_at(sent, Record::Detection { call, needs: input.needs.clone() });
+        true
+    }
+
     /// Every machine draws the whole fleet's requests, and sends those for its own hosts.
     pub async fn traffic(self: Arc<Self>, step: usize, traffic: event::Traffic) {
         let mut rng = self.scenario.rng("traffic", step as u64);
@@ -182,8 +194,7 @@ impl Machine {
         let zipf = |count: usize| Zipf::new(count as f64, traffic.skew.unwrap_or(1.0));
         let files = zipf(self.inputs.legit_count(&traffic.service));
         let (Ok(hosts), Ok(files)) = (zipf(by_popularity.len()), files) else { return };
-        let steps = 0..self.scenario.steps.len();
-        let detectors: HashSet<_> = steps.flat_map(|step| self.scenario.detectors(step)).collect();
+        let detectors = self.scenario.all_detectors();
         let arrival = |rng: &mut StdRng| {
             let (host, file) = (by_popularity[hosts.sample(rng) as usize - 1], files.sample(rng));
             let fit = self.fleet.layout.local().contains(&host) && self.state.lock().answers(host);

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::api::Endpoint;
 use crate::fleet::Fleet;
+use crate::fleet::servers::{Served, Servers};
 use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, Signature};
 use crate::inputs::{Input, Inputs};
 use crate::scenario::Scenario;
@@ -22,6 +23,7 @@ pub struct Machine {
     pub inputs: Inputs,
     pub plan: Plan,
     pub fleet: Fleet,
+    pub servers: Servers,
     pub control_block: ControlBlock,
     pub arrivals: Arrivals,
     pub link: Arc<Link>,
@@ -70,9 +72,33 @@ impl Machine {
         self.control_block.set_network_conditions(delay, if on { loss } else { 0.0 });
     }
 
-    /// Shows `input` to a host's guard.
+    /// Sends `input` to a host's server if it runs one, and otherwise shows it to the host's guard.
     pub async fn check(&self, host: HostId, purpose: Purpose, input: &Input) -> Reply {
-        self.post(host, Endpoint::Check, purpose, input).await
+        match self.send_to_server(host, purpose, input).await {
+            Some(call) => call.reply,
+            None => self.post(host, Endpoint::Check, purpose, input).await,
+        }
+    }
+
+    pub async fn send_to_server(
+        &self,
+        host: HostId,
+        purpose: Purpose,
+        input: &Input,
+    ) -> Option<Call> {
+        if input.service() != cordon_fixtures::depot::SERVICE.name {
+            return None;
+        }
+        let (sent, is_attack) = (self.now(), purpose != Purpose::Legit);
+        let reply = match (self.servers.send(host, &input.bytes, is_attack).await?, is_attack) {
+            (Served::Answered, _) | (Served::Broke, true) => Reply::Allow,
+            (Served::Dropped, _) | (Served::Broke, false) => {
+                Reply::Block { entry: None, held: false }
+            }
+        };
+        let call = Call { live: true, ..self.call(sent, host, purpose, input, reply) };
+        self.record_at(sent, Record::Check { call: call.clone() });
+        Some(call)
     }
 
     /// Asks a host's guard whether it has a signature for `input` already.
@@ -90,11 +116,22 @@ impl Machine {
         self.post(host, Endpoint::Detections, purpose, input).await
     }
 
+    fn call(
+        &self,
+        sent: Micros,
+        host: HostId,
+        purpose: Purpose,
+        input: &Input,
+        reply: Reply,
+    ) -> Call {
+        let (bytes, took_us) = (input.bytes.len(), self.now() - sent);
+        Call { host, purpose, input: input.name.clone(), bytes, took_us, reply, live: false }
+    }
+
     async fn post(&self, host: HostId, to: Endpoint, purpose: Purpose, input: &Input) -> Reply {
         let sent = self.now();
         let reply = self.fleet.api.post(host, input.service(), to, input.bytes.clone()).await;
-        let (name, bytes, took_us) = (input.name.clone(), input.bytes.len(), self.now() - sent);
-        let call = Call { host, purpose, input: name, bytes, took_us, reply: reply.clone() };
+        let call = self.call(sent, host, purpose, input, reply.clone());
         if let Reply::Block { held: true, .. } = reply {
             let needs = self.inputs.reportable(input);
             self.record_at(sent, Record::Detection { call: call.clone(), needs });

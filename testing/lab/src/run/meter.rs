@@ -58,6 +58,7 @@ impl Meter {
 
     fn sample(&self) {
         let (machine, processes) = (&self.machine, &self.machine.fleet.processes);
+        processes.find_sandboxes();
         machine.record(Record::Cpu { lab_us: cpu_us(Pid::this()), hosts_us: processes.cpu_us() });
         self.notice_deaths();
     }
@@ -71,6 +72,7 @@ impl Meter {
 
     pub fn measure_idle(&self) {
         let fleet = &self.machine.fleet;
+        fleet.processes.find_sandboxes();
         let ordinary = fleet.layout.local().filter(|host| !fleet.founders.contains(host));
         let sizes: Vec<_> =
             ordinary.filter_map(|h| fleet.processes.memory_kb(h, Memory::Own)).collect();
@@ -98,6 +100,7 @@ impl Meter {
 
     pub async fn report(&self) {
         let machine = &self.machine;
+        machine.fleet.processes.find_sandboxes();
         sweep(machine.local(RunState::answers), |host| self.measure(host)).await;
         self.notice_deaths();
         let [members, ordinary] =

@@ -51,7 +51,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::facts::Facts;
-use crate::fleet::{self, Fleet, layout::Layout};
+use crate::fleet::{self, Fleet, layout::Layout, servers::Servers};
 use crate::history::{self, Record};
 use crate::inputs::Inputs;
 use crate::scenario::Scenario;
@@ -113,6 +113,7 @@ pub fn run(scenario: Scenario, options: &Options) -> Result<bool> {
     let held = prepare(scenario, layout, options).and_then(|machine| {
         let held =
             crate::block_on(run_machine(machine.clone(), machines.first().copied(), options));
+        machine.servers.processes.close();
         machine.fleet.processes.close();
         machine.link.recorder.flush().and(held)
     });
@@ -159,6 +160,7 @@ fn prepare(scenario: Scenario, layout: Layout, options: &Options) -> Result<Arc<
     let machine = Machine {
         link: Arc::new(Link::new(recorder, fleet.layout.machines(), fingerprint)),
         state: Mutex::new(RunState::new(scenario.hosts)),
+        servers: Servers::new()?,
         recorded: Default::default(),
         stragglers: Default::default(),
         tasks: Default::default(),

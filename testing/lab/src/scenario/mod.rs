@@ -29,6 +29,8 @@ pub struct Scenario {
     #[serde(with = "humantime_serde")]
     pub duration: Duration,
     pub services: Vec<PathBuf>,
+    /// The hosts that really run `depot`, besides the detectors, if the scenario uses it.
+    pub servers: Amount,
     #[serde(with = "humantime_serde")]
     pub wan_rtt: Duration,
     pub loss: f64,
@@ -58,6 +60,7 @@ impl Default for Scenario {
             seed: 1,
             duration: Duration::ZERO,
             services: Vec::new(),
+            servers: Amount::Count(100),
             wan_rtt: Duration::from_millis(80),
             loss: 0.0,
             rotate_every: Duration::from_secs(3600),
@@ -90,7 +93,7 @@ pub struct Transition {
 }
 
 /// What the command line may change.
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Overrides {
     /// Hosts in the fleet, in place of the scenario's
     #[arg(long, value_name = "N")]
@@ -98,6 +101,9 @@ pub struct Overrides {
     /// In place of the scenario's
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
+    /// A further service's folder, or a built copy of a sample, which then needs no compiler
+    #[arg(long = "service", value_name = "DIR")]
+    pub services: Vec<PathBuf>,
 }
 
 impl Scenario {
@@ -117,6 +123,9 @@ impl Scenario {
         (scenario.name, scenario.text) = (name.into(), text.into());
         scenario.hosts = overrides.hosts.unwrap_or(scenario.hosts);
         scenario.seed = overrides.seed.unwrap_or(scenario.seed);
+        for service in overrides.services {
+            scenario.services.push(std::path::absolute(service)?);
+        }
         scenario.check_fleet()?;
         ensure!(!scenario.duration.is_zero(), "give a `duration`, such as \"30s\"");
         for (index, table) in std::mem::take(&mut scenario.tables).into_iter().enumerate() {
@@ -183,8 +192,19 @@ impl Scenario {
     /// The hosts that detect the worm of `step`.
     pub fn detectors(&self, step: usize) -> HashSet<u32> {
         let Action::Worm(worm) = &self.steps[step].action else { return HashSet::new() };
-        let rng = &mut self.rng("detectors", step as u64);
-        let drawn = rand::seq::index::sample(rng, self.hosts as usize, self.count(worm.detectors));
+        self.draw(worm.detectors, &mut self.rng("detectors", step as u64))
+    }
+
+    pub fn all_detectors(&self) -> HashSet<u32> {
+        (0..self.steps.len()).flat_map(|step| self.detectors(step)).collect()
+    }
+
+    pub fn hosts_with_servers(&self) -> HashSet<u32> {
+        &self.draw(self.servers, &mut self.rng("servers", 0)) | &self.all_detectors()
+    }
+
+    fn draw(&self, amount: Amount, rng: &mut StdRng) -> HashSet<u32> {
+        let drawn = rand::seq::index::sample(rng, self.hosts as usize, self.count(amount));
         drawn.into_iter().map(|host| host as u32).collect()
     }
 

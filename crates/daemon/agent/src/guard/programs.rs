@@ -85,7 +85,7 @@ impl Programs {
     }
 
     /// Loads a module from `fetched`, or else from the disk, and returns whether it was found. It
-    /// may have to be compiled first, which is slow. `vet` is set on a member that must vote on
+    /// may have to be unpacked first, which is slow. `vet` is set on a member that must vote on
     /// enrolling the module, and adds a check of its tolerated faults. That vote promises that peers
     /// can fetch the module, so it must then be on the disk too, and synced.
     pub fn load(&self, module: &Module, fetched: Option<Bytes>, vet: bool) -> Result<bool> {
@@ -200,11 +200,12 @@ impl Programs {
         lock_mutex(&self.unsaved).remove(&digest);
         let mut loaded = write_lock(&self.loaded);
         let (program, _) = loaded.remove(&digest)?;
-        let in_use: Vec<_> = loaded.values().flat_map(|(other, _)| other.cached_files()).collect();
-        drop(loaded);
-        for path in program.cached_files().iter().filter(|path| !in_use.contains(path)) {
-            fs::remove_file(path).ok();
+        let executable = |it: &Program| Some(it.native()?.bundle().program());
+        if loaded.values().all(|(other, _)| executable(other) != executable(&program)) {
+            program.native().inspect(|sandbox| sandbox.discard_files_when_dropped());
         }
+        drop(loaded);
+        program.cached_files().iter().for_each(|path| _ = fs::remove_file(path));
         Some(program)
     }
 
@@ -269,6 +270,26 @@ mod tests {
         }
     }
 
+    /// Builds a service that reads a table of this size, at the index in its request.
+    fn toy(size: u8) -> (tempfile::TempDir, Module) {
+        let home = tempfile::tempdir().unwrap();
+        let harness = format!(
+            "static volatile char table[{size}];
+            int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {{
+                return size ? table[data[0]] & 0 : 0;
+            }}"
+        );
+        let settings = "name = 'toy'\nsources = ['harness.c']\nmax_request_bytes = 16\n";
+        fs::create_dir(home.path().join("benign")).unwrap();
+        for (name, text) in
+            [("harness.c", &*harness), ("service.toml", settings), ("benign/0", "\0")]
+        {
+            fs::write(home.path().join(name), text).unwrap();
+        }
+        let built = cordon_sandbox::build(home.path()).unwrap();
+        (home, crate::files::setup::module_of(&built).unwrap())
+    }
+
     #[test]
     fn saving_a_module_follows_no_symbolic_link() {
         let (home, digest) = (tempfile::tempdir().unwrap(), Digest::of_bytes(b"module"));
@@ -284,18 +305,7 @@ mod tests {
 
     #[test]
     fn a_read_is_carried_to_a_new_build_only_if_a_read_is_known_to_have_been_reported() {
-        let home = tempfile::tempdir().unwrap();
-        let harness = "static volatile char table[16];\n\
-            int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {\n\
-            return size ? table[data[0]] & 0 : 0; }\n";
-        let settings = "name = 'toy'\nsources = ['harness.c']\nmax_request_bytes = 16\n";
-        fs::create_dir(home.path().join("benign")).unwrap();
-        for (name, text) in [("harness.c", harness), ("service.toml", settings), ("benign/0", "\0")]
-        {
-            fs::write(home.path().join(name), text).unwrap();
-        }
-        let built = cordon_sandbox::build(home.path()).unwrap();
-        let module = crate::files::setup::module_of(&built).unwrap();
+        let (home, module) = toy(16);
         let programs = programs_in(&home.path().join("build"), &home.path().join("code"));
         assert!(programs.load(&module, None, false).unwrap());
         let read = programs.get(module.digest).unwrap().run(&[16]).unwrap().bugs[0];
@@ -306,12 +316,9 @@ mod tests {
 
     #[test]
     fn a_module_that_cannot_be_saved_guards_but_is_not_vetted() {
-        let home = tempfile::tempdir().unwrap();
-        let service = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../services/mailgate");
-        let module =
-            crate::files::setup::module_of(&cordon_sandbox::build(&service).unwrap()).unwrap();
+        let (home, module) = toy(16);
         let bytes =
-            Bytes::from(fs::read(module_path(&service.join("build"), module.digest)).unwrap());
+            Bytes::from(fs::read(module_path(&home.path().join("build"), module.digest)).unwrap());
         let folder = home.path().join("modules");
         let programs = Programs {
             folders: vec![folder.clone()],
@@ -332,10 +339,8 @@ mod tests {
     #[test]
     fn a_module_that_is_loaded_again_keeps_the_copies_that_it_has_offered() {
         let cache = tempfile::tempdir().unwrap();
-        let service = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../services/mailgate");
-        let module =
-            crate::files::setup::module_of(&cordon_sandbox::build(&service).unwrap()).unwrap();
-        let programs = programs_in(&service.join("build"), cache.path());
+        let (home, module) = toy(16);
+        let programs = programs_in(&home.path().join("build"), cache.path());
         let [first, second] = [(); 2].map(|()| {
             assert!(programs.load(&module, None, false).unwrap());
             programs.get(module.digest).unwrap()
@@ -346,28 +351,26 @@ mod tests {
     #[test]
     fn a_retired_build_leaves_nothing_large_in_the_code_cache() {
         let cache = tempfile::tempdir().unwrap();
-        let services = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../services");
-        let names = ["mailgate", "namecache"];
+        let builds = [16, 17].map(toy);
         let programs = Programs {
-            folders: names.map(|name| services.join(name).join("build")).into(),
+            folders: builds.iter().map(|(home, _)| home.path().join("build")).collect(),
             code_cache: cache.path().into(),
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
         };
-        let [retired, live] = names.map(|name| {
-            let built = cordon_sandbox::build(&services.join(name)).unwrap();
-            let module = crate::files::setup::module_of(&built).unwrap();
-            assert!(programs.load(&module, None, false).unwrap());
+        let [retired, live] = builds.each_ref().map(|(_, module)| {
+            assert!(programs.load(module, None, false).unwrap());
             module.digest
         });
         programs.unload(retired);
         let paths = fs::read_dir(&cache).unwrap().map(|entry| entry.unwrap().path());
-        let mut left: Vec<_> = paths.filter(|path| path.metadata().unwrap().len() > 0).collect();
+        let (unpacked, mut left): (Vec<_>, Vec<_>) = paths.partition(|path| path.is_dir());
+        left.retain(|path| path.metadata().unwrap().len() > 0);
         let mut needed = programs.get(live).unwrap().cached_files();
         left.sort();
         needed.sort();
-        assert_eq!(left, needed);
+        assert_eq!((unpacked.len(), left), (1, needed));
     }
 }

@@ -10,6 +10,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use tempfile::TempDir;
+
 use crate::Error;
 use crate::bundle::{Bundle, LOADER, Launch};
 
@@ -26,15 +28,46 @@ pub struct Unpacked {
     /// An empty folder, in which a mount namespace can build its own root.
     pub jail: PathBuf,
     _lock: File,
+    _spare: Option<TempDir>,
 }
 
+/// If the cache's disk is full or read-only, the copy is a temporary one, so that the host still replays.
 pub fn unpack(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
-    let launch = &bundle.manifest.launch;
-    let (cache, guard) = enter(cache).map_err(Error::file(cache))?;
+    let in_spare = || {
+        let spare = tempfile::Builder::new()
+            .prefix("cordon-code-")
+            .permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700))
+            .tempdir()?;
+        let unpacked = unpack_in(bundle, spare.path())?;
+        Ok::<_, Error>(Unpacked { _spare: Some(spare), ..unpacked })
+    };
+    unpack_in(bundle, cache).or_else(|error| match &error {
+        Error::File { cause, .. } | Error::Sandbox(cause) if cause.raw_os_error().is_some() => {
+            in_spare().map_err(|_| error)
+        }
+        _ => Err(error),
+    })
+}
+
+pub fn discard(bundle: &Bundle, cache: &Path) -> io::Result<()> {
+    let (cache, guard) = enter(cache)?;
+    let (copy, _) = locate(&bundle.manifest.launch, &cache)?;
+    guard.lock()?;
+    remove_if_unused(&copy).and(guard.unlock())
+}
+
+/// Returns the folder of a bundle's copy, and the ending that all of this boot's copies have.
+fn locate(launch: &Launch, cache: &Path) -> io::Result<(PathBuf, String)> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let boot = format!("-{}", boot.trim());
     let key = blake3::hash(&postcard::to_stdvec(launch).map_err(io::Error::other)?);
-    let copy = cache.join(format!("{PREFIX}{}{boot}", &key.to_hex()[..32]));
+    Ok((cache.join(format!("{PREFIX}{}{boot}", &key.to_hex()[..32])), boot))
+}
+
+fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
+    let launch = &bundle.manifest.launch;
+    let (cache, guard) = enter(cache).map_err(Error::file(cache))?;
+    let (copy, boot) = locate(launch, &cache)?;
 
     guard.lock_shared()?;
     if !is_whole(&copy, launch) {
@@ -55,7 +88,7 @@ pub fn unpack(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
     lock.set_modified(SystemTime::now())?;
     // A child that another thread is starting may hold a copy of this descriptor, so closing is not enough.
     guard.unlock()?;
-    Ok(Unpacked { root: copy.join("root"), jail: copy.join("jail"), _lock: lock })
+    Ok(Unpacked { root: copy.join("root"), jail: copy.join("jail"), _lock: lock, _spare: None })
 }
 
 /// The programs in the cache are run, so nobody else may be able to change them.
@@ -92,13 +125,15 @@ fn sweep(cache: &Path, boot: &str) -> io::Result<()> {
         let name = entry.file_name();
         let Some(name) = name.to_str().filter(|name| name.starts_with(PREFIX)) else { continue };
         let age = entry.metadata()?.modified()?.elapsed().unwrap_or_default();
-        if (!name.ends_with(boot) || age > UNUSED_MAX)
-            && File::open(entry.path())?.try_lock().is_ok()
-        {
-            fs::remove_dir_all(entry.path())?;
+        if !name.ends_with(boot) || age > UNUSED_MAX {
+            remove_if_unused(&entry.path())?;
         }
     }
     Ok(())
+}
+
+fn remove_if_unused(copy: &Path) -> io::Result<()> {
+    if File::open(copy)?.try_lock().is_ok() { fs::remove_dir_all(copy) } else { Ok(()) }
 }
 
 /// Puts each file in place by a rename, so that it also mends a copy that other sandboxes are using.

@@ -59,6 +59,7 @@ struct State {
     names: Vec<BugName>,
     warm: bool,
     dropped: bool,
+    discards_files: bool,
     last_used: Instant,
 }
 
@@ -79,6 +80,7 @@ impl Sandbox {
             names: Vec::new(),
             warm: false,
             dropped: false,
+            discards_files: false,
             last_used: Instant::now(),
         };
         let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
@@ -92,6 +94,11 @@ impl Sandbox {
     /// Writes the bundle's files to the cache now, so that the first replay need not.
     pub fn unpack(&self) -> Result<(), Error> {
         cache::unpack(&self.0.bundle, &self.0.cache).map(drop)
+    }
+
+    /// The bundle's files are then deleted from the cache, unless another sandbox is running them.
+    pub fn discard_files_when_dropped(&self) {
+        self.0.state().discards_files = true;
     }
 
     /// Starts the server unless it is running, or says why replays will abstain.
@@ -155,10 +162,13 @@ impl Drop for Sandbox {
     fn drop(&mut self) {
         let mut state = self.0.state();
         state.dropped = true;
-        let snapshot = state.snapshot.take();
+        let (snapshot, discards_files) = (state.snapshot.take(), state.discards_files);
         drop(state);
         self.0.changed.notify_all();
         drop(snapshot);
+        if discards_files {
+            _ = cache::discard(&self.0.bundle, &self.0.cache);
+        }
     }
 }
 
