@@ -15,22 +15,18 @@ static void *allocate(size_t size) {
     return block;
 }
 
-static void copy(char *to, const char *from, size_t n) {
-    for (size_t i = 0; i < n; i++) to[i] = from[i];
-}
-
 /* BUG long-value: the size wraps at 256. */
 static void set(struct store *store, const char *value, size_t n) {
     free(store->value);
     store->value = allocate((uint8_t)n + 1);
-    copy(store->value, value, n + 1);
+    memcpy(store->value, value, n + 1);
 }
 
 /* BUG long-owner: an owner is assumed to fit. */
 static void own(struct store *store, const char *owner, size_t n) {
     free(store->owner);
     store->owner = allocate(32);
-    copy(store->owner, owner, n + 1);
+    memcpy(store->owner, owner, n + 1);
 }
 
 /* BUG long-miss: the reply repeats a key of any length. */

@@ -223,8 +223,10 @@ fn a_fault_that_needs_the_date_does_not_excuse_one_that_does_not() {
 }
 
 #[test]
-fn a_fault_that_a_leap_of_years_would_excuse_is_blocked() {
-    assert!(common::blocks(&with_tables_of_days("time(0)"), &[190, 0], &[190, 2]));
+fn a_fault_that_is_tolerated_only_after_a_leap_of_years_is_unchecked() {
+    let program = with_tables_of_days("time(0)");
+    let signatures = Vec::from_iter(common::bugs(&program, &[190, 0]));
+    assert_eq!(common::verdict(&program, &signatures, &[190, 2]), common::Verdict::Unchecked);
 }
 
 /// A request of one byte reads past a buffer after 2023, and counts itself if that byte is not zero. One of

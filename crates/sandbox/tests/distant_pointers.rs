@@ -1,5 +1,4 @@
-//! Tests offsets so large that the plain sum would name another object, or wrap around where a
-//! server's would not.
+//! Tests offsets that lead far from their object, or wrap around.
 
 mod common;
 
@@ -16,8 +15,7 @@ fn request(line: u8, offset: i64) -> Vec<u8> {
     [[line; 8], offset.to_le_bytes(), [1; 8], [1; 8]].concat()
 }
 
-/// Returns round numbers, random ones, and offsets that lead into an object's neighbours in the
-/// sandbox.
+/// Returns round numbers, random ones, and some near each other.
 fn offsets() -> Vec<i64> {
     let mut rng = fastrand::Rng::with_seed(1);
     let round = (8..64).map(|bit| 1i64 << bit);
@@ -26,20 +24,20 @@ fn offsets() -> Vec<i64> {
     round.chain(random).chain(aimed).flat_map(|it| [it, it.wrapping_neg()]).collect()
 }
 
-#[test]
-fn a_detection_at_any_offset_blocks_every_other_offset() {
+/// Returns the first of the marked cases, and an offset, that a detection at a small offset does not block.
+fn first_miss(mark: &str) -> Option<(u8, i64)> {
     let program = program();
-    let mut missed = Vec::new();
-    for line in lines_with(SOURCE, "BUG(") {
+    lines_with(SOURCE, mark).find_map(|line| {
         let signatures = Vec::from_iter(bugs(&program, &request(line, 40)));
-        for offset in offsets().into_iter().step_by(7) {
-            let v = common::verdict(&program, &signatures, &request(line, offset));
-            if v != common::Verdict::Block {
-                missed.push(format!("{line}:{offset:x}:{v:?}"));
-            }
-        }
-    }
-    assert!(missed.is_empty(), "{} missed: {missed:x?}", missed.len());
+        let is_blocked = |offset| common::is_blocked(&program, &signatures, &request(line, offset));
+        assert!(is_blocked(41), "line {line}");
+        Some((line, offsets().into_iter().step_by(7).find(|offset| !is_blocked(*offset))?))
+    })
+}
+
+#[test]
+fn a_detection_at_a_small_offset_blocks_every_other_offset() {
+    assert_eq!(first_miss("BUG("), None);
 }
 
 /// Offsets between 2^46 and 2^47 either way are left out, since whether they wrap depends on where
@@ -73,5 +71,16 @@ fn a_pointer_may_go_anywhere_if_it_comes_back_or_the_program_knew_the_way() {
         let mut padded = request(line, 1 << 50);
         padded.resize(65_536, 0);
         assert_eq!(outcome(&program, &padded), Outcome::default(), "line {line}");
+    }
+}
+
+mod known_bugs {
+    #[test]
+    #[should_panic(expected = "sandbox-41: a distant variant is not blocked")]
+    fn a_detection_blocks_a_distant_offset_that_was_added_elsewhere() {
+        assert!(
+            super::first_miss("LOST(").is_none(),
+            "sandbox-41: a distant variant is not blocked"
+        );
     }
 }

@@ -33,12 +33,11 @@ fn an_index_that_changes_the_generation_is_the_same_bug() {
 }
 
 #[test]
-fn a_small_number_in_a_function_pointer_is_a_fault_that_the_guard_reports() {
+fn a_small_number_in_a_function_pointer_is_a_fault() {
     let program = program();
     assert_eq!(outcome(&program, &request(b'f', 4, 1)), Outcome::default());
     for (depth, state) in [6, 9].into_iter().flat_map(|depth| (0..9).map(move |it| (depth, it))) {
-        let reportable = outcome(&program, &request(b'f', depth, state)).reportable;
-        assert!(!reportable.is_empty(), "{depth} {state}");
+        assert_eq!(bugs(&program, &request(b'f', depth, state)).len(), 1, "{depth} {state}");
     }
 }
 

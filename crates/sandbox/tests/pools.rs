@@ -33,10 +33,10 @@ fn a_block_from_a_pool_is_an_object_that_is_named_after_its_caller() {
 #[test]
 fn an_allocator_that_does_not_fit_its_declaration_is_refused() {
     for (allocator, advice) in [
-        ("function = 'pool_aloc', size = 2", "no source defines it"),
-        ("function = 'pool_alloc', size = 1", "which of its arguments"),
-        ("function = 'pool_alloc', size = 0", "which of its arguments"),
-        ("function = 'first', size = 2", "does not return a pointer"),
+        ("function = 'pool_aloc', size = 2", "Check its name"),
+        ("function = 'pool_alloc', size = 1", "pool_alloc"),
+        ("function = 'pool_alloc', size = 0", "must count arguments from 1"),
+        ("function = 'first', size = 2", "first"),
     ] {
         let dir = common::folder(include_str!("cases/pools.c"), &[]);
         common::configure(dir.path(), &format!("allocators = [{{ {allocator} }}]"));

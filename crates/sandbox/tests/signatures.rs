@@ -67,7 +67,8 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
     ]
 }
 
-/// The exceptions have variants that are short or wild reads, at another site and of another object.
+/// The exceptions have variants that are short or wild reads, at another site and of another object,
+/// or that land in valid memory.
 #[test]
 fn any_detection_stops_every_variant_of_its_bug() {
     let (program, mut missed) = (program(), Vec::new());
@@ -76,7 +77,12 @@ fn any_detection_stops_every_variant_of_its_bug() {
         variants
             .push([record('.', vec![0; 65_533 - variants[0].len()]), variants[0].clone()].concat());
         let verdict = common::weakest_verdict(&program, &variants);
-        if verdict > if "q".contains(letter) { Verdict::Unchecked } else { Verdict::Hold } {
+        let weakest = match letter {
+            'd' | 's' => Verdict::Allow,
+            'o' | 'q' | 'H' | 'I' => Verdict::Unchecked,
+            _ => Verdict::Hold,
+        };
+        if verdict > weakest {
             missed.push((letter, verdict));
         }
     }

@@ -78,5 +78,5 @@ fn a_program_loads_even_if_its_cache_cannot_be_written() {
     let program =
         cordon_sandbox::Program::load(&module, &service.join("service.toml/code")).unwrap();
     let attack = cordon_fixtures::service("mailgate").unwrap().attack("long-header", 0);
-    assert_eq!(outcome(&program, &attack).bugs.len(), 1);
+    assert_eq!(common::bugs(&program, &attack).len(), 1);
 }

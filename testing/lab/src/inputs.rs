@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cordon_control_block::OutbreakSignature;
 use cordon_fixtures::{depot, fresh, parser};
+use cordon_native::BugName;
 pub use cordon_sandbox::Built;
 use cordon_sandbox::Program;
 use rand::{Rng, seq::SliceRandom};
@@ -28,6 +29,21 @@ pub struct Input {
 impl Input {
     pub fn service(&self) -> &str {
         self.name.split('/').next().unwrap_or_default()
+    }
+
+    /// Replaces each need by the first of `names` that covers it, or else adds it there. Returns whether any changed.
+    fn adopt(&mut self, names: &mut Vec<String>) -> bool {
+        let parse = |text: &str| BugName::from_id(hex::FromHex::from_hex(text).ok()?);
+        let before = self.needs.clone();
+        for need in &mut self.needs {
+            let covers =
+                |name: &&String| parse(name).zip(parse(need)).is_some_and(|(a, b)| a.covers(b));
+            match names.iter().find(covers) {
+                Some(name) => need.clone_from(name),
+                None => names.push(need.clone()),
+            }
+        }
+        self.needs != before
     }
 }
 
@@ -179,7 +195,7 @@ impl Inputs {
         self.0.values().map(|service| service.built.clone()).collect()
     }
 
-    /// The bug whose variants are in the service's `attack/BUG/`, half of them kept unseen.
+    /// The bug whose variants are in the service's `attack/BUG/`, at least half of them kept unseen.
     pub fn planted(&self, service: &str, bug: &str, rng: &mut impl Rng) -> Result<Exploit> {
         let it = &self.0[service];
         let folder = it.dir.join("attack").join(bug);
@@ -191,7 +207,12 @@ impl Inputs {
         }
         seen.shuffle(rng);
         seen.par_iter_mut().for_each(|input| input.needs = it.trips(&input.bytes));
-        let unseen = seen.split_off(seen.len().div_ceil(2));
+        let mut unseen = seen.split_off(seen.len().div_ceil(2));
+        // Whichever name is confirmed first covers the others. So reporters get only the variants with one of them.
+        let mut names = Vec::new();
+        let renamed: Vec<_> = seen.extract_if(.., |input| input.adopt(&mut names)).collect();
+        unseen.iter_mut().for_each(|input| _ = input.adopt(&mut names));
+        unseen.extend(renamed);
         if let Some(missed) = seen.iter().find(|input| input.needs.is_empty()) {
             eprintln!("warning: {} trips no bug in the sandbox, so none can stop it", missed.name);
         }

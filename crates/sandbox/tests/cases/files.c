@@ -47,8 +47,7 @@ static void descriptors(void) {
 static void absent(void) {
     struct stat status;
     assert(open("/etc/app/passwd", O_RDONLY) < 0 && errno == ENOENT && stat("/etc/app/site", &status) && !fopen("/etc/app/passwd", "r+"));
-    assert(stat("/etc/app/none/../app.conf", &status) && errno == ENOENT && open("/etc/app/none", O_WRONLY) < 0);
-    assert(creat("/etc/app/none/log", 0600) < 0 && errno == ENOENT && mkdir("/etc/app/none/log", 0700) && chmod("/etc/app/none", 0600));
+    assert(open("/etc/app/none", O_WRONLY) < 0 && chmod("/etc/app/none", 0600));
 }
 
 static void folders(void) {

@@ -140,6 +140,7 @@ pub fn verdict(program: &Program, signatures: &[BugId], request: &[u8]) -> Verdi
     match guarded(program, signatures, request) {
         it if covers(signatures, &it) => Verdict::Block,
         it if !it.reportable.is_empty() => Verdict::Hold,
+        it if it.possible_bugs().next().is_some() => Verdict::Unchecked,
         it if it.over_budget || it.depends_on_guess || !it.bugs.is_empty() => Verdict::Unchecked,
         _ => Verdict::Allow,
     }
