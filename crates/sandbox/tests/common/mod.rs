@@ -1,5 +1,5 @@
 //! Helpers that make services from C source, and build them natively to get the ground truth.
-#![allow(dead_code, reason = "each test and benchmark uses a part")]
+#![allow(dead_code, reason = "each test uses a part")]
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -184,17 +184,6 @@ pub fn mutate(rng: &mut fastrand::Rng, mut request: Vec<u8>) -> Vec<u8> {
     request
 }
 
-pub fn microseconds<T>(work: impl FnOnce() -> T) -> (f64, T) {
-    let start = Instant::now();
-    let result = work();
-    (start.elapsed().as_secs_f64() * 1e6, result)
-}
-
-pub fn percentile(values: &mut [f64], percent: usize) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values[values.len() * percent / 100]
-}
-
 pub struct Native {
     dir: TempDir,
 }
@@ -220,15 +209,6 @@ impl Native {
 
     pub fn plain(service: &Path) -> Native {
         Native::build(service, &["-O2"])
-    }
-
-    /// Builds a service whose own build system has left object files. `arguments` are passed to
-    /// clang.
-    pub fn linked(service: &Path, arguments: &[String]) -> Native {
-        let (dir, mut clang) = (tempfile::tempdir().unwrap(), Command::new("clang-19"));
-        clang.current_dir(service).args(["-O2", "-w", "-o"]).arg(dir.path().join("driver"));
-        assert!(clang.args(arguments).arg(DRIVER).status().unwrap().success());
-        Native { dir }
     }
 
     fn build(service: &Path, flags: &[&str]) -> Native {
@@ -275,9 +255,5 @@ impl Native {
             self.drive(requests, &[]).chars().map(|verdict| verdict == '1').collect();
         assert_eq!(verdicts.len(), requests.len());
         verdicts
-    }
-
-    pub fn nanoseconds(&self, requests: &[Vec<u8>]) -> Vec<u64> {
-        self.drive(requests, &["5"]).lines().map(|line| line.parse().unwrap()).collect()
     }
 }
