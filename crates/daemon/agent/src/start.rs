@@ -14,6 +14,7 @@ use cordon_link::{FastClocks, Link};
 use cordon_native::link::socket_path;
 use cordon_store::Store;
 use mio::{Poll, Token, Waker};
+use nix::sys::signal::{SigSet, Signal};
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
@@ -52,6 +53,8 @@ use crate::shared::{Agent, EngineEvent};
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     start_logging();
     crate::allocator::keep_freed_memory();
+    // A write beyond `ulimit -f`, even to a file in memory, then fails and does not kill the agent.
+    SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let outcome = assemble(config, hooks, None)?.run(|_| false);
     std::fs::remove_file(&config.api).ok();
     std::fs::remove_file(policy::path(&config.api)).ok();

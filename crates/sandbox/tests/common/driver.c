@@ -1,6 +1,5 @@
 /* Runs a harness natively over a file of requests, each after its 32-bit length.
- *     driver FILE          prints a character for each request: 1 if it tripped a fault, else 0
- *     driver FILE ROUNDS   prints the nanoseconds that each took, at best, one a line */
+ * It prints a character for each request: 1 if it tripped a fault, else 0. */
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -8,7 +7,6 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
-#include <time.h>
 #include <unistd.h>
 
 enum { FAULT = 77 };
@@ -22,25 +20,16 @@ const char *__asan_default_options(void) {
 /* Exits before the sanitizer writes its report, which is most of the cost of a fault. */
 void __asan_on_error(void) { _exit(FAULT); }
 
-static long run(const uint8_t *record, int rounds) {
+static void run(const uint8_t *record) {
     uint32_t size;
     memcpy(&size, record, 4);
     uint8_t *request = memcpy(malloc(size), record + 4, size);
-    long best = -1;
-    while (rounds--) {
-        struct timespec start, end;
-        clock_gettime(CLOCK_MONOTONIC, &start);
-        LLVMFuzzerTestOneInput(request, size);
-        clock_gettime(CLOCK_MONOTONIC, &end);
-        long took = (end.tv_sec - start.tv_sec) * 1000000000 + end.tv_nsec - start.tv_nsec;
-        if (best < 0 || took < best) best = took;
-    }
+    LLVMFuzzerTestOneInput(request, size);
     free(request);
-    return best;
 }
 
 int main(int count, char **arguments) {
-    int file = open(arguments[1], O_RDONLY), out = dup(1), rounds = count > 2 ? atoi(arguments[2]) : 0;
+    int file = open(arguments[1], O_RDONLY), out = dup(1);
     size_t size = lseek(file, 0, SEEK_END);
     const uint8_t *requests = mmap(0, size, PROT_READ, MAP_PRIVATE, file, 0);
     /* One child process runs requests until it dies, and the next child continues from there. */
@@ -59,8 +48,7 @@ int main(int count, char **arguments) {
             uint32_t length;
             memcpy(&length, record, 4);
             *next += 4 + length;
-            if (rounds) dprintf(out, "%ld\n", run(record, rounds));
-            else run(record, 1), dprintf(out, "0");
+            run(record), dprintf(out, "0");
         }
         _exit(99);
     }

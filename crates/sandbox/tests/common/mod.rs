@@ -6,7 +6,6 @@ use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
-use std::time::Instant;
 
 use cordon_native::BugName;
 use cordon_sandbox::{BugId, Config, Outcome, Program};
@@ -227,23 +226,19 @@ impl Native {
         Native { dir }
     }
 
-    fn run(&self, requests: &[Vec<u8>], arguments: &[&str], errors: Stdio) -> Output {
+    fn run(&self, requests: &[Vec<u8>], errors: Stdio) -> Output {
         let file = tempfile::NamedTempFile::new_in(&self.dir).unwrap();
         let records = requests
             .iter()
             .map(|request| [&(request.len() as u32).to_le_bytes()[..], request].concat());
         fs::write(&file, records.collect::<Vec<_>>().concat()).unwrap();
         let mut driver = Command::new(self.dir.path().join("driver"));
-        driver.arg(file.path()).args(arguments).stderr(errors).output().unwrap()
-    }
-
-    fn drive(&self, requests: &[Vec<u8>], arguments: &[&str]) -> String {
-        String::from_utf8(self.run(requests, arguments, Stdio::null()).stdout).unwrap()
+        driver.arg(file.path()).stderr(errors).output().unwrap()
     }
 
     /// Returns the line that the harness writes to standard error for each request.
     pub fn lines(&self, requests: &[Vec<u8>]) -> Vec<String> {
-        let text = String::from_utf8(self.run(requests, &[], Stdio::piped()).stderr).unwrap();
+        let text = String::from_utf8(self.run(requests, Stdio::piped()).stderr).unwrap();
         let lines: Vec<_> = text.lines().map(String::from).collect();
         assert_eq!(lines.len(), requests.len());
         lines
@@ -251,8 +246,12 @@ impl Native {
 
     /// Returns whether AddressSanitizer reports a fault for each request.
     pub fn faults(&self, requests: &[Vec<u8>]) -> Vec<bool> {
-        let verdicts: Vec<_> =
-            self.drive(requests, &[]).chars().map(|verdict| verdict == '1').collect();
+        let verdicts: Vec<_> = self
+            .run(requests, Stdio::null())
+            .stdout
+            .iter()
+            .map(|&verdict| verdict == b'1')
+            .collect();
         assert_eq!(verdicts.len(), requests.len());
         verdicts
     }
