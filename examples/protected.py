@@ -63,7 +63,7 @@ class Protected(prepare.Example):
         settings = {
             "name": self.name,
             "command": [f"./{self.program.name}", *self.arguments(self.recipe.PORT)],
-            **{key: value for key, value in self.recipe.SETTINGS.items() if key in ("max_request_bytes", "allocators")},
+            **self.recipe.SETTINGS,
             "throwaway_keys": [file for file in files if file == identity.FILE],
             "files": {file: file for file in files},
         }

@@ -4,26 +4,13 @@ import re
 from pathlib import Path
 
 FOLDER = Path(__file__).parent
-PACKAGES = ["nginx", "pcre2"]
-BUILD = """
-./configure --with-cc-opt="$FLAGS -Wno-error" --with-ld-opt="$FLAGS" --with-pcre=../pcre2 --without-http_gzip_module
-(cd ../pcre2 && CFLAGS="$FLAGS" ./configure --disable-shared --disable-maintainer-mode)
-sed -i '/^\\.\\.\\/pcre2\\/Makefile:/,/^$/d' objs/Makefile
-bear -- make -j$JOBS -f objs/Makefile binary
-"""
+PACKAGES = ["nginx"]
 # nginx's own switch, which takes every block of a pool from malloc so that AddressSanitizer can see it.
 SANITIZER_FLAGS = "-DNGX_DEBUG_PALLOC=1"
 SETTINGS = {
     "max_request_bytes": 65536,
-    # The guard may report long reads, so that their variants are blocked even by a proxy that fails open.
-    "short_read_bytes": 16,
-    # Start-up needs no path that `files` lacks, and the build checks that.
-    "unlisted": [],
-    "include": [f"nginx/{folder}" for folder in "objs src/core src/event src/event/modules src/os/unix".split()]
-    + ["pcre2/src"],
     "allocators": [{"function": name, "size": 2} for name in ["ngx_palloc", "ngx_pnalloc", "ngx_pcalloc"]],
 }
-REQUEST = "http"
 PORT = 8080
 PROBE = b"HEAD / HTTP/1.0\r\n\r\n"
 PAGES = {
@@ -36,11 +23,6 @@ PAGES = {
 }
 
 
-def is_needed(source):
-    """The harness includes nginx.c, and replaces ngx_event_connect.c."""
-    return not source.endswith(("/nginx.c", "/ngx_event_connect.c"))
-
-
 def configure(example, root, port):
     for name, content in PAGES.items():
         (root / "html" / name).parent.mkdir(parents=True, exist_ok=True)
@@ -51,14 +33,6 @@ def configure(example, root, port):
     for folder, name in [(FOLDER, "nginx.conf"), (example.sources / "nginx/conf", "mime.types"),
                          (example.sources / "nginx/conf", "fastcgi_params")]:
         (root / name).write_bytes((folder / name).read_bytes())
-
-
-def command(tree, root, port):
-    return [tree / "nginx/objs/nginx", "-p", root, "-c", "nginx.conf", "-e", "/dev/null"]
-
-
-def summary(reply):
-    return re.findall(rb"^HTTP/1\.1 (\d+)|^(Server: nginx)", reply, re.M)
 
 
 # The build with `cordon cc`, which has TLS and uses the system's libraries. See protected.py.

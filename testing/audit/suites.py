@@ -24,7 +24,7 @@ def aimed(name, cores=0.5, *options):
 
 SHORT = [fleet("faults", 1, 12, 4, "--doctor"), fleet("races", 1, 12, 4, "--doctor", "--races")]
 SHORT += [aimed(name, 1, "--quick") for name in ("limits", "traitor", "transfer", "joins", "pairs", "operators")]
-SHORT += [aimed(name, 1, "--quick") for name in ("sessions", "holds", "proxy", "network", "local")]
+SHORT += [aimed(name, 1, "--quick") for name in ("holds", "network", "local")]
 SHORT += [Part("in_turn", 1, ["promise", "in_turn"])]
 FULL = [
     fleet("31-seats", 3.5, 72, 31),
@@ -40,7 +40,7 @@ FULL = [
     fleet("pruning", 1, 16, 4, "--pruning"),
     fleet("hostile", 1, 16, 4, "--hostile"),
     aimed("copying", 1),
-    *map(aimed, ["traitor", "proxy", "sessions", "holds", "operators", "network", "local", "stalls"]),
+    *map(aimed, ["traitor", "holds", "operators", "network", "local", "stalls"]),
 ]
 
 

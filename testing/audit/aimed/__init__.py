@@ -13,7 +13,7 @@ from history import History, read_record
 
 from aimed.trial import ANY_FLEET, Trial
 
-PARTS = ["proxy", "sessions", "holds", "limits", "traitor", "joins", "operators", "pairs", "network", "local"]
+PARTS = ["holds", "limits", "traitor", "joins", "operators", "pairs", "network", "local"]
 PARTS += ["transfer", "copying", "stalls"]
 
 

@@ -1,29 +1,23 @@
-"""The clients of a fleet under load: detectors, callers of the guard, readers of the log, and users of a proxy.
+"""The clients of a fleet under load: detectors, callers of the guard, and readers of the log.
 
 They decide nothing. Each call is noted with `sent`, just before it, `written`, once the host could read it, and `at`,
 when its reply had been read. The judge uses whichever of these a stall of this program cannot turn against the host.
 """
 
 import asyncio
-import hashlib
 import itertools
 import json
 import random
-import subprocess
 import time
 from collections import defaultdict
-from contextlib import closing, suppress
 
 import inputs
-from aimed.framing import sized
 from patched import Patched
-from relay import die_with_parent
 
 MARK = b"customer-secret."  # The padding of every input. No reply, metric or log line may show it.
 NEVER_REPORTED = range(1, 100)  # Routes of `patched` that are only ever checked with `report=false`.
 OBSERVED = "mailgate/long-header"
 SHOWN = "ready not_ready_because height head epoch committee unordered nominees servers".split()
-SERVER_PORT = 8000
 
 
 def padded(data, size):
@@ -41,7 +35,7 @@ class Clients:
         # `harmed` gives the fault that a host is under, and `gone` has the hosts that were told to leave.
         self.harmed, self.gone, self.newest = {}, set(), {"epoch": -1}
         self.known, self.revoked, self.logged, self.released = [], [], set(), set()
-        self.next_entry, self.proxies, self.detectors = defaultdict(lambda: 1), [], set()
+        self.next_entry, self.detectors = defaultdict(lambda: 1), set()
 
     def unharmed(self, members=None):
         """In random order. `members` picks only those with a seat, or only those without."""
@@ -186,41 +180,3 @@ class Clients:
         if host in self.running():
             await self.status(host)
             await self.check(host, self.recent())
-
-    async def start_proxies(self):
-        await asyncio.start_server(self.serve, "127.0.0.1", SERVER_PORT)
-        for port, host in enumerate(self.unharmed(False)[:2], SERVER_PORT + 1):
-            words = f"proxy {Patched.NAME} --listen 127.0.0.1:{port} --upstream 127.0.0.1:{SERVER_PORT}".split()
-            words += ["--request", "http-body", "--fail", "closed", "--api", self.fleet.work / f"{host}/api.sock"]
-            process = subprocess.Popen([self.fleet.cordon, *words], stderr=self.fleet.log, preexec_fn=die_with_parent)
-            self.proxies.append((host, port, process))
-
-    async def serve(self, reader, writer):
-        """The server behind the proxies. It notes each request, and also one that ends too soon."""
-        with suppress(OSError, EOFError), closing(writer):
-            while True:
-                head = (await reader.readuntil(b"\r\n\r\n")).decode()
-                number, size = (int(head.split(name)[1].split()[0]) for name in ("Id:", "Content-Length:"))
-                try:
-                    body = await reader.readexactly(size)
-                except asyncio.IncompleteReadError as error:
-                    body = error.partial
-                self.fleet.note("served", id=number, sum=hashlib.md5(body).hexdigest())
-                writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
-
-    async def through_proxy(self):
-        """One client in ten sends its request and leaves at once."""
-        (host, port, _), number, leaves = self.rng.choice(self.proxies), next(self.numbers), self.rng.random() < 0.1
-        bug = self.recent() if self.rng.random() < 0.6 else None
-        body = self.input(bug, self.rng.choices([4, 1000, 60_000, 1 << 20], [60, 30, 9, 1])[0])
-        sent, code = time.time(), None
-        with suppress(OSError, EOFError):
-            async with asyncio.timeout(40):
-                reader, writer = await asyncio.open_connection("127.0.0.1", port)
-                with closing(writer):
-                    writer.write(sized(body, b"Id: %d" % number))
-                    await writer.drain()
-                    if not leaves:
-                        code = int((await reader.readuntil(b"\r\n\r\n")).split()[1])
-        fields = {"id": number, "size": len(body), "sum": hashlib.md5(body).hexdigest(), "left": leaves}
-        self.fleet.note("proxy", host=host, bug=bug, sent=sent, code=code, **fields)

@@ -48,11 +48,11 @@ class Harms:
                     await getattr(self, kind)()
 
     def some(self):
-        """f members and a tenth of the fleet, often with a host that has a proxy."""
+        """f members and a tenth of the fleet, often with a host that has a server."""
         clients = self.clients
         others = clients.unharmed(False)
         if self.rng.random() < 0.5:
-            others.sort(key=lambda host: host != clients.proxies[0][0])
+            others.sort(key=lambda host: host != next(iter(self.servers.users.servers)))
         return self.leaders() + others[: len(self.fleet.hosts) // 10]
 
     def leaders(self):
@@ -167,7 +167,7 @@ class Harms:
         await self.power()
 
     async def rolling_restart(self):
-        """Every host is stopped and started, as soon as the one before it is ready. The proxies go on running."""
+        """Every host is stopped and started, as soon as the one before it is ready. The servers go on running."""
         clients = self.clients
         for host in clients.unharmed():
             if host not in clients.gone:

@@ -60,13 +60,10 @@ def in_the_verdicts(h):
 
 def elsewhere(h):
     behind = [status for status in h.of["status"] if status["code"] == 200]
-    refused = next(call for call in h.of["proxy"] if call["code"] == 403 and not h.revokes[call["bug"]])
     yield "B9 D28 D29 D32", hosts.catching_up, behind[::2], lambda status: {"reply": status["reply"] | {"height": 0}}
     yield "D30", hosts.cut_off, behind, lambda status: {"reply": status["reply"] | {"ready": True}}
     yield "D39", hosts.processes, h.of["stopped"], {"code": None}
     yield "D78 D81", hosts.processes, h.of["output"], {"leak": True, "not_json": ["a line"]}
-    yield "D70 D71", answers.proxy, h.of["served"][:1], {"id": refused["id"]}
-    yield "D71", answers.proxy, h.of["served"][:1], {"sum": "0"}
     yield "D50", answers.commands, h.commands["revoke"], lambda command: {"out": command["out"] | {"hash": "0"}}
     yield "D37 D57", answers.commands, h.commands["audit"] + h.commands["upgrade"], {"code": 1}
     yield "D64", answers.commands, h.commands["join"], {"code": 0}
@@ -96,7 +93,11 @@ def in_the_servers(h):
     healthy = [call for call in armed if not h.harmed(call["host"], call["sent"], call["at"], "well")]
     yield "S1", servers.attacks_are_stopped, healthy[-1:], passed
     yield "S1", servers.attacks_are_stopped, [call for call in attacks if call["bug"] == again[0]["bug"]], passed
-    yield "S2", servers.attacks_are_stopped, [call for call in again if call["why"] == "first"][-3:], passed
+    fresh = [call for call in again if call["why"] == "first"]
+    yield "S2", servers.attacks_are_stopped, [call for call in fresh if call["host"] in plain][-1:], passed
+    # On a server that may be a detector, only its host's own word shows what it owes.
+    owed = [call for call in fresh if call["host"] not in plain and servers.was_saved(h, call)]
+    yield "S2" * bool(owed), servers.attacks_are_stopped, owed[-1:], passed
     yield "S3", servers.legitimate_is_served, served[-1:], dropped
     repeated = [call for call in served if call["reply"][1] > 1][-3:]
     for change in counted(1, 0), counted(-1, -1), counted(10**6, 10**6):

@@ -29,13 +29,11 @@ ROWS_OF = {
     "new_fault_is_held": "D4",
     "new_fault_is_not_allowed": "D4",
     "looking_reports_nothing": "D5",
-    "session_verdict_is_exact": "D9",
     "progress": "D14",
     "reaches_the_log": "D16",
     "candidates_synced": "D16",
     "nothing_returns": "D19",
     "agent_survives_its_users": "D25",
-    "proxy_survives": "D25",
     "forgery_refused": "D36",
     "newer_refused": "D36",
     "data_is_not_trusted": "D36",
@@ -67,16 +65,10 @@ ROWS_OF = {
     "names_are_unique": "D65",
     "removed_is_shut_out": "D66",
     "old_key_is_shut_out": "D68",
-    "no_attack_reaches_server": "D70",
-    "only_checked_bytes_pass": "D71",
-    "framing_is_unambiguous": "D71",
-    "legitimate_is_served": "D72",
-    "refusal_is_explicit": "D73",
+    "legitimate_is_served": "B4",
     "secrets_are_private": "D78",
     "metrics_port_is_narrow": "D79",
 }
-# In these parts, some checks bear on a further row.
-ALSO = {("sessions", "no_attack_reaches_server"): "D9", ("sessions", "legitimate_is_served"): "D9"}
 
 
 def promised():
@@ -91,7 +83,7 @@ def table(folders, commit):
         print(f"{folder.name:12} {saved['covered'][0]}")
         for check, words in saved["breaches"].items():
             name, doubt = check.removesuffix(DOUBTFUL), DOUBTFUL * check.endswith(DOUBTFUL)
-            named = [name] if name in rows else f"{ROWS_OF.get(name, '')} {ALSO.get((folder.name, name), '')}".split()
+            named = [name] if name in rows else ROWS_OF.get(name, "").split()
             for row in named:
                 found[row + doubt].setdefault(folder.name, []).extend(words)
             other += [f"{check}, in {folder.name}: {breach}" for breach in verdict.shortened(words) if not named]

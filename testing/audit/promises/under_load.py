@@ -11,9 +11,9 @@ from promises.clients import MARK, OBSERVED, Clients
 from promises.harms import CRASHES, CROSSED, CUTS, LIES, UPKEEP, Harms
 from promises.lab import WAN, LabFleet
 from promises.operators import COMMANDS, Operators
-from promises.servers.under_load import Load
+from promises.servers.under_load import FewServers, Load
 
-CHECKS_A_SECOND, PROXIED_A_SECOND = 200, 30
+CHECKS_A_SECOND = 200
 
 
 @dataclass
@@ -29,7 +29,7 @@ class Shape:
     rotate_every: str = "1h"
     flood: int = 400
     flood_bytes: int = 4
-    has_servers: bool = False  # Every host also runs a real server.
+    has_servers: bool = False  # Every host runs a real server, and those have faults too. Otherwise three hosts do.
     is_upgraded: bool = False  # The first release founds the fleet, and writes its first entries.
 
 
@@ -59,21 +59,14 @@ async def record(cordon, out, shape, seed, first_release=None):
         operators = Operators(clients, await prepare(clients), seed)
         if shape.is_upgraded:
             await change_program(clients, operators, cordon)
-        await clients.start_proxies()
-        if shape.has_servers:
-            await (servers := Load(clients, operators, seed)).start()
+        await (servers := (Load if shape.has_servers else FewServers)(clients, operators, seed)).start()
         await asyncio.sleep(2.5)
-        jobs = (
-            (shape.outbreaks, clients.outbreak),
-            (CHECKS_A_SECOND, clients.traffic),
-            (PROXIED_A_SECOND, clients.through_proxy),
-        )
-        for rate, job in jobs:
+        for rate, job in (shape.outbreaks, clients.outbreak), (CHECKS_A_SECOND, clients.traffic):
             fleet.spawn(clients.at_random(rate, job))
         trouble = asyncio.gather(
             Harms(clients, operators, seed, servers).run(shape.harms, shape.gap),
             operators.run(shape.commands),
-            *[servers.run()] if servers else [],
+            servers.run(),
         )
         await asyncio.wait([trouble], timeout=shape.seconds)
         clients.over = True
@@ -81,7 +74,7 @@ async def record(cordon, out, shape, seed, first_release=None):
         await settle(clients)
         for kind in "audit", "status":
             await operators.give(kind, kind, final=True)
-        await read_all(clients, servers.users.names if servers else {})
+        await read_all(clients, servers.users.names)
     finally:
         if servers:
             await servers.users.stop()
@@ -154,10 +147,6 @@ async def read_all(clients, names):
         leaked |= MARK.decode() in await fleet.metrics(host)
         with open(f"/proc/{fleet.processes[host].pid}/status") as status:
             fleet.note("memory", host=host, peak_kb=int(re.search(r"VmHWM:\s*(\d+)", status.read())[1]))
-    for host, _, proxy in clients.proxies:
-        if proxy.poll() is not None:
-            fleet.note("died", host=f"the proxy of {host}", code=proxy.returncode)
-        proxy.kill()
     await fleet.kill(list(fleet.processes))
     logs = (fleet.out / "hosts.log").read_text(errors="replace")
     others = [line[:200] for line in logs.splitlines() if not (line.startswith("{") and line.endswith("}"))]

@@ -35,7 +35,7 @@ def near(h, start, end):
 
 def covered(events):
     h = Facts(events)
-    calls = sum(len(h.of[what]) for what in ("check", "detections", "status", "log", "proxy"))
+    calls = sum(len(h.of[what]) for what in ("check", "detections", "status", "log"))
     faults = Counter(fault.get("name") or f"{fault['harm']} {fault['disk']}" for fault in h.of["fault"])
     yield f"{len(h.statuses)} hosts, {3 * h.f + 1} seats, {faults.total()} faults, {calls} calls, {len(h.log)} entries"
     yield f"faults: {dict(faults)}; {sum(fault.get('lies', 0) for fault in h.of['fault'])} lies"

@@ -1,9 +1,9 @@
-"""The rows about what the API, the proxy and the operators' commands answer."""
+"""The rows about what the API and the operators' commands answer."""
 
 from math import inf
 
 from promises.clients import NEVER_REPORTED, OBSERVED
-from promises.judge.facts import CATCH_UP, Seen, grouped, may_pass, verdict
+from promises.judge.facts import CATCH_UP, Seen, may_pass, verdict
 
 DOCUMENTED = {
     "check": {200, 503},
@@ -12,7 +12,6 @@ DOCUMENTED = {
     "log": {200, 410, 503},
     "confirmed": {200},
 }
-LARGE = 256 << 10
 
 
 def documented(h):
@@ -87,27 +86,6 @@ def observing(h):
             yield Seen("D54", answer == (("allow", True) if last["on"] else ("block", False)), check["at"], check)
 
 
-def proxy(h):
-    served = grouped(h.of["served"], "id")
-    for call in h.of["proxy"]:
-        host, sent, at, code, bug = call["host"], call["sent"], call["at"], call["code"], call["bug"]
-        got = [request["sum"] for request in served[call["id"]]]
-        yield Seen(
-            "D71", got in ([], [call["sum"]]) if call["left"] else got == [call["sum"]] * (code == 200), at, call
-        )
-        if bug and h.enforced[bug] and not h.revokes[bug] and at < h.left[host]:
-            yield Seen("D70", not got, at, call)
-        if call["left"]:
-            continue
-        if not bug:
-            yield Seen("B4", code != 403, at, call)
-            if not h.harmed(host, sent - CATCH_UP, at, "well"):
-                yield Seen("D74" if h.harmed(host, 0, sent) else "D72", code == 200, at, call)
-        if h.harmed(host, sent, at):
-            took = at - sent - sum(h.stalled("recorder", sent, at))
-            yield Seen("D73", code in (200, 403, 503) and took < (3 if call["size"] < LARGE else 31), at, call)
-
-
 def follows_failed_revocation(h, command):
     """The operator goes on to allow a bug even if revoking it has failed. That may rightly be refused."""
     if command["kind"] != "allow" or "not a revoked signature" not in command["said"]:
@@ -172,4 +150,4 @@ def removals(h):
                 yield Seen("D66", not may_pass(check), check["at"], check)
 
 
-CHECKS = [documented, legitimate, detections, holding, observing, proxy, commands, status, removals]
+CHECKS = [documented, legitimate, detections, holding, observing, commands, status, removals]

@@ -11,6 +11,7 @@ from promises.judge.facts import CATCH_UP, Facts, Seen, grouped
 DEADLINE, HOLD = 2, 1
 WAIT_MAX = HOLD + 0.5  # A request may wait behind one that is held, and a start waits as long for a stuck agent.
 ELECTION = 40
+SAVE = 1  # An agent saves its table a moment after it has begun to enforce a signature.
 KILLS = "kill", "worker", "reboot"
 
 
@@ -70,6 +71,13 @@ def settled(h, bug, state):
     return min((it["at"] for it in h.of["settled"] if (it["bug"], it["state"]) == (bug, state)), default=inf)
 
 
+def was_saved(h, call):
+    """Whether the host had enforced this attack's signature, and had then stayed well for long enough to save it."""
+    host = call["host"]
+    times = (at for at, by in h.enforced[call["bug"]] if by == host and at + SAVE < call["sent"])
+    return h.is_timed and any(not h.harmed(host, at, at + SAVE) for at in times)
+
+
 def attacks_are_stopped(h):
     started = {call["bug"]: call["written"] for call in outbreaks(h) if h.quorum(call["sent"], call["sent"] + DEADLINE)}
     plain = {server["host"] for server in h.of["server"] if server["detect"] == "never"}
@@ -84,6 +92,8 @@ def attacks_are_stopped(h):
             row = "S2" if call["why"] == "first" else "S6" if h.harmed(host, sent, at, "well") else "S1"
             if min(armed[host], owed) < sent:
                 yield Seen(row, is_stopped(call), at, (call, "though this host's server had stopped that bug"))
+            elif row == "S2" and was_saved(h, call):
+                yield Seen(row, is_stopped(call), at, (call, "though its host had enforced that signature"))
             elif h.is_timed and has_had_time(h, host, since, call):
                 shown = call, f"{sent - since:.2f} s after the outbreak"
                 yield Seen(row, is_stopped(call), at, shown, sent - since - DEADLINE, since)

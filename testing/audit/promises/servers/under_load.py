@@ -117,3 +117,14 @@ class Load:
                 while (await self.fleet.request(host, "/v1/status"))["code"] is None and host in self.fleet.processes:
                     await asyncio.sleep(0.005)
                 await self.users.restart(server)
+
+
+class FewServers(Load):
+    """Live clients for a fleet whose faults are aimed at its agents. Two servers rely on a third, which is a detector."""
+
+    async def start(self):
+        await self.users.start(dict(zip(self.clients.unharmed(False), ["never", "never", "always"], strict=False)))
+
+    async def run(self):
+        jobs = (12, self.users.use), (18, self.attack), (0.2, self.outbreak)
+        await asyncio.gather(*(self.clients.at_random(*job) for job in jobs))

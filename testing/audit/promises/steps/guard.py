@@ -96,7 +96,7 @@ async def cut_off(t):
         host, who = away[0], f"12 s after {len(away)} hosts were cut off, one"
         status, reply, metrics = await t.status(host), await t.check(host, bug(route)), await t.fleet.metrics(host)
         t.expect("D3 D30", not status["ready"], f"{who} is ready")
-        t.expect("D30 D70", reply != PLAIN_ALLOW, f"{who} gives a confirmed attack a plain allow")
+        t.expect("D30", reply != PLAIN_ALLOW, f"{who} gives a confirmed attack a plain allow")
         t.expect("D30", await t.blocks(host, bug(0)) and "verdict" in reply, f"{who} has stopped giving verdicts")
         t.expect("D79", metric(metrics, "cordon_ready") == status["ready"], "`cordon_ready` differs from `ready`")
         await firewall()

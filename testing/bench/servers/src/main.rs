@@ -5,7 +5,6 @@
 
 mod agent;
 mod load;
-mod proxy;
 mod server;
 mod signatures;
 mod traffic;
@@ -18,7 +17,6 @@ use anyhow::Result;
 use clap::{Parser, ValueEnum};
 
 use crate::load::Load;
-use crate::proxy::Proxy;
 use crate::server::{Server, Setup};
 use crate::signatures::Replayer;
 use crate::traffic::Service;
@@ -72,21 +70,6 @@ struct Row<'a> {
     arming_ms: Vec<f64>,
 }
 
-struct Running {
-    proxy: Option<Proxy>,
-    server: Server,
-}
-
-impl Running {
-    fn port(&self) -> u16 {
-        if self.proxy.is_some() { proxy::PORT } else { self.server.port }
-    }
-
-    fn total(&self, of: fn(u32) -> Result<f64>) -> Result<f64> {
-        self.proxy.iter().flat_map(Proxy::pids).chain([self.server.pid()]).map(of).sum()
-    }
-}
-
 fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> f64 {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
@@ -113,7 +96,7 @@ impl<'a> Bench<'a> {
         Ok(Self { options, service, replayer: Replayer::new(&folder, service)?, folder, rows })
     }
 
-    fn start(&self, load: &Load, &Row { setup, rival, .. }: &Row, seed: u64) -> Result<Running> {
+    fn start(&self, load: &Load, &Row { setup, rival, .. }: &Row, seed: u64) -> Result<Server> {
         let (cordon, service) = (&self.options.cordon, self.service);
         let has_signatures = matches!(setup, Setup::Signatures | Setup::NoHook);
         // Objects that are older than the signatures are laid out differently, so the rounds take turns.
@@ -126,31 +109,30 @@ impl<'a> Bench<'a> {
         if has_signatures && !starts_armed {
             server.arm(&self.replayer.table(Some(seed)))?;
         }
-        let proxy = || Proxy::start(cordon, &self.folder, service, server.port);
-        Ok(Running { proxy: (setup == Setup::Proxy).then(proxy).transpose()?, server })
+        Ok(server)
     }
 
     fn measure(&mut self, load: &Load, seed: u64) -> Result<()> {
         let (service, pipeline) = (self.service, self.options.pipeline);
         let all = self.rows.iter().map(|row| self.start(load, row, seed));
         let mut all = all.collect::<Result<Vec<_>>>()?;
-        let ports = Vec::from_iter(all.iter().map(Running::port));
+        let ports = Vec::from_iter(all.iter().map(|it| it.port));
         let turns = (self.options.seconds / load::TURN.as_secs_f64()).ceil() as usize;
 
         load.run(service, &ports, !seed, pipeline, turns.div_ceil(3))?;
-        let before = all.iter().map(|it| it.total(server::cpu_us)).collect::<Result<Vec<_>>>()?;
+        let before = all.iter().map(|it| server::cpu_us(it.pid())).collect::<Result<Vec<_>>>()?;
         let latencies = load.run(service, &ports, seed, pipeline, turns)?;
         for (at, latencies) in latencies.into_iter().enumerate() {
             let requests = (latencies.len() * pipeline) as f64;
             self.rows[at].samples.push(Sample {
                 per_second: requests / (turns as f64 * load::TURN.as_secs_f64()),
-                cpu_us: (all[at].total(server::cpu_us)? - before[at]) / requests,
+                cpu_us: (server::cpu_us(all[at].pid())? - before[at]) / requests,
                 p99_ms: quantile(latencies.into_iter().map(milliseconds), 0.99),
-                memory_mb: all[at].total(server::peak_memory_mb)?,
+                memory_mb: server::peak_memory_mb(all[at].pid())?,
             });
         }
         let armed = self.replayer.table(Some(seed));
-        for (row, Running { server, .. }) in self.rows.iter_mut().zip(&mut all) {
+        for (row, server) in self.rows.iter_mut().zip(&mut all) {
             if row.setup == Setup::Dormant {
                 // A server arms itself before it handles its next input.
                 let began = Instant::now();

@@ -19,8 +19,6 @@ pub enum Setup {
     Plain,
     /// AddressSanitizer
     Asan,
-    /// The plain build behind `cordon proxy`, with a signature for each of its harness's bugs
-    Proxy,
     /// No signature
     Dormant,
     /// 32 signatures, as the example ships
@@ -37,7 +35,7 @@ impl Setup {
 
     pub fn program(self, service: Service) -> &'static str {
         match self {
-            Self::Plain | Self::Proxy => "plain",
+            Self::Plain => "plain",
             Self::Asan => "asan",
             Self::NoHook => "unhooked",
             _ => service.protected_program(),
