@@ -8,7 +8,8 @@ from quorums import read_quorum
 
 MAGIC = b"cordon roster 1\n"
 KINDS = ["signature", "accept", "replace", "draw", "checkpoint", "expire", "join", "lapse"]
-SIGNATURE, ACCEPT, COMMAND, ACTIVATE = 0, 1, 8, 1
+SIGNATURE, ACCEPT, COMMAND = 0, 1, 8
+ADD_BUILD, RETIRE_BUILDS = 16, 17
 ORDINARY, CUMULATIVE, COVERED = range(3)
 RECORD_BYTES = 116
 

@@ -7,9 +7,9 @@ import vrf
 import quorums
 from blocks import COMMAND, COMMANDS, COVERED, CUMULATIVE, KINDS, ORDINARY, SIGNATURE, Block
 from codec import H, Invalid, cumulative_precommit, listed, number, sealed_by, vote
-from families import Families
 from registry import Registry
 from seats import Seats
+from services import Services
 
 RUN_BYTES = 64_000
 SERVICE_COMMANDS = "enrol", "activate", "successors", "retire", "revoke", "allow", "add_build", "retire_builds", "bar"
@@ -20,7 +20,7 @@ class Chain:
     """A verified log. `entries[0]` has index 1, and `committees[e]` sat in epoch e."""
 
     def __init__(self, roster):
-        self.roster, self.services, self.registry = roster, Families(roster.services), Registry(roster)
+        self.roster, self.services, self.registry = roster, Services(roster.services), Registry(roster)
         self.entries, self.height, self.serial, self.seats = [], 0, 0, Seats(roster, self.registry)
         self.commanded = roster.fleet
         # For each draw: the index and kind of the entry that made it, and the hosts that it named.
@@ -170,7 +170,7 @@ class Chain:
         elif kind in SERVICE_COMMANDS:
             effective = self.services.apply(index, kind, argument)
         elif kind == "observe":
-            effective = argument[0] in self.services.active
+            effective = argument[0] in self.services.enrolled
         elif kind == "rotate":
             effective = self.seats.rotate(randomness)
         elif kind == "update":

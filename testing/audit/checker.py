@@ -52,7 +52,7 @@ def unordered(h):
     e, cuts = h.enforcement, [event["lost"] for event in h.of["unsynced"]]
     yield f"{e.count} certificates of confirmation verified, for {len(e.lists)} lists; hosts listed {len(e.listed)} signatures before the log had them"
     yield f"{len(deadlines.returns(h))} hosts returned while some were unordered; {len(cuts)} power cuts of a host, of which {sum(map(bool, cuts))} lost bytes"
-    yield f"{len(e.services.activated) - len(h.roster.services)} builds activated, which overtook {sum(map(e.overtaken, e.listed))} signatures; {len(h.allowed)} allowed again"
+    yield f"{len(e.services.activated) - len(h.roster.services)} builds added; retirements overtook {sum(map(e.overtaken, e.listed))} signatures; {len(h.allowed)} allowed again"
     yield f"{len(confirmation.lapses(h))} attacks were allowed by a host that had enforced their signature"
     handed_on = sum(
         e.seen[s][0].epoch < h.entries[indexes[0]].epoch for s, indexes in e.indexes.items() if e.seen.get(s)

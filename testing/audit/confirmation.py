@@ -1,14 +1,13 @@
 """Promises about signatures that are enforced before the log has them: section 9 of docs/safety.md."""
 
-from collections import defaultdict
 from functools import cache
 from math import inf
 
 from faults import LOST_DISKS
-from history import RESTARTS
+from history import RESTARTS, lets_pass
 from inputs import FIXTURES
 
-from services import build_of, name_of
+from services import name_of
 
 UNORDERED, MORE, UNKNOWN = "in force, and not in the log yet", "confirmed    and ", "nor a bug"
 
@@ -22,7 +21,7 @@ def confirmed_soundly(h):
             yield f"certificate {seen.number} of epoch {seen.epoch} names a height at which another committee sat"
         for signature in signatures:
             earlier = [index for index in e.indexes.get(signature, []) if index <= seen.entries]
-            if earlier and h.allowed.get(earlier[-1], inf) > seen.entries or e.retired(signature) <= seen.entries:
+            if earlier and h.allowed.get(earlier[-1], inf) > seen.entries:
                 yield f"certificate {seen.number} of epoch {seen.epoch} has {signature.hex()}, which was not open at its height"
 
 
@@ -34,7 +33,7 @@ def lists_grow(h):
             signature: earlier
             for signature, earlier in waiting.items()
             if earlier.epoch == seen.epoch
-            and min(e.ordered(signature, earlier.entries), e.retired(signature)) > seen.entries
+            and e.ordered(signature, earlier.entries) > seen.entries
         }
         for signature, earlier in waiting.items():
             if earlier.number < seen.number and signature not in signatures:
@@ -87,21 +86,19 @@ def nothing_returns(h):
     e = h.enforcement
     for event, what, signatures in ahead_of_the_log(h):
         host, height = event["host"], e.height(event["host"], event["sent"])
-        ends = (min(e.ordered(s, c.entries), e.retired(s)) for s, c in within_reach(h, event, signatures))
+        ends = (e.ordered(s, c.entries) for s, c in within_reach(h, event, signatures))
         if any(within_reach(h, event, signatures)) and all(end <= height for end in ends):
             yield f"host {host} enforced {what} on a certificate that its log had superseded {h.when(event['at'])}"
 
 
 def reaches_the_log(h):
-    """Whatever was confirmed gets an entry. If an upgrade overtook it, it gets one on the next build."""
+    """Whatever was confirmed gets an entry, even if its build is retired meanwhile."""
     e = h.enforcement
     confirmed = {(signature, c.entries): c.at for signature, seen in e.seen.items() for c in reversed(seen)}
     confirmed |= {(signature, 0): at for signature, at in e.listed.items()}
-    later = defaultdict(int, {e.across_builds(entry.raw[1:]): index for index, entry in h.signatures.items()})
     lost = {}
     for (signature, entries), at in confirmed.items():
-        overtaken = e.retired(signature) < inf and later[e.across_builds(signature)] > entries
-        if e.ordered(signature, entries) == inf and not overtaken:
+        if e.ordered(signature, entries) == inf:
             lost[signature] = f"{signature.hex()} was confirmed {h.when(at)}, and never reached the log"
     yield from lost.values()
 
@@ -119,7 +116,7 @@ def candidates_synced(h):
         forgotten = max((harm["height"] for harm in harms if harm["disk"] in LOST_DISKS), default=-1)
         for seen, signatures in e.lists:
             if seen.signers.get(host, inf) < disk["at"] and seen.entries > forgotten:
-                if any(min(e.ordered(s), e.retired(s)) > height for s in signatures - candidates):
+                if any(e.ordered(s) > height for s in signatures - candidates):
                     yield f"host {host} sealed certificate {seen.number} of epoch {seen.epoch}, and its disk lacked a candidate {h.when(disk['at'])}"
 
 
@@ -138,7 +135,7 @@ def lapses(h):
         run = host, e.started(host, call["sent"]), bug
         if verdict == "block":
             blocked.setdefault(run, call["at"])
-        elif verdict in ("allow", "unchecked"):
+        elif lets_pass(call):
             signatures = [s for s in e.signatures.get(bug, []) if e.listed.get(s, inf) <= call["sent"]]
             signatures = [s for s in signatures if e.was_activated(s, e.height(host, call["sent"]))]
             reasons = [owed(h, call, s) for s in signatures]
@@ -185,23 +182,8 @@ def never_lifted(h):
             yield f"host {call['host']} allowed {call['bug']} {h.when(call['at'])}, though {why}"
     for event in h.of["confirmed"]:
         for signature in map(bytes.fromhex, event["gone"]):
-            if min(e.ordered(signature), e.retired(signature)) > event["height"]:
+            if e.ordered(signature) > event["height"]:
                 yield f"host {event['host']} dropped {signature.hex()}, which its log lacked, {h.when(event['at'])}"
-
-
-def upgrades_carry(h):
-    """The audit's upgrades fix nothing. So each finds on the new build all that is enforced or revoked on the old one."""
-    e, state = h.enforcement, defaultdict(dict)
-    for index, entry in h.entries.items():
-        if entry.effective and entry.kind in ("signature", "revoke", "allow"):
-            signature = h.entries[index if entry.kind == "signature" else entry.fields[2]].raw[1:]
-            state[build_of(signature)][name_of(signature)] = entry.kind
-        elif entry.effective and entry.kind == "activate":
-            new = entry.fields[2][0]
-            old = next(build for build, retired in e.services.retired.items() if retired == index)
-            for name, kind in state[old].items():
-                if kind != "allow" and state[new].get(name) != kind:
-                    yield f"entry {index} activates a build that lacks the {kind} entry for bug {name.hex()}"
 
 
 def stays_revoked(h):
@@ -228,7 +210,7 @@ def commands_agree(h):
     for command in h.of["command"]:
         verb, said = command["words"][0], command["said"]
         if verb in ("status", "explain", "audit") and command["bug"]:
-            signatures = [s for s in e.signatures.get(command["bug"], []) if e.guards(s, h.longest(command["at"]))]
+            signatures = [s for s in e.signatures.get(command["bug"], []) if e.was_activated(s, h.longest(command["at"]))]
             expected = []
             if signatures and all(e.ordered(s) > h.longest(command["at"] + 1) for s in signatures):
                 expected = {
@@ -252,7 +234,6 @@ CHECKS = [
     reaches_the_log,
     candidates_synced,
     never_lifted,
-    upgrades_carry,
     stays_revoked,
     commands_agree,
 ]

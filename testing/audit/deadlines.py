@@ -5,7 +5,7 @@ from functools import cache
 from math import inf
 
 from confirmation import lapses
-from history import CATCH_UP, RESTARTS
+from history import CATCH_UP, RESTARTS, is_late
 
 CONFIRM, INSTALL, ANSWER = 1, 2, 10
 # In seconds from `start`: the first host to enforce it and the last healthy one, and then the same two for its entry.
@@ -64,10 +64,9 @@ def returns(h):
     for harm in h.of["harm"]:
         end = harm["end"]
         owed = [s for s, at in e.listed.items() if at < end and e.ordered(s) > harm["height"]]
-        owed = [e.on_every_build(s) if e.overtaken(s) else [s] for s in owed]
         for host in harm["hosts"] if owed else []:
             started = e.started(host, end) if harm["harm"] in RESTARTS else 0
-            enforced = max(end, *(min(e.shown(host, s, started) for s in alike) for alike in owed))
+            enforced = max(end, *(e.shown(host, s, started) for s in owed))
             if not any(end < other["at"] < min(enforced, end + CATCH_UP) for other in h.of["harm"]):
                 found.append((enforced - end, host, harm))
     return found
@@ -121,7 +120,13 @@ def answered_in_10s(h):
             yield f"host {call['host']} took {call['at'] - call['sent']:.1f} s to answer {h.when(call['at'])}"
 
 
+def checked_in_1s(h):
+    for call in filter(is_late, h.of["check"]):
+        yield f"host {call['host']} was too busy to check {call['bug'] or 'a request'} {h.when(call['at'])}"
+
+
 CHECKS = [
+    checked_in_1s,
     confirmed_in_1s,
     installed_in_2s,
     ordered_in_1s,

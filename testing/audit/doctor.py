@@ -397,6 +397,11 @@ def a_slow_return(p):
     p.status(0, 5.01, height=len(p.h.entries) + 1)
 
 
+@breaks("checked_in_1s")
+def a_guard_that_is_too_busy(p):
+    p.call("check", p.bug, 200, verdict="unchecked", reason="busy")
+
+
 @breaks("answered_in_10s")
 def a_slow_answer(p):
     p.call("check", None, 200, 10.01, verdict="allow")

@@ -2,7 +2,7 @@
 
 import certificates
 from certificates import Certificate
-from codec import H, number
+from codec import H
 from doctor import breaks
 from plan import TERM
 
@@ -147,31 +147,6 @@ def lifted_by_an_upgrade_that_overtook_it(p):
 @breaks("never_lifted")
 def dropped_from_the_list_before_its_entry(p):
     p.add("confirmed", height=p.index - 1, added=[], gone=[signature(p).hex()])
-
-
-def upgrades(p, carried, revoked):
-    """The record cannot be given later blocks without their signers' keys, so this adds entries to the verified log."""
-
-    def change(h):
-        old, build = h.entries[p.index], len(h.chain.services.names)
-        h.entries = {index: entry._replace(effective=entry is old) for index, entry in h.entries.items()}
-        entries = [old._replace(kind="revoke", fields=(0, 0, p.index))] * revoked
-        entries += [old._replace(raw=b"\0" + number(build) + old.raw[-16:])] * carried
-        entries += [old._replace(kind="activate", fields=(0, 0, (build, 0)))]
-        h.entries |= enumerate(entries, len(h.entries) + 1)
-        h.chain.services.retired[0] = len(h.entries)
-
-    p.then = change
-
-
-@breaks("upgrades_carry")
-def an_upgrade_that_drops_a_signature(p):
-    upgrades(p, carried=False, revoked=False)
-
-
-@breaks("upgrades_carry")
-def an_upgrade_that_drops_a_revocation(p):
-    upgrades(p, carried=True, revoked=True)
 
 
 @breaks("stays_revoked")

@@ -62,24 +62,13 @@ class Enforcement:
         """The index of its first entry beyond this one."""
         return next((index for index in self.indexes.get(signature, []) if index > after), inf)
 
-    def retired(self, signature):
-        return self.services.retired.get(build_of(signature), inf)
-
     def overtaken(self, signature):
         """Whether its build was retired before the log had it."""
-        return self.retired(signature) < self.ordered(signature)
+        return self.services.retired.get(build_of(signature), inf) < self.ordered(signature)
 
     def was_activated(self, signature, height):
-        """Whether a log of this height has made its build active. The audit's upgrades fix nothing, so it stays owed."""
+        """Whether a log of this height has enrolled its build. The audit's upgrades fix nothing, so it stays owed."""
         return self.services.activated.get(build_of(signature), inf) <= height
-
-    def on_every_build(self, signature):
-        """It, and the signatures of the same bug on the service's other builds."""
-        return {signature}.union(*(self.signatures[bug] for bug in self.bugs[self.across_builds(signature)]))
-
-    def guards(self, signature, height):
-        """Whether its build is the active one in a log of this height."""
-        return self.services.activated.get(build_of(signature), inf) <= height < self.retired(signature)
 
     def started(self, host, at):
         return max((start["at"] for start in self.h.starts[host] if start["at"] <= at), default=0)

@@ -29,6 +29,15 @@ def read_record(folder):
     return sorted(events, key=lambda event: event["at"])
 
 
+def is_late(call):
+    """Whether the guard gave up waiting for a worker. Only a run with deadlines judges that."""
+    return call["reply"].get("reason") == "busy"
+
+
+def lets_pass(call):
+    return call["reply"].get("verdict") in ("allow", "unchecked") and not is_late(call)
+
+
 def kept_detections(events):
     """The accepted detections that were sent after their host had last started on a lost disk. `events` are in order.
 

@@ -5,6 +5,7 @@ import asyncio
 import os
 import shutil
 import socket
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -17,7 +18,7 @@ import verdict
 from checker import check_record
 from drive import Run
 from history import read_record
-from plan import PRUNING, SERVICES, Plan
+from plan import GUARDED, PRUNING, SERVICES, Plan
 from promises import page
 from promises import suite as promises
 
@@ -136,6 +137,8 @@ def main(options):
             return verdict.save(None, *promises.check_record(events))
         is_aimed = any(event["what"] == "step" for event in events)
         return verdict.save(None, *aimed.check_record(events) if is_aimed else check_record(events, options.deadlines))
+    for name in GUARDED:
+        subprocess.run([options.cordon, "service", "build", SERVICES / name], check=True, stdout=subprocess.DEVNULL)
     temporary = not options.out
     options.out = options.out or Path(tempfile.mkdtemp(prefix="audit-"))
     options.out.mkdir(parents=True, exist_ok=True)

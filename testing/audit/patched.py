@@ -23,12 +23,14 @@ class Patched:
         line = [self.fleet.cordon, "service", *words]
         return (await asyncio.to_thread(subprocess.run, line, capture_output=True, text=True, check=True)).stdout
 
-    async def build(self):
+    async def build(self, moved=False):
+        """With `moved`, every bug gets another name."""
         self.versions += 1
         folder, harness = self.folder / str(self.versions), (SERVICES / "fresh/harness.c").read_text()
         shutil.copytree(SERVICES / "fresh/benign", folder / "benign")
         harness = harness.replace("EACH_256(GROUP)", "EACH_16(GROUP, group)")
         harness = harness.replace("EACH_256(LISTED)", "EACH_16(LISTED, group)").replace("64 * 256", str(self.ROUTES))
+        harness = harness.replace(", group)", ", moved)") if moved else harness
         (folder / "harness.c").write_text(harness.replace("2654435761u + 1", f"2654435761u + {self.versions}"))
         settings = (SERVICES / "fresh/service.toml").read_text().replace("65536", str(self.request_bytes))
         (folder / "service.toml").write_text(settings.replace('"fresh"', f'"{self.NAME}"'))

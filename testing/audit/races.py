@@ -11,6 +11,7 @@ from codec import Reader
 from evidence import read_log
 from faults import Episode
 from patched import Patched
+from plan import GUARDED
 from steps import AIM, PATIENCE, POWER_CUT, SECOND, THIRD, Steps, Stuck
 from tap import Drop
 
@@ -24,7 +25,7 @@ SHORT = [
     ("large_block", Drop.LARGE_PREVOTES, 80, 60_000),
     ("handover", None),
     ("upgrade_overtakes", None),
-    ("upgrade_and_revoke", Drop.ACTIVATION_COMMANDS),
+    ("upgrade_and_revoke", Drop.BUILD_COMMANDS),
     ("deaf_restart",),
     ("replay",),
     ("siege",),
@@ -48,7 +49,7 @@ LONG = SHORT + [
     ("upgrade_overtakes", None, True),
     ("upgrade_overtakes", POWER_CUT),
     ("upgrade_overtakes", Episode("kill", "f", "empty")),
-    ("upgrade_and_revoke", Drop.ACTIVATION_PRECOMMITS),
+    ("upgrade_and_revoke", Drop.BUILD_PRECOMMITS),
     ("upgrade_in_a_stream",),
 ]
 
@@ -59,7 +60,7 @@ class Races(Steps):
     def __init__(self, fleet, network, load, liars, links):
         super().__init__(fleet, network, load)
         self.liars, self.links, self.patched = liars, links, Patched(fleet)
-        self.flooded, self.allowed = inputs.ROUTES // 2, set()
+        self.flooded, self.allowed, self.upgrades = inputs.ROUTES // 2, set(), 0
 
     async def play(self, number, episode):
         self.rng = random.Random(f"{self.plan.seed} race {number}")
@@ -188,17 +189,26 @@ class Races(Steps):
         await self.ordered([bug])
 
     async def upgrade_overtakes(self, episode, revoking=False):
-        """The same, by a committee that is locked on the block that retires the signature's build."""
+        """The same, by a committee that is locked on a block that adds a build, and then on one that retires the signature's build."""
         await self.ordered([(await self.confirm())[0]])
         async with self.fleet.commanding[0]:
-            with self.dropping(Drop.ACTIVATION_PRECOMMITS):
+            with self.dropping(Drop.BUILD_PRECOMMITS):
                 upgrading = await self.upgrade()
-                await self.aim("members are locked on an activation", lambda: self.network.dropped.value)
+                await self.aim("members are locked on an upgrade", lambda: self.network.dropped.value)
                 if revoking:
                     revoking = self.fleet.spawn(self.revoke(*await self.confirm(), THIRD))
                     await asyncio.sleep(1)
                 bug = await self.overtake(episode)
             await asyncio.gather(upgrading, *filter(None, [revoking]))
+            await self.ordered([bug])
+            await self.fleet.current(PATIENCE)
+            newest = len(GUARDED) + self.upgrades
+            with self.dropping(Drop.BUILD_PRECOMMITS):
+                retiring = self.fleet.spawn(self.fleet.command("retire", Patched.NAME, "--build", newest, operator=SECOND))
+                await self.aim("members are locked on a retirement", lambda: self.network.dropped.value)
+                # A second loss of f disks could come before the first members have copied the evidence again.
+                bug = await self.overtake(episode if episode == POWER_CUT else None)
+            await retiring
         await self.ordered([bug])
 
     async def overtake(self, episode):
@@ -213,16 +223,17 @@ class Races(Steps):
         return bug
 
     async def upgrade_and_revoke(self, rule):
-        """A signature is revoked once an upgrade has carried it over: just before the activation, or just after."""
+        """A signature is revoked once an upgrade has replayed it: just before the build is added, or just after."""
         bug, _ = await self.confirm()
         (entry,) = await self.ordered([bug])
         async with self.fleet.commanding[0]:
             with self.dropping(rule):
                 upgrading = await self.upgrade()
-                await self.aim("an activation is held up", lambda: self.network.dropped.value)
+                await self.aim("an upgrade is held up", lambda: self.network.dropped.value)
                 revoking = self.fleet.spawn(self.revoke(bug, entry, THIRD))
-                await asyncio.wait([revoking], timeout=AIM if rule == Drop.ACTIVATION_COMMANDS else 1)
+                await asyncio.wait([revoking], timeout=AIM if rule == Drop.BUILD_COMMANDS else 1)
             await asyncio.gather(upgrading, revoking)
+            await self.fleet.command("retire", Patched.NAME, "--older", operator=SECOND)
         await self.load.report(self.rng.choice(self.plan.honest), bug)
 
     async def upgrade_in_a_stream(self):
@@ -330,6 +341,7 @@ class Races(Steps):
                 if time.time() > end:
                     raise Stuck("an upgrade finishes")
 
+        self.upgrades += 1
         return self.fleet.spawn(finish(await self.patched.next_version()))
 
     async def revoke(self, bug, word, operator, after=0):

@@ -6,7 +6,7 @@ from math import inf
 
 from codec import detection, report, sealed_by
 from faults import LOST_DISKS
-from history import kept_detections
+from history import kept_detections, lets_pass
 from inputs import FIXTURES, bugs_in
 
 from services import build_of
@@ -207,9 +207,9 @@ def newer_refused(h):
 def must_block(h, call, height):
     """Whether this call let an attack pass that a log of this height covers."""
     indexes = h.indexes.get(call["bug"])
-    if call["reply"].get("verdict") not in ("allow", "unchecked") or not indexes:
+    if not lets_pass(call) or not indexes:
         return False
-    # A bug from the fixtures can need several signatures. Any other needs one, on a build that has been made active.
+    # A bug from the fixtures can need several signatures. Any other needs one, on a build that has been enrolled.
     activated = (max(i, h.chain.services.activated.get(h.entries[i].fields[0], inf)) for i in indexes)
     if (max(indexes) if call["bug"] in FIXTURES else min(activated)) > height:
         return False

@@ -7,7 +7,7 @@ from enum import IntEnum
 from functools import cache
 
 import certificates
-from blocks import ACCEPT, ACTIVATE, COMMAND, read_entry, read_vote
+from blocks import ACCEPT, ADD_BUILD, COMMAND, RETIRE_BUILDS, read_entry, read_vote
 from codec import Invalid, Reader
 from link import OPERATOR, SHARD_MAX, Link, shard_count
 
@@ -24,8 +24,8 @@ class Drop(IntEnum):
     LARGE_PREVOTES = 2
     LARGE_PRECOMMITS = 3
     HANDOVER_PRECOMMITS = 4
-    ACTIVATION_PRECOMMITS = 5
-    ACTIVATION_COMMANDS = 6
+    BUILD_PRECOMMITS = 5
+    BUILD_COMMANDS = 6
     ACCEPTANCES = 7  # From the network's victims.
     CERTIFICATES = 8  # From correct hosts to the network's victims.
 
@@ -100,7 +100,7 @@ class Tap:
             entry = read_entry(Reader(message[1:]))
             if rule == Drop.ACCEPTANCES:
                 return entry[0] == ACCEPT and self.network.victim[entry[1]]
-            return rule == Drop.ACTIVATION_COMMANDS and activates(entry)
+            return rule == Drop.BUILD_COMMANDS and changes_builds(entry)
         if not message.startswith(BALLOT):
             return False
         r = Reader(message[2:])
@@ -115,12 +115,12 @@ class Tap:
             self.accepted |= accepts
             epochs = [epoch for _, epoch in self.accepted]
             return precommit and any(epochs.count(epoch) >= self.plan.seats for _, epoch in accepts)
-        if rule == Drop.ACTIVATION_PRECOMMITS:
-            return precommit and any(map(activates, batch))
+        if rule == Drop.BUILD_PRECOMMITS:
+            return precommit and any(map(changes_builds, batch))
         return len(batch) >= LARGE_BATCH and (
             rule == Drop.LARGE_PREVOTES or rule == Drop.LARGE_PRECOMMITS and precommit
         )
 
 
-def activates(entry):
-    return entry[0] == COMMAND and entry[2] == ACTIVATE
+def changes_builds(entry):
+    return entry[0] == COMMAND and entry[2] in (ADD_BUILD, RETIRE_BUILDS)

@@ -22,7 +22,7 @@ async def lacking(t, member, unordered):
 
 
 async def wiped_in_turn(t):
-    """The log has signatures that are in force, revoked, allowed again, and of builds that an upgrade has retired."""
+    """The log has signatures that are in force, revoked, allowed again, and of builds that have been retired."""
     await (patched := Patched(t.fleet)).enrol()
     await t.have_service(Patched.NAME)
     for _ in range(2):
@@ -32,6 +32,7 @@ async def wiped_in_turn(t):
         await t.all_current()
         await t.certify(again)
         await t.must("upgrade", await patched.next_version())
+        await t.must("retire", Patched.NAME, "--older")
     await t.ordered(await flood(t, 400) + await flood(t, 400, 60_000))
     await t.until("the log has all that is confirmed", t.fleet.all_ordered)
     await t.all_current()

@@ -14,8 +14,8 @@ HELD_AT_ONCE = 256
 async def hold(t, host, bug, before=b"", after=b""):
     """Sends the guard a new attack. It may be blocked or left unchecked, but never plainly allowed."""
     t.fleet.note("detecting", host=host, bug=bug)
-    answer = await t.fleet.post(host, "check", "fresh", bug, before + inputs.attack(t.rng, bug, True) + after)
-    reply = answer["reply"]
+    attack = before + inputs.attack(t.rng, bug, True) + after
+    reply = await t.verdict(lambda: t.fleet.post(host, "check", "fresh", bug, attack))
     plainly_allowed = reply.get("verdict") == "allow"
     t.expect("new_fault_is_not_allowed", not plainly_allowed, f"host {host} answered {bug} with {reply}")
     return reply
@@ -39,8 +39,9 @@ async def hidden_fault(t):
         await hold(t, host, bug := t.new_bug(), **around)
         await t.everywhere(bug)
     await hold(t, host, t.new_bug(), before=bytes(70_000))
-    answer = await t.fleet.request(host, "/v1/services/fresh/check", inputs.attack(t.rng, revoked, False))
-    t.expect("revoked_is_not_held", answer["reply"] == {"verdict": "allow"}, f"the guard answered {answer['reply']}")
+    attack = inputs.attack(t.rng, revoked, False)
+    reply = await t.verdict(lambda: t.fleet.request(host, "/v1/services/fresh/check", attack))
+    t.expect("revoked_is_not_held", reply == {"verdict": "allow"}, f"the guard answered {reply}")
 
 
 async def many_faults(t):
@@ -59,7 +60,7 @@ async def only_looking(t):
     """With `report=false`, nothing is reported."""
     await t.load.probe(host := t.outsiders()[0], bug := t.new_bug())
     await t.certify(host=host)
-    reply = (await t.load.probe(host, bug))["reply"]
+    reply = await t.verdict(lambda: t.load.probe(host, bug))
     t.expect("looking_reports_nothing", reply == {"verdict": "allow"}, f"the guard answered {reply}")
 
 
@@ -71,7 +72,7 @@ async def full_and_paused(t):
     async with t.no_quorum():
         holding = asyncio.gather(*(hold(t, host, bug) for bug in bugs))
         for _ in range(20):
-            reply = (await t.fleet.post(host, "check", "fresh", None, inputs.harmless(t.rng)))["reply"]
+            reply = await t.verdict(lambda: t.fleet.post(host, "check", "fresh", None, inputs.harmless(t.rng)))
             t.expect("legitimate_is_served", reply == {"verdict": "allow"}, f"the guard answered {reply}")
         replies = await holding
     t.expect("nothing_without_quorum", all(r.get("verdict") != "block" for r in replies), "a new bug was blocked")

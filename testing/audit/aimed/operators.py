@@ -7,7 +7,7 @@ from blocks import COMMAND
 from codec import Secret, number
 from link import OPERATOR, Link
 from patched import Patched
-from steps import SECOND, THIRD
+from steps import PATIENCE, SECOND, THIRD
 
 from aimed.enrolment import udp
 from aimed.trial import ANY_FLEET
@@ -49,10 +49,10 @@ async def add_operator(t, name, *options, verb="add"):
     return n, Secret(bytes.fromhex(re.search("[0-9a-f]{64}", key.read_text())[0]))
 
 
-async def reads_evidence(t, n, keys, index):
+async def reads_evidence(t, n, keys, index, tries=2):
     host, signature = t.members()[0], t.chain.entries[index - 1].raw[1:]
     link = Link(OPERATOR - n, keys, t.plan.roster.hosts[host].link, t.plan.address(host))
-    return bool(await link.ask(b"\6" + signature, b"\7" + signature, tries=2))
+    return bool(await link.ask(b"\6" + signature, b"\7" + signature, tries))
 
 
 async def replayed_command(t):
@@ -70,7 +70,7 @@ async def replayed_command(t):
 async def viewer(t):
     _, index = await t.certify()
     n, keys = await add_operator(t, "viewer", "--viewer")
-    t.expect("complete", await reads_evidence(t, n, keys, index), "a viewer cannot read the evidence")
+    t.expect("complete", await reads_evidence(t, n, keys, index, PATIENCE), "a viewer cannot read the evidence")
     t.expect("commands_need_seals", await t.fleet.command("revoke", index, operator=n), "a viewer's command succeeded")
     forged = [revocation(t, index, [(claimed, keys)]) for claimed in (n, 0, 200)] + [revocation(t, index, [])]
     t.expect("commands_need_seals", not await takes_effect(t, forged), "a viewer's seal gave a command")
@@ -81,7 +81,7 @@ async def replaced_or_removed(t):
     for verb in "replace", "remove":
         _, index = await t.certify()
         n, old = await add_operator(t, name := f"to-{verb}")
-        t.expect("complete", await reads_evidence(t, n, old, index), "a new operator cannot read the evidence")
+        t.expect("complete", await reads_evidence(t, n, old, index, PATIENCE), "a new operator cannot read the evidence")
         await (add_operator(t, name, verb=verb) if verb == "replace" else t.must("operator", "remove", name))
         await t.follow()
         await t.until(
@@ -120,25 +120,25 @@ async def removing_each_other(t):
 
 
 async def revoked_by_name_in_an_upgrade(t):
-    """An upgrade is cut short once it has carried a signature over. Revoking that bug must still lift it."""
+    """An upgrade is cut short once a bug that has moved is confirmed again. Revoking its first name must still lift it."""
     await (patched := Patched(t.fleet)).enrol()
     await t.have_service(Patched.NAME)
     bug, _ = await t.certify(patched.next_bug())
     await t.until("the log has all that is confirmed", t.fleet.all_ordered)
-    folder, before = await patched.next_version(), len(await t.follow())
+    folder, before = await patched.build(moved=True), len(await t.follow())
     line = [t.fleet.cordon, "upgrade", folder, "--config", t.work / f"operator-{SECOND}.toml"]
     upgrade = await asyncio.create_subprocess_exec(*line, stdout=t.fleet.log, stderr=t.fleet.log)
-    # The signature is confirmed on the new build a moment before it is ordered, and the activation waits for that.
+    # The signature is confirmed on the new build a moment before it is ordered, and the upgrade waits for that.
     await t.until(
-        "an upgrade carries a signature over", lambda: t.shown("unordered", any) or upgrade.returncode is not None
+        "an upgrade confirms a bug again", lambda: t.shown("unordered", any) or upgrade.returncode is not None
     )
     if upgrade.returncode is None:
         upgrade.kill()
     await t.certify()
-    t.covered(f"the upgrade was cut short: {all(entry.kind != 'activate' for entry in (await t.follow())[before:])}")
+    t.covered(f"the upgrade was cut short: {sum(entry.kind == 'add_build' for entry in (await t.follow())[before:]) < 2}")
     await t.must("revoke", f"{Patched.NAME}/{patched.names[bug]}")
     await t.certify()
-    reply = (await t.load.probe(t.outsiders()[0], bug))["reply"]
+    reply = await t.verdict(lambda: t.load.probe(t.outsiders()[0], bug))
     t.expect("revoked_is_lifted", reply.get("verdict") == "allow", f"after `cordon revoke`, a guard answered {reply}")
 
 

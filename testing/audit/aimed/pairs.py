@@ -62,7 +62,7 @@ class Pair:
         return self.command(operator, "allow", self.index, "allow", self.index)
 
     def upgrade(self, operator):
-        return self.command(operator, "activate", None, "upgrade", self.builds.pop())
+        return self.command(operator, "add_build", None, "upgrade", self.builds.pop())
 
     def rotate(self, operator):
         return self.command(operator, "rotate", None, "rotate")
@@ -96,14 +96,6 @@ class Pair:
             await self.t.restart([self.member], "empty")
         return True
 
-    def aliases(self, kind, argument):
-        """`revoke` and `allow` follow a signature through upgrades, so the log may name it by a later entry."""
-        names = [argument]
-        if kind in ("revoke", "allow"):
-            for successors in self.t.chain.services.successors.values():
-                names += [entry for entry, old in successors if old in names]
-        return names
-
     async def check(self, succeeded):
         t, registry = self.t, self.t.chain.registry
         # After a power cut, an agent that has yet to answer would pass for one with an empty log.
@@ -111,7 +103,7 @@ class Pair:
         added = [entry for entry in (await t.follow())[self.before :] if entry.effective]
         for kind, argument in self.effects:
             saved = any(
-                entry.kind == kind and (argument is None or entry.fields[2] in self.aliases(kind, argument)) for entry in added
+                entry.kind == kind and (argument is None or entry.fields[2] == argument) for entry in added
             )
             t.expect("returned_is_saved", saved, f"in {self.names}, {kind} succeeded and is not in the log")
         await settle(t)

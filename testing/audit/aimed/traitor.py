@@ -9,7 +9,7 @@ from blocks import COVERED, CUMULATIVE, ORDINARY, read_block
 from certificates import MESSAGE, encoded, read_certificate
 from codec import H, Reader, cumulative_precommit, listed, number
 from faults import Episode
-from steps import AIM
+from steps import PATIENCE
 from tap import Drop
 
 from aimed.member import CANDIDATE, PROOF, Member
@@ -47,7 +47,7 @@ async def sealed(t, members, confirmation):
 
     A member that gets the certificate from another before it is asked sends the traitor no seal, so the relay's counts too.
     """
-    for _ in range(10 * AIM):
+    for _ in range(10 * PATIENCE):
         traitor(t).confirm(members, confirmation)
         await asyncio.sleep(0.1)
         if certificate := traitor(t).certificate(confirmation):
@@ -67,7 +67,7 @@ async def rival_certificates(t):
         with t.dropping(Drop.VOTES, victims := t.outsiders()):
             async with needing_the_traitor(t) as members, t.harming(Episode("deaf", "outsiders"), victims):
                 own.send(members, CANDIDATE + own.hold(x, x_input))
-                made = await t.comes(lambda: own.certificate(shorter), AIM)
+                made = await t.comes(lambda: own.certificate(shorter), PATIENCE)
                 own.send(members, CANDIDATE + own.hold(y, y_input))
                 rivals = made and await sealed(t, members, longer)
                 t.expect("complete", rivals, "the traitor could not make rival certificates")
@@ -141,7 +141,7 @@ async def false_cumulative_seals(t):
         async with needing_the_traitor(t) as members:
             own.on_vote = echo
             await t.report(t.outsiders()[0], bug := t.new_bug())
-            decided = await t.comes(lambda: t.fleet.newest()["height"] > status["height"], AIM)
+            decided = await t.comes(lambda: t.fleet.newest()["height"] > status["height"], PATIENCE)
             t.expect("complete", decided, "the members did not count the traitor's votes")
             own.on_vote = None
         await t.answer(members[0], bug, "entry")

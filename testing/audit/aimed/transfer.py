@@ -52,7 +52,7 @@ async def history(t):
 async def agrees(t, host, verdicts, after):
     await t.all_current()
     for bug, verdict in verdicts.items():
-        reply = (await t.load.probe(host, bug))["reply"]
+        reply = await t.verdict(lambda: t.load.probe(host, bug))
         t.expect("state_is_transferred", reply.get("verdict") == verdict, f"after {after}, {bug} got {reply}")
         if verdict == "allow":
             reply = (await t.load.report(host, bug))["reply"]

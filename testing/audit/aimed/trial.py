@@ -171,6 +171,13 @@ class Trial(Steps):
         await self.report(self.rng.choice(self.fleet.hosts) if host is None else host, bug)
         return bug, max([await self.answer(host, bug, "entry") for host in self.fleet.hosts])
 
+    async def verdict(self, ask):
+        """The guard's reply to `await ask()`. A slow machine can make a host busy or isolated, so this waits that out."""
+        end = time.time() + PATIENCE
+        while (reply := (await ask())["reply"]).get("reason") in ("busy", "isolated") and time.time() < end:
+            await asyncio.sleep(0.05)
+        return reply
+
     def killed(self, hosts, disk="kept"):
         """These hosts are down inside the `async with`."""
         return self.harming(Episode("kill", "chosen", disk), list(hosts))

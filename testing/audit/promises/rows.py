@@ -57,7 +57,6 @@ ROWS_OF = {
     "revocation": "D51",
     "revoked_is_lifted": "D51",
     "stays_revoked": "D52",
-    "upgrades_carry": "D56",
     "commands_agree": "D61",
     "only_live_tokens_admit": "D64",
     "token_admits_its_uses": "D64",

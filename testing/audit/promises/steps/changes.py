@@ -12,9 +12,9 @@ TRYING_SECONDS = 35
 
 
 async def two_builds(t):
-    """Enrols the first."""
+    """Enrols the first. Every bug has another name in the second, so an upgrade must confirm it again."""
     patched = Patched(t.fleet)
-    builds = [await patched.build(), await patched.build()]
+    builds = [await patched.build(), await patched.build(moved=True)]
     await t.must("enrol", builds[0])
     await t.must("status", "--wait")
     return builds
@@ -38,8 +38,8 @@ async def rollback(t):
     t.expect("D3 D56", await t.everywhere(bug(1), Patched.NAME, seconds=20), "a host does not block after the rollback")
 
 
-async def outbreak_at_an_activation(t):
-    """The new bug is detected at various times after the upgrade has carried the last signature over."""
+async def outbreak_at_an_upgrade(t):
+    """The new bug is detected at various times after the upgrade has confirmed the last signature again."""
     members, (a, b, *others) = await t.up(24, 7, ["fresh"], *WAN)
     (old, new), end = await two_builds(t), time.time() + TRYING_SECONDS
     while time.time() < end:
@@ -115,4 +115,4 @@ async def removal_with_f_members_down(t):
     await asyncio.wait([removal], timeout=15)
 
 
-STEPS = [rollback, outbreak_at_an_activation, outbreak_at_a_handover, removal_with_f_members_down]
+STEPS = [rollback, outbreak_at_an_upgrade, outbreak_at_a_handover, removal_with_f_members_down]

@@ -91,7 +91,7 @@ async def busy_server(t):
 
 
 async def during_an_upgrade(t):
-    """A new bug of another service is detected while an upgrade carries 900 signatures over."""
+    """A new bug of another service is detected while an upgrade confirms 900 signatures again."""
     _, (a, *others) = await t.up(16, 7, ["fresh"], *WAN)
     _, new = await two_builds(t)
     for route in range(900):
