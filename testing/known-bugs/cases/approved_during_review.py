@@ -12,7 +12,7 @@ from rig.program import WORK, spawn
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-55", gates=True)
+@fixed_bug("operator-55")
 def case():
     fleet = FoundedFleet()
     fleet.add_operator("carol")

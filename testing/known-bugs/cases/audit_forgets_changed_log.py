@@ -13,7 +13,7 @@ from rig.program import WORK, each
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-31", gates=True)
+@fixed_bug("operator-31")
 def case():
     fleet = FoundedFleet()
     each(Host.stop, fleet.hosts)

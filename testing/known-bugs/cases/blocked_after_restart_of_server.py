@@ -2,13 +2,13 @@
 
 Trigger: the program counts a request in a table of 30 days since its start-up. The host first loaded the module 40 days ago.
 Control: the request is clean on a native server that has just started. A host that loaded the module today does not block it.
-Expected failure: the first host blocks it.
+Before the fix: the first host blocks it.
 """
 
 from rig.fleet import LabFleet
 from rig.program import wait_for, wrong_clock
 from rig.services import command_service, run_natively
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 static long started;
@@ -19,7 +19,7 @@ static void do_COUNT(char *s) { days[(time(0) - started) / 86400]++; }
 """
 
 
-@open_bug("sandbox-21", needs=["faketime"])
+@fixed_bug("sandbox-21", needs=["faketime"])
 def case():
     service = command_service("diary", SOURCE)
     assert run_natively(service, b"COUNT me").returncode == 0

@@ -7,13 +7,13 @@ Control: another signature, which is not revoked, is carried over both upgrades.
 
 from rig.fleet import FoundedFleet
 from rig.program import each, wait_for
-from rig.services import bug, changed_toy
+from rig.services import MOVED, bug, changed_toy
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("outside-26", gates=True)
+@fixed_bug("outside-26")
 def case():
-    changes = [0], [1], [2, ("    sink = 2;", "    if (size > 4 && size < 100000) return 0;")]
+    changes = [0], [1], [2, ("    sink = 2;", "    if (size > 4 && size < 100000) return 0;"), MOVED]
     old, same, new = each(lambda it: changed_toy(*it, max_request_bytes=1 << 20), changes)
     fleet, revoked, control = FoundedFleet(service=old), bug(1).ljust(300_000, b"."), bug(2)
     _liar, host, other, *_ = fleet.split()[1]

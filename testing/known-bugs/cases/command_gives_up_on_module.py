@@ -26,7 +26,7 @@ def requests():
     return int(re.search(r"packets (\d+)", rules)[1])
 
 
-@fixed_bug("agent-21", gates=True, needs=["nftables"])
+@fixed_bug("agent-21", needs=["nftables"])
 def case():
     fleet, request = FoundedFleet(hosts=6), WORK / "request"
     request.write_bytes(bug(1))

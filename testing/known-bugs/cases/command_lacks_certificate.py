@@ -14,7 +14,7 @@ from rig.verdict import expect, fixed_bug
 REQUEST_BYTES = 8 + 33 + 1 + 2
 
 
-@fixed_bug("operator-29", gates=True, needs=["nftables"])
+@fixed_bug("operator-29", needs=["nftables"])
 def case():
     fleet, request = LabFleet(), WORK / "request"
     request.write_bytes(bug(1))

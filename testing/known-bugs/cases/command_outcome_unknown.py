@@ -13,7 +13,7 @@ from rig.program import summary
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-9", gates=True)
+@fixed_bug("operator-9")
 def case():
     fleet = FoundedFleet()
     fleet.command("observe", "toy", "off")

@@ -26,7 +26,7 @@ def listed(host):
     return [signature["bug"] for signature in host.call("/v1/confirmed")[1]["signatures"]]
 
 
-@fixed_bug("outside-31", gates=True)
+@fixed_bug("outside-31")
 def case():
     fleet = FoundedFleet(flags=["--checkpoint-every", 4])
     members, (*_, older, newer) = fleet.split()

@@ -25,7 +25,7 @@ def craft(draft, service):
     return WORK / "crafted"
 
 
-@fixed_bug("operator-42", gates=True)
+@fixed_bug("operator-42")
 def case():
     fleet = FoundedFleet()
     fleet.add_bob()

@@ -7,13 +7,13 @@ Without the fix: the attacker's gets 200, and the fleet's state.
 
 import re
 
+from rig.clients import ask
 from rig.fleet import FoundedFleet
 from rig.program import spawn, wait_for
-from rig.proxy import ask
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-27", gates=True)
+@fixed_bug("operator-27")
 def case():
     dashboard = spawn("dashboard", "--config", FoundedFleet().config, "--listen", "127.0.0.1:0")
     port = int(wait_for(lambda: re.search(r"127.0.0.1:(\d+)/", dashboard.said()))[1])

@@ -16,7 +16,7 @@ from link import VERSION
 
 from rig.fleet import LabFleet
 from rig.network import filter_input
-from rig.program import wait_for
+from rig.program import PATIENCE, wait_for, within
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound, identity, link_between
 
@@ -57,10 +57,13 @@ def is_accepted_twice(victim, stranger, peer, first_bytes):
         link.send(SimpleNamespace(sendto=lambda datagram, _: made.append(datagram)), RECOVERY_QUERY + number(nonce))
         return made[0]
 
-    def is_answered(datagram):
+    def is_answered(datagram, seconds=PATIENCE):
         drain(inbox)
         with bound(("127.0.0.8", OPEN_PORT)) as udp:
             udp.sendto(datagram, victim.address)
+        return within(seconds, has_answer)
+
+    def has_answer():
         answers = [it for it in drain(inbox) if it[1:5] == struct.pack("<I", victim.id)]
         return any((link.open(answer) or b"").startswith(PRESENT) for answer in answers)
 
@@ -68,7 +71,7 @@ def is_accepted_twice(victim, stranger, peer, first_bytes):
     answer_search(victim, stranger, peer, os.urandom(32))
     assert is_answered(datagram := recorded(2))
     answer_search(victim, stranger, peer, first_bytes + os.urandom(28), os.urandom(32))
-    return is_answered(datagram)
+    return is_answered(datagram, seconds=1)
 
 
 @fixed_bug("network-11", needs=["nftables"])

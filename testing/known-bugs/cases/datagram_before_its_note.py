@@ -18,7 +18,7 @@ from rig.wire import ask_as, bound, link_between
 RECOVERY_QUERY, PRESENT = b"\3\1", b"\4\1"
 
 
-@fixed_bug("network-14", gates=True)
+@fixed_bug("network-14")
 def case():
     host, fast, punctual, *_ = LabFleet().split()[1]
     fast.kill()

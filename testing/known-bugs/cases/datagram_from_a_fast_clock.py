@@ -18,7 +18,7 @@ from rig.wire import bound, link_between
 RECOVERY_QUERY, PRESENT = b"\3", b"\4"
 
 
-@fixed_bug("network-14", gates=True)
+@fixed_bug("network-14")
 def case():
     host, peer, *_ = LabFleet().split()[1]
     peer.kill()

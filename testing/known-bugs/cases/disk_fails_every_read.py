@@ -34,7 +34,7 @@ def reclaim(host, folder):
             ctypes.CDLL(None).syscall(PROCESS_MADVISE, process, pages, ctypes.c_size_t(1), MADV_PAGEOUT, 0)
 
 
-@fixed_bug("agent-4", "agent-38")
+@fixed_bug("agent-4", "agent-38", alone=True)
 def case():
     fleet, disk, image = FoundedFleet(), WORK / "disk", WORK / "image"
     fleet.confirm(bug(1))

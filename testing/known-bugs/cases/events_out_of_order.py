@@ -24,7 +24,7 @@ def history(fleet):
     return kinds
 
 
-@fixed_bug("operator-28", gates=True)
+@fixed_bug("operator-28")
 def case():
     fleet = FoundedFleet()
     entry = fleet.confirm(bug(1))

@@ -11,7 +11,7 @@ from rig.services import bug
 from rig.verdict import eventually, expect, fixed_bug
 
 
-@fixed_bug("operator-32", gates=True)
+@fixed_bug("operator-32")
 def case():
     fleet = FoundedFleet()
     fleet.confirm(bug(1))

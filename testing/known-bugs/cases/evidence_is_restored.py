@@ -13,7 +13,7 @@ from rig.services import bug, changed_toy
 from rig.verdict import eventually, expect, fixed_bug, say
 
 
-@fixed_bug("storage-31", gates=True)
+@fixed_bug("storage-31")
 def case():
     old, new = each(lambda it: changed_toy(*it), [[0], [1]])
     fleet = FoundedFleet(hosts=16, service=old)
@@ -36,7 +36,7 @@ def case():
     fleet.settle()
     expect(f"--lift {entry}" in forced.stderr and survivor.blocks(bug(1)), "`--force` lifts nothing")
 
-    assert survivor.detect(bug(1, 17))[0] in (200, 202)
+    wait_for(lambda: survivor.keeps(bug(1, 17)))
     is_restored = eventually(lambda: not any(it["copying"] for it in fleet.query("status")["members"]))
     expect(is_restored and fleet.attempt("audit").returncode == 0, "a detection restores it")
     expect(fleet.attempt("upgrade", new).returncode == 0, "an upgrade accepts the new evidence")

@@ -26,7 +26,7 @@ def show_as_approved_by(fleet, draft, operator):
     return done
 
 
-@fixed_bug("operator-8", gates=True)
+@fixed_bug("operator-8")
 def case():
     fleet = FoundedFleet()
     fleet.add_operator("carol")

@@ -4,7 +4,6 @@ Trigger: a founder is stopped and removed, and the command with which it once jo
 Control: that command succeeds for a founder that is still enrolled, and fails for one that was removed while it ran.
 Before the fix: it exits with 0.
 
-A host must answer within 2 s, so this does not gate CI. `a_founder_of_a_running_fleet_needs_a_current_log` does.
 """
 
 from rig.fleet import FoundedFleet
@@ -18,7 +17,7 @@ def case():
     running, stopped, stayer, *_ = fleet.split()[1]
 
     def joins(host):
-        say(summary(done := fleet.join(fleet.founding_token, int(host.name[1:]))))
+        say(summary(done := fleet.found_again(host)))
         return done.returncode == 0
 
     fleet.command("host", "leave", running.name)

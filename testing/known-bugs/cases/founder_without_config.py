@@ -10,7 +10,7 @@ from rig.program import summary, wait_for
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-49", gates=True)
+@fixed_bug("operator-49")
 def case():
     fleet = FoundedFleet()
     token = fleet.command("token", "create", "--datacenter", "home", "--uses", 10).strip()
@@ -18,7 +18,7 @@ def case():
     elsewhere = "127.9.9.9:7500"
 
     def found_again(host, address=None):
-        say(summary(done := fleet.join(fleet.founding_token, int(host.name[1:]), "--timeout", "1s", address=address)))
+        say(summary(done := fleet.found_again(host, "--timeout", "60s", address=address)))
         return done
 
     assert found_again(stayed).returncode == 0

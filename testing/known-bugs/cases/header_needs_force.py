@@ -14,7 +14,7 @@ from rig.verdict import expect, fixed_bug, say
 HEADER = b"\0cordon trimmed\n" + bytes(32)
 
 
-@fixed_bug("outside-26", gates=True)
+@fixed_bug("outside-26")
 def case():
     stops_at_zero = ("        unsigned number", "        if (size < 100 && !data[0]) break;\n        unsigned number")
     old, mended = each(lambda it: changed_toy(*it, stops_at_zero), [[0], [1, fixing(1)]])

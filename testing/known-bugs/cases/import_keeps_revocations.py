@@ -11,7 +11,7 @@ from rig.services import bug, changed_toy, fixing
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-14", gates=True)
+@fixed_bug("operator-14")
 def case():
     old = FoundedFleet(service=changed_toy(0))
     for attack in bug(1) + bug(2), bug(1), bug(3):

@@ -35,5 +35,4 @@ def case():
     for host in fleet.hosts:
         host.start()
     fleet.settle()
-    send_again(fleet, query)
-    wait_for(lambda: address() != old)
+    wait_for(lambda: send_again(fleet, query) or address() != old)

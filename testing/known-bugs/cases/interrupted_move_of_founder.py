@@ -11,7 +11,7 @@ from rig.program import summary
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-15", gates=True)
+@fixed_bug("operator-15")
 def case():
     fleet = FoundedFleet()
     token = fleet.command("token", "create", "--datacenter", "home", "--uses", 10).strip()

@@ -39,7 +39,7 @@ def lie(peer, others, grant, has_lied):
                 udp.sendto(datagram, applicant)
 
 
-@fixed_bug("operator-50", gates=True)
+@fixed_bug("operator-50")
 def case():
     fleet = FoundedFleet()
     token = fleet.command("token", "create", "--datacenter", "home", "--uses", 10).strip()

@@ -16,7 +16,7 @@ from rig.verdict import expect, fixed_bug, say
 ELSEWHERE = "127.9.9.9:7500"
 
 
-@fixed_bug("operator-56")
+@fixed_bug("operator-56", alone=True)
 def case():
     fleet = FoundedFleet()
     token = fleet.command("token", "create", "--datacenter", "home", "--uses", 9).strip()

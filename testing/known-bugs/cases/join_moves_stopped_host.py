@@ -18,7 +18,7 @@ def move(fleet, token, host, address):
     assert {it["name"]: it["address"] for it in fleet.query("host", "list")}[host.name] == address
 
 
-@fixed_bug("operator-20", gates=True)
+@fixed_bug("operator-20")
 def case():
     fleet = FoundedFleet()
     (member, *_), (ordinary, *_) = fleet.split()

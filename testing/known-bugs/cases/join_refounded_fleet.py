@@ -24,7 +24,7 @@ def claims_falsely(old, name, port, keeps_key):
     return any(join.returncode == 0 for join in joins) and not eventually((folder / "roster").exists)
 
 
-@fixed_bug("operator-23", gates=True)
+@fixed_bug("operator-23")
 def case():
     old = FoundedFleet(hosts=6)
     old.stop()

@@ -2,7 +2,7 @@
 
 Trigger: one harmless, costly request of 3.9 MB, to a host with `detect = 1.0`.
 Control: with `detect = 0.0`, no check of a small attack takes a second meanwhile.
-Before the fix: one does. The proxy gives up after 2 s.
+Before the fix: one does.
 """
 
 import time

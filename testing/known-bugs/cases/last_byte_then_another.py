@@ -3,13 +3,13 @@
 Trigger: a union holds a pointer to the 300th block. Only the sandbox's thorough copy notices either read.
 Control: natively, the legitimate request is clean and both exploits fault. The plain exploit is confirmed and blocked.
 The legitimate request gets no signature, as it did when the sandbox followed the first test.
-Expected failure: the variant gets a plain `allow`.
+Before the fix: the variant gets a plain `allow`.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import command_service, run_natively
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = """
 union value { char *pointer; unsigned char bytes[8]; };
@@ -24,14 +24,14 @@ void do_GET(char *blocks) { if (!holds_pointer(atoi(blocks))) ((volatile char *)
 """
 
 
-@open_bug("sandbox-23", gates=True)
+@fixed_bug("sandbox-23")
 def case():
     service = command_service("boxes", SOURCE, benign=[b"GET 1"])
     attack, variant, legitimate = b"PUT 1", b"PUT 300", b"GET 300"
     assert [run_natively(service, it).returncode != 0 for it in (attack, variant, legitimate)] == [True, True, False]
     fleet = FoundedFleet(service=service)
     host, other, *_ = fleet.split()[1]
-    assert host.detect(attack)[0] == 202
+    wait_for(lambda: host.keeps(attack))
     wait_for(lambda: other.check(attack).get("entry"))
     assert host.detect(legitimate)[0] == 422 and not other.blocks(legitimate)
     say(answer := other.check(variant))

@@ -11,7 +11,7 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-3", gates=True)
+@fixed_bug("operator-3")
 def case():
     fleet = FoundedFleet()
     (faulty, leaver, *_), others = fleet.split()

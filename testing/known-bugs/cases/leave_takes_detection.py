@@ -12,7 +12,7 @@ from rig.services import bug
 from rig.verdict import eventually, expect, fixed_bug
 
 
-@fixed_bug("agent-17", gates=True, needs=["nftables"])
+@fixed_bug("agent-17", needs=["nftables"])
 def case():
     fleet = FoundedFleet()
     leaver, other, *_ = fleet.split()[1]

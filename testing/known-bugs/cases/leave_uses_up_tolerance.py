@@ -11,7 +11,7 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-70", gates=True)
+@fixed_bug("operator-70")
 def case():
     fleet = FoundedFleet()
     (leaver, faulty, *_), others = fleet.split()

@@ -14,7 +14,7 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("storage-4", gates=True)
+@fixed_bug("storage-4")
 def case():
     fleet = FoundedFleet(hosts=14, flags=["--checkpoint-every", 4, "--history-bytes", 1000])
     fleet.confirm(bug(1))

@@ -12,7 +12,7 @@ from rig.services import bug, changed_toy
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-54", gates=True)
+@fixed_bug("operator-54")
 def case():
     first, second, variant = (bug(1).ljust(size, b".") for size in (4, 8, 12))
     changes = [0, ("    sink = 0;", "    if (size == 8) return 0;")], [1, ("    sink = 1;", "    if (size == 4) return 0;")]

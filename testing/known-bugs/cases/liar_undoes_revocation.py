@@ -14,7 +14,7 @@ from rig.verdict import expect, fixed_bug
 VARIANT = bug(1).ljust(1000, b".")
 
 
-@fixed_bug("operator-51", gates=True)
+@fixed_bug("operator-51")
 def case():
     only_short = "    sink = 1;", "    if (size >= 1000) return 0;"
     only_long = "    sink = 2;", "    if (size == 4 && data[2] == 1) return 0;"

@@ -20,7 +20,7 @@ def back_up(fleet, host):
     fleet.settle()
 
 
-@fixed_bug("storage-30", gates=True)
+@fixed_bug("storage-30")
 def case():
     fleet = FoundedFleet(flags=["--checkpoint-every", 4])
     older, newer = fleet.split()[1][-2:]

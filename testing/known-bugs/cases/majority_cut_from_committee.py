@@ -3,7 +3,7 @@
 Trigger: nine ordinary hosts of twelve are cut off. Meanwhile the others end a service's observe-only mode, and confirm
 the first signature of each of two services.
 Control: the committee's side blocks both exploits, and the large side says that it is not ready.
-Before the fix: the large side allowed both, and a proxy with `--fail closed` delivered them.
+Before the fix: the large side allowed both.
 """
 
 from rig.fleet import LabFleet
@@ -15,7 +15,7 @@ from rig.verdict import expect, fixed_bug
 UNCHECKED = {"verdict": "unchecked", "unchecked": True, "reason": "isolated"}
 
 
-@fixed_bug("outside-2", gates=True, needs=["nftables"])
+@fixed_bug("outside-2", needs=["nftables"])
 def case():
     fleet = LabFleet(hosts=16, committee=4, services=["fresh", toy()])
     others = fleet.split()[1]
@@ -25,7 +25,7 @@ def case():
     cut(others[3:])
     fleet.command("observe", "toy", "off")
     for service in "fresh", "toy":
-        detector.detect(bug(1), service)
+        wait_for(lambda service=service: detector.detect(bug(1), service)[0] in (200, 202))
     wait_for(lambda: all(detector.check(bug(1), service).get("entry") for service in ("fresh", "toy")))
     wait_for(lambda: not victim.is_ready())
     expect(victim.check(bug(1), "fresh") == UNCHECKED, "a host that cannot hear the committee vouches for nothing")

@@ -32,7 +32,7 @@ def case():
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     host.start()
     wait_for(host.status)
-    assert other.detect(bug(2))[0] == 202
+    wait_for(lambda: other.keeps(bug(2)))
     wait_for(lambda: other.blocks(bug(2)))
     expect(eventually(host.is_ready), "the host is reached at its new address")
     expect(eventually(lambda: host.blocks(bug(2))), "it gets the new signature there")

@@ -40,7 +40,7 @@ def case():
     fleet.settle()
     forward(fleet.ip, host.address[1])
     for number, when in (2, "while it runs"), (3, "after a restart"):
-        assert other.detect(bug(number))[0] == 202
+        wait_for(lambda: other.keeps(bug(number)))
         wait_for(lambda: other.blocks(bug(number)))
         expect(eventually(lambda: host.blocks(bug(number))), f"the host is reached at its new address {when}")
         host.stop()

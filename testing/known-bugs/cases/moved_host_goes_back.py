@@ -19,7 +19,7 @@ def is_at_new_address():
     return f":{NEW_PORT:04X} " in Path("/proc/net/udp").read_text()
 
 
-@fixed_bug("operator-18", gates=True)
+@fixed_bug("operator-18")
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]

@@ -11,7 +11,7 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-47", gates=True)
+@fixed_bug("operator-47")
 def case():
     fleet = FoundedFleet()
     down, member, *_ = fleet.split()[0]

@@ -9,7 +9,7 @@ from rig.fleet import FoundedFleet
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-60", gates=True)
+@fixed_bug("operator-60")
 def case():
     fleet = FoundedFleet(hosts=7)
     leaver = fleet.split()[1][0]

@@ -2,7 +2,7 @@
 
 Trigger: the service has a signature, and is upgraded. One host misses that, and is then slow to compile the new module.
 Control: that host allows the request before the upgrade, and the others allow it afterwards.
-Before the fix: it answers 503, so a proxy that fails closed refuses every request.
+Before the fix: it answers 503.
 """
 
 import signal

@@ -1,7 +1,7 @@
-"""An upgrade ends `cordon override --entry` for the signatures beyond the 7,900 that one command can link.
+"""An upgrade ends `cordon override --entry` for the signatures beyond the 1,900 that one command can link.
 
-Trigger: an upgrade of a service with 8,000 signatures, all of which one host has overridden.
-Control: the upgrade succeeds, and the host still allows 7,900 of the requests.
+Trigger: an upgrade of a service with 2,000 signatures, all of which one host has overridden.
+Control: the upgrade succeeds, and the host still allows 1,900 of the requests.
 Before the fix: it blocks the rest.
 """
 
@@ -9,15 +9,15 @@ import time
 
 from rig.fleet import FoundedFleet
 from rig.program import each, summary, wait_for
-from rig.services import bug, toy
+from rig.services import MOVED, bug, changed_toy
 from rig.verdict import expect, fixed_bug
 
-BUGS, LINKED = 8000, 7900
+BUGS, LINKED = 2000, 1900
 
 
 @fixed_bug("agent-22", alone=True)
 def case():
-    old, new = each(lambda version: toy(version, bugs=BUGS), [0, 1])
+    old, new = each(lambda it: changed_toy(*it, bugs=BUGS), [[0], [1, MOVED]])
     fleet = FoundedFleet(service=old)
     host, *detectors = fleet.split()[1]
 

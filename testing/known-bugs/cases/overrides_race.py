@@ -12,7 +12,7 @@ from rig.program import cordon, each
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-41", gates=True)
+@fixed_bug("operator-41")
 def case():
     host, entries = FoundedFleet().hosts[0], list(range(1, 17))
     each(lambda entry: cordon("override", "--config", host.config, "--entry", entry, "--force"), entries)

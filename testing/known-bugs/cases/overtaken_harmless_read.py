@@ -27,7 +27,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
 KNOWN, ATTACK, DETECTED, ONLY_THE_READ, LEGITIMATE = b"A\x10", b"B\x10\r", b"C\x10", b"D\x10", b"hello\r"
 
 
-@fixed_bug("agent-3", gates=True)
+@fixed_bug("agent-3")
 def case():
     old, new = each(lambda n: build_service("demo", SOURCE, benign=[b"hello" * (n + 1)], version=n), (0, 1))
     fleet = FoundedFleet(service=old)
@@ -35,13 +35,14 @@ def case():
     members, (guard, other, *_) = fleet.split()
     each(lambda member: member.kill(), members)
     wait_for(lambda: guard.keeps(DETECTED))
-    guard.call("/v1/services/demo/check", ATTACK)
+    guard.check(ATTACK, report=True)
     guard.stop()
     # Aggregators hold the inputs too, but only in memory.
     each(lambda host: host.kill(), fleet.running())
     each(lambda host: host.start(), [host for host in fleet.hosts if host is not guard])
     fleet.settle()
     fleet.command("upgrade", new)
+    fleet.command("retire", "demo", "--older")
     guard.start()
     wait_for(lambda: all("entry" in other.check(request) for request in (ATTACK, DETECTED, ONLY_THE_READ)))
     expect(never(lambda: other.blocks(LEGITIMATE)), "a read that nobody reported gets no signature")

@@ -23,7 +23,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
 WRITE, READ = b"W\x10", b"R\x10"
 
 
-@fixed_bug("agent-19", gates=True)
+@fixed_bug("agent-19")
 def case():
     old, new = each(lambda n: build_service("demo", SOURCE, benign=[b"hello" * (n + 1)], version=n), (0, 1))
     fleet = FoundedFleet(service=old)
@@ -38,6 +38,7 @@ def case():
     old_modules = [file for file in detector.home.glob("**/modules/*")]
     assert old_modules
     fleet.command("upgrade", new)
+    fleet.command("retire", "demo", "--older")
     each(lambda file: file.unlink(), old_modules)
     detector.start()
     wait_for(lambda: other.blocks(WRITE))

@@ -22,7 +22,7 @@ def may_lock():
     return libc.mlock(memory, ctypes.c_size_t(len(memory))) == 0
 
 
-@fixed_bug("agent-38", gates=True)
+@fixed_bug("agent-38")
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]

@@ -22,7 +22,7 @@ def idle_connection(host):
     return connection
 
 
-@fixed_bug("agent-20", gates=True)
+@fixed_bug("agent-20")
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][0]

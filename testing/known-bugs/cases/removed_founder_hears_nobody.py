@@ -15,14 +15,10 @@ def case():
     fleet = FoundedFleet()
     removed, stayer, *_ = fleet.split()[1]
 
-    def join(host):
-        say(summary(done := fleet.join(fleet.founding_token, int(host.name[1:]))))
-        return done
-
     removed.stop()
     fleet.command("host", "leave", removed.name)
-    assert join(stayer).returncode == 0 and "has been removed" in join(removed).stderr
+    assert fleet.found_again(stayer).returncode == 0 and "has been removed" in fleet.found_again(removed).stderr
     fleet.stop()
-    done = join(removed)
+    say(summary(done := fleet.join(fleet.founding_token, int(removed.name[1:]))))
     assert done.returncode or "no running host answers" in done.stderr
     expect(done.returncode == 3, "a removed founder that reaches no host is told that the outcome is unknown")

@@ -10,13 +10,13 @@ from rig.program import summary, wait_for
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-40", gates=True)
+@fixed_bug("operator-40")
 def case():
     fleet = FoundedFleet()
     leaver, stayer, *_ = fleet.split()[1]
 
     def joins(host):
-        say(summary(done := fleet.join(fleet.founding_token, int(host.name[1:]))))
+        say(summary(done := fleet.found_again(host)))
         return done.returncode == 0
 
     fleet.command("host", "leave", leaver.name)

@@ -10,7 +10,7 @@ from rig.program import WORK, cordon, summary, wait_for
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-21", gates=True)
+@fixed_bug("operator-21")
 def case():
     fleet = FoundedFleet()
     fleet.add_bob(threshold=1)

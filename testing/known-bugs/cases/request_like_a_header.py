@@ -8,21 +8,21 @@ Before the fix: the upgrade calls both bugs fixed, and the exploits are allowed.
 
 from rig.fleet import FoundedFleet
 from rig.program import each, wait_for
-from rig.services import bug, changed_toy, fixing
+from rig.services import MOVED, bug, changed_toy, fixing
 from rig.verdict import expect, fixed_bug
 
 LIMIT = 1024
 
 
-@fixed_bug("outside-26", gates=True)
+@fixed_bug("outside-26")
 def case():
-    changes = [0], [1, ("    sink = 1;", f"    if (size < {LIMIT}) return 0;")], [2, fixing(1), fixing(2)]
+    changes = [0], [1, ("    sink = 1;", f"    if (size < {LIMIT}) return 0;"), MOVED], [2, fixing(1), fixing(2)]
     old, new, mended = each(lambda it: changed_toy(*it, max_request_bytes=LIMIT), changes)
     trimmed = (b"\0cordon trimmed\n" + bytes(32) + bug(1)).ljust(LIMIT, b".")
     dated = (b"\0cordon dated 1\n" + bytes(8) + bug(2)).ljust(LIMIT, b".")
     fleet = FoundedFleet(service=old)
     host, other, *_ = fleet.split()[1]
-    assert host.detect(dated)[0] == 202
+    wait_for(lambda: host.keeps(dated))
     wait_for(lambda: host.check(trimmed, report=True).get("entry") and host.check(dated).get("entry"))
     fleet.settle()
     assert other.blocks(trimmed) and other.blocks(dated)

@@ -41,7 +41,7 @@ int fdatasync(int fd) { return sync_slowly(fd); }
 """
 
 
-@fixed_bug("storage-18", gates=True)
+@fixed_bug("storage-18")
 def case():
     subprocess.run(["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", "slow.so"], input=SLOW_DISK.encode(), check=True)
     fleet = FoundedFleet()

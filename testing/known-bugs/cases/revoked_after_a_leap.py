@@ -20,7 +20,7 @@ static void do_COUNT(char *s) { days[(time(0) - started) / 86400]++; }
 """
 
 
-@fixed_bug("sandbox-29", gates=True)
+@fixed_bug("sandbox-29")
 def case():
     service = command_service("diary", SOURCE, settings="block_unchecked = true")
     assert run_natively(service, b"COUNT me").returncode == 0

@@ -37,7 +37,7 @@ def blocks_when_alone(host):
     return blocks
 
 
-@fixed_bug("storage-18", gates=True)
+@fixed_bug("storage-18")
 def case():
     subprocess.run(["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", "slow.so"], input=SLOW_DISK.encode(), check=True)
     fleet = FoundedFleet()

@@ -13,7 +13,7 @@ from rig.services import bug
 from rig.verdict import GLANCE, PATIENCE, expect, fixed_bug, never
 
 
-@fixed_bug("outside-4", gates=True)
+@fixed_bug("outside-4")
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]

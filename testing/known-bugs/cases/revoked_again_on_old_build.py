@@ -16,7 +16,7 @@ from rig.verdict import expect, fixed_bug
 SWAPPED = "route1, route2", "route2, route1"
 
 
-@fixed_bug("storage-20", gates=True)
+@fixed_bug("storage-20")
 def case():
     old, new = each(lambda it: changed_toy(*it), [(0,), (1, SWAPPED)])
     fleet = FoundedFleet(service=old)

@@ -30,7 +30,7 @@ def committee_after(fleet, draft, approver):
     return seats
 
 
-@fixed_bug("operator-10")
+@fixed_bug("operator-10", alone=True)
 def case():
     fleet = FoundedFleet(hosts=20)
     fleet.add_operator("bob")

@@ -21,7 +21,7 @@ static void do_NAME(char *s) { char name[8]; sink = depth(s); sink = *strcpy(nam
 HARMLESS, SHALLOW, DEEP = b"NAME x", b"NAME " + b"x" * 40, b"NAME " + b"(" * 20_000 + b"x" * 40
 
 
-@fixed_bug("agent-23", gates=True)
+@fixed_bug("agent-23")
 def case():
     fleet = LabFleet(services=[command_service("nested", SOURCE, settings="block_unchecked = true")])
     fleet.confirm(SHALLOW)

@@ -20,7 +20,7 @@ static void do_BIT(char *s) { int byte = look_ahead(); sink = 1000 / ((byte ^ by
 """
 
 
-@fixed_bug("agent-16", gates=True)
+@fixed_bug("agent-16")
 def case():
     service = command_service("peek", SOURCE)
     assert all(run_natively(service, word, sanitized=False).returncode == 0 for word in (b"BYTE a", b"BIT a"))

@@ -1,17 +1,17 @@
-"""Clients that connect to the API and then stall keep a proxy from asking for its service's policy.
+"""Clients that connect to the API and then stall keep others from having a request checked.
 
-Trigger: connections send nothing, or half of a check, as those of a starved proxy do. They fill the API.
-Control: the proxy refuses a confirmed attack before that. Slow clients are served while the API has room.
-Before the fix: no other client is accepted for 30 s, so a proxy with `--fail open` passes the attack.
+Trigger: connections send nothing, or half of a check. They fill the API.
+Control: the guard blocks a confirmed attack before that. Slow clients are served while the API has room.
+Before the fix: no other client is accepted for 30 s.
 """
 
 import resource
 import select
 import socket
 
+from rig.clients import read_status
 from rig.fleet import LabFleet
 from rig.program import wait_for
-from rig.proxy import ask, post, read_status, serve_http, start_proxy
 from rig.services import bug, toy
 from rig.verdict import eventually, expect, fixed_bug, never
 
@@ -26,13 +26,12 @@ def connect(host, sent):
     return connection
 
 
-@fixed_bug("agent-34", gates=True)
+@fixed_bug("agent-34")
 def case():
     fleet = LabFleet(services=[toy(settings="block_unchecked = true")])
     fleet.confirm(bug(1))
-    host, server = fleet.split()[1][0], serve_http()
-    usual = start_proxy(host, "http-body", server, fail="open")
-    wait_for(lambda: ask(usual, post(bug(1))) == 403)
+    host = fleet.split()[1][0]
+    wait_for(lambda: host.blocks(bug(1)))
     # The API may now have 20 connections, of which 13 are kept alive.
     resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (80, 80))
     slow = {connect(host, sent): CHECK[len(sent) :] for sent in STARTS * 8}
@@ -44,7 +43,6 @@ def case():
     for sent in STARTS:
         # Each stalled client is closed after 30 s in any case, so there are too many to wait for that.
         stalled = [connect(host, sent) for _ in range(80)]
-        port = start_proxy(host, "http-body", server, fail="open")
-        expect(eventually(lambda: ask(port, post(bug(1))) == 403), f"the attack is refused after {len(sent)} bytes each")
+        expect(eventually(lambda: host.check(bug(1), timeout=2).get("verdict") == "block"), f"the attack is refused after {len(sent)} bytes each")
         for connection in stalled:
             connection.close()

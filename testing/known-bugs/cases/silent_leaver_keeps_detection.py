@@ -13,7 +13,7 @@ from rig.services import bug
 from rig.verdict import eventually, expect, fixed_bug
 
 
-@fixed_bug("agent-18", gates=True)
+@fixed_bug("agent-18")
 def case():
     fleet = FoundedFleet()
     leaver, other, *_ = fleet.split()[1]

@@ -8,15 +8,15 @@ Before the fix: the second upgrade says that the whole exploit could not be fetc
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
-from rig.services import bug, changed_toy
+from rig.services import MOVED, bug, changed_toy
 from rig.verdict import expect, fixed_bug, say
 
 ATTACK = bug(1).ljust(300_000, b".")
 
 
-@fixed_bug("outside-26", gates=True)
+@fixed_bug("outside-26")
 def case():
-    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;")]
+    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;"), MOVED]
     old, new = (changed_toy(*it, max_request_bytes=1 << 20) for it in changes)
     fleet = FoundedFleet(service=old)
     host = fleet.split()[1][-1]

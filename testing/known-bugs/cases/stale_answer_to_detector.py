@@ -27,7 +27,7 @@ NEW = "if (data[0] == 'A' && data[1] < 200) a[data[1]] = 1; if (data[0] == 'B') 
 CRASHES = [b"A\x20", b"B\x20"]
 
 
-@fixed_bug("agent-2", gates=True)
+@fixed_bug("agent-2")
 def case():
     old, new = (build_service("demo", SOURCE % body, version=n) for n, body in enumerate([OLD, NEW]))
     fleet = LabFleet(services=[old])

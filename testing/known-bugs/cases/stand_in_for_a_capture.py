@@ -13,7 +13,7 @@ from codec import digest, sized
 from link import Link
 from rig.fleet import FoundedFleet
 from rig.program import each, wait_for
-from rig.services import bug, changed_toy, replay
+from rig.services import MOVED, bug, changed_toy, replay
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound, identity, secret, send_whole
 
@@ -35,15 +35,15 @@ def offer(stand_in, link, udp, until):
     return was_asked
 
 
-@fixed_bug("outside-26", gates=True)
+@fixed_bug("outside-26")
 def case():
-    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;")]
+    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;"), MOVED]
     old, new = each(lambda it: changed_toy(*it, max_request_bytes=1 << 20), changes)
     fleet, attack = FoundedFleet(service=old), bug(1).ljust(300_000, b".")
     (host, other, liar, *_), stand_in = fleet.split()[1], attack[: 64 << 10]
     assert replay(new, attack)["faults"] and replay(old, stand_in)["faults"]
     assert not replay(new, stand_in).get("faults")
-    assert host.detect(attack)[0] == 202
+    wait_for(lambda: host.keeps(attack))
     wait_for(lambda: host.check(attack).get("entry"))
     fleet.settle()
     host.stop()

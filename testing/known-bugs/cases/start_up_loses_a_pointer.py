@@ -3,12 +3,12 @@
 Trigger: start-up swaps two pointers a byte at a time with XOR. In one service it then checks the result.
 Control: natively, both services are clean and the exploit faults. With a swap through a variable, the service builds,
 and the exploit trips its bug.
-Expected failure: `build` refuses the service that checks. In the other, the exploit is over budget, so it cannot be signed.
+Before the fix: `build` refuses the service that checks. In the other, the exploit is over budget, so it cannot be signed.
 """
 
 from rig.program import WORK, attempt
 from rig.services import command_service, replay, run_natively
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = """
 static char *names[300];
@@ -26,7 +26,7 @@ CHECK = "if (names[0] != last) abort();"
 EXPLOIT = b"SET 64"
 
 
-@open_bug("sandbox-22")
+@fixed_bug("sandbox-22")
 def case():
     plain = command_service("plain", (SOURCE % PLAIN).replace("/* check */", CHECK))
     assert replay(plain, EXPLOIT)["verdict"] == "fault"

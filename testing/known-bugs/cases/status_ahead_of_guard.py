@@ -13,7 +13,7 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug, never, say
 
 
-@fixed_bug("outside-29", gates=True)
+@fixed_bug("outside-29")
 def case():
     fleet = FoundedFleet(flags=["--checkpoint-every", 4])
     older, newer = fleet.split()[1][-2:]

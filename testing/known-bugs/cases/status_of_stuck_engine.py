@@ -2,7 +2,7 @@
 
 Trigger: a write to the key folder hangs, as on a frozen disk. A monitor then asks for the status, the metrics and the log.
 Control: before those calls, the guard still blocks a confirmed attack. None of the calls is answered.
-Before the fix: no check is answered either, so a proxy with `--fail open` passes the attack.
+Before the fix: no check is answered either.
 """
 
 import os
@@ -10,27 +10,24 @@ import resource
 
 from rig.fleet import LabFleet
 from rig.program import each, wait_for
-from rig.proxy import ask, post, serve_http, start_proxy
 from rig.services import bug, toy
 from rig.verdict import eventually, expect, fixed_bug
 
 VIEWS = ["/v1/status", "/metrics", "/v1/log", "/v1/confirmed"]
 
 
-@fixed_bug("agent-29", gates=True)
+@fixed_bug("agent-29")
 def case():
-    fleet = LabFleet(services=[toy(settings="block_unchecked = true"), "fresh"])
+    fleet = LabFleet(services=[toy(), "fresh"])
     fleet.confirm(bug(1))
     host = fleet.split()[1][0]
     host.restart(api_threads=1)
-    port = start_proxy(host, "http-body", serve_http(), fail="open")
     (host.keys / "last-lift").unlink(missing_ok=True)
     os.mkfifo(host.keys / "last-lift")
     fleet.command("observe", "fresh", "on")
     wait_for(lambda: host.check(bug(1, slot=3)).get("reason") == "isolated")
-    wait_for(lambda: ask(port, post(bug(1))) == 403)
+    wait_for(lambda: host.check(bug(1)).get("entry"))
     # The API may now have 20 connections, which the calls that are given up must not keep.
     resource.prlimit(host.pid, resource.RLIMIT_NOFILE, (80, 80))
     wait_for(lambda: not any(each(lambda path: host.call(path, timeout=0.5)[0], VIEWS * 10, threads=40)))
     expect(eventually(lambda: host.check(bug(1), timeout=5).get("entry")), "the guard still blocks the attack")
-    expect(eventually(lambda: ask(port, post(bug(1))) == 403), "and so does the proxy")

@@ -11,7 +11,7 @@ from rig.services import bug
 from rig.verdict import GLANCE, expect, never, fixed_bug
 
 
-@fixed_bug("outside-10", gates=True)
+@fixed_bug("outside-10")
 def case():
     fleet = FoundedFleet(hosts=6)
     (member, *_), (down, detector) = fleet.split()

@@ -30,7 +30,7 @@ NO_BUDGET = "budget = { steps = 1_000_000_000_000_000, steps_per_byte = 0 }"
 HEADER = b"\0cordon dated 1\n" + bytes(8)
 
 
-@fixed_bug("agent-14", gates=True)
+@fixed_bug("agent-14")
 def case():
     fleet = LabFleet(services=[build_service("peek", SOURCE, settings=NO_BUDGET)])
     fleet.confirm(b"N" + b"x" * 40)

@@ -30,7 +30,7 @@ def rotates(fleet):
     return within(15, lambda: fleet.hosts[0].status()["epoch"] > epoch)
 
 
-@fixed_bug("storage-14")
+@fixed_bug("storage-14", alone=True)
 def case():
     fleet = LabFleet()
     each(move_keys_to_small_disk, fleet.hosts)

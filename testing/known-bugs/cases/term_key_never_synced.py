@@ -41,7 +41,7 @@ def all_have_synced(dies_at_sync):
     return all("= 0" in (host.home / "syncs").read_text() for host in voting)
 
 
-@fixed_bug("ledger-7", needs=["strace"])
+@fixed_bug("ledger-7", alone=True, needs=["strace"])
 def case():
     assert all_have_synced(dies_at_sync=False)
     expect(all_have_synced(dies_at_sync=True), "every member's term key has been synced")

@@ -26,7 +26,7 @@ def mend_disk(host):
     os.kill(tracer, signal.SIGKILL)
 
 
-@fixed_bug("ledger-12", needs=["strace"])
+@fixed_bug("ledger-12", alone=True, needs=["strace"])
 def case():
     fleet, failing = FoundedFleet(hosts=7), []
     for host in fleet.hosts:

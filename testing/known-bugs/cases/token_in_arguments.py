@@ -29,7 +29,7 @@ def shows_token(command, folder, token):
     return token in seen
 
 
-@fixed_bug("operator-25", gates=True)
+@fixed_bug("operator-25")
 def case():
     folder = WORK / "fleet"
     init = spawn("init", "--dir", folder, "--listen", "127.0.0.1:7399", "--committee", 4, "--datacenter", "home=6")

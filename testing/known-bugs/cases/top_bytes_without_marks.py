@@ -2,12 +2,12 @@
 
 Trigger: it reads them after copying a pointer in a vector, from a frame's address, or from a stale pointer into the stack.
 Control: natively, every one of those requests is clean. If the pointer is a plain one, a detector's report is refused.
-Expected failure: each of the three gets a signature, and another host blocks it.
+Before the fix: each of the three gets a signature, and another host blocks it.
 """
 
 from rig.fleet import LabFleet
 from rig.services import command_service, run_natively
-from rig.verdict import expect, never, open_bug, say
+from rig.verdict import expect, fixed_bug, never, say
 
 SOURCE = """
 typedef long pair __attribute__((vector_size(16)));
@@ -29,7 +29,7 @@ void do_STALE(char *s) {
 REQUESTS = [b"VECTOR a", b"FRAME a", b"STALE a"]
 
 
-@open_bug("sandbox-23")
+@fixed_bug("sandbox-23")
 def case():
     service = command_service("boxes", SOURCE)
     assert all(run_natively(service, it).returncode == 0 for it in [b"PLAIN a", *REQUESTS])

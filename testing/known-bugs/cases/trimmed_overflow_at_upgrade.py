@@ -19,7 +19,7 @@ def with_buffers_of(size):
     return command_service("toy", source, max_request_bytes=1 << 20, version=size)
 
 
-@fixed_bug("outside-21", gates=True)
+@fixed_bug("outside-21")
 def case():
     old, new = each(with_buffers_of, (1000, 100_000))
     fleet = FoundedFleet(service=old)

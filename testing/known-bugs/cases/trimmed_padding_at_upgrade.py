@@ -7,13 +7,13 @@ Before the fix: the upgrade calls the bug fixed, and the exploit is allowed unti
 
 from rig.fleet import FoundedFleet
 from rig.program import each
-from rig.services import bug, changed_toy, replay
+from rig.services import MOVED, bug, changed_toy, replay
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("outside-22", gates=True)
+@fixed_bug("outside-22")
 def case():
-    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;")]
+    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;"), MOVED]
     old, new = each(lambda it: changed_toy(*it, max_request_bytes=1 << 20), changes)
     fleet, attack = FoundedFleet(service=old), bug(1).ljust(300_000, b".")
     fleet.confirm(attack)

@@ -8,18 +8,18 @@ Before the fix: the first attempt calls both bugs fixed.
 
 from rig.fleet import FoundedFleet
 from rig.program import each, wait_for
-from rig.services import bug, changed_toy, fixing, replay
+from rig.services import MOVED, bug, changed_toy, fixing, replay
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("outside-22", gates=True)
+@fixed_bug("outside-22")
 def case():
-    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;"), fixing(2)]
+    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;"), fixing(2), MOVED]
     old, new = each(lambda it: changed_toy(*it, max_request_bytes=1 << 20), changes)
     fleet, (met, detected) = FoundedFleet(service=old), (bug(n).ljust(300_000, b".") for n in (1, 2))
     host, other, *_ = fleet.split()[1]
     assert replay(new, met)["faults"] and not replay(new, detected).get("faults")
-    assert host.detect(detected)[0] == 202
+    wait_for(lambda: host.keeps(detected))
     wait_for(lambda: host.check(met, report=True).get("entry") and host.check(detected).get("entry"))
     fleet.settle()
     host.stop()

@@ -8,7 +8,7 @@ Before the fix: the second upgrade calls the bug fixed, and its exploit is allow
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
-from rig.services import bug, changed_toy, replay
+from rig.services import MOVED, bug, changed_toy, replay
 from rig.verdict import expect, fixed_bug, say
 
 ATTACK = bug(1).ljust(300_000, b".")
@@ -32,9 +32,9 @@ def verdict_after_upgrades(old, between, new, detector_is_down):
     return reply["verdict"]
 
 
-@fixed_bug("outside-26", gates=True)
+@fixed_bug("outside-26")
 def case():
-    changes = [0], [1], [2, ("    sink = 2;", "    if (size < 100000) return 0;")]
+    changes = [0], [1], [2, ("    sink = 2;", "    if (size < 100000) return 0;"), MOVED]
     old, large, new = (changed_toy(*it, max_request_bytes=1 << 20) for it in changes)
     small = changed_toy(3, max_request_bytes=64 << 10)
     assert replay(new, ATTACK)["faults"]

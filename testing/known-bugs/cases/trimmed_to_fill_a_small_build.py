@@ -8,7 +8,7 @@ Before the fix: the second upgrade calls the bug fixed, and its exploit is allow
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
-from rig.services import bug, changed_toy, replay
+from rig.services import MOVED, bug, changed_toy, replay
 from rig.verdict import expect, fixed_bug, say
 
 ATTACK = (b"." * 100_000 + bug(1)).ljust(300_000, b".")
@@ -32,7 +32,7 @@ def is_blocked_after_upgrades(old, between, new):
 
 @fixed_bug("outside-26")
 def case():
-    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;")]
+    changes = [0], [1, ("    sink = 1;", "    if (size < 100000) return 0;"), MOVED]
     old, new = (changed_toy(*it, max_request_bytes=1 << 20) for it in changes)
     roomy, full = (changed_toy(room, max_request_bytes=TRIMMED_BYTES + room) for room in (24, 4))
     assert replay(new, ATTACK)["faults"]

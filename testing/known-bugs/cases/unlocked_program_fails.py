@@ -37,7 +37,7 @@ def survives_reclaim(host, folder):
     return host.is_alive()
 
 
-@open_bug("agent-38")
+@open_bug("agent-38", alone=True)
 def case():
     fleet, disk, image = FoundedFleet(), WORK / "disk", WORK / "image"
     fleet.confirm(bug(1))

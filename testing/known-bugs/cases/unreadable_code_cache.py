@@ -24,7 +24,7 @@ def survives_losing(host, files):
     return host.is_alive()
 
 
-@fixed_bug("agent-4", gates=True)
+@fixed_bug("agent-4")
 def case():
     fleet = FoundedFleet()
     host = fleet.split()[1][-1]

@@ -38,7 +38,7 @@ def starts(host, **options):
     return host.is_alive()
 
 
-@fixed_bug("storage-16", gates=True)
+@fixed_bug("storage-16")
 def case():
     subprocess.run(["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", "bad.so"], input=BAD_SECTOR.encode(), check=True)
     fleet = FoundedFleet()

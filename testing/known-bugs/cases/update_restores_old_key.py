@@ -7,7 +7,7 @@ Before the fix: members answer the old key again.
 """
 
 from rig.fleet import FoundedFleet
-from rig.program import WORK, cordon, summary
+from rig.program import WORK, cordon, summary, wait_for
 from rig.verdict import expect, fixed_bug, say
 from rig.wire import ask_as, identity, secret
 
@@ -22,7 +22,7 @@ def keys_that_work(fleet, host, drafts_early):
 
     host.kill()
     old = identity(host)
-    assert works(old)
+    wait_for(lambda: works(old))
     (WORK / "card").write_text(cordon("keygen", "host", host.keys, "--renew"))
     renewal = fleet.draft("host", "update", host.name, "--card", WORK / "card")
     demotion = "host", "update", host.name, "--eligible", "false"
@@ -30,7 +30,8 @@ def keys_that_work(fleet, host, drafts_early):
     fleet.command("approve", renewal, by="bob")
     say(summary(fleet.attempt("approve", early or fleet.draft(*demotion), by="bob")))
     fleet.settle()
-    return works(old), works(secret(host.keys / "identity-1.key"))
+    new = secret(host.keys / "identity-1.key")
+    return wait_for(lambda: any(answers := (works(old), works(new))) and answers)
 
 
 @fixed_bug("operator-13")

@@ -10,7 +10,7 @@ from rig.program import spawn, wait_for
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-38", gates=True)
+@fixed_bug("operator-38")
 def case():
     fleet = FoundedFleet()
     mover, down, *_ = fleet.split()[0]

@@ -12,7 +12,7 @@ import threading
 from codec import listed, number, sized
 from link import VERSION, Link
 from rig.fleet import FoundedFleet
-from rig.services import bug, changed_toy, replay
+from rig.services import MOVED, bug, changed_toy, replay
 from rig.verdict import expect, fixed_bug
 from rig.wire import bound, identity, secret
 
@@ -31,7 +31,7 @@ def lie(link, udp, lies, done):
             link.send(udp, message)
 
 
-@fixed_bug("operator-1", gates=True)
+@fixed_bug("operator-1")
 def case():
     fleet = FoundedFleet(service=changed_toy(0))
     fleet.confirm(bug(KNOWN))
@@ -46,7 +46,7 @@ def case():
     lies = evidence(KNOWN, b"????" + bug(KNOWN)), evidence(WRONG, bug(WRONG) + bug(SECRET))
     link, done = Link(liar.id, identity(liar), secret(fleet.folder / "alice.key").link, None), threading.Event()
     threading.Thread(target=lie, args=(link, bound(liar.address, 0.001), lies, done), daemon=True).start()
-    fleet.command("upgrade", changed_toy(1, STRICT))
+    fleet.command("upgrade", changed_toy(1, STRICT, MOVED))
     done.set()
     assert link.address
     fleet.settle()

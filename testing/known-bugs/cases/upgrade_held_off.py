@@ -2,7 +2,7 @@
 
 Trigger: forty new bugs a second, for 25 s, in the service that is being upgraded.
 Control: with no new bugs the upgrade takes under 10 s, and the one that is held off succeeds in the end.
-Expected failure: it ends only after the last bug.
+Before the fix: it ends only after the last bug.
 """
 
 import itertools
@@ -11,7 +11,7 @@ import time
 from rig.fleet import LabFleet
 from rig.program import background, each
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
 def detect_new_bugs(detectors):
@@ -27,7 +27,7 @@ def seconds_to_upgrade(fleet, build):
     return seconds
 
 
-@open_bug("outside-11", alone=True)
+@fixed_bug("outside-11", alone=True)
 def case():
     builds = each(lambda version: toy(version, bugs=1024), (0, 1))
     fleet = LabFleet(services=builds[:1], flags=["--wan-rtt", "80ms"])

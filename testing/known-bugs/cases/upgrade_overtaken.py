@@ -1,41 +1,34 @@
-"""`cordon upgrade` exits with 0 for a build that never became active.
+"""`cordon upgrade` exits with 0 for a build that never became the newest.
 
 Trigger: the command is slow once its build is enrolled, and meanwhile another operator upgrades the same service.
-Control: an upgrade that nothing overtakes prints the build that is active.
-Before the fix: within 20 tries, one exits with 0 although only the other operator's build was activated.
+Control: one of the two upgrades succeeds.
+Before the fix: it exits with 0 although only the other operator's build became the newest.
 """
 
 import signal
 
 from rig.fleet import FoundedFleet
 from rig.program import each, spawn, wait_for
-from rig.services import toy
-from rig.verdict import expect, fixed_bug
+from rig.services import MOVED, bug, changed_toy
+from rig.verdict import expect, fixed_bug, say
 
 
-def active_module(fleet):
-    return fleet.query("status")["services"][0]["module"]
-
-
-def claims_falsely(fleet, hers, his):
+@fixed_bug("operator-22")
+def case():
+    first, hers, his = each(lambda it: changed_toy(*it), [[0], [1, MOVED], [2]])
+    fleet = FoundedFleet(service=first)
+    fleet.confirm(bug(1))
+    fleet.add_bob(threshold=1)
     member = fleet.split()[0][0]
     height = member.height()
     upgrade = spawn("upgrade", hers, "--config", fleet.config)
     wait_for(lambda: member.height() > height, every=0.0005)
     upgrade.send_signal(signal.SIGSTOP)
-    fleet.command("upgrade", his, by="bob")
+    other = fleet.attempt("upgrade", his, by="bob")
     upgrade.send_signal(signal.SIGCONT)
-    upgrade.wait()
-    fleet.settle()
-    activations = sum(entry["kind"] == "activate" for entry in fleet.query("log")["entries"][height:])
-    return upgrade.returncode == 0 and activations == 1 and active_module(fleet) not in upgrade.said()
-
-
-@fixed_bug("operator-22")
-def case():
-    fleet = FoundedFleet()
-    builds = [fleet.service, *each(toy, (1, 2, 3))]
-    assert fleet.command("upgrade", builds[3]).count(active_module(fleet))
-    fleet.add_bob(threshold=1)
-    pairs = [builds[:2], builds[2:]] * 10
-    expect(not any(claims_falsely(fleet, *pair) for pair in pairs), "an upgrade that was overtaken fails")
+    codes = upgrade.wait(), other.returncode
+    say(codes, upgrade.said())
+    assert 0 in codes
+    # Her first entry adds the build, and her second makes it the newest.
+    entries = [it for it in fleet.query("log")["entries"] if it["kind"] == "add_build" and it["operators"] == ["alice"]]
+    expect(codes[0] != 0 or len(entries) == 2, "an upgrade that was overtaken fails")

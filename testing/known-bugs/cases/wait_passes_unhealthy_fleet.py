@@ -10,7 +10,7 @@ from rig.program import cordon, wait_for
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-30", gates=True)
+@fixed_bug("operator-30")
 def case():
     fleet = FoundedFleet()
     fleet.command("status", "--wait")

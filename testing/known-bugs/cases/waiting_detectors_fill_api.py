@@ -1,4 +1,4 @@
-"""Detectors that wait for a confirmation take all of the API's connections, so a proxy that fails open passes exploits.
+"""Detectors that wait for a confirmation take all of the API's connections, so checks are late.
 
 Trigger: the committee has no quorum, and more detectors call than the API has connections. Then a guard's client calls.
 Control: that client's exploit is blocked, and the host keeps the detection.
@@ -14,7 +14,7 @@ from rig.program import background, timed
 from rig.services import bug
 from rig.verdict import expect, fixed_bug, say
 
-PROXY_WAITS = 2
+CLIENT_WAITS = 2
 
 
 @fixed_bug("agent-70", alone=True)
@@ -26,7 +26,7 @@ def case():
     for member in members[:2]:
         member.kill()
     assert host.detect(bug(2))[1]["kept"]
-    # These stand for the idle pools of the host's proxies, which a burst leaves behind.
+    # These stand for the idle pools of the host's other clients, which a burst leaves behind.
     idle = [socket.socket(socket.AF_UNIX) for _ in range(512)]
     for connection in idle:
         connection.connect(host.api)
@@ -36,4 +36,4 @@ def case():
     answers = []
     say(took := timed(lambda: answers.append(host.blocks(bug(1)))))
     assert answers == [True]
-    expect(took < PROXY_WAITS, "a check is answered before a proxy would give up")
+    expect(took < CLIENT_WAITS, "a check is answered before its client would give up")

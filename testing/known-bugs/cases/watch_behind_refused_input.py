@@ -11,7 +11,7 @@ from rig.services import bug, toy
 from rig.verdict import eventually, expect, fixed_bug
 
 
-@fixed_bug("proxy-17", gates=True)
+@fixed_bug("proxy-17")
 def case():
     fleet, second = LabFleet(services=[toy(bugs=8)]), toy(name="other", bugs=8)
     (member, *_), (host, *_) = fleet.split()

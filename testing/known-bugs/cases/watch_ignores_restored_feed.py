@@ -13,7 +13,7 @@ from rig.services import bug, toy
 from rig.verdict import eventually, expect, fixed_bug
 
 
-@fixed_bug("proxy-22", gates=True)
+@fixed_bug("proxy-22")
 def case():
     fleet, other = LabFleet(services=[toy(bugs=8)]), toy(name="other", bugs=8)
     (member, *_), (host, *_) = fleet.split()

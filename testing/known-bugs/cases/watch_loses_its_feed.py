@@ -13,7 +13,7 @@ from rig.services import bug
 from rig.verdict import eventually, expect, fixed_bug
 
 
-@fixed_bug("proxy-18", gates=True)
+@fixed_bug("proxy-18")
 def case():
     (member, *_), (host, *_) = LabFleet().split()
     host.stop()

@@ -39,7 +39,7 @@ def has_read(watcher, path):
                 )
 
 
-@fixed_bug("proxy-4", gates=True)
+@fixed_bug("proxy-4")
 def case():
     (member, *_), (host, *_) = FoundedFleet().split()
     eve, old = WORK / "eve.json", WORK / "eve.json.1"

@@ -20,7 +20,7 @@ static void do_SPIN(char *s) { for (volatile double x = 3;;) x = 9 / (7 / (5 / (
 FIRST, SLOW, LAST = b"ONE " + b"x" * 40, b"SPIN ".ljust(1 << 20), b"TWO " + b"x" * 40
 
 
-@fixed_bug("proxy-8", seconds_max=1200)
+@fixed_bug("proxy-8", alone=True, seconds_max=1200)
 def case():
     budget = "budget = { steps = 1_000_000, steps_per_byte = 30_000 }"
     service = command_service("slow", SOURCE, max_request_bytes=len(SLOW), settings=budget)

@@ -13,7 +13,7 @@ from rig.verdict import eventually, expect, fixed_bug
 OBEYING_MODES = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"]
 
 
-@fixed_bug("proxy-4", gates=True)
+@fixed_bug("proxy-4")
 def case():
     (member, *_), (host, *_) = FoundedFleet().split()
     crashes, closed = WORK / "out/first/crashes", WORK / "out/closed-to-us"

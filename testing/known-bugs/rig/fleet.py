@@ -10,6 +10,7 @@ from rig.host import Host
 from rig.program import WORK, attempt, cordon, each, spawn, summary, wait_for
 from rig.services import fixture, name_of, toy
 
+UNKNOWN = 3  # The exit code of a command whose outcome is unknown.
 numbers = itertools.count(1)
 
 
@@ -95,6 +96,11 @@ class FoundedFleet(Fleet):
 
     def join(self, token, number, *flags, address=None):
         return attempt(*self.join_words(number, address), *flags, input=token)
+
+    def found_again(self, host, *flags, address=None):
+        """Repeats a founder's first command, until the hosts answer soon enough for its outcome to be known."""
+        words = self.founding_token, int(host.name[1:]), *flags
+        return wait_for(lambda: (done := self.join(*words, address=address)).returncode != UNKNOWN and done)
 
     def join_words(self, number, address=None):
         """The command with which a host joins. It reads its token from standard input."""

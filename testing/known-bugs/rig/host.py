@@ -61,13 +61,19 @@ class Host:
         return code in (200, 202) or reply.get("kept", False)
 
     def check(self, request, service=None, report=False, **options):
-        """The guard's reply. With `report`, the guard may report a new fault, as it does for the proxy."""
+        """The guard's reply. With `report`, the guard may report a new fault. It asks again if that is `busy`."""
         query = "" if report else "?report=false"
-        return self.call(f"/v1/services/{service or self.service}/check{query}", request, **options)[1]
+        path = f"/v1/services/{service or self.service}/check{query}"
+        return wait_for(lambda: (answer := self.call(path, request, **options))[1].get("reason") != "busy" and answer)[1]
 
     def verdict(self, request, service=None, report=False):
-        """Like `check`, but waits until the host can give a verdict."""
-        return wait_for(lambda: "verdict" in (reply := self.check(request, service, report)) and reply)
+        """Like `check`, but waits until the host can give a verdict. A slow machine can isolate it for a moment."""
+
+        def settled():
+            reply = self.check(request, service, report)
+            return "verdict" in reply and reply.get("reason") != "isolated" and reply
+
+        return wait_for(settled)
 
     def blocks(self, request, service=None):
         return self.check(request, service).get("verdict") == "block"

@@ -11,7 +11,8 @@ from rig.program import ROOT, WORK, cordon
 # In `fresh` and in `toy`, this record is harmless, and uses up any budget.
 COSTLY = b"S\xff\xff\0"
 
-POSTBOX_ATTACK = b"HELO " + b"x" * 40 + b"\nSEND\n"
+# This change gives every bug of `toy` another name. Make it last.
+MOVED = "route", "path"
 
 TOY = r"""
 #include <stddef.h>
@@ -65,12 +66,6 @@ def bug(number, slot=16):
     return b"R" + number.to_bytes(2, "big") + bytes([slot])
 
 
-def postbox():
-    """A service with sessions. `POSTBOX_ATTACK` trips its bug, which takes two lines."""
-    source = (ROOT / "crates/tools/cordon/tests/transcripts/postbox/harness.c").read_text()
-    return build_service("postbox", source, "session = true", benign=[b"HELO a\nSEND\n"])
-
-
 def name_of(folder):
     return tomllib.loads((folder / "service.toml").read_text())["name"]
 
@@ -120,11 +115,15 @@ def fixing(number):
     return ROUTE % number, f"static void route{number}(unsigned slot) {{ sink = {number}; }}\n"
 
 
-def command_service(name, source, **options):
-    """Builds a service in which the request `COMMAND ARGUMENT` calls the source's `do_COMMAND(ARGUMENT)`."""
+def commands_source(source):
+    """A harness in which the request `COMMAND ARGUMENT` calls the source's `do_COMMAND(ARGUMENT)`."""
     commands = re.findall(r"void do_(\w+)\(", source)
     calls = "\n".join(f'if (!strcmp(line, "{command}")) do_{command}(argument);' for command in commands)
-    return build_service(name, COMMANDS % {"source": source, "calls": calls}, **options)
+    return COMMANDS % {"source": source, "calls": calls}
+
+
+def command_service(name, source, **options):
+    return build_service(name, commands_source(source), **options)
 
 
 def run_natively(folder, request, sanitized=True):

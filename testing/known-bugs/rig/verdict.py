@@ -56,8 +56,7 @@ class Case:
     body: Callable
     ids: tuple
     is_open: bool
-    gates: bool = False  # It awaits events and judges no timing, so `scripts/check` runs it.
-    alone: bool = False  # It judges real time or loads the machine, so no other case runs beside it.
+    alone: bool = False  # It depends on real time, or takes much of the machine. CI runs all other cases.
     needs: tuple = ()  # Debian packages.
     seconds_max: int = 600
 
