@@ -1,4 +1,4 @@
-"""Requests that trip a fault with no signature yet: "Holding a request" in docs/signatures.md."""
+"""Requests that trip a fault with no signature yet: "Asking the guard" in docs/signatures.md."""
 
 import asyncio
 from collections import Counter
@@ -8,7 +8,7 @@ import inputs
 from aimed.trial import MIXED_INPUTS
 
 FLEET, CHECKS = {"hosts": 8}, MIXED_INPUTS
-HELD_AT_ONCE = 256
+HELD_AT_ONCE, NO_BACKLOG = 256, 3
 
 
 async def hold(t, host, bug, before=b"", after=b""):
@@ -65,21 +65,28 @@ async def only_looking(t):
 
 
 async def full_and_paused(t):
-    """More requests than can be held arrive while nothing can be confirmed. Each report that was made goes ahead."""
-    host, bugs = t.outsiders()[0], [t.new_bug() for _ in range(HELD_AT_ONCE + 100)]
+    """More requests than can be held arrive while nothing can be confirmed. Each report that was made goes ahead.
+
+    A host with a backlog may refuse further reports, and no reply says so. So only the first few are not sent again.
+    """
+    host, first = t.outsiders()[0], [t.new_bug() for _ in range(NO_BACKLOG)]
+    bugs = [t.new_bug() for _ in range(HELD_AT_ONCE + 100)]
     await t.until("the log has all that is confirmed", t.fleet.all_ordered)
-    height = t.fleet.newest()["height"]
     async with t.no_quorum():
+        early = await asyncio.gather(*(hold(t, host, bug) for bug in first))
+        t.expect("new_fault_is_held", all(reply.get("held") for reply in early), f"host {host} answered {early}")
         holding = asyncio.gather(*(hold(t, host, bug) for bug in bugs))
         for _ in range(20):
             reply = await t.verdict(lambda: t.fleet.post(host, "check", "fresh", None, inputs.harmless(t.rng)))
             t.expect("legitimate_is_served", reply == {"verdict": "allow"}, f"the guard answered {reply}")
         replies = await holding
     t.expect("nothing_without_quorum", all(r.get("verdict") != "block" for r in replies), "a new bug was blocked")
-    # The replies do not say which requests were beyond the limit, so this counts the signatures.
-    await t.until(
-        f"{HELD_AT_ONCE} held requests are certified", lambda: t.fleet.newest()["height"] >= height + HELD_AT_ONCE
-    )
+    held = sum("held" in reply for reply in replies)
+    t.expect("limit_is_as_documented", held >= HELD_AT_ONCE, f"only {held} requests were held")
+    await t.ordered(first)
+    for at in range(0, len(bugs), 32):
+        await asyncio.gather(*(t.report(host, bug) for bug in bugs[at : at + 32]))
+    await t.ordered(bugs)
 
 
 async def held_through_faults(t):

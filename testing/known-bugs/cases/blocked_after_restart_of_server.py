@@ -19,7 +19,7 @@ static void do_COUNT(char *s) { days[(time(0) - started) / 86400]++; }
 """
 
 
-@fixed_bug("sandbox-21", needs=["faketime"])
+@fixed_bug("sandbox-21")
 def case():
     service = command_service("diary", SOURCE)
     assert run_natively(service, b"COUNT me").returncode == 0
@@ -28,7 +28,7 @@ def case():
     entry = fleet.confirm(b"DAY 30")
     old.restart(code_cache=str(old.home / "own-code"))
     old.kill()
-    old.start(env=wrong_clock("+40d"))
+    old.start(env=wrong_clock(40))
     wait_for(lambda: old.check(b"DAY 30").get("entry") == entry)
     assert new.verdict(b"COUNT me")["verdict"] == "unchecked"
     say(answer := old.verdict(b"COUNT me"))

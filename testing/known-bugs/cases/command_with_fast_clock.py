@@ -11,17 +11,17 @@ from rig.services import bug
 from rig.verdict import expect, fixed_bug, say
 
 
-@fixed_bug("operator-9", needs=["faketime"])
+@fixed_bug("operator-9")
 def case():
     fleet = FoundedFleet()
     down, fast, *_ = fleet.split()[0]
     fast.kill()
-    fast.start(env=wrong_clock("+2d"))
+    fast.start(env=wrong_clock(2))
     fleet.settle()
     down.kill()
     fleet.confirm(bug(1))
     (fleet.folder / "patient.toml").write_text('command_lifetime = "3d"\n' + fleet.config.read_text())
-    fleet.command("observe", "toy", "off", by="patient", timeout=60)
+    fleet.command("observe", "toy", "off", by="patient")
     done = fleet.attempt("observe", "toy", "off")
     say(summary(done))
     expect(done.returncode == 0, "a command is saved while the committee works")

@@ -29,7 +29,7 @@ def craft(draft, service):
 def case():
     fleet = FoundedFleet()
     fleet.add_bob()
-    draft = fleet.draft("upgrade", toy(1))
+    draft = fleet.draft("enrol", toy(name="other"))
 
     def show_and_approve(service):
         shown = summary(fleet.attempt("approve", "--show", craft(draft, service), by="bob"))

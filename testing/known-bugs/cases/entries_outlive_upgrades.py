@@ -7,7 +7,7 @@ Before the fix: all three entries are refused.
 
 from rig.fleet import FoundedFleet
 from rig.program import each
-from rig.services import MOVED, bug, changed_toy, fixing
+from rig.services import COSTLY, MOVED, bug, changed_toy, fixing
 from rig.verdict import eventually, expect, fixed_bug
 
 
@@ -29,7 +29,7 @@ def case():
         return done.returncode == 0
 
     def is_replayed():
-        return host.check(bug(4)) != {"verdict": "allow"}
+        return host.verdict(COSTLY) != {"verdict": "allow"}
 
     expect(succeeds("revoke", kept) and not host.blocks(bug(1)), "`revoke` follows its signature")
     expect(is_replayed(), "a signature that looks fixed keeps the guard on")

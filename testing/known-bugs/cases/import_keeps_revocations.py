@@ -8,7 +8,7 @@ Before the fix: both are, and an import onto a build that lacks a bug succeeds w
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug, changed_toy, fixing
-from rig.verdict import expect, fixed_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
 @fixed_bug("operator-14")
@@ -26,5 +26,6 @@ def case():
     host = new.split()[1][0]
     assert host.blocks(bug(1))
     expect(not host.blocks(bug(2)), "a revoked signature is not put in force")
-    expect(host.detect(bug(2))[1].get("status") == "revoked", "it stays revoked")
+    is_refused = eventually(lambda: host.detect(bug(2))[1].get("status") == "revoked")
+    expect(is_refused and not any(it.blocks(bug(2)) for it in new.hosts), "it stays revoked")
     expect(done.returncode and "trips nothing" in done.stdout, "a signature that was not imported is named")

@@ -3,7 +3,7 @@
 Trigger: its limit on the size of files is below the size of its native code, and the cache's files are then cut short.
 That stands in for a read error, as in `unreadable_code_cache.py`.
 Control: it blocks the exploit under that limit. A host without the limit survives the same loss.
-Expected failure: it dies of SIGBUS, and its service has no guard.
+Before the fix: it dies of SIGBUS, and its service has no guard.
 """
 
 import os
@@ -13,11 +13,11 @@ import subprocess
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def survives_losing_its_cache(host):
-    files = [*(host.keys / "code").iterdir()]
+    files = [path for path in (host.keys / "code").rglob("*") if path.is_file()]
     assert files
     for file in files:
         os.truncate(file, 0)
@@ -25,14 +25,13 @@ def survives_losing_its_cache(host):
     return host.is_alive()
 
 
-@open_bug("agent-4")
+@fixed_bug("agent-4")
 def case():
     fleet = FoundedFleet()
     fleet.confirm(bug(1))
     unlimited, limited, *_ = fleet.split()[1]
     limited.stop()
-    largest = max(map(os.path.getsize, limited.keys.glob("code/*.code")))
-    limited.start(["prlimit", f"--fsize={largest - 1}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    limited.start(["prlimit", "--fsize=65536"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     wait_for(lambda: limited.blocks(bug(1)))
 
     assert survives_losing_its_cache(unlimited)

@@ -50,7 +50,6 @@ def case():
     host = fleet.split()[1][-1]
     host.stop()
     assert guards_under(host)
-    largest = max(map(os.path.getsize, host.keys.glob("code/*.code")))
-    expect(guards_under(host, "prlimit", f"--fsize={largest - 1}"), "an agent starts under a limit on its files")
+    expect(guards_under(host, "prlimit", "--fsize=65536"), "an agent starts under a limit on its files")
     shutil.rmtree(host.keys / "code")
     expect(guards_under(host, WORK / "no-memfd"), "an agent starts where it may not make a memfd")

@@ -13,15 +13,15 @@ from rig.program import wrong_clock
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("operator-39", needs=["faketime"])
+@fixed_bug("operator-39")
 def case():
     fleet = FoundedFleet()
 
-    def create(offset):
-        return fleet.command("token", "create", "--datacenter", "home", "--expires", "1h", env=wrong_clock(offset))
+    def create(days):
+        return fleet.command("token", "create", "--datacenter", "home", "--expires", "1h", env=wrong_clock(days))
 
-    create("+2d")
+    create(2)
     (token,) = fleet.query("token", "list")
     left = datetime.fromisoformat(token["expires"]).timestamp() - time.time()
     expect(3000 < left < 3700, "a token lasts no longer than was asked")
-    expect(fleet.join(create("-2d").strip(), 8).returncode == 0, "a new token admits a host")
+    expect(fleet.join(create(-2).strip(), 8).returncode == 0, "a new token admits a host")

@@ -13,6 +13,16 @@ WORK = Path.cwd()
 CORDON = os.environ.get("CORDON")
 # How long to wait for what must happen. It is no deadline, and only keeps a broken case from waiting for ever.
 PATIENCE = 120
+WRONG_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int failed = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += DAYS * 86400;
+    return failed;
+}
+"""
 
 
 def attempt(*words, **options):
@@ -75,10 +85,12 @@ def background(action, *arguments):
     return thread
 
 
-def wrong_clock(offset):
-    """The environment of a process whose wall clock is off by, say, "+1h". The case needs `faketime`."""
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
-    return {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+def wrong_clock(days):
+    """The environment of a process whose date is off. libfaketime would also move the clocks of a replay's budget."""
+    library = WORK / f"clock{days}.so"
+    words = ["clang-19", "-shared", "-fPIC", f"-DDAYS={days}", "-xc", "-", "-o", library]
+    subprocess.run(words, input=WRONG_CLOCK, text=True, check=True)
+    return {**os.environ, "LD_PRELOAD": str(library)}
 
 
 def timed_test_passes(name, failure):
