@@ -12,5 +12,5 @@ Ids: operator-8, operator-13, operator-26. Fixed.
 
 **Cost.** The format of a command changes. Of several drafts only the first to be approved takes effect, and the others must be made again.
 
-**Two bugs in the first fix.** `--show` printed "approved by" without checking the seals, so a thief could put a colleague's name on a draft. `approve` now refuses such a file. The test is `testing/known-bugs/cases/forged_approval.py`.
+**Two bugs in the first fix.** `--show` printed "approved by" without checking the seals, so a thief could put a colleague's name on a draft. `approve` now refuses such a file. The test is `testing/known-bugs/cases/operators/forged_approval.py`.
 A thief could also get an activation approved that claimed entries from the future, and hold it until a new signature had come, which the activation would lift. `approve` refuses that too (`activation_from_the_future.py`).

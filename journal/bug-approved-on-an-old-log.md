@@ -9,6 +9,6 @@ The command took effect only once.
 
 **Fix.** It reads the log to its end first. Two approvals that are submitted at the same moment can still both report the one entry.
 
-**Test.** [`approved_during_review.py`](../testing/known-bugs/cases/approved_during_review.py) holds the command up at that point, and fails without the fix.
+**Test.** [`approved_during_review.py`](../testing/known-bugs/cases/operators/approved_during_review.py) holds the command up at that point, and fails without the fix.
 
 **Cost.** One more round trip to the members for each approval.

@@ -8,6 +8,6 @@ Ids: operator-46. Fixed.
 
 **Fix.** The command first looks for the draft in the log, and names its entry. It looks again after waiting for the members, since another approval can come meanwhile.
 
-**Test.** [`two_keys.md`](../crates/tools/cordon/tests/transcripts/two_keys.md), among the transcripts, and [`approved_while_waiting.py`](../testing/known-bugs/cases/approved_while_waiting.py).
+**Test.** [`two_keys.md`](../crates/tools/cordon/tests/transcripts/two_keys.md), among the transcripts, and [`approved_while_waiting.py`](../testing/known-bugs/cases/operators/approved_while_waiting.py).
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Ids: operator-31. Fixed.
 
 **Fix.** An audit saves its log only if that continues the cached one.
 
-**Test.** [`audit_forgets_changed_log.py`](../testing/known-bugs/cases/audit_forgets_changed_log.py).
+**Test.** [`audit_forgets_changed_log.py`](../testing/known-bugs/cases/operators/audit_forgets_changed_log.py).
 
 **Cost.** None.

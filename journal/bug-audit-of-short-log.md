@@ -14,4 +14,4 @@ Ids: operator-4. Fixed.
 
 **A retired committee.** At first, 2f+1 hosts of a retired committee could still attest an old log to an operator whose cache was no newer than their term. They needed only their identity keys.
 A member now seals its answer to an operator with its term key, and no other answer counts. Correct members erase that key after the handover, so the attack now needs more than f traitors in that committee's own term.
-[`retired_committee_attests.py`](../testing/known-bugs/cases/retired_committee_attests.py) tests this. It costs a new message, and a seal from each member for each command.
+[`retired_committee_attests.py`](../testing/known-bugs/cases/operators/retired_committee_attests.py) tests this. It costs a new message, and a seal from each member for each command.

@@ -54,5 +54,5 @@ that its engine starts meanwhile. Silent members can cause that on healthy hosts
 raised their priority within 8 s, and one still had it raised after 40 s. A dropped proof may be one that the member has just asked for again, and it must then ask once more.
 Queueing a message scans the queue, which took about 50 µs on average while filling it with 6,900 messages. Dropping 3,450 of those in one turn took 14 ms. Both were measured in a debug build.
 
-**Tests.** `testing/known-bugs/cases/backlog_isolates_hosts.py` asserts the first case, which now fails in some runs, and expects it to fail on one core. The queue and the rule for priority have unit tests in
+**Tests.** `testing/known-bugs/cases/deadlines/backlog_isolates_hosts.py` asserts the first case, which now fails in some runs, and expects it to fail on one core. The queue and the rule for priority have unit tests in
 `crates/daemon/agent/src/net/bulk.rs` and `engine/priority.rs`.

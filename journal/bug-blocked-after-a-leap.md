@@ -25,7 +25,7 @@ The snapshot differs between machines, so it is never used to confirm a bug. It 
 
 **Test.** In `crates/sandbox/tests/clock.rs`: `a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocked` and `a_fault_that_comes_of_the_leap_is_excused_whatever_its_extent_and_excuses_no_other`.
 `a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_clock` has the three variants, which are still blocked.
-The open part is an expected failure in `testing/known-bugs/cases/blocked_after_restart_of_server.py`.
+The open part is an expected failure in `testing/known-bugs/cases/sandbox/blocked_after_restart_of_server.py`.
 
 **Cost.** One more start-up and one more snapshot on each machine, for such a service. nginx and Redis are such services. A request whose faults need the present time takes two more replays.
 The guard takes a server to have run since its machine first loaded the module. A variant that works only on a server that has run for longer [is unchecked](bug-exploit-for-an-older-server.md), where it was blocked.

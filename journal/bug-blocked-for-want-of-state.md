@@ -16,4 +16,4 @@ Two ways to give the guard that state were worked through, and neither was built
 
 A service whose state belongs to one connection is not affected, if it uses `session = true`.
 
-**Test.** [`blocked_for_want_of_state.py`](../testing/known-bugs/cases/blocked_for_want_of_state.py). Run `testing/known-bugs/run servers-10`.
+**Test.** [`blocked_for_want_of_state.py`](../testing/known-bugs/cases/servers/blocked_for_want_of_state.py). Run `testing/known-bugs/run servers-10`.

@@ -8,6 +8,6 @@ Ids: outside-5. Fixed.
 
 **Fix.** Once a catch-up has waited a second for its checks, a thread with the agent's usual priority takes over, beginning with the page that is under way. The busy host then took 2.2 s.
 
-**Test.** [`busy_server_catches_up_slowly.py`](../testing/known-bugs/cases/busy_server_catches_up_slowly.py). It judges real time, so it does not gate CI. Run `testing/known-bugs/run outside-5`.
+**Test.** [`busy_server_catches_up_slowly.py`](../testing/known-bugs/cases/deadlines/busy_server_catches_up_slowly.py). It judges real time, so it does not gate CI. Run `testing/known-bugs/run outside-5`.
 
 **Cost.** After that second, the checks compete with the server's own work, and with the engines of any other agents on the machine.

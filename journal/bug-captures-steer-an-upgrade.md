@@ -11,7 +11,7 @@ Ids: operator-51, operator-52. Fixed.
 
 **Fix.** The plan rests on the members' evidence alone again. A detector's exploit can only stop an upgrade that is not forced, and only for a signature that is in force on the active build. An approver asks for none.
 
-**Test.** [`liar_undoes_revocation.py`](../testing/known-bugs/cases/liar_undoes_revocation.py) and [`liar_blocks_approval.py`](../testing/known-bugs/cases/liar_blocks_approval.py).
+**Test.** [`liar_undoes_revocation.py`](../testing/known-bugs/cases/upgrades/liar_undoes_revocation.py) and [`liar_blocks_approval.py`](../testing/known-bugs/cases/upgrades/liar_blocks_approval.py).
 
 **Cost.** A build that stops a signature's evidence, but not a variant that a host has kept, needs `--force`. The signature is then dropped until that variant is detected again.
 Any host that has such a variant can cause that, but only with an input that trips a like fault on the new build: one of the same kind, function and object. That may be another bug.

@@ -8,6 +8,6 @@ Ids: agent-21. Fixed.
 
 **Fix.** It tries again for 10 s, as it does for evidence. The dashboard and `cordon events` try once at each poll, as before.
 
-**Test.** `testing/known-bugs/cases/command_gives_up_on_module.py`.
+**Test.** `testing/known-bugs/cases/operators/command_gives_up_on_module.py`.
 
 **Cost.** A command takes 10 s longer for each module that is gone from every host. An upgrade pays that again at each of its attempts.

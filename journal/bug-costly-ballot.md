@@ -11,6 +11,6 @@ whole fleet.
 for the rest of the height. So each head yields a new vote or exposes a traitor. The scans are [ledger-4](bug-many-joins.md).
 
 **Test.** `a_traitors_ballots_cost_one_head_for_each_new_vote_and_one_more`, among the host's tests, counts the heads.
-[`unsealed_ballot_is_costly.py`](../testing/known-bugs/cases/unsealed_ballot_is_costly.py) times the first case: `testing/known-bugs/run committee-9`.
+[`unsealed_ballot_is_costly.py`](../testing/known-bugs/cases/deadlines/unsealed_ballot_is_costly.py) times the first case: `testing/known-bugs/run committee-9`.
 
 **Cost.** A member that sends one false seal has no vote at that height.

@@ -8,6 +8,6 @@ Ids: operator-42. Fixed.
 
 **Fix.** The ledger checks the name, and `--show` prints only ASCII.
 
-**Test.** [`crafted_draft.py`](../testing/known-bugs/cases/crafted_draft.py).
+**Test.** [`crafted_draft.py`](../testing/known-bugs/cases/operators/crafted_draft.py).
 
 **Cost.** None.

@@ -39,5 +39,5 @@ That is counted as this bug, because those hosts were short of CPU in the same w
 **The fix to try.** Save each candidate once, and find out why an ordinary host, whose store has 1 MB, hashes for 6 ms. A cumulative seal need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.
 
-**Test.** [`crowded_core_catches_up_slowly.py`](../testing/known-bugs/cases/crowded_core_catches_up_slowly.py) and
-[`crowded_scenarios.py`](../testing/known-bugs/cases/crowded_scenarios.py), which needs 24 idle cores. Run `testing/known-bugs/run outside-9 crowded-1`.
+**Test.** [`crowded_core_catches_up_slowly.py`](../testing/known-bugs/cases/deadlines/crowded_core_catches_up_slowly.py) and
+[`crowded_scenarios.py`](../testing/known-bugs/cases/deadlines/crowded_scenarios.py), which needs 24 idle cores. Run `testing/known-bugs/run outside-9 crowded-1`.

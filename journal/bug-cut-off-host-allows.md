@@ -27,7 +27,7 @@ We had guessed that a silent committee is nearly always a dead one, and had put 
 A host without f+1 members is now isolated, whatever else it reaches. Observe-only mode is no exception either, because the host may have missed its end. Only a local override still allows.
 That deleted the sample, `no_committee` and one of the lease's two times. The host's `Lease` now decides readiness alone, where the agent had derived it twice more.
 The verdict is `unchecked`, and no longer `allow` with a mark, so that a client which reads one field cannot fail open unawares.
-The test is `testing/known-bugs/cases/majority_cut_from_committee.py`. The cost is that `--fail closed` refuses all traffic while 2f+1 members are down, or stuck in a handover, for over 5 s.
+The test is `testing/known-bugs/cases/network/majority_cut_from_committee.py`. The cost is that `--fail closed` refuses all traffic while 2f+1 members are down, or stuck in a handover, for over 5 s.
 
 A host that only lacks a module is not ready, but it has every signature. It still allows what needs no replay by that module, or each enrolment would interrupt every other service.
 

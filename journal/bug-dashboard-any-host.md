@@ -8,6 +8,6 @@ Ids: operator-27. Fixed.
 
 **Fix.** The dashboard answers 403 unless `Host` is an IP address or `localhost`.
 
-**Test.** [`dashboard_any_host.py`](../testing/known-bugs/cases/dashboard_any_host.py). Run `testing/known-bugs/run operator-27`.
+**Test.** [`dashboard_any_host.py`](../testing/known-bugs/cases/operators/dashboard_any_host.py). Run `testing/known-bugs/run operator-27`.
 
 **Cost.** It cannot be opened by a DNS name. A reverse proxy in front of it must send an address as `Host`.

@@ -12,7 +12,7 @@ bytes of the key, and are overwritten.
 own, which keeps the latest 1,024. A stranger can flush that table, or claim another encoding of a peer's key, and so have a datagram taken again under a
 provisional id. That gives it nothing, since it may send what it likes under such an id. Under the sender's own id a datagram is taken once.
 
-**Test.** [`datagram_accepted_twice.py`](../testing/known-bugs/cases/datagram_accepted_twice.py), which does not measure the memory. Run `testing/known-bugs/run
+**Test.** [`datagram_accepted_twice.py`](../testing/known-bugs/cases/network/datagram_accepted_twice.py), which does not measure the memory. Run `testing/known-bugs/run
 network-11`. Two tests in `crates/protocol/link/src/tests.rs` cover the floor and the memory.
 
 **Cost.** 12 more bytes for each evicted peer, and the table of 1,024.

@@ -8,6 +8,6 @@ Ids: operator-28. Fixed.
 
 **Fix.** The log's events stay a list, in the log's order. A poll's detections come before them, and its blocked requests after the last confirmation.
 
-**Test.** [`events_out_of_order.py`](../testing/known-bugs/cases/events_out_of_order.py). Run `testing/known-bugs/run operator-28`.
+**Test.** [`events_out_of_order.py`](../testing/known-bugs/cases/operators/events_out_of_order.py). Run `testing/known-bugs/run operator-28`.
 
 **Cost.** None.

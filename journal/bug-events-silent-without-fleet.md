@@ -8,6 +8,6 @@ Ids: operator-32. Fixed.
 
 **Fix.** It checks at every poll, and says when it loses the current log and when it has it again.
 
-**Test.** [`events_silent_without_fleet.py`](../testing/known-bugs/cases/events_silent_without_fleet.py).
+**Test.** [`events_silent_without_fleet.py`](../testing/known-bugs/cases/operators/events_silent_without_fleet.py).
 
 **Cost.** None.

@@ -9,6 +9,6 @@ It made no difference whether its record had changed. `interrupted_move_of_found
 
 **Fix.** A founder that has the fleet's roster writes the file from that. It is then checked like any founder that runs the command again, so it is told at once if it has moved or been removed.
 
-**Test.** `testing/known-bugs/cases/founder_without_config.py`.
+**Test.** `testing/known-bugs/cases/joins/founder_without_config.py`.
 
 **Cost.** None. A founder that has lost its roster too still waits, as one must that is started before `cordon init`.

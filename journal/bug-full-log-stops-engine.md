@@ -10,6 +10,6 @@ Ids: agent-6, agent-14. Fixed.
 
 A stuck or stopping engine also stops renewing [the lease](bug-cut-off-host-allows.md) without which the API gives no plain `allow`.
 
-**Test.** `lines_that_nobody_reads_hold_nobody_up_and_are_written_or_counted` in `crates/daemon/agent/src/monitoring/log_writer.rs`, and `testing/known-bugs/cases/stop_waits_for_replay.py`.
+**Test.** `lines_that_nobody_reads_hold_nobody_up_and_are_written_or_counted` in `crates/daemon/agent/src/monitoring/log_writer.rs`, and `testing/known-bugs/cases/api/stop_waits_for_replay.py`.
 
 **Cost.** Lines can be lost while nothing reads them, and a line from an agent's last second may not name its fault.

@@ -8,6 +8,6 @@ Ids: operator-33. Fixed.
 
 **Fix.** All of these, and the modules, are synced before a founder is told that it has joined. So is a roster that `cordon roster sign` changes.
 
-**Test.** [`init_syncs_nothing.py`](../testing/known-bugs/cases/init_syncs_nothing.py).
+**Test.** [`init_syncs_nothing.py`](../testing/known-bugs/cases/joins/init_syncs_nothing.py).
 
 **Cost.** A few syncs at the founding.

@@ -8,7 +8,7 @@ Ids: operator-50. Fixed.
 
 **Fix.** If the keys were there before the run, it goes on as for a host that has joined. It succeeds only once its own log is current and has the address, and it moves the host if need be.
 
-**Test.** `testing/known-bugs/cases/join_believes_a_liar.py`.
+**Test.** `testing/known-bugs/cases/joins/join_believes_a_liar.py`.
 
 **Cost.** A run that finishes an interrupted join now also waits for a freshness certificate, so it needs the committee's quorum.
 If it fails there, it has already written `agent.toml`, so that a member which the quorum lacks can still be started. The Ansible role skips the join on a host that has that file, so the command must then be run again by hand.

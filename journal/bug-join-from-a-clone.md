@@ -12,4 +12,4 @@ Ids: operator-56. Fixed.
 
 **Limit.** If the original is down or out of reach, nothing tells its clone from the host itself.
 
-**Tests.** [`join_from_a_clone.py`](../testing/known-bugs/cases/join_from_a_clone.py) and `a_host_that_still_answers_is_not_moved`.
+**Tests.** [`join_from_a_clone.py`](../testing/known-bugs/cases/joins/join_from_a_clone.py) and `a_host_that_still_answers_is_not_moved`.

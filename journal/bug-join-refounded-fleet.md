@@ -9,6 +9,6 @@ Ids: operator-23. Fixed.
 **Fix.** A founding token holds a hash of the new fleet's seed, and a roster must match it. A host of the old fleet is told that it belongs to another
 fleet. The token does not hold the seed itself, with which a founder could choose an id that has a seat.
 
-**Test.** [`join_refounded_fleet.py`](../testing/known-bugs/cases/join_refounded_fleet.py). Run `testing/known-bugs/run operator-23`.
+**Test.** [`join_refounded_fleet.py`](../testing/known-bugs/cases/joins/join_refounded_fleet.py). Run `testing/known-bugs/run operator-23`.
 
 **Cost.** A founding token is 32 bytes longer.

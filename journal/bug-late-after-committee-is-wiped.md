@@ -34,4 +34,4 @@ That mended the deadline, but a review found three new bugs in it. Slow answers 
 We mended those, but not all of the first: when 3% of the fleet went down just as round trips rose to 1.4 s, 56 of 195 healthy hosts called themselves isolated, in virtual time. With `--fail closed` they would refuse their traffic.
 That is no better than a confirmation that is late by a second, and the mended code was never run on a real fleet, so we left both changes out.
 
-**Test.** [`late_after_committee_is_wiped.py`](../testing/known-bugs/cases/late_after_committee_is_wiped.py) is expected to fail. It judges real time, so it does not gate CI. Run `testing/known-bugs/run outside-28`.
+**Test.** [`late_after_committee_is_wiped.py`](../testing/known-bugs/cases/deadlines/late_after_committee_is_wiped.py) is expected to fail. It judges real time, so it does not gate CI. Run `testing/known-bugs/run outside-28`.

@@ -13,7 +13,7 @@ Ids: operator-9. Fixed.
 **Cost.** The format of a command changes, and commands now depend on the members' clocks.
 
 **A fast clock.** At first a member whose clock was over 30 s ahead counted as faulty for commands, so with f others down they all expired. An approval now gives each such member an expiry by its own clock.
-[`command_with_fast_clock.py`](../testing/known-bugs/cases/command_with_fast_clock.py) tests this.
+[`command_with_fast_clock.py`](../testing/known-bugs/cases/operators/command_with_fast_clock.py) tests this.
 That left a gap. With f traitors claiming fast clocks, the operator took the time from the one correct member whose clock was two days ahead, and the command lasted two days at all the others.
 Members that are behind the time that was taken now get their own expiries too. `a_traitor_and_one_fast_clock_do_not_prolong_a_command_for_the_other_members` tests this. A slow clock that is corrected after an approval may find it expired.
 
@@ -30,6 +30,6 @@ For the same reason a member cannot refuse a late polka: others may be locked on
 **An unknown outcome is called unknown.** The message said so, but the exit status was 1, as for a refusal, and a script could not tell the two apart. It is now 3, and the message gives an id for `cordon outcome`.
 That command has 2f+1 members attest the log's height, and waits for the next block. A late polka needs f+1 correct prevotes from before the expiry, and one of those members is among the attesters. So the command is in that block or in none.
 `cordon token create` prints its token in this case too, since the token may come to work. `cordon join` exits with 3 if hosts have its request and it cannot see the result.
-[`command_outcome_unknown.py`](../testing/known-bugs/cases/command_outcome_unknown.py) tests this, and takes 40 s because a command lasts 30 s.
+[`command_outcome_unknown.py`](../testing/known-bugs/cases/operators/command_outcome_unknown.py) tests this, and takes 40 s because a command lasts 30 s.
 
 In a quiet fleet no block may follow, and `cordon outcome` then exits with 3 after its timeout. Any command settles the matter, the same one included. We did not let an operator ask for an empty block, which would be a new kind of vote for a rare case.

@@ -15,5 +15,5 @@ One guess comes from reading `reply_limiter.rs`, and has not been tested. A peer
 
 **What is left to do.** No fix was tried. `31-seats`, `large-inputs` and `races` have to be run one at a time, on an idle machine. No run has shown that the present code keeps their deadlines.
 
-**Test.** `testing/known-bugs/cases/late_when_overloaded.py` is expected to fail. Thirty hosts on two cores confirmed each bug within 0.1 s. With 24 busy processes on each core, they took up to 6.5 s, and lost nothing.
+**Test.** `testing/known-bugs/cases/deadlines/late_when_overloaded.py` is expected to fail. Thirty hosts on two cores confirmed each bug within 0.1 s. With 24 busy processes on each core, they took up to 6.5 s, and lost nothing.
 With six on each core they were in time, at 0.58 s. The case does not show the unanswered requests.

@@ -22,7 +22,7 @@ That was wrong: a sensor or a fuzzer can be elsewhere, and it drops its copy on 
 So `cordon host leave` waits until a reachable host says that it keeps no unconfirmed detection. That is one more flag in `Present`, and no message or notice.
 A detection that comes between that answer and the command's entry can still be lost, and is never answered with 202. `leave_takes_detection.py` fails without the wait.
 
-**Test.** `testing/known-bugs/cases/silent_leaver_keeps_detection.py`, and `a_detection_that_only_this_host_has_is_kept_but_not_called_reported`. The simulator checks every `Reported` against the certificates that can exist.
+**Test.** `testing/known-bugs/cases/detections/silent_leaver_keeps_detection.py`, and `a_detection_that_only_this_host_has_is_kept_but_not_called_reported`. The simulator checks every `Reported` against the certificates that can exist.
 
 **Cost.** A new bug's detector waits for the confirmation, and certificates are paced at seven a second, so a client that sends one input at a time gets no more than that. `cordon watch` therefore keeps 16 calls open.
 A host that is cut off, or whose committee is paused, never answers 202.

@@ -9,6 +9,6 @@ Ids: storage-4, operator-12. Fixed.
 **Fix.** Members now [hold the whole log](bug-old-log-on-archivists.md). Before a removal, and again before it returns, the command waits for 2f+1 members to say that they are current, vote, and lack no block,
 evidence or module. `cordon approve` uses the same routine, and has `--force` too.
 
-**Test.** `testing/known-bugs/cases/leave_waits_for_copies.py`. It fails without the fix.
+**Test.** `testing/known-bugs/cases/operators/leave_waits_for_copies.py`. It fails without the fix.
 
 **Cost.** Each removal asks the members twice. With f members down, removing a member waits until its successor has copied the evidence, and fails after 90 s if that takes longer.

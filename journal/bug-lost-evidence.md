@@ -15,4 +15,4 @@ The members could instead have searched the fleet for a detector's capture, but 
 
 **Limits.** Only a signature in force on a live build is restored or reported. The witnesses must not have been members when it was ordered, or have renewed their keys since.
 
-**Tests.** [`evidence_is_restored.py`](../testing/known-bugs/cases/evidence_is_restored.py) and `a_later_detection_restores_evidence_that_every_host_has_lost`.
+**Tests.** [`evidence_is_restored.py`](../testing/known-bugs/cases/disks/evidence_is_restored.py) and `a_later_detection_restores_evidence_that_every_host_has_lost`.

@@ -20,4 +20,4 @@ In a lab of 300 hosts all shared the same copies, and each host's own memory sta
 Once the agent that made a copy has gone, the next to start makes another. Agents share nothing if they cannot write to the cache, or cannot see each other in `/proc`.
 
 **Still open.** An agent that [may not make the copy](bug-no-copy-in-memory.md) maps the file itself, as before, so a read error can still kill it.
-[`mapped_code_cache_fails.py`](../testing/known-bugs/cases/mapped_code_cache_fails.py) shows that, and is expected to fail. It does not gate CI. It uses a limit on the size of files.
+[`mapped_code_cache_fails.py`](../testing/known-bugs/cases/disks/mapped_code_cache_fails.py) shows that, and is expected to fail. It does not gate CI. It uses a limit on the size of files.

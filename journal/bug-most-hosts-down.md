@@ -9,6 +9,6 @@ Ids: outside-6. Fixed.
 **Fix.** The same as [among liars](bug-quiet-liars.md): f+1 members tell each host. The probes of the committee alone had brought the last host down to 2.1 s. It now takes 0.9 s.
 
 **Test.** `every_running_host_enforces_a_second_after_the_first_when_nearly_all_are_down` in `crates/protocol/host/tests/host/quiet_liars.rs`, and
-[`most_hosts_down.py`](../testing/known-bugs/cases/most_hosts_down.py) on real processes, which also times [the confirmation](bug-silent-witnesses.md).
+[`most_hosts_down.py`](../testing/known-bugs/cases/deadlines/most_hosts_down.py) on real processes, which also times [the confirmation](bug-silent-witnesses.md).
 
 **Cost.** See the same file.

@@ -8,6 +8,6 @@ Ids: operator-47. Fixed.
 
 **Fix.** It waits for 2f+1 other members in both cases.
 
-**Test.** [`new_card_keeps_quorum.py`](../testing/known-bugs/cases/new_card_keeps_quorum.py).
+**Test.** [`new_card_keeps_quorum.py`](../testing/known-bugs/cases/operators/new_card_keeps_quorum.py).
 
 **Cost.** While f other members are down, renewing a member's keys needs `--force`, even if its agent has the new ones.

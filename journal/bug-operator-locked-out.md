@@ -10,6 +10,6 @@ another name could give none.
 **Fix.** The client speaks to each host under the number which that host gave, so a liar cuts off only itself. For all other hosts, and for its seals, it takes the number from the log that it has checked.
 Keeping whichever number gets an authenticated reply would not do, because a lying host can give one under any number.
 
-**Tests.** [`operator_number_from_liars.py`](../testing/known-bugs/cases/operator_number_from_liars.py) and [`renamed_operator.py`](../testing/known-bugs/cases/renamed_operator.py).
+**Tests.** [`operator_number_from_liars.py`](../testing/known-bugs/cases/operators/operator_number_from_liars.py) and [`renamed_operator.py`](../testing/known-bugs/cases/operators/renamed_operator.py).
 
 **Cost.** None that was measured.

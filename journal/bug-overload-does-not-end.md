@@ -68,5 +68,5 @@ One lead is left. On overloaded cores, one run recovered with the priorities of 
 - At bb516cc, [10,000 hosts on 32 cores](benchmarks-before-the-pulse.md#scaling) took 11 s over an outbreak, and broke `explicit_busy`. The record was not kept, and three later runs held.
   So we do not know whether a call went unanswered, as happens in this overload, or whether a host died or a detection was lost. The expected failure accepts only the first of those.
 
-**Tests.** [`thirty_bugs_on_shared_cores.py`](../testing/known-bugs/cases/thirty_bugs_on_shared_cores.py) is the expected failure. Run `testing/known-bugs/run outside-23`.
+**Tests.** [`thirty_bugs_on_shared_cores.py`](../testing/known-bugs/cases/deadlines/thirty_bugs_on_shared_cores.py) is the expected failure. Run `testing/known-bugs/run outside-23`.
 Three tests in `crates/protocol/host/tests/host/admission/storms.rs` fail without the changes to the search. The order of the priorities has only a unit test, in `crates/daemon/agent/src/engine/priority.rs`.

@@ -11,10 +11,10 @@ An operator who approves the activation finds them again, and refuses any others
 
 Matching the override to the same bug name on earlier builds was tried first, and undone. Names come from the numbers of sites, which shift when the source changes, so it could switch off another signature.
 
-**Test.** [`override_ends_at_upgrade.py`](../testing/known-bugs/cases/override_ends_at_upgrade.py), and the last check of `activation_from_the_future.py`.
+**Test.** [`override_ends_at_upgrade.py`](../testing/known-bugs/cases/upgrades/override_ends_at_upgrade.py), and the last check of `activation_from_the_future.py`.
 
 **Cost.** The format of `Activate` and of the state changes. Each upgrade adds a few bytes to both for each signature that it carries.
 
 **More than 7,900 signatures (agent-22).** A command must fit a page, so overrides of any further signatures still ended. The upgrade now sends those links ahead, in commands of their own.
 They have no effect until the activation, whose approver checks the whole list. This costs a new kind of command, and one more approval for each 7,900 signatures.
-[`override_beyond_the_links.py`](../testing/known-bugs/cases/override_beyond_the_links.py) and `successors_that_were_sent_ahead_count_only_once_the_build_is_active` test it.
+[`override_beyond_the_links.py`](../testing/known-bugs/cases/upgrades/override_beyond_the_links.py) and `successors_that_were_sent_ahead_count_only_once_the_build_is_active` test it.

@@ -8,6 +8,6 @@ Ids: operator-41. Fixed.
 
 **Fix.** The command locks the key folder.
 
-**Test.** [`overrides_race.py`](../testing/known-bugs/cases/overrides_race.py).
+**Test.** [`overrides_race.py`](../testing/known-bugs/cases/api/overrides_race.py).
 
 **Cost.** None.

@@ -8,7 +8,7 @@ Ids: agent-3. Fixed.
 
 **Fix.** It first replays the input on the old build. If the bug that was reported is one that a guard may report, it submits only such bugs on the new build. An operator's upgrade and an import likewise sign a read only in place of a read that had a signature.
 
-**Test.** `testing/known-bugs/cases/overtaken_harmless_read.py` and `a_read_is_carried_to_a_new_build_only_if_a_read_is_known_to_have_been_reported`.
+**Test.** `testing/known-bugs/cases/upgrades/overtaken_harmless_read.py` and `a_read_is_carried_to_a_new_build_only_if_a_read_is_known_to_have_been_reported`.
 
 **Cost.** A host may have to load a retired module again, whose compiled code then stays in its cache. If that module is gone from its disk, the host cannot tell what another host reported. It then submits no such read, and logs a warning. Submitting it would let one such host block legitimate requests everywhere. The detector's own host [does not need the module](bug-overtaken-read-dropped.md).
 

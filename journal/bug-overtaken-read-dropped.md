@@ -8,6 +8,6 @@ Ids: agent-19. Fixed.
 
 **Fix.** The detection's record says whether a detector reported such a bug, so its host needs no old module.
 
-**Test.** `testing/known-bugs/cases/overtaken_read_without_module.py`.
+**Test.** `testing/known-bugs/cases/upgrades/overtaken_read_without_module.py`.
 
 **Cost.** The store's record of a detection has one more field.

@@ -24,4 +24,4 @@ Either can also happen in start-up. No exploit that uses the lost pointer can th
 Most programs already give an attacker [a way to be unchecked](bug-exploit-behind-budget.md).
 
 **Test.** In `crates/sandbox/tests`, the last two cases of `top_bytes.c`, and in `fidelity.rs`, `an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked` and `an_over_read_that_tests_a_top_byte_of_each_word_is_confirmed`.
-Each open part is an expected failure in `fidelity.rs`, and those of start-up are in [`start_up_loses_a_pointer.py`](../testing/known-bugs/cases/start_up_loses_a_pointer.py).
+Each open part is an expected failure in `fidelity.rs`, and those of start-up are in [`start_up_loses_a_pointer.py`](../testing/known-bugs/cases/sandbox/start_up_loses_a_pointer.py).

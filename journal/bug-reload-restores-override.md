@@ -8,6 +8,6 @@ Ids: agent-20. Fixed.
 
 **Fix.** Reloads run one at a time, from the read until the override is applied.
 
-**Test.** `testing/known-bugs/cases/reload_restores_override.py`.
+**Test.** `testing/known-bugs/cases/api/reload_restores_override.py`.
 
 **Cost.** Reloads wait for each other.

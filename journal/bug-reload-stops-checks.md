@@ -8,6 +8,6 @@ Ids: agent-33. Fixed.
 
 **Fix.** Reloads run on a worker, one at a time. Their lane is not that of the status, since an override must work while the engine is stuck.
 
-**Test.** `testing/known-bugs/cases/reload_stops_checks.py`.
+**Test.** `testing/known-bugs/cases/api/reload_stops_checks.py`.
 
 **Cost.** None that was measured.

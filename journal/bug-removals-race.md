@@ -8,6 +8,6 @@ Ids: operator-37. Fixed.
 
 **Fix.** They are asked before each attempt, and again if another command came while they were being asked.
 
-**Test.** [`removals_race.py`](../testing/known-bugs/cases/removals_race.py).
+**Test.** [`removals_race.py`](../testing/known-bugs/cases/operators/removals_race.py).
 
 **Cost.** One more round trip for each further attempt.

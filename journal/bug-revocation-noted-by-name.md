@@ -8,6 +8,6 @@ Ids: storage-20. Fixed.
 
 **Fix.** The note names the build too. Each signature from which upgrades have carried the revoked one gets a note as well.
 
-**Test.** `testing/known-bugs/cases/revoked_again_on_old_build.py`.
+**Test.** `testing/known-bugs/cases/disks/revoked_again_on_old_build.py`.
 
 **Cost.** One more small file for each upgrade that a revoked signature has come through.

@@ -10,6 +10,6 @@ An operator revoked the bug's signature. The exploit then passed, and the legiti
 **Fix.** The outcome keeps those names apart, with the names of what the request trips after a recent start-up. The request is unchecked unless all of those bugs are revoked or overridden.
 So revoking the fault of an old server does not give a plain `allow` to a request that trips a confirmed bug on a young one.
 
-**Test.** `testing/known-bugs/cases/revoked_after_a_leap.py`, and `a_bug_that_only_a_young_server_reaches_is_not_forgotten_with_the_fault_of_an_old_one` in `crates/sandbox/tests/clock.rs`.
+**Test.** `testing/known-bugs/cases/sandbox/revoked_after_a_leap.py`, and `a_bug_that_only_a_young_server_reaches_is_not_forgotten_with_the_fault_of_an_old_one` in `crates/sandbox/tests/clock.rs`.
 
 **Cost.** None. The reason that the guard gives is now `unknown_bytes`, or `faulting_read` if the bug has no signature.

@@ -16,7 +16,7 @@ The API's views, and `revoked` for a detection, also wait for up to 1 s. They th
 
 A first version stopped all blocking after any lost revocation or upgrade, so that a proxy with `--fail open` passed confirmed attacks.
 
-**Test.** `testing/known-bugs/cases/revocation_shown_before_sync.py`, `revoked_again_after_power_cut.py`, `revoked_again_after_kill.py` and `revoked_again_from_old_disk.py`.
+**Test.** `testing/known-bugs/cases/disks/revocation_shown_before_sync.py`, `revoked_again_after_power_cut.py`, `revoked_again_after_kill.py` and `revoked_again_from_old_disk.py`.
 
 **Cost.** Every host keeps one small file for each revocation, and makes three syncs for it. Just after a lift or a state transfer, those answers wait for two of the syncs.
 A host whose log is below `keys/last-lift` passes attacks that its old log would have blocked, if its proxy has `--fail open`.

@@ -12,7 +12,7 @@ The drafter cannot predict another operator's output, and the last approver has 
 
 Mixing in the seals would have left the choice to the last approver, since a key has many valid seals. Committing to secrets and revealing them would have taken each operator two turns.
 
-**Tests.** `crates/protocol/ledger/tests/ledger/randomness.rs`, and [`rotation_chosen_by_drafter.py`](../testing/known-bugs/cases/rotation_chosen_by_drafter.py). The function comes from [a library](dependencies.md#the-verifiable-random-function). It is checked against the RFC's three examples and against hostile keys, and the audit has its own verifier.
+**Tests.** `crates/protocol/ledger/tests/ledger/randomness.rs`, and [`rotation_chosen_by_drafter.py`](../testing/known-bugs/cases/operators/rotation_chosen_by_drafter.py). The function comes from [a library](dependencies.md#the-verifiable-random-function). It is checked against the RFC's three examples and against hostile keys, and the audit has its own verifier.
 
 **Cost.** The formats of an approval and of the state change. Such an approval has 80 more bytes, and every host checks one more proof for it.
 

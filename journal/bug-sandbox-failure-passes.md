@@ -8,6 +8,6 @@ Ids: agent-23. Fixed.
 
 **Fix.** Such a request is unchecked, with the reason `sandbox_failed`.
 
-**Test.** `testing/known-bugs/cases/sandbox_failure_passes.py`.
+**Test.** `testing/known-bugs/cases/sandbox/sandbox_failure_passes.py`.
 
 **Cost.** With `block_unchecked`, a host whose sandbox fails on every request blocks them all. The API answers 200 where it answered 503.

@@ -23,7 +23,7 @@ a [taint run](bug-exploit-behind-one-value.md) reaches the fault, or there is on
 **What this does not cover.** A detector can get such a fault confirmed, just as it can the read itself. The program does have that fault on a server with those bytes beside the object, and no replay can tell whether
 a real one has them. If members refused such evidence, no real exploit that uses what it over-reads could get a signature. Likewise, with `short_read_bytes` the guard reports a long read even if its guesses made it long. These, and a guess during start-up, are [agent-37](bug-guesses-that-are-signed.md).
 
-**Test.** The tests in `crates/sandbox/tests/reads.rs` whose names say that a fault is not reported, and `testing/known-bugs/cases/signature_from_a_guess.py`.
+**Test.** The tests in `crates/sandbox/tests/reads.rs` whose names say that a fault is not reported, and `testing/known-bugs/cases/sandbox/signature_from_a_guess.py`.
 
 **Cost.** Such a request takes three more short replays, and then a taint run or up to 255 more. A real attack that first compares several unknown bytes, or uses what it reads from a freed block, is unchecked and not held,
 unless its bug has a signature. So `--fail open` passes it until a detector reports it.

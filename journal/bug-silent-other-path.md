@@ -14,7 +14,7 @@ No host compares that time with its own clock, so correct hosts cannot disagree.
 **Still open.** That argument fails if start-up reads the calendar, as nginx's and Redis's do. Start-up runs once, in 2023, so the program would see a leap of years. A table with a row for each day since start-up would overflow for every request, and that fault would be confirmed.
 So a date counts for nothing in such a program. Its exploit is blocked if the bug has a signature, and is otherwise unchecked, as `replay` now says. Running start-up again for each date would be sound, but takes up to ten seconds, and any liar could make every member pay that.
 
-**Test.** `crates/sandbox/tests/clock.rs`, `testing/known-bugs/cases/exploit_needs_the_date.py`, and the library's and the machine's cases in `fidelity.rs`. The open part is an expected failure in `clock.rs`.
+**Test.** `crates/sandbox/tests/clock.rs`, `testing/known-bugs/cases/sandbox/exploit_needs_the_date.py`, and the library's and the machine's cases in `fidelity.rs`. The open part is an expected failure in `clock.rs`.
 
 **Cost.** A guard's verdict can depend on its host's clock. A faulting request that read the clock is replayed up to twice more, and a detector's input once more. Dated evidence is 24 bytes longer than its request, and must still fit `max_request_bytes`.
 A harmless read that occurs only on some dates can now be confirmed by a detector, as any other can, [unless a benign request makes it on that date](bug-benign-on-another-date.md). A program sees its calendar leap from 2023 to the present between start-up and a request.

@@ -40,8 +40,8 @@ Each liar that withholds what it offered adds over 3 s, for up to sixteen liars 
 **What asking could not fix.** The bug was still called fixed if every host that had the whole exploit was down or removed, if the right capture was not among the sixteen, and in a few other cases. Nothing tells such a fleet from one in which the part was the whole exploit.
 So an upgrade no longer acts on that finding: [the signature stays watched](watched-signatures.md), and `--force` no longer skips the search or drops a signature.
 
-**Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
+**Test.** [`stand_in_for_a_capture.py`](../testing/known-bugs/cases/upgrades/stand_in_for_a_capture.py). Run `testing/known-bugs/run outside-26`.
 Also `a_liar_cannot_stand_in_for_a_detector_that_is_down`, in `crates/tools/operator/src/client/originals.rs`, and the two tests of trimmed evidence in `crates/sandbox/tests/clock.rs`.
-[`request_like_a_header.py`](../testing/known-bugs/cases/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
-as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py) and [`capture_keeps_revocation.py`](../testing/known-bugs/cases/capture_keeps_revocation.py) show the detectors' captures at work.
-[`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py) shows the watch at work.
+[`request_like_a_header.py`](../testing/known-bugs/cases/upgrades/request_like_a_header.py), [`header_needs_force.py`](../testing/known-bugs/cases/upgrades/header_needs_force.py) and the three cases with `small_build` in their names show the added bugs,
+as does `a_header_does_not_count_towards_the_limit_on_requests`. [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/upgrades/liar_submits_a_part_first.py) and [`capture_keeps_revocation.py`](../testing/known-bugs/cases/upgrades/capture_keeps_revocation.py) show the detectors' captures at work.
+[`part_first_and_detector_down.py`](../testing/known-bugs/cases/upgrades/part_first_and_detector_down.py) shows the watch at work.

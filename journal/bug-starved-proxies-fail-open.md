@@ -11,7 +11,7 @@ A starved proxy opens a connection long before it has written its whole request,
 **Fix.** While the API is full, a connection that closes after one request is dropped if, after 50 ms, the agent is still waiting for its head or for a small check's body. Four such clients are spared at a time.
 A proxy asks again for the policy, within the same second, if that call's connection is dropped.
 
-**Test.** `testing/known-bugs/cases/silent_clients_fill_api.py`, and `the_policy_is_asked_for_again_if_the_agent_closes_the_connection` in `crates/daemon/proxy/src/tests.rs`.
+**Test.** `testing/known-bugs/cases/api/silent_clients_fill_api.py`, and `the_policy_is_asked_for_again_if_the_agent_closes_the_connection` in `crates/daemon/proxy/src/tests.rs`.
 `starved_proxies_fail_open.py` is the first case. It judges real time, so it does not gate CI.
 
 **Cost.** With 768 connections open, a slow client may get no answer, or 400. A starved proxy then decides by the service's policy, and by `--fail`.

@@ -8,6 +8,6 @@ Ids: agent-29. Fixed.
 
 **Fix.** They wait on a worker, one at a time. A caller that gives up frees its connection.
 
-**Test.** `testing/known-bugs/cases/status_of_stuck_engine.py`.
+**Test.** `testing/known-bugs/cases/api/status_of_stuck_engine.py`.
 
 **Cost.** Each such call goes to another thread, which is started if none is idle. They still get no answer while the engine is stuck.

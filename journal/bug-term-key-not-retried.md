@@ -8,6 +8,6 @@ Ids: storage-14. Fixed.
 
 **Fix.** The agent repeats every failed write to the key folder once a second, and shows it in `cordon_disk_failing` and `cordon_disk_errors_total`.
 
-**Test.** `testing/known-bugs/cases/term_key_never_retried.py`, and `failed_writes_are_tried_again_and_do_not_pile_up` in `crates/daemon/agent/src/files/key_writes.rs`.
+**Test.** `testing/known-bugs/cases/disks/term_key_never_retried.py`, and `failed_writes_are_tried_again_and_do_not_pile_up` in `crates/daemon/agent/src/files/key_writes.rs`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Ids: ledger-7. Fixed.
 **Fix.** A start writes the key of any coming term again, in place, and syncs it and its folder. Syncing alone would not do, since a failed sync leaves pages that are never written.
 If that fails the agent keeps the key, because the log may already name it, and [accepts no seat with it](bug-term-key-save-fails.md) until a later try succeeds.
 
-**Test.** `testing/known-bugs/cases/term_key_never_synced.py`.
+**Test.** `testing/known-bugs/cases/disks/term_key_never_synced.py`.
 
 **Cost.** Two syncs at the start of a host that has such a key.

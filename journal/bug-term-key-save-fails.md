@@ -8,6 +8,6 @@ Ids: ledger-12. Fixed.
 
 **Fix.** The agent keeps trying, as it does for other writes beside its keys, and the host sends no acceptance until it succeeds. The host still votes with a key that the log already names, since that key was synced before it was accepted.
 
-**Test.** [`term_key_save_fails.py`](../testing/known-bugs/cases/term_key_save_fails.py). Run `testing/known-bugs/run ledger-12`.
+**Test.** [`term_key_save_fails.py`](../testing/known-bugs/cases/disks/term_key_save_fails.py). Run `testing/known-bugs/run ledger-12`.
 
 **Cost.** A nominee whose key folder cannot be written is passed over.

@@ -8,6 +8,6 @@ Ids: operator-39. Fixed.
 
 **Fix.** It comes from the members' clocks, like a command's.
 
-**Test.** [`token_from_wrong_clock.py`](../testing/known-bugs/cases/token_from_wrong_clock.py).
+**Test.** [`token_from_wrong_clock.py`](../testing/known-bugs/cases/joins/token_from_wrong_clock.py).
 
 **Cost.** None.

@@ -9,6 +9,6 @@ first committee.
 
 **Fix.** `cordon init` prints `cordon join - ... <FILE`, and no longer prints the token. The guides give the token on standard input too.
 
-**Test.** [`token_in_arguments.py`](../testing/known-bugs/cases/token_in_arguments.py). Run `testing/known-bugs/run operator-25`.
+**Test.** [`token_in_arguments.py`](../testing/known-bugs/cases/joins/token_in_arguments.py). Run `testing/known-bugs/run operator-25`.
 
 **Cost.** The token's file must be copied to each founder. `cordon join` still accepts a token as an argument, and its help says that standard input is private.

@@ -20,5 +20,5 @@ After a restart it submits the whole input. An upgrade surveys the fleet once fo
 Sixteen lying hosts can also make it need `--force`, if they [name the capture and do not send it](bug-withheld-capture.md), and so can one lying member whose copy names a capture that nobody has.
 By the code, `--force` is also needed for trimmed evidence for which no host saved a capture: if it was imported, or was a host's second input for one bug.
 
-**Test.** [`trimmed_padding_at_upgrade.py`](../testing/known-bugs/cases/trimmed_padding_at_upgrade.py) and [`trimmed_padding_is_kept.py`](../testing/known-bugs/cases/trimmed_padding_is_kept.py). Run `testing/known-bugs/run outside-22`.
+**Test.** [`trimmed_padding_at_upgrade.py`](../testing/known-bugs/cases/upgrades/trimmed_padding_at_upgrade.py) and [`trimmed_padding_is_kept.py`](../testing/known-bugs/cases/upgrades/trimmed_padding_is_kept.py). Run `testing/known-bugs/run outside-22`.
 Also `an_upgrade_replays_the_whole_input_of_a_detection_that_was_trimmed`, in `crates/protocol/host/tests/host/upgrades.rs`.

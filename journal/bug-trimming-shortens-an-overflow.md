@@ -10,4 +10,4 @@ Ids: outside-21. Fixed.
 
 **Cost.** One more replay of the whole input. An exploit that is one overflow of megabytes is no longer trimmed, and [is late](bug-large-exploit-is-late.md).
 
-**Test.** [`trimmed_overflow_at_upgrade.py`](../testing/known-bugs/cases/trimmed_overflow_at_upgrade.py). Run `testing/known-bugs/run outside-21`.
+**Test.** [`trimmed_overflow_at_upgrade.py`](../testing/known-bugs/cases/upgrades/trimmed_overflow_at_upgrade.py). Run `testing/known-bugs/run outside-21`.

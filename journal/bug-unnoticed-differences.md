@@ -31,7 +31,7 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 
 **Still open.** A pointer here has 63 bits, and on a server 47. Loads are now covered, but these remain:
 
-- Only the thorough copy knows which bytes are a pointer's, and the guard runs it only after a fault. So an exploit that needs those bytes to be zero gets a plain `allow` ([`last_byte_then_another.py`](../testing/known-bugs/cases/last_byte_then_another.py)).
+- Only the thorough copy knows which bytes are a pointer's, and the guard runs it only after a fault. So an exploit that needs those bytes to be zero gets a plain `allow` ([`last_byte_then_another.py`](../testing/known-bugs/cases/sandbox/last_byte_then_another.py)).
 - A whole address in a 64-bit number keeps its top bits, since it may become a pointer again. Taking them by anything but a constant shift, mask or comparison can give a false fault.
 - Writing zeros over a stored pointer's top bytes, or copying only the other six, changes nothing on a server. Here it gives a wild pointer.
 - Top bytes are not followed through vectors, integers of over 64 bits or the out-of-bounds store, and a load of a floating-point number does not get zeros for them.
@@ -43,7 +43,7 @@ No list of differences can be known to be complete, and [the reference](../docs/
 In a service without `unlisted`, a start-up that needs a file which `files` lacks gets only a warning, and its requests may then have false faults. [No build can prevent that](bug-unlisted-was-required.md) while the key is optional.
 With or without the key, a request that looks in one of the service's own folders, and a listing of such a folder, rest on the owner's word that `files` has all of it.
 
-**Test.** `library.c`, `system.c`, `machine.c`, `top_bytes.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox, and `files.rs`. `glibc.rs` compares 4,000 computations with `long double`. The open parts are expected failures in `fidelity.rs`, and [`top_bytes_without_marks.py`](../testing/known-bugs/cases/top_bytes_without_marks.py) gets false signatures from a vector, a frame's address and a stale pointer.
+**Test.** `library.c`, `system.c`, `machine.c`, `top_bytes.c` and `differences.c`, which `crates/sandbox/tests/fidelity.rs` runs natively and in the sandbox, and `files.rs`. `glibc.rs` compares 4,000 computations with `long double`. The open parts are expected failures in `fidelity.rs`, and [`top_bytes_without_marks.py`](../testing/known-bugs/cases/sandbox/top_bytes_without_marks.py) gets false signatures from a vector, a frame's address and a stale pointer.
 
 **Cost.** The requests in the table that end the replay were checked before, and are now unchecked. In a server with a crash handler, that includes a null pointer inside an interpreter that uses `setjmp`.
 A harness must open `/dev/null` for its client's socket. Each floating-point operation and variadic argument has a further check, as does each write in a program that calls `mmap`.

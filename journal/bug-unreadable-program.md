@@ -14,4 +14,4 @@ Agents that take their faults from the lab lock nothing, since thousands of them
 **Cost.** The program's pages, about 40 MB in a debug build, stay in memory, once on each machine. Each agent's own memory grew from 1.41 to 1.57 MB, with 300 hosts of `cordon lab up`.
 
 **Still open.** Such an error can still kill an agent that may not lock its program.
-[`unlocked_program_fails.py`](../testing/known-bugs/cases/unlocked_program_fails.py) shows that, and is expected to fail. It does not gate CI. It needs a loop device.
+[`unlocked_program_fails.py`](../testing/known-bugs/cases/disks/unlocked_program_fails.py) shows that, and is expected to fail. It does not gate CI. It needs a loop device.

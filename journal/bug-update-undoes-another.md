@@ -8,6 +8,6 @@ Ids: operator-38. Fixed.
 
 **Fix.** It is bound to the record from which it was built, and fails if that has changed.
 
-**Test.** [`update_undoes_another.py`](../testing/known-bugs/cases/update_undoes_another.py).
+**Test.** [`update_undoes_another.py`](../testing/known-bugs/cases/operators/update_undoes_another.py).
 
 **Cost.** Such an update must be given again.

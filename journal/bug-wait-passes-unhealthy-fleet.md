@@ -8,6 +8,6 @@ Ids: operator-30. Fixed.
 
 **Fix.** It waits for every problem that can end by itself. Without `--json` it then exits with 1 if the fleet is not healthy.
 
-**Test.** [`wait_passes_unhealthy_fleet.py`](../testing/known-bugs/cases/wait_passes_unhealthy_fleet.py).
+**Test.** [`wait_passes_unhealthy_fleet.py`](../testing/known-bugs/cases/operators/wait_passes_unhealthy_fleet.py).
 
 **Cost.** A script that must go on despite an override needs `--json`.

@@ -8,6 +8,6 @@ Ids: proxy-22. Fixed.
 
 **Fix.** It tries the feed again for as long as it holds an input. It exits when the feed cannot be read and it holds none.
 
-**Test.** `testing/known-bugs/cases/watch_ignores_restored_feed.py`.
+**Test.** `testing/known-bugs/cases/detections/watch_ignores_restored_feed.py`.
 
 **Cost.** None.

@@ -19,11 +19,11 @@ The other 2f can then order nothing, not even the handover that would fill the s
 | **Leave, and fail if nobody takes the seat** | Chosen. A compromised leaver reads exploits until its seat is filled, as any of the f may. The command exits with 1, and names `--now` |
 | Let the leaver vote on its handover, but send it no candidate | Confirmation pauses until the handover, and nothing is lost. This would close operator-19 too, but it changes the protocol, and was not built |
 
-So [operator-19](bug-leaving-member-reads-exploits.md) was open again for a while, and `--when-replaced` is gone. The test is [`leave_uses_up_tolerance.py`](../testing/known-bugs/cases/leave_uses_up_tolerance.py).
+So [operator-19](bug-leaving-member-reads-exploits.md) was open again for a while, and `--when-replaced` is gone. The test is [`leave_uses_up_tolerance.py`](../testing/known-bugs/cases/operators/leave_uses_up_tolerance.py).
 
 **Detectors that waited for a confirmation filled the API (agent-70).** With no quorum, each now holds its connection for 4 s. A host let 1,024 wait, and its API has 768 connections.
 With 400 detectors beside full idle pools, a check of a confirmed exploit waited 3.1 s. A proxy gives up after 2 s, and `--fail open` then passes the request.
-A detector now gives way as a held check does: while the API is full it is answered `busy` after 50 ms, and the host goes on submitting. The test is [`waiting_detectors_fill_api.py`](../testing/known-bugs/cases/waiting_detectors_fill_api.py).
+A detector now gives way as a held check does: while the API is full it is answered `busy` after 50 ms, and the host goes on submitting. The test is [`waiting_detectors_fill_api.py`](../testing/known-bugs/cases/api/waiting_detectors_fill_api.py).
 
 **Smaller faults.**
 

@@ -54,4 +54,4 @@ Neither rule helps if the f failures are all witnesses. With 4f+2 hosts, only on
 
 A fleet without room is still called healthy, because it can confirm.
 
-**Test.** `testing/sim/tests/scripts/small_fleets.rs`, and `testing/known-bugs/cases/no_room_for_failures.py`. The planted bugs `reports-lapse-at-handover` and `last-witnesses-seated` each undo one rule.
+**Test.** `testing/sim/tests/scripts/small_fleets.rs`, and `testing/known-bugs/cases/operators/no_room_for_failures.py`. The planted bugs `reports-lapse-at-handover` and `last-witnesses-seated` each undo one rule.

@@ -35,5 +35,5 @@ The watch needs no new state: the log already says which entries an activation c
 
 ## Tests
 
-[`part_first_and_detector_down.py`](../testing/known-bugs/cases/part_first_and_detector_down.py), [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/liar_submits_a_part_first.py),
-[`evidence_is_restored.py`](../testing/known-bugs/cases/evidence_is_restored.py) and [`entries_outlive_upgrades.py`](../testing/known-bugs/cases/entries_outlive_upgrades.py).
+[`part_first_and_detector_down.py`](../testing/known-bugs/cases/upgrades/part_first_and_detector_down.py), [`liar_submits_a_part_first.py`](../testing/known-bugs/cases/upgrades/liar_submits_a_part_first.py),
+[`evidence_is_restored.py`](../testing/known-bugs/cases/disks/evidence_is_restored.py) and [`entries_outlive_upgrades.py`](../testing/known-bugs/cases/upgrades/entries_outlive_upgrades.py).

@@ -15,6 +15,7 @@ from contextlib import suppress
 import store
 from blocks import COVERED
 from codec import Secret, number
+from power import preloadable
 from record import Record
 from relay import die_with_parent
 
@@ -45,7 +46,7 @@ class Fleet:
         self.processes, self.status, self.runs = {}, {}, set()
         self.hosts, self.idle = list(plan.local), defaultdict(list)
         self.tasks, self.commanding = set(), defaultdict(asyncio.Lock)
-        self.starters, self.starting = starters(), {}
+        self.starters, self.starting, self.filler = starters(), {}, preloadable(work, "full")
 
     def note(self, what, **fields):
         self.record.add(json.dumps({"what": what, "at": round(time.time(), 4), **fields}, separators=(",", ":")))
@@ -85,12 +86,19 @@ class Fleet:
             start.result()
 
     def run_agent(self, host):
-        """The agent inherits Python's ignoring of SIGXFSZ, so a limit on its files makes writes fail, as on a full disk."""
-        environment = self.power and self.power.environment(host)
+        environment = {"LD_PRELOAD": "", **os.environ, **(self.power.environment(host) if self.power else {})}
+        environment["LD_PRELOAD"] += f" {self.filler}"
+        environment["AUDIT_FULL"] = str(self.work / f"full-{host}")
         line = [*DYING_WITH_PARENT, *self.agent(host)]
-        self.processes[host] = subprocess.Popen(
-            line, stdout=self.log, stderr=self.log, env=environment, restore_signals=False
-        )
+        self.processes[host] = subprocess.Popen(line, stdout=self.log, stderr=self.log, env=environment)
+
+    def fill_disk(self, host, size=0):
+        """The host's writes fail beyond this many bytes of any file. With None, it has room again."""
+        if size is None:
+            (self.work / f"full-{host}").unlink()
+        else:
+            (self.work / "filling").write_bytes(bytes(size))
+            (self.work / "filling").rename(self.work / f"full-{host}")
 
     async def kill(self, hosts):
         await self.started(hosts)

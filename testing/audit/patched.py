@@ -39,11 +39,15 @@ class Patched:
 
     async def enrol(self):
         """Also learns each bug's name, which commands take. The versions do not move the bugs, so they share names."""
-        folder, bugs = await self.build(), self.bugs
+        folder = await self.build()
         self.building = asyncio.create_task(self.build())
+        await self.learn_names(folder)
+        await self.fleet.command("enrol", folder)
+
+    async def learn_names(self, folder):
+        bugs = [f"{self.NAME}/{route}" for route in range(self.ROUTES)]
         replays = await self.service("replay", folder, *map(self.request, bugs))
         self.names = {bug: json.loads(line)["faults"][0]["bug"][:12] for bug, line in zip(bugs, replays.splitlines())}
-        await self.fleet.command("enrol", folder)
 
     async def next_version(self):
         folder = await self.building

@@ -5,16 +5,22 @@ import subprocess
 from pathlib import Path
 
 
+def preloadable(work, name):
+    """Compiles the C file of this name, which is beside this one."""
+    library = work / f"{name}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(f"{name}.c")], check=True)
+    return library
+
+
 class Power:
     def __init__(self, work):
-        self.work, self.library = work, work / "power.so"
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library, Path(__file__).with_name("power.c")], check=True)
+        self.work, self.library = work, preloadable(work, "power")
 
     def notes(self, host):
         return self.work / f"{host}/synced"
 
     def environment(self, host):
-        return os.environ | {"LD_PRELOAD": str(self.library), "AUDIT_SYNCED": str(self.notes(host))}
+        return {"LD_PRELOAD": str(self.library), "AUDIT_SYNCED": str(self.notes(host))}
 
     def cut(self, host, store, rng):
         """Takes away all that was not synced, or the end of it. Returns the number of bytes."""

@@ -1,7 +1,6 @@
 """Each documented limit and queue is filled, the power is cut, and all that was promised must survive."""
 
 import asyncio
-import resource
 import signal
 from collections import Counter
 
@@ -66,8 +65,8 @@ async def largest_request(t):
 
 def limit_files(t, hosts, full):
     for host in hosts:
-        size = t.fleet.disk(host)[0].stat().st_size + t.rng.randrange(300) if full else resource.RLIM_INFINITY
-        resource.prlimit(t.fleet.processes[host].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+        size = t.fleet.disk(host)[0].stat().st_size + t.rng.randrange(300) if full else None
+        t.fleet.fill_disk(host, size)
 
 
 async def full_disks(t):
@@ -79,6 +78,7 @@ async def full_disks(t):
         await t.everywhere(bug)
     async with t.harming(Episode("cut", "full"), hosts):
         accepted = [bug for host in hosts for bug in (await fill(t, host, most=20))[0]]
+        t.expect("complete", len(accepted) < 120, "the disks were not full")
         # Room is found again, so what the hosts accept now lies behind a torn record.
         limit_files(t, hosts, full=False)
         await asyncio.sleep(2)

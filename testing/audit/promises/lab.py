@@ -3,7 +3,6 @@
 import asyncio
 import ctypes
 import json
-import resource
 import shutil
 import signal
 import subprocess
@@ -105,7 +104,7 @@ class LabFleet(Fleet):
     def fill_disks(self, hosts, full=True):
         """Every write to a file fails, as on a disk that is full."""
         for host in hosts:
-            resource.prlimit(self.processes[host].pid, resource.RLIMIT_FSIZE, (0 if full else -1, -1))
+            self.fill_disk(host, 0 if full else None)
 
     def port_set(self, hosts):
         return "{" + ",".join(str(self.ports[host]) for host in hosts) + "}"

@@ -98,7 +98,8 @@ async def prepare(clients):
 
 
 async def change_program(clients, operators, cordon):
-    """The old program confirms, revokes, upgrades and rotates, and is killed in an outbreak. The new one then starts.
+    """The old program confirms, revokes, upgrades and rotates, and is killed in an outbreak. The new one then starts,
+    and each service is moved to a native build, on which its bugs have other names.
 
     Each host's backup is taken in between, so every `old` disk of the run is one that the old program wrote.
     """
@@ -108,12 +109,22 @@ async def change_program(clients, operators, cordon):
         for line in clients.fleet.lines.values():
             line[0] = cordon
 
+    fleet = clients.fleet
+    fleet.note("old_names", names=await name_bugs(clients))
     for command in operators.rotate, operators.upgrade, operators.revoke, operators.revoke, operators.outbreaks:
         await asyncio.sleep(2)
         await command()
     harms, hosts = Harms(clients, operators, 0), clients.unharmed()
     await harms.harm(hosts, "kill", 0, while_down=install, name="new_program")
+    began = time.time()
     await harms.until_ready(hosts)
+    for folder in fleet.out / "services/fresh", fleet.out / "services/mailgate", next(operators.builds):
+        if not (await operators.give("upgrade", "upgrade", folder))[0]:
+            raise RuntimeError(f"{folder.name} could not be moved to a native build")
+    await operators.give("wait", "status", "--wait")
+    # Until now a guard could answer `unchecked`, but not `allow`.
+    fleet.note("fault", harm="no_engine", disk="kept", hosts=hosts, began=began, in_force=began, ending=time.time())
+    await clients.patched.learn_names(folder)
 
 
 async def note_own_stalls(fleet):
@@ -131,6 +142,10 @@ async def settle(clients):
         await asyncio.sleep(0.5)
         if count != (count := len(clients.logged)):
             since = time.time()
+
+
+async def name_bugs(clients):
+    return clients.patched.names | await clients.fleet.name_bugs("mailgate", {OBSERVED: clients.input(OBSERVED, 0)})
 
 
 async def read_all(clients, names):
@@ -151,7 +166,7 @@ async def read_all(clients, names):
     logs = (fleet.out / "hosts.log").read_text(errors="replace")
     others = [line[:200] for line in logs.splitlines() if not (line.startswith("{") and line.endswith("}"))]
     fleet.note("output", leak=leaked or MARK.decode() in logs, not_json=others[:5])
-    names = names | clients.patched.names | await fleet.name_bugs("mailgate", {OBSERVED: clients.input(OBSERVED, 0)})
+    names = names | await name_bugs(clients)
     if clients.released:
         names |= await fleet.name_bugs("fresh", {f"fresh/{n}": inputs.route(n, 16) for n in clients.released})
     fleet.note("end", names=names)

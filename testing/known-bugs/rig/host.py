@@ -82,7 +82,8 @@ class Host:
         """`prefix` is a command that runs the agent. The options are those of `subprocess.Popen`."""
         with open(self.home / "agent.log", "a") as log:
             command = [*prefix, CORDON, "agent", "--config", self.config]
-            self.pid = subprocess.Popen(command, **{"stdout": log, "stderr": log, **options}).pid
+            self.process = subprocess.Popen(command, **{"stdout": log, "stderr": log, **options})
+            self.pid = self.process.pid
 
     def said(self):
         return (self.home / "agent.log").read_text()

@@ -32,7 +32,8 @@ class Facts:
     def __init__(self, events):
         self.of = grouped(events, "what")
         self.f, self.began, self.calm = self.of["fleet"][0]["f"], self.of["fleet"][0]["at"], self.of["calm"][0]["at"]
-        self.bugs = {(bug.split("/")[0], name): bug for bug, name in self.of["end"][0]["names"].items()}
+        named = (pair for event in self.of["old_names"] + self.of["end"] for pair in event["names"].items())
+        self.bugs = {(bug.split("/")[0], name): bug for bug, name in named}
         self.names = self.of["end"][0]["names"]
         self.commands = grouped((command for command in self.of["command"] if "kind" in command), "kind")
         self.left = defaultdict(lambda: inf, {command["host"]: command["sent"] for command in self.commands["leave"]})

@@ -66,7 +66,7 @@ def entries_are_true(h):
     for check in (check for check in h.of["check"] if "entry" in check["reply"]):
         yield Seen("D20", h.bug(h.log.get(check["reply"]["entry"], {})) == check["bug"], check["at"], check)
     for seen in h.of["unordered"]:
-        listed = h.names.get(seen["bug"]) in seen["listed"]
+        listed = seen["bug"] in (h.bugs.get((seen["bug"].split("/")[0], name)) for name in seen["listed"])
         yield Seen("D22", listed or seen["again"] != {"verdict": "block"}, seen["at"], seen)
 
 

@@ -126,7 +126,7 @@ async def full_disk(t):
     (full, member, *_), (a, *_) = await t.up()
     await t.certify(a, bug(1))
     await t.fleet.kill([full])
-    t.fleet.lines[full] = ["prlimit", "--fsize=0", *t.fleet.lines[full]]
+    t.fleet.fill_disk(full)
     await t.fleet.start([full])
     await t.detect(a, bug(2))
     guards = await t.everywhere(bug(1), hosts=[full]) and await t.everywhere(bug(2))

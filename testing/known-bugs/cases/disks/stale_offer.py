@@ -52,7 +52,7 @@ def case():
     host = fleet.split()[1][-1]
     host.stop()
     copy = os.memfd_create("cordon", os.MFD_ALLOW_SEALING)
-    os.write(copy, next(host.keys.glob("code/*.snapshot")).read_bytes())
+    os.write(copy, next(host.keys.glob("code/*.head")).read_bytes())
     fcntl.fcntl(copy, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_WRITE)
     assert shares(host, copy)
     os.fchown(copy, NOBODY, NOBODY)

@@ -25,4 +25,5 @@ def case():
     stopped.stop()
     fleet.command("host", "leave", stopped.name)
     assert joins(stayer) and not joins(running)
-    expect(not joins(stopped), "a founder that was removed while it was down is not told that it has joined")
+    say(summary(done := fleet.join(fleet.founding_token, int(stopped.name[1:]), "--timeout", "5s")))
+    expect(done.returncode != 0, "a founder that was removed while it was down is not told that it has joined")

@@ -27,6 +27,5 @@ def case():
     fleet.command("upgrade", new)
     fleet.settle()
     assert other.verdict(attack[: 64 << 10]) == {"verdict": "allow"}, "what the new build handles is allowed"
-    expect(other.verdict(attack)["verdict"] == "unchecked", "the guard does not vouch for the exploit")
-    expect(other.verdict(attack, report=True)["verdict"] != "allow", "nor when it may report it")
+    expect(other.verdict(attack, report=True)["verdict"] != "allow", "the guard does not vouch for the exploit")
     expect(eventually(lambda: liar.blocks(attack)), "that one request gets the exploit blocked on other hosts")

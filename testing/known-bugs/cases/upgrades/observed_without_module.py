@@ -1,6 +1,6 @@
 """A service that only observes has its requests refused by a host that lacks its module.
 
-Trigger: the service has a signature, and is upgraded. One host misses that, and is then slow to compile the new module.
+Trigger: the service has a signature, and an upgrade replaces its build. One host misses that, and is then slow to compile the new module.
 Control: that host allows the request before the upgrade, and the others allow it afterwards.
 Before the fix: it answers 503.
 """
@@ -10,7 +10,7 @@ import signal
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.services import bug, toy
-from rig.verdict import expect, fixed_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 HARMLESS = bug(1, slot=3)
 
@@ -26,7 +26,8 @@ def case():
     _compiling = host.hold_up_module(new)
     host.signal(signal.SIGSTOP)
     fleet.command("upgrade", new)
+    fleet.command("retire", "toy", "--older")
     host.signal(signal.SIGCONT)
     wait_for(lambda: host.status().get("not_ready_because") == "no_module")
     wait_for(lambda: other.check(HARMLESS) == {"verdict": "allow"})
-    expect(host.check(HARMLESS) == {"verdict": "allow"}, "a harmless request is allowed")
+    expect(eventually(lambda: host.check(HARMLESS) == {"verdict": "allow"}), "a harmless request is allowed")
