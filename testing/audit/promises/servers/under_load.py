@@ -120,7 +120,7 @@ class Load:
 
 
 class FewServers(Load):
-    """Live clients for a fleet whose faults are aimed at its agents. Two servers rely on a third, which is a detector."""
+    """Live clients for a fleet whose faults are aimed at its agents. One of three servers is a detector."""
 
     async def start(self):
         await self.users.start(dict(zip(self.clients.unharmed(False), ["never", "never", "always"], strict=False)))

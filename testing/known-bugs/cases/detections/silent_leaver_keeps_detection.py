@@ -19,7 +19,7 @@ def case():
     leaver, other, *_ = fleet.split()[1]
     rest = [host for host in fleet.hosts if host is not leaver]
     each(lambda host: host.kill(), rest)
-    code, _ = wait_for(lambda: (answer := leaver.detect(bug(1))) and (answer[0] == 202 or "kept" in answer[1]) and answer)
+    code, _ = wait_for(lambda: (got := leaver.detect(bug(1))) and (got[0] == 202 or "kept" in got[1]) and got)
     expect(code == 429, "a host that may have the only copy says that it is busy")
     leaver.kill()
     each(lambda host: host.start(), fleet.hosts)

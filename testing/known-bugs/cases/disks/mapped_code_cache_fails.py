@@ -21,7 +21,7 @@ def case():
     fleet = FoundedFleet()
     unlimited, limited, *_ = fleet.split()[1]
     limited.stop()
-    limited.start(["prlimit", "--fsize=1000"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, restore_signals=False)
+    limited.start(["prlimit", "--fsize=1000"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     wait_for(limited.is_ready)
     for host in unlimited, limited:
         (copy,) = host.keys.glob("code/*.copy")

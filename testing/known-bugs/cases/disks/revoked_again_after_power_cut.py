@@ -1,7 +1,7 @@
 """A host allows a request on a revocation that it has not synced, and blocks it again after a power cut.
 
 Trigger: its syncs hang from before the revocation. It learns of that, is killed, and starts with no peer in reach.
-Its `data` and `keys` are put back as they were before the revocation, which stands in for the loss of all unsynced writes.
+Its `data` and `keys` are put back as they were before the revocation, as if all unsynced writes were lost.
 Control: a host that loses only what it wrote to `data` allows the request, and does not block it afterwards.
 Before the fix: the first host said `allow`, and then `block`. It also did so for a service's last signature.
 """

@@ -1,6 +1,6 @@
 """`cordon join` tells a founder that was removed while it was down that it has joined, if no running host answers.
 
-Trigger: a founder is stopped and removed. Every other host stops too, and the command with which it once joined is run again.
+Trigger: a founder is stopped and removed. Every other host stops too, and its founding command is run again.
 Control: while the fleet is running, that command succeeds for a founder that is still enrolled.
 Before the fix: it warns, but exits with 0.
 """

@@ -1,6 +1,7 @@
 """After an upgrade, `cordon revoke` and `cordon allow` refuse the entry numbers that the upgrade has just printed.
 
-Trigger: two upgrades carry one signature and one revocation over. The first also fixes a third bug, and the second moves the others.
+Trigger: two upgrades carry one signature and one revocation over.
+The first also fixes a third bug, and the second moves the others.
 Control: the first bug is still blocked afterwards, and the second is not.
 Before the fix: all three entries are refused.
 """

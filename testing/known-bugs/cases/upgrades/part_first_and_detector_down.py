@@ -1,6 +1,6 @@
 """A liar submits a part of an exploit as if it were whole, and the host that has all of it is down at an upgrade.
 
-Trigger: the members get the first 64 KiB of an exploit of 300 KB, with no header, before a correct host detects the whole.
+Trigger: the members get the first 64 KiB of an exploit of 300 KB, with no header, before a host detects the whole.
 That host is then stopped. The new build has the bug under another name, and only for requests of over 100 KB.
 Control: the exploit is blocked before the upgrade.
 Before the fix: the upgrade calls the bug fixed, and its exploit gets a plain `allow`.
