@@ -7,8 +7,6 @@ info:
     Anyone who can write to the socket can make any call, so no call can weaken the guard.
     A host serves 768 connections at once, or fewer if it may open fewer than 1,024 files, and further clients wait.
     While they do, a client that takes over 50 ms to send its request may be disconnected, or be answered with 400.
-    A second socket, at the same path with `.policy` added, never makes a client wait. It is not HTTP, and reads nothing. It sends one JSON object, such as
-    `{"mailgate":"block"}`, and closes. That gives `allow` or `block` for each service for which `unchecked` would answer a plain `allow`, or `block`.
     Later versions may add fields to replies. No reply ever includes a captured input.
     The terms are defined in glossary.md.
 servers:
@@ -17,16 +15,12 @@ paths:
   /v1/services/{name}/check:
     post:
       operationId: check
-      summary: Ask whether a request may reach the service
+      summary: Ask what a request does to a fresh copy of the service
       description: >
         Once the service has a signature, a request that trips an undecided fault (other than a
         read, by default) is reported, and the reply waits for the outcome for at most 1 s.
       parameters:
         - { $ref: "#/components/parameters/Name" }
-        - name: request
-          in: query
-          description: The kind of request that the caller sends. If the service's harness takes another, the reply is 400 `wrong_kind`
-          schema: { enum: [http, http-body, line, connection] }
         - name: report
           in: query
           description: With `false`, the guard neither reports an undecided fault nor holds the request
@@ -50,44 +44,20 @@ paths:
                     description: The log index of the signature that would have blocked the request without observe-only mode or an override, or `confirmed` if that signature is not yet in the log
                   unchecked:
                     type: boolean
-                    description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked` and the reason is not `isolated` or `disk_failing`, and otherwise `unchecked`
+                    description: The guard cannot vouch for the request. The verdict is then `block` if the service has `block_unchecked` and the reason is not `isolated`, `disk_failing` or `retired_engine`, and otherwise `unchecked`
                   reason:
-                    enum: [too_large, busy, over_budget, sandbox_failed, undecided, faulting_read, unknown_bytes, isolated, disk_failing]
+                    enum: [too_large, busy, over_budget, sandbox_failed, undecided, faulting_read, unknown_bytes, isolated, disk_failing, retired_engine]
                     description: Why the request is unchecked. See "Unchecked requests" in signatures.md
                   held: { type: boolean, description: "The request tripped an undecided fault, which the guard handed to this host as a detection and waited on. It is absent if too many requests were held already. If the reply is also `unchecked`, the host may have been too busy to accept the detection, so a caller that must be sure posts the request to `detections`" }
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }
-  /v1/services/{name}/sessions/{id}:
-    parameters:
-      - { $ref: "#/components/parameters/Name" }
-      - { name: id, in: path, required: true, schema: { type: string }, description: An id that the client chooses for one connection. It should be random }
-    post:
-      operationId: checkMessage
-      summary: Ask whether a connection's next bytes may reach a service that has `session = true`
-      description: >
-        The guard checks everything that the connection has sent, as `check` would, and accepts `report` too.
-        The client must keep those bytes, up to 16 MiB. After a 409, it sends them all again with an offset of 0.
-      parameters:
-        - { name: offset, in: query, required: true, schema: { type: integer }, description: How many bytes the connection sent before this message }
-      requestBody: { $ref: "#/components/requestBodies/Raw" }
-      responses:
-        "200": { $ref: "#/paths/~1v1~1services~1{name}~1check/post/responses/200" }
-        "400": { $ref: "#/components/responses/Refused" }
-        "404": { $ref: "#/components/responses/Refused" }
-        "409": { $ref: "#/components/responses/Refused" }
-        "503": { $ref: "#/components/responses/Later" }
-    delete:
-      operationId: endSession
-      summary: Tell the guard that a connection has closed, so that it frees the session
-      responses:
-        "200": { description: The guard no longer has the session }
   /v1/services/{name}/unchecked:
     get:
       operationId: unchecked
       summary: Ask what to do with a request that the guard has not seen
       description: >
-        A proxy asks this if it cannot have a request checked, or if a check took too long, unless it can read the policy socket.
+        It gives the service's policy without a replay, for a caller that cannot have its request checked.
       parameters: [{ $ref: "#/components/parameters/Name" }]
       responses:
         "200": { description: "A verdict, as from `check`. It is a plain `allow` if the service has no signature or only observes. Otherwise it is `unchecked`, with the reason `not_replayed`" }
@@ -218,7 +188,7 @@ components:
     Name: { name: name, in: path, required: true, schema: { type: string }, description: The service }
   requestBodies:
     Raw:
-      description: The bytes that the service's harness would be given
+      description: The bytes of one connection or datagram, or a harness's input
       content: { application/octet-stream: {} }
   responses:
     Refused:
@@ -230,9 +200,8 @@ components:
             required: [status, error]
             properties:
               status:
-                enum: [bad_request, unknown_service, unknown_session, no_sessions, wrong_kind, too_large, not_an_exploit, revoked, damaged, bad_override]
+                enum: [bad_request, unknown_service, too_large, not_an_exploit, revoked, damaged, bad_override]
               error: { type: string, description: What went wrong and what to do about it }
-              observe_only: { const: true, description: "A check did not fit its service, but an override or observe-only mode lets every request to that service pass" }
     Later:
       description: The host is busy or catching up, so send the call again later. A host that is catching up still blocks requests that match the signatures it has
       headers:
@@ -260,7 +229,7 @@ components:
         index: { type: integer, minimum: 1 }
         hash: { type: string, description: A hash that commits to the whole log up to this entry }
         kind:
-          enum: [signature, accept, replace, draw, checkpoint, lapse, enrol, activate, retire, observe, revoke, allow, rotate, join, update, leave, expel, token, withdraw, expire, operator, threshold]
+          enum: [signature, accept, replace, draw, checkpoint, lapse, enrol, activate, retire, observe, revoke, allow, rotate, join, update, leave, expel, token, withdraw, expire, operator, threshold, successors, add_build, retire_builds, bar]
         signers:
           $ref: "#/components/schemas/Hosts"
           description: >

@@ -37,7 +37,7 @@ class Host:
         return {"block": True, "allow": False, "unchecked": False}[verdict]
 
     def doubts(self, service, request):
-        """Whether the answer is anything but a plain `allow`, so that a proxy that fails closed refuses the request."""
+        """Whether the answer is anything but a plain `allow`."""
         reply = self.call(f"services/{service}/check", request)
         return reply["verdict"] != "allow"
 
