@@ -119,6 +119,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 
 ## Testing, and what it found
 
+- [The audit and the cases, without the twin and the proxy](ported-cases.md): each one that was deleted or changed, and why.
 - [The simulator](simulator.md): it checks what members seal, over millions of seeds, and must find planted bugs.
 - [40,000 hosts in the simulator](forty-thousand-simulated.md): the deadlines with ten traitors, and up to 99% of the hosts silent.
 - [Liars](liars.md): test traitors wrap an honest host, and showed that bans do harm.
@@ -153,7 +154,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | Ids | Bug |
 |---|---|
 | agent-4 | [The guard went on reading a module from `data` after it had checked it](bug-mapped-module.md) |
-| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | checks-6, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
@@ -161,7 +161,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | checks-11 | [An armed server's crash reports lose function names](bug-nameless-crash-reports.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
-| committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
@@ -170,25 +169,16 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](bug-lying-aggregators-and-more.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |
-| outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](bug-backlog-isolates-hosts.md) |
 | outside-20 | [An exploit of megabytes that cannot be trimmed misses the deadlines](bug-large-exploit-is-late.md) |
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
 | replay-2 | [A raw request that faults only after many silent waits replays as clean](bug-silent-waits.md) |
-| sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
-| sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
-| sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
-| sandbox-22 | [The watch on a pointer's top bytes ended replays that it could have followed](bug-pointer-watch-stops-too-much.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
-| servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
-| servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
-| servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
-| servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | contain-1 | [A stopped attack ends its worker](bug-stopped-attack-ends-worker.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
@@ -214,6 +204,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-21 | [A command gave up on a module when the hosts were silent for a moment](bug-command-gives-up-on-module.md) |
 | agent-23 | [A client could pass an exploit by making the sandbox fail](bug-sandbox-failure-passes.md) |
 | agent-24 | [An override did not help a proxy that did not fit its service](bug-override-and-wrong-kind.md) |
+| agent-25 | [A flood through several proxies let an exploit pass in spite of `block_unchecked`](bug-many-proxies-fail-open.md) |
 | agent-26 | [Clients could make an agent with a stuck engine grow without limit](bug-stuck-engine-grows.md) |
 | agent-27 | [A fleet's only ordinary host was never isolated](bug-only-ordinary-host.md) |
 | agent-28 | [A host that had just started could be ready for 5 s on old word](bug-first-lease-on-old-word.md) |
@@ -231,6 +222,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
+| committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
 | committee-70 | [Old evidence passes with members as its reporters](bug-members-back-old-evidence.md) |
 | committee-6 | [One traitor made a member hold hundreds of megabytes](bug-fat-proofs.md) |
 | committee-7, outside-3, agent-12 | [An upgrade lifted a confirmed signature for a moment](bug-signature-lifted-by-upgrade.md) |
@@ -253,6 +245,15 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | contain-2 | [A confirmed use after free could show the attacker the freed block](bug-freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](bug-wide-streams.md) |
+| outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
+| sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
+| sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
+| sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](bug-blocked-after-a-leap.md) |
+| sandbox-22 | [The watch on a pointer's top bytes ended replays that it could have followed](bug-pointer-watch-stops-too-much.md) |
+| servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
+| servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
+| servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
+| servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
 | sidecar-3 | [A server starts unarmed after a reboot](bug-unarmed-after-reboot.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |

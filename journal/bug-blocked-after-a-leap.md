@@ -1,6 +1,8 @@
 # A legitimate request was blocked if the leap of years made it trip a confirmed bug
 
-Ids: sandbox-21. Partly fixed.
+Ids: sandbox-21. Fixed.
+
+The twin is gone, and [its case now passes](ported-cases.md). The rest of this file describes the time before that.
 
 **How it showed.** A program counted some requests in a table, by the days since its start-up. An exploit that gave the index itself had a signature.
 A legitimate request that used the table then matched that signature, although it is clean on any server that has run for under a year.

@@ -1,6 +1,8 @@
 # A request that the server's state makes harmless is blocked
 
-Ids: servers-10. Open.
+Ids: servers-10. Fixed.
+
+A server under `cordon run` gets this right, and the proxy is gone. For `check` it is [a stated limit](../docs/signatures.md#asking-the-guard). The rest of this file describes the time before that.
 
 **How it shows.** A program has a confirmed bug that is reached only if a key is absent. One request sets the key. The next is harmless on that server, and the guard blocks it.
 

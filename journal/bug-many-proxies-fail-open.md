@@ -1,6 +1,8 @@
 # A flood through several proxies let an exploit pass in spite of `block_unchecked`
 
-Ids: agent-25. Partly fixed.
+Ids: agent-25. Fixed.
+
+The proxy is gone, and [a server needs no answer from the API](ported-cases.md). The rest of this file describes the time before that.
 
 **How it showed.** Two bursts of costly requests came through five proxies of one host. A confirmed exploit then passed a sixth, which had `--fail open`.
 

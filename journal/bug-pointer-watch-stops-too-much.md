@@ -1,6 +1,8 @@
 # The watch on a pointer's top bytes ended replays that it could have followed
 
-Ids: sandbox-22. Partly fixed.
+Ids: sandbox-22. Fixed.
+
+The twin is gone, and [its case now passes](ported-cases.md). The rest of this file describes the time before that.
 
 **How it showed.** [A watch](bug-unnoticed-differences.md) ended the replay when a program tested a stored pointer's top bytes as a field. That made these over budget, with or without an overflow after them. None got a plain `allow` or a false signature.
 

@@ -1,6 +1,8 @@
 # An exploit passed as clean where the sandbox silently took another path
 
-Ids: sandbox-4. Partly fixed.
+Ids: sandbox-4. Fixed.
+
+The twin is gone, and the native sandbox replays dated evidence after a start-up on its date. The rest of this file describes the time before that.
 
 **How it showed.** Seven variants of a confirmed bug got a plain `allow`. Each first went through something that the sandbox did differently: the date, `tmpfile`, `raise`, a class in `fnmatch`, `%1$s`, a test of the stack's depth, or a `longjmp` to a later `setjmp`. [Redis had the same weakness](bug-exploit-behind-the-clock.md).
 

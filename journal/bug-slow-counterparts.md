@@ -1,6 +1,8 @@
 # True bugs that are slow on a staged build delay other signatures during its activation
 
-Ids: committee-22. Open.
+Ids: committee-22. Fixed.
+
+Builds now [share their signatures](several-builds.md), and there is no activation. The rest of this file describes the time before that.
 
 **How it shows.** Seven members have voted for an activation, and the simulator keeps them from finishing that height. Two traitors give the others twenty true bugs whose inputs run for 200 ms on the staged build.
 A genuine attack is then confirmed after 9.6 s, and with quick inputs in under 1 s. The rule ends with the height, so traitors must also [hold up the log](bug-split-rounds.md).

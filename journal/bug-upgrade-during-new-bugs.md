@@ -1,6 +1,8 @@
 # `cordon upgrade` gave up during a run of new bugs
 
-Ids: outside-11. Partly fixed.
+Ids: outside-11. Fixed.
+
+Builds now [share their signatures](several-builds.md), and there is no activation. The rest of this file describes the time before that.
 
 **How it showed.** At four new bugs a second, 4 and 7 of 10 upgrades failed in two runs. With none, no upgrade of 24 failed.
 

@@ -711,6 +711,7 @@ Someone who wrote none of these read each diff against the test that it replaced
 
 | Change | Reason |
 |---|---|
+| Every change to the audit and the cases in [this list](ported-cases.md) | The twin and the proxy are gone |
 | `a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones` has a deadline of an hour, and not 60 s | The clock could fail it. Its 4,000 events of 1 s each still outlast the deadline |
 | `a_killed_snapshot_is_replaced` keeps its sandbox warm | A stall of 10 s would have stopped the snapshot before the test could kill it |
 | contain-2 became regression tests, and `a_thread_that_did_not_read_the_request_sends_nothing_of_a_freed_block` is gone | The reply is no longer cut. The tests now require that it has nothing of the block, by six ways of copying |
