@@ -36,10 +36,6 @@ impl Service {
         self.pick(&["-p", ".", "-c", "nginx.conf", "-e", "/dev/null"][..], &["redis.conf"])
     }
 
-    pub fn request_kind(self) -> &'static str {
-        self.pick("http", "session")
-    }
-
     pub fn has_hook(self) -> bool {
         self == Self::Redis
     }
