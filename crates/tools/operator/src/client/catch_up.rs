@@ -34,12 +34,23 @@ impl Session {
     /// Catches up, and tries for up to `patience` to reach a quorum. Fails if no host replies or the
     /// operator's key is not accepted. See [`Self::ensure_current`] for a quorum.
     pub(crate) fn catch_up_or_fail(&mut self, patience: Duration) -> Result<()> {
-        let deadline = Instant::now() + patience;
-        while self.catch_up() == Reached::SomeHosts && Instant::now() < deadline {}
-        self.check_key()?;
-        if self.reached == Reached::Nobody {
-            self.peer.check_versions()?;
+        let started = Instant::now();
+        loop {
+            let patience = match self.catch_up() {
+                Reached::Quorum => break,
+                Reached::SomeHosts => patience,
+                Reached::Nobody => {
+                    self.check_key()?;
+                    self.peer.check_versions()?;
+                    // Hosts that are starting or overloaded can be silent for all of one catch-up.
+                    patience.min(limits::READ_TIMEOUT)
+                }
+            };
+            if started.elapsed() >= patience {
+                break;
+            }
         }
+        self.check_key()?;
         ensure!(self.reached != Reached::Nobody, "{NOBODY_ANSWERS}. {}", self.tried());
         Ok(())
     }
