@@ -716,3 +716,5 @@ Someone who wrote none of these read each diff against the test that it replaced
 | contain-2 became regression tests, and `a_thread_that_did_not_read_the_request_sends_nothing_of_a_freed_block` is gone | The reply is no longer cut. The tests now require that it has nothing of the block, by six ways of copying |
 | contain-3 and sidecar-3 became regression tests | The second waits for the agent's note before it kills the agent |
 | The sidecar's rig finds its processes by their environment, and looks twice | The standby no longer has the sidecar's command line |
+| `networks.md` moves a witness that the detector needs, and then a member, where it moved host 1 | The draw chose host 1's role, and one role showed [a real bug](real-networks.md) |
+| `unknown_formats.md` waits for its hosts to be ready before `approve` | The command could give up before they had started |
