@@ -157,7 +157,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | checks-6, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
-| checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](bug-native-false-faults.md) |
 | checks-11 | [An armed server's crash reports lose function names](bug-nameless-crash-reports.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
@@ -228,6 +227,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-40 | [An agent that could not copy its code cache into memory did not start](bug-no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](bug-offer-dropped-on-reload.md) |
 | agent-70 | [Detectors that waited for a confirmation filled the API](review-of-wrong-answers.md) |
+| checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](bug-native-false-faults.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |

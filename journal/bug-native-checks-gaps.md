@@ -18,5 +18,5 @@ These narrower gaps have no test:
 - A block that was freed before its signature arrived is noticed only at the named site, and only until its slot is used again.
 - An older block may have only one byte of padding, so an access at another site can jump over it.
 - A `read` that was already waiting when the signature arrived is not limited to its buffer. Nor are the later messages of a `recvmmsg`, which are judged only afterwards.
-- A crash inside a library is named only if frame pointers lead from there to checked code. A crash handler that exits or aborts, without raising the signal again, hides it.
+- A crash inside a library is named only if frame pointers lead from there to checked code. On a live server, a crash handler that exits or aborts, without raising the signal again, hides it.
 - Thread-local variables, and the masked and gathering accesses of AVX, are not checked.

@@ -1,16 +1,24 @@
 # Correct servers that fault when armed, or in a replay
 
-Ids: checks-7, replay-9. Partly fixed.
+Ids: checks-7, replay-9. Fixed.
 
 **How it showed.** The twin's tests in `fidelity.rs` are correct C, and some faulted [in the native engine](native-harnesses.md). Real servers share both causes. None of [the six](six-servers.md) showed either.
 
-| Id | Cause | Fix | Still open |
-|---|---|---|---|
-| checks-7 | A null pointer or a division by zero was raised before its signal, so a program whose handler recovers had a fault | If the thread has saved its signal mask with `sigsetjmp`, and the signal has a handler, the fault waits until the signal is about to end the process | A handler that recovers with plain `longjmp`, by throwing, or by changing the registers. At a site that a signature names, the fault never waits |
-| replay-9 | A replay let every `fsync`, `flock`, `chmod`, `chown` and `utimensat` succeed, and did not tell `unlink` from `rmdir`. A program that relies on their errors took another path | They fail for a closed descriptor or the wrong kind of file, and after start-up for a missing path | A file or folder can be made in a missing folder, so that logs need no entry in `files`. Locks never conflict, modes are not kept, and a folder that is not empty can be removed |
+| Id | Cause | Fix |
+|---|---|---|
+| checks-7 | A null pointer or a division by zero was raised before its signal, so a program whose handler recovers had a fault | A replay lets the handler run. The crash is withdrawn if that jumps, throws or changes the registers, and is otherwise a fault, however the handler ends |
+| replay-9 | A replay let calls on files succeed that Linux refuses, and kept no modes. A program that relies on their errors took another path | Modes are packed and kept, and a call fails where the library knows that Linux would refuse it. Where it cannot know, a fault must come both when the call succeeds and when it fails |
 
-**Rejected.** Waiting whenever the signal has a handler would close checks-7. But many servers have one that only reports the crash, as Redis does. A detector would then die of each null pointer that it now contains.
+The library cannot know whether the real machine has a folder that the bundle lacks, whether the server runs as root, or whether a lock's descriptor has been closed.
 
-**Cost.** A thread that uses `sigsetjmp` for another purpose pays that price: until its bug has a signature, a null pointer or a division reaches the crash handler. If that exits without raising the signal again, the fault is hidden.
+**Rejected.**
 
-**Tests.** The `recovering_from` cases in `idioms.c`, the `whose_handler` cases in `bugs.c`, and `calls_on_files_fail_where_linux_refuses_them`. The open parts are in `known_bugs.rs` of `cordon-compiler` and of `cordon-replay`.
+- Waiting only if the thread had called `sigsetjmp` was the first fix. It missed every other way to recover.
+- Letting the handler run on a live server too. Many only report the crash, as Redis's does, so a detector would die of each null pointer. It holds the fault for the replay's answer instead, and no longer stops such a write by itself.
+- Failing whatever is made in a missing folder. A server that opens its log for each request, and does not check the result, would then get a false signature.
+- Abstaining after any doubtful call. That server would get no signature at all.
+
+**Cost.** A fault after a doubtful call takes two replays. A null write that no replay confirms within the hold now reaches a detector's crash handler, as a null read always did.
+In a live thread that has used `sigsetjmp`, a crash with no signature reaches the handler at once.
+
+**Tests.** The last three in `servers.rs` of `cordon-replay`, the `recovering_from` cases in `idioms.c`, and the `whose_handler` cases in `bugs.c`.

@@ -50,6 +50,7 @@ pub(crate) struct Entry {
     pub path: String,
     /// A folder has no size.
     pub size: Option<u64>,
+    pub mode: u32,
 }
 
 /// What a server's first listener takes.

@@ -1,8 +1,11 @@
 /* An access to an unmapped address passes its check, because its shadow is zero. The processor stops it instead, and
  * the instruction's address leads to its site. */
+#include <signal.h>
 #include <ucontext.h>
 
 #include "checks.h"
+
+#pragma weak cordon_replay_crash
 
 /* How many of the runtime's own frames may lie between a checked call and its crash. */
 enum { FRAMES_MAX = 4 };
@@ -11,6 +14,10 @@ enum { ACCESS_CODE_BYTES_MAX = 512 };
 
 /* The crash that the program's own handler is dealing with. */
 static __thread struct cordon_fault pending;
+/* Whether a check has named it, and whether a replay has been told of it. */
+static __thread bool is_foreseen, is_told;
+static __thread uint64_t registers_at_crash;
+__thread bool cordon_may_recover;
 /* The thread has saved its signal mask with `sigsetjmp`, so a handler has somewhere to jump to. */
 static __thread bool has_landing;
 
@@ -19,12 +26,16 @@ void cordon_check_landing(const struct cordon_site *site, size_t saves_mask) {
     has_landing |= saves_mask != 0;
 }
 
+/* A replay sees what the handler does. A live server cannot go back from a handler that only reports the crash, so
+ * it asks for that replay first, unless the thread seems ready to recover. */
 void cordon_foresee_crash(struct cordon_fault fault, int signal) {
-    if (has_landing && cordon_has_crash_handler(signal) && !(roles_of(fault.site) & NAMED_SITE)) {
-        pending = fault;
-    } else {
-        cordon_raise(fault, false);
+    bool may_recover = cordon_has_crash_handler(signal) && !(roles_of(fault.site) & NAMED_SITE);
+    if (may_recover && (has_landing || cordon_replay_crash)) {
+        if (!is_foreseen && !is_told) pending = fault, is_foreseen = true;
+        return;
     }
+    cordon_may_recover = may_recover;
+    cordon_raise(fault, false);
 }
 
 /* Returns the key of the last access that begins at or before `code`, or 0. */
@@ -59,24 +70,51 @@ static uint64_t site_of_crash(const greg_t *registers) {
     return key;
 }
 
+static struct cordon_fault refused_access(const greg_t *registers) {
+    enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2 };
+    bool write = registers[REG_ERR] & PAGE_FAULT_WRITES;
+    struct cordon_fault fault = {.kind = CORDON_WILD, .site = site_of_crash(registers), .write = write};
+    const char *address = (const char *)registers[REG_CR2];
+    struct object request;
+    if (registers[REG_TRAPNO] == PAGE_FAULT && cordon_find_request(address, &request)) {
+        fault.kind = CORDON_BOUNDS, fault.object = request.key;
+        fault.extent = address + 1 - (request.start + request.bytes);
+    }
+    return fault;
+}
+
+static const greg_t *registers_of(const void *context) { return ((const ucontext_t *)context)->uc_mcontext.gregs; }
+
+static uint64_t digest_of(const greg_t *registers) {
+    uint64_t digest = 0;
+    for (int at = 0; at <= REG_RIP; at++) digest = (digest + registers[at]) * 0x9e3779b97f4a7c15;
+    return digest;
+}
+
 /* A program may fault on purpose, and recover in its handler. So unless a signature names the site, the fault is
  * raised only once the signal is about to end the process. */
-void cordon_check_crash(const void *context, bool is_fatal) {
+void cordon_check_crash(int number, const void *context, bool is_fatal) {
     if (!cordon_mode) return;
-    if (context) {
-        enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2 };
-        const greg_t *registers = ((const ucontext_t *)context)->uc_mcontext.gregs;
-        bool write = registers[REG_ERR] & PAGE_FAULT_WRITES;
-        pending = (struct cordon_fault){.kind = CORDON_WILD, .site = site_of_crash(registers), .write = write};
-        const char *address = (const char *)registers[REG_CR2];
-        struct object request;
-        if (registers[REG_TRAPNO] == PAGE_FAULT && cordon_find_request(address, &request)) {
-            pending.kind = CORDON_BOUNDS, pending.object = request.key;
-            pending.extent = address + 1 - (request.start + request.bytes);
-        }
+    if (context && !is_told) {
+        if (number == SIGSEGV && !is_foreseen) pending = refused_access(registers_of(context));
+        registers_at_crash = digest_of(registers_of(context));
     }
-    if (!pending.site || !(is_fatal || roles_of(pending.site) & SITE_OF_WILD)) return;
-    struct cordon_fault fault = pending;
-    pending.site = 0;
-    cordon_raise(fault, false);
+    if (!pending.site) return;
+    if (is_fatal || roles_of(pending.site) & SITE_OF_WILD) {
+        struct cordon_fault fault = pending;
+        pending.site = 0, is_foreseen = is_told = false;
+        cordon_raise(fault, false);
+    } else if (context && cordon_replay_crash && !is_told) {
+        is_told = true;
+        cordon_replay_crash(&pending, false);
+    }
+}
+
+void cordon_check_recovery(const void *context) {
+    if (!pending.site) return;
+    /* The same access can succeed if the handler has mapped its page. A null pointer or a division cannot. */
+    bool tries_again = context && digest_of(registers_of(context)) == registers_at_crash;
+    if (tries_again && is_foreseen) return;
+    if (is_told) cordon_replay_crash(&pending, true);
+    is_foreseen = is_told = false;
 }

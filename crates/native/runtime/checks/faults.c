@@ -27,6 +27,7 @@ bool cordon_raise(struct cordon_fault fault, bool intact) {
     uint32_t origin = cordon_origin;
     if (fault.kind == CORDON_WILD) cordon_undo_failing();
     bool is_stopped = cordon_judge(&fault) == CORDON_STOP;
+    cordon_may_recover = false;
     if (is_stopped) cordon_contain(&fault, intact);
     cordon_origin = origin;
     errno = saved_errno;

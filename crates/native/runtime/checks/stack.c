@@ -277,6 +277,7 @@ static void switch_stacks(void) {
         static long (*next)(void *, long);                                                                             \
         if (!next) next = (long (*)(void *, long))dlsym(RTLD_NEXT, #name);                                             \
         if (!next) cordon_give_up("cordon: no library defines " #name "\n");                                           \
+        cordon_check_recovery(NULL);                                                                                   \
         action();                                                                                                      \
         __attribute__((musttail)) return next(first, second);                                                          \
     }

@@ -41,20 +41,25 @@ static void crash_by_default(int number, bool is_sent) {
     if (is_sent) (void)raise(number);
 }
 
-static void on_signal(int number, siginfo_t *information, void *context) {
-    handler own = __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE);
-    if (is_crash(number)) {
-        bool is_sent = information->si_code <= 0;
-        watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
-        cordon_check_crash(number == SIGSEGV && !is_sent ? context : NULL, !own);
-        if (!own) return crash_by_default(number, is_sent);
-    }
+static void run_handler(handler own, int number, siginfo_t *information, void *context) {
     cordon_undo_abandon();
     if (!cordon_contain_enabled) return own(number, information, context);
     cordon_undo_pause();
     own(number, information, context);
     cordon_undo_abandon();
     cordon_undo_unpause();
+}
+
+static void on_signal(int number, siginfo_t *information, void *context) {
+    handler own = __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE);
+    bool is_caused = is_crash(number) && information->si_code > 0;
+    if (is_crash(number)) {
+        watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
+        cordon_check_crash(number, is_caused ? context : NULL, !own);
+        if (!own) return crash_by_default(number, !is_caused);
+    }
+    run_handler(own, number, information, context);
+    if (is_caused) cordon_check_recovery(context);
 }
 
 static bool is_function(sighandler_t given) { return given != SIG_DFL && given != SIG_IGN && given != SIG_ERR; }

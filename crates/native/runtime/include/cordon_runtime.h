@@ -70,9 +70,13 @@ extern struct cordon_guess {
  * The process then ends if a freed block has to leave quarantine. */
 void cordon_map_ahead(void);
 
-/* Comes first in the handlers of SIGSEGV and SIGFPE. `context` is null unless the processor has refused an access.
- * `is_fatal` says that the program has no handler for the signal. */
-void cordon_check_crash(const void *context, bool is_fatal);
+/* Comes first in the handlers of SIGSEGV and SIGFPE. `context` is null if the signal was sent, and not caused.
+ * `is_fatal` says that the program has no handler for it. */
+void cordon_check_crash(int number, const void *context, bool is_fatal);
+/* Comes when the program's own handler returns, or with null when the thread jumps or throws. */
+void cordon_check_recovery(const void *context);
+/* Whether the fault that is being raised is a crash that would reach the program's own handler. */
+extern __thread bool cordon_may_recover;
 bool cordon_has_crash_handler(int number);
 
 /* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
@@ -135,5 +139,7 @@ void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), 
  * the access is to go ahead. */
 void cordon_replay_arm(void);
 void cordon_replay_fault(const struct cordon_fault *fault);
+/* Tells of a crash that has reached the program's own handler, and again if that recovers. */
+void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered);
 
 #endif

@@ -63,7 +63,7 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
         /* A report makes other hosts block, so a server that only observes leaves it to the detectors. */
         if (detector || !observes) cordon_report(fault);
         if (observes) return conclude(fault, CORDON_UNDECIDED);
-        if (detector && fault->write) return conclude(fault, CORDON_STOPPED_BY_DETECTOR);
+        if (detector && fault->write && !cordon_may_recover) return conclude(fault, CORDON_STOPPED_BY_DETECTOR);
         if (!cordon_hold(fault, generation)) return conclude(fault, CORDON_UNDECIDED);
     }
     return CORDON_PROCEED;

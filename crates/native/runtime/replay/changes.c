@@ -36,7 +36,7 @@ static void release(int descriptor) {
     if (!is_shared()) RAW(close, descriptor);
 }
 
-long record_change(const char *path, enum change_kind kind, int descriptor) {
+long record_change(const char *path, enum change_kind kind, int descriptor, mode_t mode) {
     struct change *change = change_of(path);
     if (!change) {
         if (strlen(path) >= NAME_BYTES) return release(descriptor), -ENAMETOOLONG;
@@ -46,6 +46,7 @@ long record_change(const char *path, enum change_kind kind, int descriptor) {
     }
     const int replaced = change->kind == WRITTEN ? change->descriptor : -1;
     change->descriptor = descriptor;
+    change->mode = mode & ALLPERMS;
     change->kind = kind;
     if (replaced >= 0) release(replaced);
     return 0;

@@ -61,6 +61,11 @@ void enter_world(int descriptor) {
     RAW(close, descriptor);
 }
 
+bool may_refuse(void) {
+    world->doubted = true;
+    return world->refuses;
+}
+
 void give_up(const char *action) {
     must(-ENOSPC, action);
     __builtin_unreachable();

@@ -62,3 +62,10 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     send_with(channel, &message, sizeof message, -1);
     if (!goes_ahead) RAW(exit_group, 0);
 }
+
+EXPORTED void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered) {
+    if (!replaying) return;
+    if (is_undoable()) abandon_request();
+    const struct message message = {.kind = has_recovered ? MESSAGE_RECOVERED : MESSAGE_CRASHING, .fault = *fault};
+    send_with(channel, &message, sizeof message, -1);
+}

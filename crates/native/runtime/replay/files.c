@@ -5,6 +5,8 @@
 #include <sys/statfs.h>
 #include <unistd.h>
 
+static mode_t creation_mask = S_IWGRP | S_IWOTH;
+
 /* Most calls have an older form, which lacks the folder's descriptor. This resolves the first
  * path of either, and points `rest` at the arguments after it. */
 static long first_path(const struct call *call, bool newer, char path[PATH_BYTES], const long **rest) {
@@ -25,7 +27,15 @@ static long answer_open(const struct call *call) {
     const long resolved = first_path(call, call->number == SYS_openat, path, &rest);
     if (resolved < 0) return resolved;
     const int flags = call->number == SYS_creat ? O_CREAT | O_WRONLY | O_TRUNC : (int)rest[0];
-    return note_if_missing(path, open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0)));
+    const mode_t mode = rest[call->number != SYS_creat] & ~creation_mask;
+    /* The program may read what a real machine has there. */
+    if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, &(struct stat){0});
+    const long opened = open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0), mode);
+    return flags & O_CREAT ? opened : note_if_missing(path, opened);
+}
+
+static long answer_umask(const struct call *call) {
+    return __atomic_exchange_n(&creation_mask, call->args[0] & ACCESSPERMS, __ATOMIC_RELAXED);
 }
 
 static long answer_stat(const struct call *call) {
@@ -35,7 +45,7 @@ static long answer_stat(const struct call *call) {
     long result;
     if (call->number == SYS_fstat || (newer && call->args[3] & AT_EMPTY_PATH && !(rest[0] && *(char *)rest[0]))) {
         rest += newer;
-        result = RAW(fstat, call->args[0], rest[0]);
+        result = stat_descriptor((int)call->args[0], (struct stat *)rest[0]);
     } else {
         result = first_path(call, newer, path, &rest) ?: look_up(path, (struct stat *)rest[0]);
         if (result == 0 && ends_in_slash(rest[-1]) && !S_ISDIR(((struct stat *)rest[0])->st_mode)) return -ENOTDIR;
@@ -43,11 +53,9 @@ static long answer_stat(const struct call *call) {
     if (result < 0) return result;
     struct stat *status = (struct stat *)rest[0];
     status->st_uid = status->st_gid = VIRTUAL_USER;
-    /* A file in memory would otherwise have the real date, no name, and every permission. */
-    if (S_ISREG(status->st_mode) && status->st_nlink == 0) {
-        status->st_nlink = 1, status->st_mode = S_IFREG | S_IRUSR | S_IWUSR;
-        status->st_mtim = timespec_of(world->started_ns);
-    }
+    /* A file in memory would otherwise have the real date, and no name. */
+    if (S_ISREG(status->st_mode) && status->st_nlink == 0)
+        status->st_nlink = 1, status->st_mtim = timespec_of(world->started_ns);
     status->st_atim = status->st_ctim = status->st_mtim;
     return 0;
 }
@@ -57,7 +65,7 @@ static long answer_access(const struct call *call) {
     const long *rest;
     struct stat status;
     const bool newer = call->number == SYS_faccessat || call->number == SYS_faccessat2;
-    return first_path(call, newer, path, &rest) ?: look_up(path, &status);
+    return first_path(call, newer, path, &rest) ?: look_up(path, &status) ?: check_access(&status, (int)rest[0]);
 }
 
 static long copy_out(const char *text, size_t length, long out, size_t room) {
@@ -88,7 +96,7 @@ static long answer_chdir(const struct call *call) {
 static long answer_mkdir(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
-    return first_path(call, call->number == SYS_mkdirat, path, &rest) ?: make_folder(path);
+    return first_path(call, call->number == SYS_mkdirat, path, &rest) ?: make_folder(path, rest[0] & ~creation_mask);
 }
 
 static long answer_unlink(const struct call *call) {
@@ -110,7 +118,7 @@ static long answer_rename(const struct call *call) {
 
 static long answer_truncate(const struct call *call) {
     char path[PATH_BYTES];
-    const long file = resolve(AT_FDCWD, (char *)call->args[0], path) ?: open_path(path, O_WRONLY);
+    const long file = resolve(AT_FDCWD, (char *)call->args[0], path) ?: open_path(path, O_WRONLY, 0);
     if (file < 0) return file;
     const long result = RAW(ftruncate, file, call->args[1]);
     RAW(close, file);
@@ -119,6 +127,21 @@ static long answer_truncate(const struct call *call) {
 
 static long answer_getdents(const struct call *call) {
     return list_folder((int)call->args[0], (char *)call->args[1], (unsigned)call->args[2]);
+}
+
+static long answer_chmod(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    const long result = first_path(call, call->number == SYS_fchmodat, path, &rest) ?: set_mode(path, rest[0]);
+    /* Start-up sets the modes of its sockets and its logs' folders, which have no files here. */
+    return replaying ? note_if_missing(path, result) : 0;
+}
+
+static long answer_fchmod(const struct call *call) {
+    struct stat status;
+    const long found = RAW(fstat, call->args[0], &status);
+    const char *path = found < 0 ? NULL : path_of((int)call->args[0], &status);
+    return path ? set_mode(path, call->args[1]) : found;
 }
 
 /* These calls change nothing here, but a program may rely on their errors. */
@@ -131,9 +154,9 @@ static long pretend_on_path(const struct call *call) {
     const long *rest;
     struct stat status;
     if (call->number == SYS_utimensat && !call->args[1]) return pretend_on_descriptor(call);
-    /* Start-up sets the modes of its sockets and its logs' folders, which have no files here. */
+    /* Start-up sets the owners of its sockets and its logs' folders, which have no files here. */
     if (!replaying) return 0;
-    const bool newer = call->number == SYS_fchmodat || call->number == SYS_fchownat || call->number == SYS_utimensat;
+    const bool newer = call->number == SYS_fchownat || call->number == SYS_utimensat;
     return first_path(call, newer, path, &rest) ?: look_up(path, &status);
 }
 
@@ -142,11 +165,17 @@ static long pretend_to_sync(const struct call *call) {
     return RAW(fstat, call->args[0], &status) ?: S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? 0 : -EINVAL;
 }
 
-/* Locks on the unpacked files would be shared with other replays, so each is only pretended. */
 static long answer_fcntl(const struct call *call) {
+    enum { COMMAND_MAX = 1100 };
+    if ((unsigned)call->args[1] > COMMAND_MAX) return pretend_on_descriptor(call) ?: -EINVAL;
     switch ((int)call->args[1]) {
     case F_GETLK:
-    case F_OFD_GETLK: ((struct flock *)call->args[2])->l_type = F_UNLCK; return 0;
+    case F_SETLK:
+    case F_SETLKW:
+    case F_OFD_GETLK:
+    case F_OFD_SETLK:
+    case F_OFD_SETLKW:
+        return pretend_on_descriptor(call) ?: lock_range((int)call->args[0], (int)call->args[1], (void *)call->args[2]);
     case F_DUPFD:
     case F_DUPFD_CLOEXEC:
     case F_GETFD:
@@ -212,14 +241,15 @@ const struct diversion file_calls[] = {
     {.number = SYS_fcntl, answer_fcntl},
     {.number = SYS_close, answer_close, .argument = 0, .mask = ~(SERVER_DESCRIPTORS - 1U)},
     {.number = SYS_close_range, answer_close},
-    {.number = SYS_flock, pretend_on_descriptor},
+    {.number = SYS_flock, answer_flock},
+    {.number = SYS_umask, answer_umask},
     {.number = SYS_fsync, pretend_to_sync},
     {.number = SYS_fdatasync, pretend_to_sync},
     {.number = SYS_sync_file_range, pretend_on_descriptor},
     {.number = SYS_fadvise64, pretend_on_descriptor},
-    {.number = SYS_chmod, pretend_on_path},
-    {.number = SYS_fchmod, pretend_on_descriptor},
-    {.number = SYS_fchmodat, pretend_on_path},
+    {.number = SYS_chmod, answer_chmod},
+    {.number = SYS_fchmod, answer_fchmod},
+    {.number = SYS_fchmodat, answer_chmod},
     {.number = SYS_chown, pretend_on_path},
     {.number = SYS_lchown, pretend_on_path},
     {.number = SYS_fchown, pretend_on_descriptor},

@@ -46,6 +46,8 @@ static long answer_sched_getaffinity(const struct call *call) {
     return sizeof(uint64_t);
 }
 
+static long answer_setpriority(const struct call *call) { return (int)call->args[1] < 0 ? -ESRCH : 0; }
+
 /* A request to change a limit succeeds, and changes nothing. */
 static long answer_prlimit(const struct call *call) {
     const bool old_call = call->number == SYS_getrlimit;
@@ -115,7 +117,7 @@ const struct diversion identity_calls[] = {
     {.number = SYS_setresgid, succeed},
     {.number = SYS_setpgid, succeed},
     {.number = SYS_setrlimit, succeed},
-    {.number = SYS_setpriority, succeed},
+    {.number = SYS_setpriority, answer_setpriority},
     {.number = SYS_sched_setaffinity, succeed},
     {.number = SYS_prctl, succeed},
     {.number = SYS_seccomp, succeed},

@@ -45,7 +45,7 @@ long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
             const char *slash = memrchr(resolved, '/', length);
             length = slash ? slash - resolved : 0;
         } else if (part > 1 || (part == 1 && *path != '.')) {
-            if (root_length + length + part + 2 > PATH_BYTES) return -ENAMETOOLONG;
+            if (part > NAME_MAX || root_length + length + part + 2 > PATH_BYTES) return -ENAMETOOLONG;
             resolved[length++] = '/';
             memcpy(resolved + length, path, part);
             length += part;
@@ -59,7 +59,8 @@ long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
 /* Returns the real file that stands behind a path which has not been changed. */
 static const char *packed(const char *path, char real[PATH_BYTES]) {
     if (strcmp(path, "/dev/stdout") == 0 || strcmp(path, "/dev/stderr") == 0) return "/dev/null";
-    if (strcmp(path, "/dev/null") == 0 || strcmp(path, "/dev/zero") == 0) return path;
+    const bool in_device = strncmp(path, "/dev/null", 9) == 0 || strncmp(path, "/dev/zero", 9) == 0;
+    if (in_device && (!path[9] || path[9] == '/')) return path;
     /* The C library finds the main thread's stack in here. */
     if (strcmp(path, "/proc/self/maps") == 0) return path;
     if (strcmp(path, "/proc/self/exe") == 0) path = settings.program;
@@ -69,14 +70,77 @@ static const char *packed(const char *path, char real[PATH_BYTES]) {
 }
 
 /* The bundle has an empty folder, which stands in for those that the server makes. */
-static const char *const empty_folder = "/.cordon/empty";
+static const char *packed_folder(const char *path) {
+    char real[PATH_BYTES];
+    struct stat status;
+    const bool is_packed = RAW(newfstatat, AT_FDCWD, packed(path, real), &status, 0) == 0 && S_ISDIR(status.st_mode);
+    return is_packed ? path : "/.cordon/empty";
+}
+
+static long with_mode(const struct change *change, struct stat *status) {
+    if (change) status->st_mode = (status->st_mode & S_IFMT) | change->mode;
+    return 0;
+}
 
 long stat_path(const char *path, struct stat *status) {
     char real[PATH_BYTES];
     const struct change *change = change_of(path);
     if (change && change->kind == REMOVED) return -ENOENT;
-    if (change && change->kind == WRITTEN) return RAW(fstat, change->descriptor, status);
-    return RAW(newfstatat, AT_FDCWD, packed(change ? empty_folder : path, real), status, 0);
+    if (change && change->kind == WRITTEN) return RAW(fstat, change->descriptor, status) ?: with_mode(change, status);
+    return RAW(newfstatat, AT_FDCWD, packed(change ? packed_folder(path) : path, real), status, 0) ?: with_mode(change, status);
+}
+
+const char *path_of(int descriptor, const struct stat *status) {
+    const struct open_folder *folder = S_ISDIR(status->st_mode) ? open_folder_of(descriptor) : NULL;
+    if (folder) return folder->path;
+    const struct change *change;
+    struct stat other;
+    for (unsigned at = 0; status->st_nlink == 0 && (change = change_at(at)); at++)
+        if (change->kind == WRITTEN && RAW(fstat, change->descriptor, &other) == 0 && other.st_ino == status->st_ino)
+            return change->path;
+    return NULL;
+}
+
+long stat_descriptor(int descriptor, struct stat *status) {
+    const long found = RAW(fstat, descriptor, status);
+    if (found < 0) return found;
+    if (S_ISREG(status->st_mode) && status->st_nlink == 0) status->st_mode = S_IFREG | S_IRUSR | S_IWUSR;
+    const char *path = path_of(descriptor, status);
+    return with_mode(path ? change_of(path) : NULL, status);
+}
+
+/* The real server may run as root. */
+long check_access(const struct stat *status, int ways) {
+    if (ways & X_OK && !S_ISDIR(status->st_mode) && !(status->st_mode & (S_IXUSR | S_IXGRP | S_IXOTH))) return -EACCES;
+    return ways * S_IXUSR & S_IRWXU & ~status->st_mode && may_refuse() ? -EACCES : 0;
+}
+
+/* Returns the last part of `path` if it is directly inside `folder`. */
+static const char *name_inside(const char *folder, const char *path) {
+    const char *slash = strrchr(path, '/');
+    const size_t length = folder[1] ? strlen(folder) : 0;
+    return (size_t)(slash - path) == length && strncmp(path, folder, length) == 0 ? slash + 1 : NULL;
+}
+
+static const char *name_made_inside(const char *folder, const struct change *change) {
+    return change->kind == WRITTEN || change->kind == FOLDER ? name_inside(folder, change->path) : NULL;
+}
+
+static bool has_made_inside(const char *folder) {
+    const struct change *change;
+    for (unsigned at = 0; (change = change_at(at)) && !name_made_inside(folder, change); at++) {}
+    return change;
+}
+
+/* A real machine may have a folder that the bundle lacks. A server's logs thus need no entry in `files`. */
+static long check_making(const char *path) {
+    char folder[NAME_BYTES] = "/";
+    struct stat status;
+    if (strlen(path) >= NAME_BYTES) return -ENAMETOOLONG;
+    memcpy(folder, path, strrchr(path, '/') - path);
+    const long found = stat_path(folder, &status);
+    if (found == 0) return S_ISDIR(status.st_mode) ? check_access(&status, W_OK) : -ENOTDIR;
+    return found != -ENOENT || change_of(folder) || (!has_made_inside(folder) && may_refuse()) ? found : 0;
 }
 
 static long open_unchanged(const char *path, int flags) {
@@ -87,7 +151,7 @@ static long open_unchanged(const char *path, int flags) {
 static long open_folder(const char *path, int flags) {
     if ((flags & O_TMPFILE) == O_TMPFILE) return copy_file(-1);
     if ((flags & O_ACCMODE) != O_RDONLY) return -EISDIR;
-    const long descriptor = open_unchanged(change_of(path) ? empty_folder : path, flags);
+    const long descriptor = open_unchanged(packed_folder(path), flags);
     if (descriptor < 0 || strlen(path) >= NAME_BYTES) return descriptor;
     struct open_folder *folder = &open_folders[__atomic_fetch_add(&folders_opened, 1, __ATOMIC_RELAXED) % OPEN_FOLDERS_MAX];
     *folder = (struct open_folder){.descriptor = (int)descriptor};
@@ -95,30 +159,63 @@ static long open_folder(const char *path, int flags) {
     return descriptor;
 }
 
-/* A file can be made in any folder, even a missing one. A server's logs then need no entry in `files`. */
-long open_path(const char *path, int flags) {
+/* Moves a file into memory, with the contents of the packed one if `is_kept`. */
+static long store_path(const char *path, bool is_kept, mode_t mode) {
+    const long original = is_kept ? open_unchanged(path, O_RDONLY) : -1;
+    const int copy = store_file(original);
+    RAW(close, original);
+    return record_change(path, WRITTEN, copy, mode);
+}
+
+long open_path(const char *path, int flags, mode_t mode) {
+    static const int ways[O_ACCMODE + 1] = {[O_RDONLY] = R_OK, [O_WRONLY] = W_OK, [O_RDWR] = R_OK | W_OK};
     struct stat status;
     const long found = stat_path(path, &status);
     if (found < 0 && (found != -ENOENT || !(flags & O_CREAT))) return found;
     if (found == 0 && flags & O_CREAT && flags & O_EXCL) return -EEXIST;
     if (found == 0 && S_ISDIR(status.st_mode)) return open_folder(path, flags);
     if (flags & O_DIRECTORY) return -ENOTDIR;
-    const struct change *change = change_of(path);
-    if (found < 0 || !change) {
-        if (found == 0 && ((flags & O_ACCMODE) == O_RDONLY || !S_ISREG(status.st_mode))) return open_unchanged(path, flags);
-        const long original = found == 0 && !(flags & O_TRUNC) ? open_unchanged(path, O_RDONLY) : -1;
-        const int copy = store_file(original);
-        RAW(close, original);
-        const long recorded = copy < 0 ? copy : record_change(path, WRITTEN, copy);
-        return recorded < 0 ? recorded : reopen(copy, flags);
+    long result = found < 0 ? check_making(path) ?: store_path(path, false, mode) : check_access(&status, ways[flags & O_ACCMODE]);
+    if (result == 0 && found == 0 && !change_of(path)) {
+        if ((flags & O_ACCMODE) == O_RDONLY || !S_ISREG(status.st_mode)) return open_unchanged(path, flags);
+        result = store_path(path, !(flags & O_TRUNC), status.st_mode);
     }
-    if (flags & O_TRUNC) RAW(ftruncate, change->descriptor, 0);
-    return reopen(change->descriptor, flags);
+    if (result < 0) return result;
+    const int stored = change_of(path)->descriptor;
+    if (flags & O_TRUNC) RAW(ftruncate, stored, 0);
+    return reopen(stored, flags);
 }
 
-long make_folder(const char *path) {
+/* Makes `to` a name for the file `from`, with this mode. */
+static long link_file(const char *from, const char *to, mode_t mode) {
+    const long stored = change_of(from) ? 0 : store_path(from, true, mode);
+    return stored ?: record_change(to, WRITTEN, change_of(from)->descriptor, mode);
+}
+
+long set_mode(const char *path, mode_t mode) {
     struct stat status;
-    return stat_path(path, &status) == 0 ? -EEXIST : record_change(path, FOLDER, -1);
+    const long found = stat_path(path, &status);
+    if (found < 0 || S_ISREG(status.st_mode)) return found ?: link_file(path, path, mode);
+    return S_ISDIR(status.st_mode) ? record_change(path, FOLDER, -1, mode) : 0;
+}
+
+long make_folder(const char *path, mode_t mode) {
+    struct stat status;
+    return stat_path(path, &status) == 0 ? -EEXIST : check_making(path) ?: record_change(path, FOLDER, -1, mode);
+}
+
+static bool is_empty(const char *path) {
+    _Alignas(struct dirent64) char entries[2 * sizeof(struct dirent64)];
+    const int folder = (int)open_folder(path, O_RDONLY);
+    bool empty = true;
+    for (long listed; empty && (listed = list_folder(folder, entries, sizeof entries)) > 0;) {
+        for (long at = 0; at < listed; at += ((struct dirent64 *)(entries + at))->d_reclen) {
+            const char *name = ((struct dirent64 *)(entries + at))->d_name;
+            empty &= strcmp(name, ".") == 0 || strcmp(name, "..") == 0;
+        }
+    }
+    RAW(close, folder);
+    return empty;
 }
 
 long remove_path(const char *path, bool wants_folder) {
@@ -126,27 +223,19 @@ long remove_path(const char *path, bool wants_folder) {
     const long found = stat_path(path, &status);
     if (found < 0) return found;
     if (S_ISDIR(status.st_mode) != wants_folder) return wants_folder ? -ENOTDIR : -EISDIR;
-    return record_change(path, REMOVED, -1);
+    return wants_folder && !is_empty(path) ? -ENOTEMPTY : record_change(path, REMOVED, -1, 0);
 }
 
 long rename_path(const char *from, const char *to, bool keep) {
     struct stat status;
+    struct stat replaced;
     const long found = stat_path(from, &status);
     if (found < 0 || strcmp(from, to) == 0) return found;
     if (!S_ISREG(status.st_mode)) return -EXDEV;
-    if (keep && stat_path(to, &status) == 0) return -EEXIST;
-    /* Opening it for writing moves it into memory. */
-    const long opened = open_path(from, O_RDWR);
-    RAW(close, opened);
-    const long recorded = opened < 0 ? opened : record_change(to, WRITTEN, change_of(from)->descriptor);
-    return recorded < 0 || keep ? recorded : record_change(from, REMOVED, -1);
-}
-
-/* Returns the last part of `path` if it is directly inside `folder`. */
-static const char *name_inside(const char *folder, const char *path) {
-    const char *slash = strrchr(path, '/');
-    const size_t length = folder[1] ? strlen(folder) : 0;
-    return (size_t)(slash - path) == length && strncmp(path, folder, length) == 0 ? slash + 1 : NULL;
+    const bool replaces = stat_path(to, &replaced) == 0;
+    if (replaces && (keep || S_ISDIR(replaced.st_mode))) return keep ? -EEXIST : -EISDIR;
+    const long linked = (replaces ? 0 : check_making(to)) ?: link_file(from, to, status.st_mode);
+    return linked < 0 || keep ? linked : record_change(from, REMOVED, -1, 0);
 }
 
 static bool is_changed(const char *folder, const char *name) {
@@ -175,7 +264,7 @@ long list_folder(int descriptor, char *entries, size_t size) {
     }
     while (listed == 0 && change_at(folder->changes_listed)) {
         const struct change *change = change_at(folder->changes_listed++);
-        const char *name = change->kind == WRITTEN || change->kind == FOLDER ? name_inside(folder->path, change->path) : NULL;
+        const char *name = name_made_inside(folder->path, change);
         if (!name) continue;
         if (size < sizeof(struct dirent64)) return -EINVAL;
         struct dirent64 *entry = (struct dirent64 *)entries;

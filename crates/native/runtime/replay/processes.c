@@ -31,7 +31,7 @@ static long answer_fork(const struct call *call) {
     /* A child that borrows its parent's memory could only run another program, which none may. */
     if (!plain && call->args[0] & CLONE_VM) return answer_execve(call);
     const uint64_t ordinal = __atomic_add_fetch(&world->forks, 1, __ATOMIC_RELAXED);
-    if (replaying) share_memory_again(), share_changes();
+    if (replaying) share_memory_again(), share_changes(), share_locks();
     const int child = virtual_process + ++forks;
     long result;
     /* A signal can interrupt the wait for the supervisor's consent. */

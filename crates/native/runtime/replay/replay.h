@@ -97,6 +97,8 @@ void enter_world(int descriptor);
 long must(long result, const char *action);
 /* Ends the replay, which then abstains, because the library can no longer imitate a real machine. */
 _Noreturn void give_up(const char *action);
+/* Says whether to fail a call that a real machine might or might not refuse. A fault must come either way. */
+bool may_refuse(void);
 
 /* ---- start.c */
 
@@ -169,9 +171,15 @@ void write_destination(int family, struct msghdr *message, size_t room);
 
 /* Makes `path` absolute, with no dots. */
 long resolve(long folder, const char *path, char resolved[PATH_BYTES]);
-long open_path(const char *path, int flags);
+long open_path(const char *path, int flags, mode_t mode);
 long stat_path(const char *path, struct stat *status);
-long make_folder(const char *path);
+long stat_descriptor(int descriptor, struct stat *status);
+/* Returns the path of an open folder or of a written file, or null. */
+const char *path_of(int descriptor, const struct stat *status);
+/* Returns 0, or the error for using such a file in these ways, as `access` names them. */
+long check_access(const struct stat *status, int ways);
+long set_mode(const char *path, mode_t mode);
+long make_folder(const char *path, mode_t mode);
 long remove_path(const char *path, bool wants_folder);
 long rename_path(const char *from, const char *to, bool keep);
 long list_folder(int descriptor, char *entries, size_t size);
@@ -185,13 +193,14 @@ enum { NAME_BYTES = 256 };
 struct change {
     enum change_kind { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
     int descriptor; /* For a written file, one from `store_file`. */
+    mode_t mode;
     char path[NAME_BYTES];
 };
 
 /* Both return null if there is no such change. */
 struct change *change_at(unsigned position);
 struct change *change_of(const char *path);
-long record_change(const char *path, enum change_kind kind, int descriptor);
+long record_change(const char *path, enum change_kind kind, int descriptor, mode_t mode);
 /* Opens the file behind `descriptor` again, with an offset of its own. */
 long reopen(long descriptor, int flags);
 /* Returns a file in memory with the contents of `descriptor`, or an empty one if that is negative. */
@@ -200,6 +209,15 @@ long copy_file(long descriptor);
 int store_file(long descriptor);
 /* Lets the processes that this replay is about to fork see each other's changes. */
 void share_changes(void);
+
+/* ---- locks.c */
+
+long answer_flock(const struct call *call);
+/* Answers the commands of `fcntl` that are about locks. */
+long lock_range(int descriptor, int command, struct flock *range);
+/* The first follows `renew_descriptors`, and the second `share_changes`. */
+void renew_locks(void);
+void share_locks(void);
 
 /* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
 

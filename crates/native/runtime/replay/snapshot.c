@@ -59,6 +59,7 @@ static void become_replay(int own_channel, int own_world, bool reusable) {
     RAW(close, own_channel);
     enter_world(own_world);
     renew_descriptors();
+    renew_locks();
     announce_listeners();
     if (reusable) own_maps = must(hide(RAW(openat, AT_FDCWD, "/proc/self/maps", O_RDONLY)), "read its mappings");
     must(RAW(landlock_restrict_self, rules, 0), "apply Landlock");

@@ -25,6 +25,8 @@ struct virtual_socket *socket_of(long descriptor) {
     return NULL;
 }
 
+static long no_socket(const struct call *call) { return RAW(fcntl, call->args[0], F_GETFD) < 0 ? -EBADF : -ENOTSOCK; }
+
 /* Reuses the oldest record, except those of listeners and pairs, which tend to stay open. */
 static struct virtual_socket *remember(struct virtual_socket socket) {
     struct virtual_socket *record;
@@ -113,7 +115,7 @@ static long answer_socketpair(const struct call *call) {
 
 static long answer_listen(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
-    if (!socket) return -ENOTSOCK;
+    if (!socket) return no_socket(call);
     if (socket->position) return 0;
     socket->position = __atomic_add_fetch(&positions_given, 1, __ATOMIC_RELAXED);
     if (!socket->address_hash) socket->address_hash = socket->position;
@@ -123,7 +125,7 @@ static long answer_listen(const struct call *call) {
 
 static long answer_bind(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
-    if (!socket) return -ENOTSOCK;
+    if (!socket) return no_socket(call);
     if (socket->family == AF_NETLINK) return 0;
     socket->port = port_of(socket, call->args[1]);
     /* The supervisor treats listeners that share an address, as with SO_REUSEPORT, as one. */
@@ -153,7 +155,7 @@ static long answer_accept(const struct call *call) {
 
 static long answer_connect(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
-    if (!socket) return -ENOTSOCK;
+    if (!socket) return no_socket(call);
     if (socket->peer_port && !socket->datagrams) return -EISCONN;
     if (!socket->datagrams) {
         uint64_t dials = __atomic_load_n(&world->dials, __ATOMIC_RELAXED);
@@ -171,7 +173,7 @@ static long answer_connect(const struct call *call) {
 
 static long answer_name(const struct call *call) {
     const struct virtual_socket *socket = socket_of(call->args[0]);
-    if (!socket) return -ENOTSOCK;
+    if (!socket) return no_socket(call);
     const bool peer = call->number == SYS_getpeername;
     if (peer && !socket->peer_port && !socket->twin) return -ENOTCONN;
     return write_address(socket, peer ? socket->peer_port : socket->port, call->args[1], call->args[2]);
@@ -182,7 +184,7 @@ static long answer_getsockopt(const struct call *call) {
     const int option = (int)call->args[2];
     int *value = (int *)call->args[3];
     const socklen_t size = *(socklen_t *)call->args[4];
-    if (!socket) return -ENOTSOCK;
+    if (!socket) return no_socket(call);
     memset(value, 0, size);
     if ((int)call->args[1] != SOL_SOCKET || size < sizeof *value) return 0;
     if (option == SO_TYPE) *value = socket->datagrams ? SOCK_DGRAM : SOCK_STREAM;

@@ -42,6 +42,7 @@ static struct timespec read_clock(clockid_t clock) {
 }
 
 EXPORTED int clock_gettime(clockid_t clock, struct timespec *now) {
+    if (clock > CLOCK_TAI) return errno = EINVAL, -1;
     *now = read_clock(clock);
     return 0;
 }

@@ -37,6 +37,9 @@ enum message_kind {
     MESSAGE_REQUEST = 19,       /* `world.request` has a request of `id` bytes. */
     MESSAGE_ANSWER = 20,        /* `number` is a `struct answer`, and `id` is the request's trace. */
     MESSAGE_MISSING = 21,       /* The program found nothing at the path that follows the message. */
+    /* From the library. */
+    MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
+    MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
 };
 
 /* A reusable replay abandons a request at its first fault that is not tolerated. */
@@ -81,6 +84,8 @@ struct world {
     uint64_t held;        /* While this is set, a thread that gets WAKE_SIGNAL stays in its handler. */
     uint64_t dials;       /* How many more outgoing connections succeed. */
     uint64_t peer;        /* The sender of the latest datagram. */
+    uint64_t doubted;     /* Whether the server has made a call that a real machine might refuse. */
+    uint64_t refuses;     /* Whether such calls fail. */
     uint64_t random_length;
     uint64_t random_taken;
     uint64_t name_count;

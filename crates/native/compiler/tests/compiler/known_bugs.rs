@@ -20,15 +20,6 @@ fn gaps() -> Program {
 }
 
 #[test]
-#[should_panic(expected = "checks-7: a crash that the program survives is a fault")]
-fn a_crash_from_which_plain_longjmp_recovers_is_no_fault() {
-    let program = gaps();
-    assert_eq!(program.run("recovery_by_longjmp", Armed::Not), None);
-    let fault = program.run("recovery_by_longjmp", Armed::Fully);
-    assert!(fault.is_none(), "checks-7: a crash that the program survives is a fault");
-}
-
-#[test]
 #[should_panic(expected = "checks-8: a library call's overrun is missed")]
 fn text_that_iconv_stores_out_of_bounds_is_a_fault() {
     let program = gaps();

@@ -10,13 +10,6 @@
 
 #include "probe.h"
 
-static jmp_buf landing;
-static void recover(int unused) { longjmp(landing, 1); }
-CASE(recovery_by_longjmp) {
-    signal(SIGFPE, recover);
-    if (!setjmp(landing)) number(number(1) / number(0));
-}
-
 CASE(scanned_text) { sscanf("7777", "%s", (char *)opaque(malloc(4))); }
 CASE(converted_text) {
     char *from = "77777", *to = opaque(malloc(4));

@@ -1,6 +1,7 @@
 //! Packs a program, its libraries and its files, with the sites that their checks can name.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use cordon_native::{Sites, SitesError};
@@ -76,8 +77,12 @@ fn pack(
         entries.insert(absolute(&place, &path)?, packed);
     }
     let contents = concatenate(folder, &mut entries)?;
-    let entry =
-        |(path, it): (String, Packed)| Entry { path, size: it.bytes.map(|it| it.len() as u64) };
+    let entry = |(path, it): (String, Packed)| Entry {
+        path,
+        size: it.bytes.map(|it| it.len() as u64),
+        // Who else may write depends on the umask, and would make builds of one folder differ.
+        mode: it.source.metadata().map_or(0o755, |status| status.mode() & 0o755),
+    };
     let launch = Launch {
         command: config.command.clone(),
         program: absolute(&place, path.strip_prefix(folder).unwrap_or(&path))?,

@@ -4,9 +4,9 @@
 //! copy, and only a copy that nobody has locked is ever deleted. A copy's name includes the id of this
 //! boot, because its files are not synced, and may be damaged after a loss of power.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -109,7 +109,8 @@ fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
         let (draft, path) = (copy.join("draft"), inside(&root, path));
         folders(path.parent().unwrap_or(&root))?;
         _ = fs::remove_file(&draft);
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        let mut file = OpenOptions::new().write(true).create_new(true).open(&draft)?;
+        file.set_permissions(Permissions::from_mode(mode))?;
         io::copy(contents, &mut file)?;
         file.set_modified(SystemTime::UNIX_EPOCH + MODIFIED)?;
         // A child that another thread is starting may have a copy of this descriptor, and the kernel
@@ -123,10 +124,13 @@ fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
     write("/dev/urandom", 0o600, &mut (&mut random).take(URANDOM_BYTES))?;
     let mut contents = zstd::Decoder::with_buffer(contents)?;
     for entry in &launch.entries {
-        let mode = if entry.path == LOADER { 0o700 } else { 0o600 };
-        match entry.size {
-            Some(size) => write(&entry.path, mode, &mut (&mut contents).take(size))?,
-            None => folders(&inside(&root, &entry.path))?,
+        let (path, mode) = (inside(&root, &entry.path), entry.mode & 0o755);
+        if let Some(size) = entry.size {
+            let needed = if entry.path == LOADER { 0o500 } else { 0o400 };
+            write(&entry.path, mode | needed, &mut (&mut contents).take(size))?;
+        } else {
+            folders(&path)?;
+            fs::set_permissions(path, Permissions::from_mode(mode | 0o700))?;
         }
     }
     Ok(())

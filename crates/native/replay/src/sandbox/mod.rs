@@ -8,6 +8,7 @@ mod cache;
 mod calls;
 mod confine;
 mod consent;
+mod crashes;
 mod filters;
 mod peers;
 mod player;
@@ -259,10 +260,12 @@ fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
     if heard.garbled || !heard.faults.iter().all(|fault| is_known(bundle, fault)) {
         return Verdict::Abstained(Abstention::Inconclusive);
     }
-    let faults: Vec<_> = heard.faults.iter().copied().filter(|it| !bundle.tolerates(it)).collect();
+    let faults = heard.faults.iter().copied().filter(|it| !bundle.tolerates(it));
+    let (doubtful, faults): (Vec<_>, Vec<_>) =
+        faults.partition(|it| outcome.doubtful.contains(&it.name));
     match stop {
         _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
-        None if outcome.called_for_help || heard.tried_exec => {
+        None if outcome.called_for_help || heard.tried_exec || !doubtful.is_empty() => {
             Verdict::Abstained(Abstention::Inconclusive)
         }
         // Far accesses alone are as good as clean to most callers, so the replay must have finished.

@@ -31,6 +31,8 @@ pub struct Outcome {
     /// `None` means that the server took everything, and fell idle.
     pub stop: Option<Stop>,
     pub heard: Heard,
+    /// The faults that come only if a call succeeds which a real machine might refuse.
+    pub doubtful: Vec<BugName>,
     /// How many events the server was given.
     pub played: usize,
     pub has_listener: bool,
@@ -172,14 +174,42 @@ impl Snapshot {
 
     /// An error means that the snapshot is of no more use. The transcript cannot cause one.
     pub fn replay(&self, transcript: &Transcript, processor: Duration) -> io::Result<Outcome> {
-        let (mut played, mut outlook) = Default::default();
+        let mut first = None;
         let outcome = self.in_fork(processor, |watch| {
-            player::play(watch, transcript, &mut played, &mut outlook)
+            let (mut played, mut outlook) = Default::default();
+            let end = player::play(watch, transcript, &mut played, &mut outlook);
+            first.get_or_insert((played, outlook));
+            end
         })?;
+        let (played, outlook) = first.unwrap_or_default();
         Ok(Outcome { played, outlook, ..outcome })
     }
 
+    /// If a fault follows a call that a real machine might refuse, this plays again and refuses it.
     pub(super) fn in_fork(
+        &self,
+        processor: Duration,
+        mut play: impl FnMut(&mut Watch) -> Result<(), Stop>,
+    ) -> io::Result<Outcome> {
+        let mut is_doubted = false;
+        let mut outcome = self.in_one_fork(processor, |watch| {
+            let end = play(watch);
+            is_doubted = watch.world.get(Word::Doubted)? != 0;
+            end
+        })?;
+        if is_doubted && !outcome.heard.faults.is_empty() {
+            let refused = self.in_one_fork(processor, |watch| {
+                watch.world.set(Word::Refuses, 1)?;
+                play(watch)
+            })?;
+            let recurs = |name: &BugName| refused.heard.faults.iter().any(|it| it.name == *name);
+            let names = outcome.heard.faults.iter().map(|it| it.name);
+            outcome.doubtful = names.filter(|name| !recurs(name)).collect();
+        }
+        Ok(outcome)
+    }
+
+    fn in_one_fork(
         &self,
         processor: Duration,
         play: impl FnOnce(&mut Watch) -> Result<(), Stop>,
@@ -193,6 +223,7 @@ impl Snapshot {
             watch.allow(processor);
             let has_listener = watch.peers.has_listener();
             let stop = play(&mut watch).err();
+            let stop = watch.heard.crashes.conclude(&mut watch.heard.faults, stop);
             let (called_for_help, heard) =
                 (watch.has_called_for_help(), std::mem::take(&mut watch.heard));
             let clock_moved = watch.world.get(Word::UptimeNs)? != self.uptime_ns;

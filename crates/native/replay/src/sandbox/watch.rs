@@ -10,6 +10,7 @@ use cordon_native::{BugName, Fault};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::consent::Consent;
+use super::crashes::Crashes;
 use super::peers::Peers;
 use super::tasks::{Tasks, own_time};
 use super::wire::{Answer, Channel, Kind, Message, Word, World};
@@ -79,6 +80,7 @@ impl Budget {
 pub struct Heard {
     /// Each has the greatest extent that was reported for it.
     pub faults: Vec<Fault>,
+    pub crashes: Crashes,
     /// Whether some record was not a fault at all.
     pub garbled: bool,
     pub waiting: Option<i32>,
@@ -319,6 +321,13 @@ impl Watch {
             (Kind::Fault, _) => {
                 self.heard.answer = Answer::decode(number, id).filter(|_| number != 0);
                 return self.hear_fault(Fault::decode(&fault), number != 0);
+            }
+            (Kind::Crashing | Kind::Recovered, _) => {
+                let fault = Fault::decode(&fault).ok_or(Stop::Ended)?;
+                match kind {
+                    Kind::Crashing => self.heard.crashes.begin(fault, &self.heard.faults),
+                    _ => self.heard.crashes.recover(fault),
+                }
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),

@@ -48,6 +48,8 @@ pub enum Kind {
     Request,
     Answer,
     Missing,
+    Crashing = 30,
+    Recovered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -186,6 +188,8 @@ pub enum Word {
     Held,
     Dials,
     Peer,
+    Doubted,
+    Refuses,
     RandomLength,
     RandomTaken,
     NameCount,

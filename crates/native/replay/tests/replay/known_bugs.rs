@@ -15,11 +15,3 @@ fn a_raw_request_that_faults_after_many_silent_waits_is_not_clean() {
         "replay-2: a fault behind many silent waits is called clean"
     );
 }
-
-#[test]
-#[should_panic(expected = "replay-9: a replay allows what Linux refuses")]
-fn no_folder_can_be_made_inside_a_missing_one() {
-    let server = Running::shaped("epoll");
-    assert!(!server.trips("differs 5"));
-    assert!(!server.trips("differs 7"), "replay-9: a replay allows what Linux refuses");
-}

@@ -1,5 +1,8 @@
 //! Servers of every usual shape replay, and see the world that their transcript describes.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use cordon_native::{Abstention, Clock, Event, Transcript, Verdict};
 
 use crate::common::*;
@@ -209,9 +212,35 @@ fn replays_run_side_by_side() {
 
 #[test]
 fn calls_on_files_fail_where_linux_refuses_them() {
-    let server = Running::shaped("epoll");
+    let service = Service::new("epoll", "");
+    fs::set_permissions(service.path().join("page"), Permissions::from_mode(0o604)).unwrap();
+    let server = service.run();
     assert!(server.trips("differs 0\nboom"));
-    for which in 0..7 {
+    for which in 0..13 {
         assert!(!server.trips(&format!("differs {which}")), "{which}");
+    }
+}
+
+#[test]
+fn a_fault_must_come_whether_or_not_a_doubtful_call_on_a_file_succeeds() {
+    let server = Running::shaped("epoll");
+    for which in 13..17 {
+        let verdict = server.request(&format!("differs {which}"));
+        assert_eq!(verdict, Verdict::Abstained(Abstention::Inconclusive), "{which}");
+        assert!(server.trips(&format!("differs {which}\nboom")), "{which}");
+    }
+}
+
+#[test]
+fn a_crash_is_a_fault_unless_its_handler_recovers() {
+    for server in ["epoll", "forks"].map(Running::shaped) {
+        for how in ["jump", "mend"] {
+            assert!(!server.trips(&format!("crash {how}\ncrash {how}")), "{how}");
+            assert!(server.trips(&format!("crash {how}\nboom")), "{how}");
+        }
+        for how in ["exit", "wait", "repeat"] {
+            let verdict = server.request(&format!("crash jump\ncrash {how}"));
+            assert_eq!(server.functions(&verdict), ["crash"], "{how}");
+        }
     }
 }

@@ -3,6 +3,7 @@
 #include "server.h"
 
 #include <dirent.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <sys/file.h>
 #include <sys/random.h>
@@ -162,6 +163,19 @@ static void touch_files(long count) {
 
 static bool fails(int result, int error) { return result == -1 && errno == error; }
 
+static bool has_mode(const char *path, mode_t mode) {
+    struct stat named, opened;
+    return !stat(path, &named) && !fstat(open(path, O_RDONLY), &opened) && named.st_mode == mode && opened.st_mode == mode;
+}
+
+static bool can_lock(const char *path, int kind) { return !flock(open(path, O_RDONLY), kind | LOCK_NB); }
+
+static bool child_can_lock(int file) {
+    int status = 1;
+    if (fork() == 0) _exit(lockf(file, F_TLOCK, 0));
+    return wait(&status), status == 0;
+}
+
 static bool acts_as_linux(long which) {
     enum { CLOSED = 900 };
     switch (which) {
@@ -172,8 +186,40 @@ static bool acts_as_linux(long which) {
     case 4: return fails(utimensat(AT_FDCWD, "absent", NULL, 0), ENOENT) && !utimensat(AT_FDCWD, "page", NULL, 0);
     case 5: return !mkdir("spool", 0700) && fails(unlink("spool"), EISDIR) && !remove("spool");
     case 6: return fails(rmdir("page"), ENOTDIR) && !unlink("page");
-    default: return fails(mkdir("absent/spool", 0700), ENOENT);
+    case 7: return umask(027), !close(creat("made", 0666)) && !rename("made", "moved") && has_mode("moved", S_IFREG | 0640);
+    case 8: return has_mode("page", S_IFREG | 0604) && !chmod("page", 0400) && has_mode("page", S_IFREG | 0400);
+    case 9: return !chmod(".", 0711) && has_mode(".", S_IFDIR | 0711) && lists("page") && fails(access("page", X_OK), EACCES);
+    case 10: return !mkdir("spool", 0700) && !mkdir("spool/in", 0700) && fails(rmdir("spool"), ENOTEMPTY);
+    case 11: return !mkdir("spool", 0700) && !rmdir("spool") && fails(creat("spool/mail", 0600), ENOENT);
+    case 12: return can_lock("page", LOCK_SH) && can_lock("./page", LOCK_SH) && can_lock("config", LOCK_EX);
+    case 13: return fails(mkdir("absent/spool", 0700), ENOENT);
+    case 14: return can_lock("page", LOCK_EX) && !can_lock("page", LOCK_SH);
+    case 15: return !lockf(log_file, F_TLOCK, 0) && !child_can_lock(log_file);
+    default: return !chmod("page", 0400) && fails(open("page", O_WRONLY), EACCES);
     }
+}
+
+static jmp_buf landing;
+static const char *reaction;
+static char *volatile nowhere;
+
+static void on_crash(int which, siginfo_t *information, void *context) {
+    static char spare[16];
+    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+    if (!strcmp(reaction, "jump")) longjmp(landing, 1);
+    for (int at = 0; !strcmp(reaction, "mend") && at < REG_RSP; at++)
+        if (registers[at] == (greg_t)information->si_addr) registers[at] = (greg_t)spare;
+    if (!strcmp(reaction, "mend")) return;
+    over_read(1);
+    if (!strcmp(reaction, "exit")) _exit(1);
+    if (!strcmp(reaction, "wait")) pause();
+    signal(which, SIG_DFL);
+}
+
+static __attribute__((noinline)) void crash(const char *how) {
+    reaction = how, nowhere = (char *)1234;
+    sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = on_crash, .sa_flags = SA_SIGINFO | SA_NODEFER}, NULL);
+    if (!setjmp(landing)) *nowhere = 1;
 }
 
 static bool condition(const char *name, const char *argument, long number) {
@@ -203,6 +249,7 @@ void run_command(char *line) {
     if (!strcmp(line, "far")) far_write(number);
     if (!strcmp(line, "touch")) touch_files(number);
     if (!strcmp(line, "reap")) poll_children(number);
+    if (!strcmp(line, "crash")) crash(argument);
     if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "leave")) leave_traces();
