@@ -192,10 +192,7 @@ void Checker::run() {
     }
     for (Instruction *instruction : others) {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
-            if (call->isIndirectCall()) {
-                siteOf(*call); // The record lets a signature that names the call arm the program.
-                labelForCrashes(*call);
-            }
+            if (call->isIndirectCall()) checkCallee(*call);
             checkLibraryCall(*call, *this);
         } else {
             checkDivision(*instruction);
@@ -345,6 +342,16 @@ void Checker::labelForCrashes(Instruction &access) {
     IRBuilder<> builder(&access);
     auto *label = InlineAsm::get(FunctionType::get(builder.getVoidTy(), false), text + ".popsection", "", true);
     bookkeeping(builder.CreateCall(label))->setDoesNotThrow();
+}
+
+// With these flags, the mask has CORDON_FOLLOWS_SCOPES if everything is watched or a signature names the call.
+void Checker::checkCallee(CallBase &call) {
+    Constant *site = siteOf(call, 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
+    IRBuilder<> builder(&call);
+    Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
+    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(builder.CreateAnd(mask, CORDON_FOLLOWS_SCOPES)), &call));
+    runtime.callSparingly(builder, "cordon_check_call", {site, call.getCalledOperand()});
+    labelForCrashes(call);
 }
 
 void Checker::checkDivision(Instruction &division) {

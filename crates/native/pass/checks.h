@@ -47,6 +47,7 @@ private:
     const Variable *variableAt(llvm::Value *storage) const;
     bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
     void checkShadow(llvm::ArrayRef<const Access *> neighbours);
+    void checkCallee(llvm::CallBase &call);
     void checkDivision(llvm::Instruction &division);
     void checkDepth();
     unsigned flagsOf(const Access &access) const;

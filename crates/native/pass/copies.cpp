@@ -99,6 +99,9 @@ void exportCopy(Function &copy, Function &original) {
     if (!original.hasExternalLinkage() || original.hasComdat() || !hasPlainName(original)) return;
     GlobalAlias::create(GlobalValue::WeakAnyLinkage, exportedName(original), &copy)
         ->setVisibility(GlobalValue::HiddenVisibility);
+    // A crash report can name only the functions that the dynamic linker sees.
+    if (!original.hasHiddenVisibility())
+        GlobalAlias::create(GlobalValue::WeakAnyLinkage, original.getName() + ".armed", &copy);
 }
 
 // The linker or the loader may bind the callee's name to something else. So the call goes straight to the copy only

@@ -7,7 +7,7 @@ namespace cordon {
 
 class Gaps {
 public:
-    // Returns a function that leaves a gap and then calls the copy, or null if no variable's address can outlive it.
+    // Returns a function that leaves a gap and then calls the copy, or null if the copy needs no gap or leaves its own.
     llvm::Function *note(llvm::Function &copy, const Variables &frame, Sites &sites, Unit &unit);
     // This comes after all else that a copy does on entry has been added, because a call starts again below its gap.
     void offer(Unit &unit);
@@ -15,6 +15,7 @@ public:
 private:
     struct Detour {
         llvm::Function *copy, *below;
+        llvm::AllocaInst *storage; // If there is no `below`, the one that `joinFrame` keeps.
         llvm::SmallVector<cordon_variable> variables;
         llvm::Constant *layout;
     };

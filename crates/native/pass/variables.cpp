@@ -14,7 +14,7 @@ using namespace llvm;
 namespace cordon {
 namespace {
 
-constexpr uint64_t SmallBytesMax = 16;
+constexpr uint64_t SmallBytesMax = 16, GuardPageBytes = 4096;
 
 enum class Reach { FixedOffsets, AnyOffset, Elsewhere };
 
@@ -201,6 +201,12 @@ public:
         Value *count = builder.CreateZExtOrTrunc(variable.getArraySize(), builder.getInt64Ty());
         Value *bytes = builder.CreateMul(
             count, builder.getInt64(variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType())));
+        if (isChecked) {
+            Constant *site = unit.addSite(sites.publish(sites.ofVariable(variable)), 0, CORDON_SITE_STATIC);
+            builder.SetInsertPoint(rarely(builder.CreateICmpSGT(bytes, builder.getInt64(GuardPageBytes)), &variable));
+            runtime.callSparingly(builder, "cordon_check_sized", {site, bytes});
+            builder.SetInsertPoint(&variable);
+        }
         uint64_t mostPadding = cordon_padded_bytes(1 << 20) - (1 << 20) + CORDON_GRANULE;
         Instruction *next = variable.getNextNode();
         pad(variable, builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);

@@ -37,7 +37,7 @@ const RUNTIME: Part = Part {
     language: Language::C,
     folders: &["runtime/checks/", "runtime/live/", "runtime/contain/"],
     compile: "-O2 -fPIE -D_GNU_SOURCE -U_FORTIFY_SOURCE -ftls-model=local-exec -fno-omit-frame-pointer \
-              -momit-leaf-frame-pointer -fno-builtin-malloc -fno-builtin-calloc",
+              -momit-leaf-frame-pointer -fno-builtin-malloc -fno-builtin-calloc -include cordon_section.h",
     link: "-r -nostdlib -O2 -flto",
 };
 

@@ -334,7 +334,7 @@ bool cordon_raise(struct cordon_fault fault, bool intact);
 enum blame {
     BLAME_OWN,    /* The access is known to be meant for it. */
     BLAME_FAR,    /* So its base says, but it lands in another object. */
-    BLAME_NEARER, /* It has no base, and lies between this object and the one before. */
+    BLAME_NEARER, /* It has no base, and may be a tolerated overrun of the object before. */
 };
 /* Reports `bytes` at `address`, which reach outside the live object `object`. */
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,

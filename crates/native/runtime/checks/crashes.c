@@ -17,7 +17,6 @@ static __thread struct cordon_fault pending;
 /* Whether a check has named it, and whether a replay has been told of it. */
 static __thread bool is_foreseen, is_told;
 static __thread uint64_t registers_at_crash;
-__thread bool cordon_may_recover;
 /* The thread has saved its signal mask with `sigsetjmp`, so a handler has somewhere to jump to. */
 static __thread bool has_landing;
 

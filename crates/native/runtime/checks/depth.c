@@ -85,3 +85,13 @@ COLD_ENTRY void cordon_check_depth(const struct cordon_site *site, uintptr_t fra
         if (key) cordon_raise((struct cordon_fault){.kind = CORDON_STACK_OVERFLOW, .site = key}, false);
     }
 }
+
+/* Checked code calls this before it makes room for a large variable whose size is not constant. */
+COLD_ENTRY void cordon_check_sized(const struct cordon_site *variable, size_t bytes) {
+    if (cordon_stack_limit == UINTPTR_MAX) measure_stack();
+    uintptr_t here = (uintptr_t)__builtin_frame_address(0);
+    if (bytes < here - own.bottom) return;
+    if (own.is_main) measure_stack();
+    if (bytes >= here - own.bottom && cordon_is_shallow((void *)here, 1))
+        cordon_raise((struct cordon_fault){.kind = CORDON_STACK_OVERFLOW, .site = variable->key}, false);
+}

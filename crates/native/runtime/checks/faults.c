@@ -86,6 +86,19 @@ static void prefer_next_object(const char *address, struct object *object) {
     }
 }
 
+/* Takes an access with no base that lies before an object, and at least `gap` bytes past any other. If it may be a
+ * tolerated overrun of that other, a side would make it a fault by chance. */
+static enum blame blame_between(const struct cordon_site *site, size_t gap, size_t bytes, bool write) {
+    struct cordon_fault overrun = {
+        .kind = CORDON_BOUNDS, .site = site->key, .extent = gap + bytes, .write = write, .sides = CORDON_AFTER};
+    return cordon_tolerates(&overrun) ? BLAME_NEARER : BLAME_OWN;
+}
+
+static size_t gap_before(const char *address, const struct object *touched) {
+    if (address < touched->start) return CORDON_PAD_BEFORE - smaller(touched->start - address, CORDON_PAD_BEFORE);
+    return address - touched->start - (touched->state == BLOCK_LIVE ? touched->bytes : 0);
+}
+
 /* A server may load a word that ends outside its object. A harness gets as little leeway as AddressSanitizer gives. */
 static size_t judged_bytes(const struct cordon_site *site, const char *address, size_t bytes) {
     if (!(site->flags & CORDON_SITE_FIRST_BYTE)) return bytes;
@@ -117,8 +130,9 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         if (has_base && (meant.state == BLOCK_LIVE || touched.state != BLOCK_LIVE)) {
             touched = meant;
         } else {
+            size_t gap = gap_before(address, &touched);
             prefer_next_object(address, &touched);
-            if (address < touched.start) blame = BLAME_NEARER;
+            if (address < touched.start) blame = blame_between(site, gap, bytes, write);
         }
         report_misuse(site, &touched, address, bytes, write, blame);
     } else if (has_base && meant.state == BLOCK_LIVE) {
@@ -128,7 +142,8 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         }
     } else if (!known && in_heap(address) && cordon_find_block(address + slot_at(address).region->slot_bytes, &meant)) {
         /* The address is in a slot that was never used, just before a block. */
-        report_misuse(site, &meant, address, bytes, write, BLAME_NEARER);
+        size_t gap = address - slot_start(slot_at(address));
+        report_misuse(site, &meant, address, bytes, write, blame_between(site, gap, bytes, write));
     } else if ((uintptr_t)address < NULL_BYTES) {
         cordon_foresee_crash((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, SIGSEGV);
     } else if ((uintptr_t)address > CORDON_ADDRESS_MASK || in_shadow(address)) {

@@ -220,11 +220,17 @@ const char *cordon_limit_scan(const char *format, ...) {
     return limited;
 }
 
+/* For `%c` and wide text, this is only the least. */
+static size_t stored_bytes(const struct conversion *done) {
+    if (stores_text(done)) return strlen(done->to) + 1;
+    return strchr("sc[", done->letter) ? 1 : number_bytes(done->start + strspn(done->start, "0123456789"), done->letter);
+}
+
 void cordon_check_scanned(const struct cordon_site *site, long count, const char *format, ...) {
     va_list arguments;
     va_start(arguments, format);
     for (struct conversion each = {.end = format}; count > 0 && next_conversion(&each, &arguments);) {
-        if (stores_text(&each)) cordon_check_write(site, each.to, strlen(each.to) + 1, each.to);
+        cordon_check_write(site, each.to, stored_bytes(&each), each.to);
         count -= each.letter != 'n';
     }
     va_end(arguments);

@@ -73,3 +73,22 @@ void cordon_check_batch(const struct cordon_site *site, struct mmsghdr *batch, s
         cordon_check_received(site, &batch->msg_hdr, batch->msg_hdr.msg_iov, batch->msg_len);
     }
 }
+
+/* Where a call of `iconv` began, and how much of its capacity it was not given. */
+static __thread struct {
+    const char *from, *to;
+    size_t withheld;
+} conversion;
+
+void *cordon_limit_iconv(const char *const *from, const char *const *to, size_t *capacity) {
+    conversion.from = from ? *from : NULL;
+    conversion.to = to && capacity ? *to : NULL;
+    if (conversion.to) *capacity -= conversion.withheld = *capacity - cordon_limit_input(*to, *capacity, 1);
+    return NULL;
+}
+
+void cordon_check_iconv(const struct cordon_site *site, const char *const *from, const char *const *to, size_t *capacity) {
+    if (conversion.to) *capacity += conversion.withheld;
+    if (conversion.from) cordon_check_read(site, conversion.from, *from - conversion.from, conversion.from);
+    if (conversion.to) cordon_check_write(site, conversion.to, *to - conversion.to, conversion.to);
+}

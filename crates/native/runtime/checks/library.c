@@ -45,6 +45,10 @@ void cordon_check_string(const struct cordon_site *site, const char *text, size_
     checked_length(site, text, limit, base);
 }
 
+void cordon_check_name(const struct cordon_site *site, const char *name, const char *base) {
+    if (name) checked_length(site, name, SIZE_MAX, base);
+}
+
 /* `strcpy` has no limit. `strncpy` fills all of its limit. */
 void cordon_check_strcpy(const struct cordon_site *site, const char *to, const char *from, size_t limit,
                          const char *to_base, const char *from_base) {

@@ -63,11 +63,16 @@ static bool is_clone(const char *code) {
     return false;
 }
 
-void cordon_undo_call(const void *callee) {
-    const char *code = callee;
+static bool is_entry(const char *code) {
     for (unsigned index = 0, count = __atomic_load_n(&module_count, __ATOMIC_ACQUIRE); index < count; index++)
-        if (code >= modules[index].entries_start && code < modules[index].entries_end) return;
-    cordon_undo_commit();
+        if (code >= modules[index].entries_start && code < modules[index].entries_end) return true;
+    return false;
+}
+
+bool cordon_is_compiled(const char *code) { return is_entry(code) || is_clone(code); }
+
+void cordon_undo_call(const void *callee) {
+    if (!is_entry(callee)) cordon_undo_commit();
 }
 
 bool cordon_undo_wanted(void) {

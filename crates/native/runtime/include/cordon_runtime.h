@@ -75,8 +75,6 @@ void cordon_map_ahead(void);
 void cordon_check_crash(int number, const void *context, bool is_fatal);
 /* Comes when the program's own handler returns, or with null when the thread jumps or throws. */
 void cordon_check_recovery(const void *context);
-/* Whether the fault that is being raised is a crash that would reach the program's own handler. */
-extern __thread bool cordon_may_recover;
 bool cordon_has_crash_handler(int number);
 
 /* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
@@ -94,6 +92,10 @@ uint64_t cordon_live_refresh(void);
 bool cordon_live_keeps(int descriptor);
 /* Decides whether the faulting access goes ahead. It may wait briefly for the committee. */
 enum cordon_decision cordon_judge(const struct cordon_fault *fault);
+/* Whether the fault that is being judged is a crash that would reach the program's own handler. */
+extern __thread bool cordon_may_recover;
+/* Whether this fault would go ahead unreported. Asking has no effect. */
+bool cordon_tolerates(const struct cordon_fault *fault);
 
 enum cordon_containment {
     CORDON_REWOUND = 1,     /* The request was undone, and its connection or datagram dropped. */
@@ -110,6 +112,8 @@ void cordon_live_contained(const struct cordon_fault *fault, enum cordon_contain
 /* Starts or stops recording input, and preparing to contain faults. live/ keeps both on while armed. */
 void cordon_contain_enable(bool enabled);
 extern bool cordon_contain_enabled;
+/* Whether this is in a function that `cordon cc` has compiled. */
+bool cordon_is_compiled(const char *code);
 /* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
  * that is still in quarantine. It returns only if it lets such an access go ahead, or if the program has
  * been disarmed meanwhile. */
@@ -139,6 +143,7 @@ void cordon_attempt(void (*work)(void *), bool (*recover)(void *, bool undone), 
  * the access is to go ahead. */
 void cordon_replay_arm(void);
 void cordon_replay_fault(const struct cordon_fault *fault);
+bool cordon_replay_tolerates(const struct cordon_fault *fault);
 /* Tells of a crash that has reached the program's own handler, and again if that recovers. */
 void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered);
 

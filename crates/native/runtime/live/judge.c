@@ -4,6 +4,9 @@
 #include "live.h"
 
 #pragma weak cordon_replay_fault
+#pragma weak cordon_replay_tolerates
+
+__thread bool cordon_may_recover;
 
 enum finding { EXCUSED, CERTIFIED, SHORT_READ, UNDECIDED };
 
@@ -34,6 +37,17 @@ static enum finding look_up(const struct cordon_rules *rules, const struct cordo
     if (any(covers, lifted_names, lifted, fault)) return EXCUSED;
     bool is_read = fault->kind == CORDON_BOUNDS && !fault->write;
     return is_read && fault->extent <= CORDON_SHORT_READ_BYTES ? SHORT_READ : UNDECIDED;
+}
+
+bool cordon_tolerates(const struct cordon_fault *fault) {
+    if (cordon_replay_tolerates) return cordon_replay_tolerates(fault);
+    while (cordon_table) {
+        uint64_t generation = cordon_table->generation;
+        enum finding finding = look_up(&cordon_table->halves[generation % 2], fault);
+        atomic_thread_fence(memory_order_acquire);
+        if (cordon_table->generation == generation) return finding == EXCUSED;
+    }
+    return false;
 }
 
 static enum cordon_decision conclude(const struct cordon_fault *fault, enum cordon_outcome outcome) {

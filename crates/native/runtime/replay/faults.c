@@ -26,6 +26,8 @@ static bool is_tolerated(const struct cordon_fault *fault) {
     return false;
 }
 
+EXPORTED bool cordon_replay_tolerates(const struct cordon_fault *fault) { return settings.learning || is_tolerated(fault); }
+
 /* A loop can trip one fault millions of times. The supervisor needs only the farthest, and for a long read only
  * roughly. */
 static enum novelty { KNOWN, FARTHER, NEW } remember(const struct cordon_fault *fault) {

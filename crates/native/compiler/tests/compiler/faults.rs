@@ -94,6 +94,35 @@ fn a_signature_covers_its_variants() {
 }
 
 #[test]
+fn a_use_after_return_is_a_fault_in_any_function() {
+    for level in ["-O0", "-O2"] {
+        let program = Program::build(&format!("{level} variants.c allocators.c"));
+        for kind in ["", "_from_a_variadic_function", "_from_a_function_with_a_struct"] {
+            let case = format!("returned{kind}");
+            let name = program.name_of(&case);
+            let fault = program.run(&case, Armed::For(BugName { site: absent_key(), ..name }));
+            assert_eq!((name.class, fault.map(|it| it.name)), (Class::Stale, Some(name)));
+        }
+    }
+}
+
+#[test]
+fn an_under_read_through_a_stored_pointer_has_a_side() {
+    let program = Program::build("-O2 gaps.c");
+    for case in ["under_read_by_index", "under_read_by_stored_pointer"] {
+        assert_eq!(program.run(case, Armed::Fully).unwrap().sides, Sides::Before, "{case}");
+    }
+}
+
+#[test]
+fn an_armed_program_can_look_up_its_functions_names() {
+    let program = Program::build("-O2 -rdynamic gaps.c");
+    for armed in [Armed::Not, Armed::Fully] {
+        assert_eq!(program.run("naming_a_caller", armed), None);
+    }
+}
+
+#[test]
 fn a_named_copy_has_its_files_other_copies_checked_too() {
     let program = Program::build("-O2 variants.c allocators.c");
     let signature = program.name_of("overrun_at_another_site");

@@ -3,6 +3,7 @@
 // NOLINTBEGIN
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#include <iconv.h>
 #include <pthread.h>
 #include <regex.h>
 #include <setjmp.h>
@@ -11,6 +12,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -307,6 +309,31 @@ CASE(division_whose_handler_does_not_recover) {
 CASE(null_pointer_whose_handler_does_not_recover) {
     signal(SIGSEGV, crash_again);
     if (!sigsetjmp(landing, 1)) poke(opaque(NULL), 0);
+}
+
+/* Bounds . . */
+CASE(converted_text) {
+    char *from = (char *)long_text, *to = opaque(malloc(4));
+    iconv(iconv_open("UTF-8", "ASCII"), &from, &(size_t){40}, &to, &(size_t){40});
+}
+CASE(text_to_convert) {
+    char *from = opaque(strdup("777")), *to = global_table;
+    iconv(iconv_open("UTF-8", "ASCII"), &from, &(size_t){5}, &to, &(size_t){24});
+}
+CASE(number_from_a_stream) { fscanf(fmemopen("7", 1, "r"), "%ld", (long *)opaque(malloc(4))); }
+CASE(unterminated_path) { stat(opaque(memset(malloc(4), 'x', 4)), &(struct stat){0}); }
+CASE(resolved_path) { opaque(realpath("/dev/null", opaque(malloc(9)))); }
+
+APART static void call(const void *address) { ((void (*)(void))opaque(address))(), EXPECT(false); }
+/* Wild call - */
+CASE(call_into_nothing) { call((void *)0x41414141); }
+CASE(call_into_a_function) { call((char *)poke + 3); }
+CASE(call_into_the_runtime) { call((char *)malloc + 1); }
+
+/* StackOverflow vla - */
+CASE(array_larger_than_the_stack) {
+    char room[number(1L << 40)];
+    poke(room, 0);
 }
 
 /* StackOverflow nest - */

@@ -1,40 +1,28 @@
-/* The cases of known_bugs.rs. Each follows its control. */
+/* Cases that need a test of their own. */
 // NOLINTBEGIN
 #define _GNU_SOURCE
 #include <dlfcn.h>
-#include <iconv.h>
-#include <setjmp.h>
-#include <signal.h>
-#include <stdio.h>
-#include <unistd.h>
+#include <pthread.h>
+#include <string.h>
 
 #include "probe.h"
-
-CASE(scanned_text) { sscanf("7777", "%s", (char *)opaque(malloc(4))); }
-CASE(converted_text) {
-    char *from = "77777", *to = opaque(malloc(4));
-    EXPECT(!iconv(iconv_open("UTF-8", "ASCII"), &from, &(size_t){5}, &to, &(size_t){5}));
-}
-
-extern const char stub[];
-__asm__(".pushsection .text\nstub: ret\nud2\n.popsection");
-static void leave(int unused) { _exit(0); }
-static void call(const void *address) {
-    signal(SIGILL, leave);
-    ((void (*)(void))opaque(address))();
-    EXPECT(false);
-}
-CASE(call_into_nothing) { call((void *)0x41414141); }
-CASE(call_into_code) { call(stub + 1); }
 
 CASE(under_read_by_index) { number(((char *)opaque(malloc(16)))[number(-1)]); }
 CASE(under_read_by_stored_pointer) { number(*(char *)opaque((char *)opaque(malloc(16)) - 1)); }
 
-/* Faults unless it can look up its caller's name, as a crash report does. */
+APART static char *finished_call(void) { return opaque((char[32]){0}); }
+static void *use(void *bytes) { return opaque((void *)number(*(char *)bytes)); }
+CASE(returned) { use(finished_call()); }
+CASE(returned_and_used_by_another_thread) {
+    pthread_t thread;
+    EXPECT(!pthread_create(&thread, NULL, use, finished_call()) && !pthread_join(thread, NULL));
+}
+
+/* Fails unless it can look up its caller's name, as a crash report does. */
 APART static void name_caller(void) {
     Dl_info found;
     EXPECT(dladdr(__builtin_return_address(0), &found));
-    number(*found.dli_sname);
+    EXPECT(found.dli_sname && !strncmp(found.dli_sname, "exported", 8));
 }
 APART void exported(void) { name_caller(), number(0); }
 CASE(naming_a_caller) { exported(); }

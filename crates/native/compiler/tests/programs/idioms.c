@@ -5,6 +5,7 @@
 #include <malloc.h>
 #include <pthread.h>
 #include <regex.h>
+#include <iconv.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdint.h>
@@ -204,6 +205,17 @@ CASE(recovering_from_a_division) {
     if (sigsetjmp(probing, 1)) return;
     number(number(7) / number(0));
     EXPECT(false);
+}
+CASE(converting_with_more_capacity_than_is_used) {
+    char *from = "777", *to = opaque(malloc(3));
+    size_t capacity = 1000;
+    iconv_t conversion = iconv_open("UTF-8", "ASCII");
+    EXPECT(!iconv(conversion, &from, &(size_t){3}, &to, &capacity) && capacity == 997);
+    EXPECT(!iconv(conversion, NULL, NULL, &to, &capacity) && !iconv(conversion, NULL, NULL, NULL, NULL));
+}
+CASE(large_array_of_variable_length) {
+    char room[number(1 << 20)];
+    memset(opaque(room), 1, sizeof room);
 }
 CASE(scopes_in_a_loop) {
     for (long turn = 0; turn < number(6); turn++) {

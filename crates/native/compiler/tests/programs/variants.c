@@ -166,6 +166,16 @@ APART static char *another_finished_call(void) {
     int count;
     return opaque(&count);
 }
+APART char *finished_variadic_call(int count, ...) { return opaque(&count); }
+struct large {
+    long words[8];
+};
+APART char *finished_call_with_a_struct(struct large given) {
+    long copy = given.words[number(7)];
+    return opaque(&copy);
+}
+CASE(returned_from_a_variadic_function) { poke(finished_variadic_call(1, 2), 0); }
+CASE(returned_from_a_function_with_a_struct) { poke(finished_call_with_a_struct((struct large){0}), 0); }
 CASE(returned) { poke(finished_call(NULL), 0); }
 CASE(returned_and_used_below_a_large_frame) { peek_below_a_buffer(finished_call(NULL)); }
 CASE(returned_and_used_by_the_next_call) { opaque(finished_call(finished_call(NULL))); }

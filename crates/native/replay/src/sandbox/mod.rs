@@ -169,7 +169,9 @@ impl Shared {
     }
 
     fn complain(&self, error: &Error) {
-        tracing::warn!(service = self.bundle.name(), %error, "cannot replay");
+        if !self.state().dropped {
+            tracing::warn!(service = self.bundle.name(), %error, "cannot replay");
+        }
     }
 
     fn snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>, Error> {
@@ -178,6 +180,9 @@ impl Shared {
         state.last_used = Instant::now();
         if let Some(snapshot) = &state.snapshot {
             return Ok(snapshot.clone());
+        }
+        if state.dropped {
+            return Err(std::io::Error::from(std::io::ErrorKind::Interrupted).into());
         }
         drop(state);
         // Names would slow start-up, whose faults are all tolerated.

@@ -196,9 +196,11 @@ fn a_killed_snapshot_is_replaced() {
 #[test]
 fn dropping_a_sandbox_ends_its_processes() {
     let Running { sandbox, cache } = Running::shaped("daemon");
+    sandbox.keep_warm(true);
     sandbox.start().unwrap();
-    assert!(!processes_in(cache.path()).is_empty());
+    let processes = processes_in(cache.path());
     drop(sandbox);
+    await_end(&processes);
     assert!(processes_in(cache.path()).is_empty());
 }
 

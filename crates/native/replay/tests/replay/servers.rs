@@ -196,6 +196,16 @@ fn a_faulting_read_hides_no_later_fault_and_a_write_ends_the_replay() {
 }
 
 #[test]
+fn a_tolerated_over_read_through_a_stored_pointer_excuses_no_under_read() {
+    let server = Service::new("epoll", "").with("benign/a", "stray 17").run();
+    assert!(!server.trips("stray 16") && !server.trips("stray 17"));
+    assert_eq!(server.functions(&server.request("stray -1")), ["read_through"]);
+    // Some of these are nearer to the next block.
+    let benign: String = (16..80).map(|offset| format!("stray {offset}\n")).collect();
+    assert!(!Service::new("epoll", "").with("benign/a", &benign).run().trips(&benign));
+}
+
+#[test]
 fn replays_run_side_by_side() {
     let server = Running::shaped("pool");
     std::thread::scope(|scope| {

@@ -38,6 +38,13 @@ static __attribute__((noinline)) void over_read(size_t beyond) {
     free((void *)block);
 }
 
+static __attribute__((noinline)) void read_through(long offset) {
+    char *volatile blocks[3];
+    for (int at = 0; at < 3; at++) blocks[at] = calloc(1, block_bytes);
+    const volatile char *volatile stored = blocks[1] + offset; // NOLINT
+    (void)*stored; // NOLINT
+}
+
 /* Reaches one block from another, as some correct programs do. */
 static __attribute__((noinline)) void far_write(size_t between) {
     volatile char *from = malloc(block_bytes);
@@ -165,7 +172,7 @@ static bool fails(int result, int error) { return result == -1 && errno == error
 
 static bool has_mode(const char *path, mode_t mode) {
     struct stat named, opened;
-    return !stat(path, &named) && !fstat(open(path, O_RDONLY), &opened) && named.st_mode == mode && opened.st_mode == mode;
+    return !stat(path, &named) && !fstat(open(path, O_RDONLY), &opened) && named.st_mode == mode && opened.st_mode == mode; // NOLINT
 }
 
 static bool can_lock(const char *path, int kind) { return !flock(open(path, O_RDONLY), kind | LOCK_NB); }
@@ -246,6 +253,7 @@ void run_command(char *line) {
     if (condition(line, argument, number)) overflow();
     if (!strcmp(line, "other")) other_overflow();
     if (!strcmp(line, "peek")) over_read(number);
+    if (!strcmp(line, "stray")) read_through(number);
     if (!strcmp(line, "far")) far_write(number);
     if (!strcmp(line, "touch")) touch_files(number);
     if (!strcmp(line, "reap")) poll_children(number);
