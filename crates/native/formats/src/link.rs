@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arming::Table;
 use crate::fault::Fault;
+use crate::name::BugName;
 use crate::transcript::TRANSCRIPT_BYTES_MAX;
 
 /// The longest frame. Only a table or a transcript comes near it.
@@ -107,7 +108,8 @@ pub struct Armed {
 pub enum ToAgent {
     Armed(Armed),
     Counts(Vec<Count>),
-    /// A fault with no signature. The sidecar sends no other report until it has [`ToSidecar::Answer`].
+    /// A fault with no signature. The sidecar sends no other report until it has [`ToSidecar::Answer`]
+    /// or [`ToSidecar::Searching`].
     Report(Fault),
     /// The server's recent input, in answer to [`ToSidecar::WantTranscript`].
     Transcript(Bytes),
@@ -123,6 +125,10 @@ pub enum ToSidecar {
     WantTranscript,
     /// The agent has dealt with the report, and says whether a signature may follow.
     Answer { submitted: bool },
+    /// This takes the place of `Answer` if the report needs a long search. Others may be sent meanwhile.
+    Searching,
+    /// The answer to such a report.
+    Searched { name: BugName, submitted: bool },
 }
 
 pub fn frame(message: &impl Serialize) -> Vec<u8> {

@@ -23,7 +23,7 @@ pub use bundle::{BUNDLE_BYTES_MAX, BUNDLE_FORMAT, Bundle};
 pub use cordon_compiler::sources_digest;
 pub use error::Error;
 pub use harness::{FIXED_DATE, Harness};
-pub use minimise::minimise;
+pub use minimise::{Clients, minimise};
 pub use record::{Recorded, record};
 pub use sandbox::{Called, Mode, Request, Sandbox};
 pub use site_table::SiteTable;

@@ -22,6 +22,14 @@ const QUIET_EVENTS_MAX: usize = 32;
 /// How many events before a dial may be the request that caused it. Other threads' can come between.
 const CALLERS_MAX: usize = 8;
 
+/// Whose events a search may keep.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Clients {
+    /// It gives up after one replay, unless the last client's input faults by itself.
+    Last,
+    Any,
+}
+
 /// Whose an event is. Time belongs to nobody.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Owner {
@@ -59,22 +67,24 @@ pub fn minimise(
     sandbox: &Sandbox,
     recording: &Transcript,
     name: BugName,
+    clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
-    minimise_for(sandbox, recording, &|fault| fault.name == name && !fault.far, deadline)
+    minimise_for(sandbox, recording, &|fault| fault.name == name && !fault.far, clients, deadline)
 }
 
 pub(crate) fn minimise_for(
     sandbox: &Sandbox,
     recording: &Transcript,
     is_wanted: &dyn Fn(&Fault) -> bool,
+    clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
     let events = &with_prompt_answers(&recording.events);
     let owners = owners(events);
     let mut search =
         Search { sandbox, events, owners, clock: Clock::default(), is_wanted, deadline };
-    let kept = search.run(recording.clock).ok()??;
+    let kept = search.run(recording.clock, clients).ok()??;
     Some(search.transcript(&kept).0)
 }
 
@@ -108,7 +118,7 @@ fn owners(events: &[Event]) -> Vec<Owner> {
 }
 
 impl Search<'_> {
-    fn run(&mut self, clock: Clock) -> Result<Option<Kept>, GaveUp> {
+    fn run(&mut self, clock: Clock, clients: Clients) -> Result<Option<Kept>, GaveUp> {
         let mut recent = Vec::new();
         let mut seen = BTreeSet::from([Owner::Nobody]);
         recent.extend(self.owners.iter().rev().copied().filter(|owner| seen.insert(*owner)));
@@ -118,6 +128,9 @@ impl Search<'_> {
         let is_plain = |at: &usize| !matches!(self.events[*at], Event::Random { .. });
         let mut kept: Kept = self.events_of(&[last]).filter(is_plain).collect();
         if !self.reproduces(&kept)? {
+            if clients == Clients::Last {
+                return Ok(None);
+            }
             self.clock = clock;
             let Some(found) = self.find_company(&recent)? else { return Ok(None) };
             kept = found;

@@ -20,7 +20,7 @@ use cordon_native::link::{self, Detect, Hello, ToAgent, ToSidecar};
 use cordon_native::{Fault, Table, Tolerated, Transcript};
 
 use crate::build::describe;
-use crate::minimise::minimise_for;
+use crate::minimise::{Clients, minimise_for};
 use crate::{Bundle, Error, Sandbox};
 
 /// The longest search for one fault's input.
@@ -139,8 +139,9 @@ impl Recorder {
             return;
         }
         let excuses = |found: &Fault| Tolerated(*found).excuses(&fault);
-        let shorten =
-            |all| minimise_for(&self.sandbox, &all, &excuses, Instant::now() + MINIMISE_FOR);
+        let shorten = |all| {
+            minimise_for(&self.sandbox, &all, &excuses, Clients::Any, Instant::now() + MINIMISE_FOR)
+        };
         let Some(sample) = Transcript::decode(input).ok().and_then(shorten) else {
             state.tolerated.insert(Tolerated(Fault { extent: u64::MAX, ..fault }));
             return state.samples.push((fault, Ok(None)));

@@ -110,12 +110,12 @@ impl Mailbox {
     }
 
     pub fn has_report(&self) -> bool {
-        self.next_report(0).is_some()
+        self.reports_after(0).next().is_some()
     }
 
-    /// The first finished report after the slot `last`, so that every slot has its turn.
-    pub fn next_report(&self, last: usize) -> Option<(usize, Fault)> {
-        (1..=REPORTS).map(|step| (last + step) % REPORTS).find_map(|slot| {
+    /// The finished reports, starting after the slot `last`, so that every slot has its turn.
+    pub fn reports_after(&self, last: usize) -> impl Iterator<Item = (usize, Fault)> {
+        (1..=REPORTS).map(move |step| (last + step) % REPORTS).filter_map(|slot| {
             let report = Some(&self.shared.reports[slot]);
             let report = report.filter(|report| report.state.load(SeqCst) == READY)?;
             let fault = Fault::decode(&report.fault.get());

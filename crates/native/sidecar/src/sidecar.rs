@@ -11,8 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cordon_native::Table;
 use cordon_native::link::{self, Armed, Detect, Hello, ToAgent, ToSidecar};
+use cordon_native::{BugName, Table};
 use nix::sys::signal::SigSet;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
@@ -69,9 +69,17 @@ struct Connection {
     /// The agent counts as linked once it has sent a message.
     is_linked: bool,
     told: Option<Armed>,
-    /// The slot of the report that the agent has yet to answer, and when it was sent.
-    reporting: Option<(usize, Instant)>,
+    /// The report that the agent has yet to answer, and those that it has put off.
+    reporting: Option<Sent>,
+    searching: Vec<Sent>,
     wants_transcript: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sent {
+    slot: usize,
+    name: BugName,
+    at: Instant,
 }
 
 impl Sidecar {
@@ -255,6 +263,7 @@ impl Shared {
             is_linked: false,
             told: None,
             reporting: None,
+            searching: Vec::new(),
             wants_transcript: false,
         };
         Ok(state.connection.insert(connection).stream.clone())
@@ -297,15 +306,29 @@ impl Shared {
                 self.mailbox.ring();
             }
             ToSidecar::Answer { submitted } => {
-                let (slot, sent) = connection.reporting.take().ok_or(io::ErrorKind::InvalidData)?;
-                if !submitted {
-                    self.mailbox.release(slot, sent.elapsed() * FUTILE_REPORT_BACKOFF);
-                }
-                self.mailbox.free(slot);
+                self.close(
+                    connection.reporting.take().ok_or(io::ErrorKind::InvalidData)?,
+                    submitted,
+                );
+            }
+            ToSidecar::Searching => {
+                connection.searching.extend(connection.reporting.take());
                 self.mailbox.ring();
+            }
+            ToSidecar::Searched { name, submitted } => {
+                let report = connection.searching.extract_if(.., |it| it.name == name).next();
+                self.close(report.ok_or(io::ErrorKind::InvalidData)?, submitted);
             }
         }
         Ok(())
+    }
+
+    fn close(&self, report: Sent, submitted: bool) {
+        if !submitted {
+            self.mailbox.release(report.slot, report.at.elapsed() * FUTILE_REPORT_BACKOFF);
+        }
+        self.mailbox.free(report.slot);
+        self.mailbox.ring();
     }
 
     /// Returns once the server has ended, and the agent has answered its reports.
@@ -355,10 +378,12 @@ impl Shared {
         if connection.told.replace(*armed) != Some(*armed) {
             messages.push(ToAgent::Armed(*armed));
         }
+        let is_new = |(slot, _): &_| connection.searching.iter().all(|it| it.slot != *slot);
         if connection.reporting.is_none()
-            && let Some((slot, fault)) = self.mailbox.next_report(*last_slot)
+            && let Some((slot, fault)) = self.mailbox.reports_after(*last_slot).find(is_new)
         {
-            (*last_slot, connection.reporting) = (slot, Some((slot, Instant::now())));
+            (*last_slot, connection.reporting) =
+                (slot, Some(Sent { slot, name: fault.name, at: Instant::now() }));
             messages.push(ToAgent::Report(fault));
         }
         let wanted =
@@ -366,7 +391,7 @@ impl Shared {
         let stream = connection.stream.clone();
         drop(state);
 
-        messages.extend(wanted.map(|(slot, _)| ToAgent::Transcript(self.mailbox.transcript(slot))));
+        messages.extend(wanted.map(|it| ToAgent::Transcript(self.mailbox.transcript(it.slot))));
         let counts = self.mailbox.new_counts();
         messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
         (Some(stream), messages)

@@ -17,8 +17,11 @@ pub const SERVER_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest message of a sidecar, other than a transcript.
 pub const SMALL_SERVER_FRAME_BYTES_MAX: usize = 32 << 10;
 
-/// How many groups' reports are replayed at once.
+/// How many groups' reports are replayed at once, and how many long searches run beside them.
 pub const SERVER_REPORTS_AT_ONCE: usize = 2;
+
+/// How many of a group's reports may be put off for a long search. A further one holds up the group's next.
+pub const SEARCHES_QUEUED_MAX: usize = 4;
 
 /// The processor time for one replay of a server's recent input.
 pub const SERVER_REPLAY_BUDGET: Duration = Duration::from_secs(2);
@@ -26,7 +29,8 @@ pub const SERVER_REPLAY_BUDGET: Duration = Duration::from_secs(2);
 /// The longest search for the part of a transcript that the fault needs.
 pub const MINIMISE_FOR: Duration = Duration::from_secs(10);
 
-/// After a burst, a group's reports that come to nothing take at most half of one core.
+/// After a burst, a group's reports that come to nothing take at most half of one core, and its long
+/// searches as much again.
 pub const FUTILE_REPLAY_COST: u32 = 2;
 pub const FUTILE_REPLAY_BURST: Duration = Duration::from_secs(30);
 

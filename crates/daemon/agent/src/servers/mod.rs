@@ -9,6 +9,7 @@ mod counts;
 pub mod election;
 mod limits;
 mod link;
+mod queue;
 mod reports;
 mod stops;
 mod tables;
@@ -29,7 +30,8 @@ use crate::files::setup::Secret;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
 use crate::servers::election::Election;
-use crate::servers::limits::{FUTILE_REPLAY_BURST, SERVER_REPORTS_AT_ONCE};
+use crate::servers::limits::{SEARCHES_QUEUED_MAX, SERVER_REPORTS_AT_ONCE};
+use crate::servers::queue::Queue;
 use crate::shared::Agent;
 use crate::shared::builds::ProgramHash;
 
@@ -53,9 +55,10 @@ struct Server {
 struct Group {
     service: String,
     user: u32,
-    /// The group has one report at a time in the agent's memory.
-    reports: Lane,
-    futile_replays: Mutex<RateLimiter>,
+    /// The group has one report at a time in the agent's memory, and those that wait for a search.
+    reports: Queue,
+    searches: Queue,
+    room_for_searches: Lane,
 }
 
 pub(crate) struct Servers {
@@ -76,6 +79,7 @@ pub(crate) struct Servers {
     /// Signalled when the tables may have changed for a reason that the guard does not know.
     changed: watch::Sender<()>,
     replays: Lane,
+    searches: Lane,
 }
 
 /// An element of `servers` in the status.
@@ -103,6 +107,7 @@ impl Servers {
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),
             replays: Lane::new(SERVER_REPORTS_AT_ONCE),
+            searches: Lane::new(SERVER_REPORTS_AT_ONCE),
         }
     }
 
@@ -118,16 +123,17 @@ impl Servers {
     fn group(&self, now: Time, service: String, user: u32) -> Arc<Group> {
         let mut groups = lock_mutex(&self.groups);
         // A group outlives its servers until it has paid for its replays, or reconnecting would clear that debt.
-        let owes = |group: &Group| {
-            lock_mutex(&group.futile_replays).allowed_from()
-                > now.saturating_sub(FUTILE_REPLAY_BURST)
-        };
+        let owes = |group: &Group| group.reports.owes(now) || group.searches.owes(now);
         groups.retain(|group| Arc::strong_count(group) > 1 || owes(group));
         let known = groups.iter().find(|group| group.service == service && group.user == user);
         known.cloned().unwrap_or_else(|| {
-            let (reports, futile_replays) =
-                (Lane::new(1), RateLimiter::new(FUTILE_REPLAY_BURST).into());
-            let group = Arc::new(Group { service, user, reports, futile_replays });
+            let group = Arc::new(Group {
+                service,
+                user,
+                reports: Queue::new(),
+                searches: Queue::new(),
+                room_for_searches: Lane::new(SEARCHES_QUEUED_MAX),
+            });
             groups.push(group.clone());
             group
         })

@@ -11,17 +11,16 @@ use cordon_host::{Detection, Reply};
 use cordon_ledger::BuildId;
 use cordon_native::link::ToSidecar;
 use cordon_native::{Abstention, BugName, Class, Fault, Transcript, Verdict};
-use cordon_replay::{Sandbox, minimise};
+use cordon_replay::{Clients, Sandbox, minimise};
 use cordon_sandbox::Program;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::guard::detection::DetectionOutcome;
 use crate::limits::REPORTABLE_BYTES_MAX;
-use crate::locks::lock_mutex;
 use crate::servers::limits::{
-    FUTILE_REPLAY_COST, MINIMISE_FOR, SERVER_FRAME_TIMEOUT, SERVER_REPLAY_BUDGET,
-    SERVER_REPORT_ATTEMPTS, SERVER_REPORT_RETRY,
+    MINIMISE_FOR, SERVER_FRAME_TIMEOUT, SERVER_REPLAY_BUDGET, SERVER_REPORT_ATTEMPTS,
+    SERVER_REPORT_RETRY,
 };
 use crate::servers::{Group, counts, tables};
 use crate::shared::Agent;
@@ -43,20 +42,16 @@ const FLAKY: Refusal = Refusal::Unreproduced("replays of the recorded input do n
 pub(super) async fn take(
     agent: Arc<Agent>,
     group: Arc<Group>,
-    report @ (program, fault): (ProgramHash, Fault),
+    report @ (_, fault): (ProgramHash, Fault),
     mut ask: oneshot::Sender<oneshot::Sender<Bytes>>,
     to_sidecar: mpsc::Sender<ToSidecar>,
 ) {
-    let _turn = tokio::select! {
-        turn = group.reports.turn() => turn,
+    let turn = tokio::select! {
+        turn = group.reports.turn(&agent) => turn,
         () = ask.closed() => return,
     };
-    let allowed_from = lock_mutex(&group.futile_replays).allowed_from();
-    sleep(allowed_from.saturating_sub(agent.started.elapsed())).await;
     let answer = |submitted| _ = to_sidecar.try_send(ToSidecar::Answer { submitted });
-    let table = tables::current(&agent, &group.service, Some(program));
-    let mut decided = table.enforced().chain(table.lifted());
-    if !is_reportable(&fault) || decided.any(|name| name.covers(fault.name)) {
+    if !is_reportable(&fault) || is_decided(&agent, &group, report) {
         return answer(true);
     }
     // Every name has a group of its own, so a transcript for each invented one would fill the memory.
@@ -75,23 +70,51 @@ pub(super) async fn take(
     };
 
     let began = Instant::now();
-    let mut outcome = submit(&agent, &group.service, report, &transcript).await;
+    if submit(&agent, &group.service, report, &transcript, Clients::Last).await.is_ok() {
+        return answer(true);
+    }
+    group.reports.charge(&agent, began);
+    let _room = group.room_for_searches.turn().await;
+    to_sidecar.try_send(ToSidecar::Searching).ok();
+    drop(turn);
+    let submitted = search(&agent, &group, report, &transcript).await;
+    to_sidecar.try_send(ToSidecar::Searched { name: fault.name, submitted }).ok();
+}
+
+fn is_decided(agent: &Agent, group: &Group, (program, fault): (ProgramHash, Fault)) -> bool {
+    let table = tables::current(agent, &group.service, Some(program));
+    table.enforced().chain(table.lifted()).any(|name| name.covers(fault.name))
+}
+
+/// Looks for whatever else the fault needs, which can take seconds. Returns whether a signature may follow.
+async fn search(
+    agent: &Arc<Agent>,
+    group: &Group,
+    report: (ProgramHash, Fault),
+    transcript: &Bytes,
+) -> bool {
+    let _turn = group.searches.turn(agent).await;
+    if is_decided(agent, group, report) {
+        return true;
+    }
+    let attempt = || submit(agent, &group.service, report, transcript, Clients::Any);
+    let began = Instant::now();
+    let mut outcome = attempt().await;
     for _ in 1..SERVER_REPORT_ATTEMPTS {
         if outcome != Err(Refusal::Busy) {
             break;
         }
         sleep(SERVER_REPORT_RETRY).await;
-        outcome = submit(&agent, &group.service, report, &transcript).await;
+        outcome = attempt().await;
     }
-    answer(outcome.is_ok());
     let why = match outcome {
-        Ok(()) => return,
+        Ok(()) => return true,
         Err(Refusal::Busy) => "this host could not replay or submit it in time",
         Err(Refusal::Unreproduced(why)) => why,
     };
-    counts::show_unreproduced(&agent, &group, fault, why);
-    let cost = began.elapsed() * FUTILE_REPLAY_COST;
-    lock_mutex(&group.futile_replays).charge(began - agent.started, cost);
+    counts::show_unreproduced(agent, group, report.1, why);
+    group.searches.charge(agent, began);
+    false
 }
 
 async fn submit(
@@ -99,10 +122,14 @@ async fn submit(
     service: &str,
     report: (ProgramHash, Fault),
     input: &Bytes,
+    clients: Clients,
 ) -> Result<(), Refusal> {
     let (shared, name, input) = (agent.clone(), service.to_owned(), input.clone());
-    let turn = agent.servers.replays.turn().await;
-    let prepared = turn.run(move || prepare(&shared, &name, report, input)).await;
+    let turn = match clients {
+        Clients::Last => agent.servers.replays.turn().await,
+        Clients::Any => agent.servers.searches.turn().await,
+    };
+    let prepared = turn.run(move || prepare(&shared, &name, report, input, clients)).await;
     let (detection, took) = prepared.unwrap_or(Err(Refusal::Busy))?;
     let reply = agent.submit_on_all_builds(service, detection, None, took).await;
     agent.metrics.on_detection(service, DetectionOutcome::HostReply(reply).name());
@@ -116,6 +143,7 @@ fn prepare(
     service: &str,
     (program, reported): (ProgramHash, Fault),
     input: Bytes,
+    clients: Clients,
 ) -> Result<(Detection, Duration), Refusal> {
     let Builds { mut loaded, own, lacks_some } = agent.builds(service, Some(program));
     let lacks_site = |program: &Program| !program.has_site_of(reported.name.id());
@@ -123,7 +151,7 @@ fn prepare(
     let mut refusal = None;
     for (nth, (build, program)) in loaded.iter().enumerate() {
         if nth == 0 || !lacks_site(program) {
-            match prepare_on(*build, program, reported, input.clone()) {
+            match prepare_on(*build, program, reported, input.clone(), clients) {
                 Err(why) if own != Some(*build) => refusal.get_or_insert(why),
                 outcome => return outcome,
             };
@@ -138,15 +166,18 @@ fn prepare_on(
     program: &Program,
     reported: Fault,
     input: Bytes,
+    clients: Clients,
 ) -> Result<(Detection, Duration), Refusal> {
     let sandbox = program.native().ok_or(Refusal::Unreproduced("the build is not a server's"))?;
     let transcript = Transcript::decode(input)
         .map_err(|_| Refusal::Unreproduced("the server could not record its input"))?;
 
-    let shorten =
-        |name| Some((name, minimise(sandbox, &transcript, name, Instant::now() + MINIMISE_FOR)?));
+    let shorten = |name| {
+        Some((name, minimise(sandbox, &transcript, name, clients, Instant::now() + MINIMISE_FOR)?))
+    };
     let (name, shortest) = match shorten(reported.name) {
         Some(found) => found,
+        None if clients == Clients::Last => return Err(Refusal::Unreproduced("it needs a search")),
         None => shorten(other_name(sandbox, &transcript, reported)?).ok_or(FLAKY)?,
     };
     // A read of a few bytes outside gets no signature on a server's word that it was longer. The

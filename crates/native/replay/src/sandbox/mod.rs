@@ -38,6 +38,8 @@ pub(crate) use wire::TOLERATED_MAX;
 
 /// A sandbox that is not kept warm stops after this long without a replay.
 const IDLE_MAX: Duration = Duration::from_secs(10);
+/// A server that takes more processor time than this to start is never stopped, or each witness would be late.
+const COLD_START_MAX: Duration = Duration::from_millis(200);
 /// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
 pub(crate) const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
 
@@ -58,7 +60,8 @@ struct Shared {
 struct State {
     snapshot: Option<Arc<Snapshot>>,
     names: Vec<BugName>,
-    warm: bool,
+    /// It is `None` until [`Sandbox::keep_warm`] has been called.
+    warm: Option<bool>,
     dropped: bool,
     last_used: Instant,
 }
@@ -78,7 +81,7 @@ impl Sandbox {
         let state = State {
             snapshot: None,
             names: Vec::new(),
-            warm: false,
+            warm: None,
             dropped: false,
             last_used: Instant::now(),
         };
@@ -100,14 +103,21 @@ impl Sandbox {
         self.0.snapshot().map(drop)
     }
 
-    /// A warm sandbox starts at once, in the background, and does not stop when it is idle.
+    /// A warm sandbox starts at once, in the background, and does not stop when it is idle. A server that
+    /// is slow to start is kept warm in any case, so the first call tries a start.
     pub fn keep_warm(&self, warm: bool) {
-        let was_warm = std::mem::replace(&mut self.0.state().warm, warm);
+        let was_warm = self.0.state().warm.replace(warm);
         self.0.changed.notify_all();
-        if warm && !was_warm {
+        let is_trial = was_warm.is_none() && self.bundle().harness().is_none();
+        if is_trial || (warm && was_warm != Some(true)) {
             let shared = self.0.clone();
-            _ = spawn(move || shared.snapshot().map_err(|error| shared.complain(&error)));
+            _ = spawn(move || shared.warm_up());
         }
+    }
+
+    /// Whether the server is running, and will stay so however long it is idle.
+    pub fn is_warm(&self) -> bool {
+        self.0.is_kept(&self.0.state())
     }
 
     /// Tells later replays the names of the signatures. Every check is armed in any case, but only at
@@ -166,6 +176,23 @@ impl Drop for Sandbox {
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn is_kept(&self, state: &State) -> bool {
+        let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
+        warm || (self.bundle.harness().is_none() && snapshot.start_up_processor > COLD_START_MAX)
+    }
+
+    fn warm_up(self: &Arc<Self>) {
+        if let Err(error) = self.snapshot() {
+            return self.complain(&error);
+        }
+        let mut state = self.state();
+        let is_kept = self.is_kept(&state);
+        let unwanted = state.snapshot.take_if(|it| !is_kept && Arc::strong_count(it) == 1);
+        drop(state);
+        self.changed.notify_all();
+        drop(unwanted);
     }
 
     fn complain(&self, error: &Error) {
@@ -228,7 +255,7 @@ impl Shared {
         let mut state = self.state();
         while state.snapshot.as_ref().is_some_and(|it| Arc::as_ptr(it).addr() == address) {
             let left = IDLE_MAX.saturating_sub(state.last_used.elapsed());
-            if state.warm {
+            if self.is_kept(&state) {
                 state = self.changed.wait(state).unwrap_or_else(PoisonError::into_inner);
             } else if left.is_zero() {
                 let snapshot = state.snapshot.take();

@@ -82,6 +82,7 @@ pub struct Snapshot {
     pub uptime_ns: u64,
     /// The uptime until which a replay is still starting.
     listening_ns: u64,
+    pub start_up_processor: Duration,
     pub start_up_faults: Vec<Fault>,
     pub unknown_paths: BTreeSet<String>,
     pub left_out: Option<LeftOut>,
@@ -129,6 +130,7 @@ impl Snapshot {
         })?;
         Ok(Self {
             uptime_ns: watch.world.get(Word::UptimeNs)?,
+            start_up_processor: watch.tasks.processor_time(),
             channel: watch.channel,
             spare: Mutex::new(None),
             reuse: Mutex::default(),

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use cordon_native::{Clock, Event, Transcript};
-use cordon_replay::minimise;
+use cordon_replay::{Clients, minimise};
 
 use crate::common::*;
 
@@ -30,7 +30,7 @@ fn among_others(parts: &[&[Event]]) -> Transcript {
 
 fn minimised(server: &Running, parts: &[&[Event]]) -> Option<Transcript> {
     let deadline = Instant::now() + Duration::from_secs(3600);
-    minimise(&server.sandbox, &among_others(parts), server.name_of("boom"), deadline)
+    minimise(&server.sandbox, &among_others(parts), server.name_of("boom"), Clients::Any, deadline)
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn nothing_is_returned_for_another_fault_or_after_the_deadline() {
     assert_eq!(minimised(&server, &[&[open(1), data(1, "other")]]), None);
     assert_eq!(minimised(&server, &[&[open(1), data(1, "fire")]]), None);
     let (recording, name) = (among_others(&[&[open(1), data(1, "boom")]]), server.name_of("boom"));
-    assert_eq!(minimise(&server.sandbox, &recording, name, Instant::now()), None);
+    assert_eq!(minimise(&server.sandbox, &recording, name, Clients::Any, Instant::now()), None);
 }
 
 #[test]
@@ -102,6 +102,12 @@ fn a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones() {
     let attack = [open(1), data(1, "arm"), open(2), data(2, "fire")];
     let events = [&attack[..2], &busy, &attack[2..]].concat();
     let (server, deadline) = (Running::shaped("epoll"), Instant::now() + Duration::from_secs(3600));
-    let found = minimise(&server.sandbox, &transcript(&events), server.name_of("boom"), deadline);
+    let found = minimise(
+        &server.sandbox,
+        &transcript(&events),
+        server.name_of("boom"),
+        Clients::Any,
+        deadline,
+    );
     assert_eq!(found, Some(transcript(&attack)));
 }

@@ -206,6 +206,14 @@ fn a_tolerated_over_read_through_a_stored_pointer_excuses_no_under_read() {
 }
 
 #[test]
+fn a_server_that_is_slow_to_start_is_kept_warm_on_any_host() {
+    let server = Service::new("epoll", "").with("slow-start", "").run();
+    server.sandbox.keep_warm(false);
+    server.sandbox.start().unwrap();
+    assert!(server.sandbox.is_warm() && server.trips("boom"));
+}
+
+#[test]
 fn replays_run_side_by_side() {
     let server = Running::shaped("pool");
     std::thread::scope(|scope| {

@@ -66,6 +66,7 @@ void prepare_commands(void) {
     counter = eventfd(0, EFD_NONBLOCK);
     if (pipe2(notes, O_NONBLOCK) || write(log_file, "started", 7) != 7) abort();
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
+    for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
     if (access("far-at-start", F_OK) == 0) far_write(0);
 }
 

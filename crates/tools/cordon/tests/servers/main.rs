@@ -216,9 +216,12 @@ fn is_submitted(stream: &mut UnixStream, fault: Fault, transcript: Vec<u8>) -> b
         let mut body = vec![0; u32::from_le_bytes(length) as usize];
         stream.read_exact(&mut body).unwrap();
         match link::parse(&body).unwrap() {
-            ToSidecar::Table { .. } => {}
+            ToSidecar::Table { .. } | ToSidecar::Searching => {}
             ToSidecar::WantTranscript => stream.write_all(&transcript).unwrap(),
-            ToSidecar::Answer { submitted } => return submitted,
+            ToSidecar::Answer { submitted: false } => panic!("its search held up other reports"),
+            ToSidecar::Answer { submitted } | ToSidecar::Searched { submitted, .. } => {
+                return submitted;
+            }
         }
     }
 }

@@ -326,29 +326,36 @@ fn a_server_that_executes_itself_stays_protected_and_no_other_program_gets_its_m
     assert!(!run("none execvp ls -l /proc/self/fd").contains("cordon-mailbox"));
 }
 
+#[test]
+fn a_report_does_not_wait_behind_a_long_search() {
+    let (host, table) = (Host::new(), certified([]));
+    let (mut server, mut agent) = host.linked("--detect always", &table);
+    for site in [1, 3, 5] {
+        assert!(server.stops(write(site, 2)));
+        assert_eq!(agent.report().0, write(site, 2));
+        agent.send(&ToSidecar::Searching);
+    }
+    for site in [3, 1, 5] {
+        agent.send(&ToSidecar::Searched { name: name(site, 2), submitted: site == 1 });
+    }
+    drop(server);
+    let rest = Vec::from_iter(std::iter::from_fn(|| agent.receive()));
+    assert!(!rest.iter().any(|it| matches!(it, ToAgent::Report(_))));
+    assert_eq!(rest.last(), Some(&ToAgent::Ended), "every report has been closed");
+}
+
+#[test]
+fn a_detector_leaves_a_crash_to_the_programs_handler_unless_it_is_confirmed() {
+    let (host, table) = (Host::new(), certified([name(3, 4)]));
+    let (mut server, mut agent) = host.linked("--detect always", &table);
+    server.ask("handler");
+    assert!(server.stops(write(3, 4)) && !server.stops(write(1, 2)));
+    assert_eq!(agent.report().0, write(1, 2));
+    agent.send(&ToSidecar::Answer { submitted: false });
+}
+
 mod known_bugs {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "replay-4: a report waits for the answer to an earlier one")]
-    fn a_report_does_not_wait_behind_a_long_search() {
-        let (host, table) = (Host::new(), certified([]));
-        let (mut server, mut agent) = host.linked("--detect always", &table);
-        assert!(server.stops(write(1, 2)));
-        assert_eq!(agent.report().0, write(1, 2));
-        assert!(server.stops(write(3, 4)));
-        // The sidecar makes a whole round between two counts of one fault.
-        let mut is_reported = false;
-        for _ in 0..2 {
-            agent.wait_for(|message| {
-                is_reported |= matches!(message, ToAgent::Report(_));
-                let ToAgent::Counts(counts) = message else { return None };
-                counts.into_iter().find(|count| count.fault == write(3, 4))
-            });
-            assert!(server.stops(write(3, 4)));
-        }
-        assert!(is_reported, "replay-4: a report waits for the answer to an earlier one");
-    }
 
     #[test]
     #[should_panic(expected = "sidecar-2: nothing links the server to its agent again")]

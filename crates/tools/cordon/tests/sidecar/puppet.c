@@ -92,6 +92,9 @@ int main(int count, char **arguments) {
             printf("%d\n", getpid());
         } else if (strcmp(line, "exec\n") == 0) {
             execve("/proc/self/exe", arguments, (char *[]){NULL});
+        } else if (strcmp(line, "handler\n") == 0) {
+            cordon_may_recover = true;
+            puts("done");
         } else if (strcmp(line, "tamper\n") == 0) {
             puts(can_change_table() ? "changed" : "refused");
         } else if (strcmp(line, "scribble\n") == 0) {
