@@ -111,12 +111,22 @@ static long attempt_sleep(const struct call *call, struct timespec timeout, cons
 
 long sleep_until(uint64_t deadline_ns) { return wait_for((struct wait){NULL, deadline_ns, NULL, attempt_sleep}); }
 
+/* A thread that was asleep when the input began sleeps by habit. Any other is in the middle of its work. */
+static long doze_until(uint64_t deadline_ns) {
+    static THREAD_LOCAL bool has_habit;
+    const bool has_input = world->dozing, counts = has_input && !has_habit;
+    __atomic_add_fetch(&world->dozing, counts, __ATOMIC_RELAXED);
+    const long result = sleep_until(deadline_ns);
+    has_habit |= __atomic_sub_fetch(&world->dozing, counts, __ATOMIC_RELAXED) && !has_input;
+    return result;
+}
+
 static long answer_sleep(const struct call *call) {
     const bool plain = call->number == SYS_nanosleep;
     const long *args = plain ? call->args : call->args + 2;
     const bool absolute = !plain && call->args[1] & TIMER_ABSTIME;
     const uint64_t deadline = deadline_of((struct timespec *)args[0], (clockid_t)call->args[0], absolute);
-    const long result = sleep_until(deadline);
+    const long result = doze_until(deadline);
     if (result == -EINTR && args[1] && !absolute) *(struct timespec *)args[1] = left_until(deadline);
     return result;
 }

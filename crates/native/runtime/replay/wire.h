@@ -84,6 +84,7 @@ struct world {
     uint64_t held;        /* While this is set, a thread that gets WAKE_SIGNAL stays in its handler. */
     uint64_t dials;       /* How many more outgoing connections succeed. */
     uint64_t peer;        /* The sender of the latest datagram. */
+    uint64_t dozing;      /* Zero until input begins. Then 1, plus the threads that it has put to sleep. */
     uint64_t doubted;     /* Whether the server has made a call that a real machine might refuse. */
     uint64_t refuses;     /* Whether such calls fail. */
     uint64_t random_length;

@@ -20,7 +20,7 @@ pub struct Outlook {
     pub takes_datagrams: bool,
     /// Whether the server was waiting for a later time when the clients closed, or at the end.
     pub has_timer: bool,
-    /// How many of the last events drew no reply.
+    /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
     pub silent_events: usize,
 }
 
@@ -37,11 +37,13 @@ pub fn play(
 ) -> Result<(), Stop> {
     outlook.takes_datagrams = watch.peers.takes_datagrams();
     set_clock(watch, transcript.clock)?;
+    watch.world.set(Word::Dozing, 1)?;
     for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
         *played += events.len();
         prepare_answers(watch, events)?;
         deliver(watch, &events[0])?;
-        let is_silent = !std::mem::take(&mut watch.peers.has_answered);
+        let is_silent =
+            !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
         outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
         watch.check_budget_if_due()?;
     }

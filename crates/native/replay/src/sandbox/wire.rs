@@ -188,6 +188,7 @@ pub enum Word {
     Held,
     Dials,
     Peer,
+    Dozing,
     Doubted,
     Refuses,
     RandomLength,

@@ -3,7 +3,6 @@
 mod building;
 mod common;
 mod confinement;
-mod known_bugs;
 mod minimising;
 mod readings;
 mod servers;

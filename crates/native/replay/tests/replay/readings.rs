@@ -30,6 +30,16 @@ fn a_chain_of_waits_is_followed_while_the_server_answers_or_else_is_unchecked() 
 }
 
 #[test]
+fn a_request_that_keeps_a_thread_asleep_is_followed_however_silent_it_is() {
+    let server = Service::new("epoll", "").with("housekeeping", "").run();
+    let chain = |waits, last| "sleep 3\n".repeat(waits) + last;
+    assert!(server.trips(&chain(30, "boom")) && !server.trips(&chain(30, "hello")));
+    assert!(server.trips("sleep 3000000\nboom"));
+    let for_years = server.request("sleep 999999999\nboom");
+    assert_eq!(for_years, Verdict::Abstained(Abstention::OverBudget));
+}
+
+#[test]
 fn a_benign_fault_behind_a_long_wait_is_tolerated() {
     let server = Service::new("epoll", "").with("benign/a", "wait 30000\npeek 2").run();
     assert!(!server.trips("peek 2"));

@@ -3,6 +3,7 @@
 #include "server.h"
 
 #include <dirent.h>
+#include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/file.h>
@@ -58,6 +59,11 @@ static void fill_files(void) {
     for (;;) posix_fallocate(open("/tmp", O_TMPFILE | O_RDWR, 0600), 0, 64 << 20);
 }
 
+static void *keep_house(void *unused) {
+    while (!unused) sleep(1);
+    return NULL;
+}
+
 void prepare_commands(void) {
     shared = mmap(NULL, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     shared[4096] = 's';
@@ -67,6 +73,7 @@ void prepare_commands(void) {
     if (pipe2(notes, O_NONBLOCK) || write(log_file, "started", 7) != 7) abort();
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
     for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
+    if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
     if (access("far-at-start", F_OK) == 0) far_write(0);
 }
 
