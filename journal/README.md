@@ -157,7 +157,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | checks-6, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
-| checks-11 | [An armed server's crash reports lose function names](bug-nameless-crash-reports.md) |
 | committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](bug-slow-counterparts.md) |
@@ -175,7 +174,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
-| replay-2 | [A raw request that faults only after many silent waits replays as clean](bug-silent-waits.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](bug-exploit-behind-budget.md) |
@@ -188,7 +186,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
 | servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
-| replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | contain-1 | [A stopped attack ends its worker](bug-stopped-attack-ends-worker.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 
@@ -228,6 +225,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](bug-offer-dropped-on-reload.md) |
 | agent-70 | [Detectors that waited for a confirmation filled the API](review-of-wrong-answers.md) |
 | checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](bug-native-false-faults.md) |
+| checks-11 | [An armed server's crash reports lose function names](bug-nameless-crash-reports.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](bug-oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](bug-proofs-named-early.md) |
 | committee-4, outside-1 | [A signature that was confirmed during a handover could stay out of the log](bug-signature-lost-at-handover.md) |
@@ -253,6 +251,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | contain-2 | [A confirmed use after free could show the attacker the freed block](bug-freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](bug-wide-streams.md) |
+| replay-2 | [A raw request that faults only after many silent waits replays as clean](bug-silent-waits.md) |
+| replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | sidecar-3 | [A server starts unarmed after a reboot](bug-unarmed-after-reboot.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](bug-withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](bug-data-deleted-under-agent.md) |

@@ -1,15 +1,17 @@
 # Faults that the checks inside a server miss
 
-Ids: checks-6, checks-8, checks-9, checks-10. Open.
+Ids: checks-6. Partly fixed.
 
-The tests are in `crates/native/compiler/tests/compiler/known_bugs.rs`. [Four others](closing-the-checks-gaps.md) and [checks-3](annexes-and-gaps.md) are fixed.
+Ids: checks-8, checks-9, checks-10. Fixed.
 
-| Id | How it shows | Cause | A fix |
+[Four others](closing-the-checks-gaps.md) and [checks-3](annexes-and-gaps.md) were fixed earlier. The open part's test is in `known_bugs.rs` of `cordon-compiler`.
+
+| Id | What was missed | Fix | What is left, and why |
 |---|---|---|---|
-| checks-6 | A use of a stack variable after its function has returned is missed if the function is unoptimised, variadic or takes a struct in memory, if the call began before arming or deep in the stack, if another thread makes the use, or if a later frame covers the variable | Such a call has [no gap](annexes-and-gaps.md), or the address is in use again | Put watched frames on the heap, as AddressSanitizer does |
-| checks-8 | An overrun is missed in `iconv`, the numbers that `fscanf` and `scanf` store, and any other call with no rule in `library.cpp` | The C library is not compiled with checks | Add a rule for each, as `gmtime_r`, `localtime_r`, `inet_pton` and `sscanf`'s numbers now have. The last two are tried first, so a result that is never stored is no fault. `iconv` and streams have state, so they cannot be tried |
-| checks-9 | A wild call that lands in code has no name. Of 200 start-ups of a small program, 86 gave none with the pointer's two low bytes overwritten. All gave one with four or eight | A call is judged only by its crash, and by then other code has run | Check each indirect call's target against the starts of functions |
-| checks-10 | A tolerated over-read excuses an under-read of no greater extent at its site, if the base pointer is itself outside the object | Such an address may as well be past the object before. Which is blamed depends on the heap's layout, so a side would make tolerated reads fault by chance | Keep the base with stored pointers |
+| checks-6 | A use after return, if the function was unoptimised, variadic or took a struct in memory | Such a call cannot start again below [a gap](annexes-and-gaps.md), so it leaves one in its own frame and moves its variables below that | A call that began before arming or deep in the stack, a use by another thread, and a variable that a later frame covers. AddressSanitizer moves frames to the heap, which would break programs that measure or scan their stacks. An unoptimised function that calls itself has no gap either: its frame grew by 32 bytes, and a correct recursion in `idioms.c` faulted |
+| checks-8 | Overruns in `iconv`, in the numbers that `fscanf` stores, and in paths and names. An `alloca` larger than the stack | `iconv` has state and cannot be tried first, so it is limited to its buffer's padding and judged afterwards, as `read` is | Calls with no rule in `library.cpp`, which the manual lists as unchecked. AddressSanitizer has rules for more of those that fill a struct of a fixed size |
+| checks-9 | A wild call that landed in code. Of 200 start-ups of a small program, 86 gave no name with the pointer's two low bytes overwritten | A detector, a replay and a named call look the target up in the unwinder's tables. The middle of a function that Cordon compiled is a fault | The start of a function, the padding before it, and other libraries' code. Checking types would block correct casts, and assembly may have several entries. AddressSanitizer checks no call |
+| checks-10 | An under-read through a stored pointer had no side, so a tolerated over-read excused it | It has no side only if it would also be tolerated as an overrun of the object before | A benign sample's under-read of this kind still excuses both sides |
 
 These narrower gaps have no test:
 

@@ -1,12 +1,17 @@
 # A raw request that faults only after many silent waits replays as clean
 
-Ids: replay-2. Open.
+Ids: replay-2. Fixed.
 
-**How it shows.** `check`, `detections` and `service replay` call a request clean if, before it faults, it makes the server wait more than 12 times in a row with no reply, or for over nine days.
-Running servers and their detectors are not affected.
+**How it showed.** `check`, `detections` and `service replay` called a request clean if, before it faulted, it made the server wait more than 12 times in a row with no reply, or for over nine days.
+Running servers and their detectors were not affected.
 
-**Cause.** [The replay](bug-long-wait.md) ends once the server has no timer, or has said nothing for 12 pauses. From outside, such a chain looks like a periodic timer.
+**Cause.** [The replay](bug-long-wait.md) ended once the server had no timer, or had said nothing for 12 pauses.
 
-**Why it is open.** To abstain whenever a timer is left would make every request to Redis or memcached unchecked.
+**Fix.** A pause is not silent while a thread is in `sleep` or the like, unless that thread was sleeping when the input began. After 1,024 pauses the request is unchecked.
 
-**Test.** `a_raw_request_that_faults_after_many_silent_waits_is_not_clean` in `crates/native/replay/tests/replay/known_bugs.rs`.
+**What no rule can close.** A chain of an event loop's own timers looks like a periodic timer, and a program may fault at any count of its ticks. Only a longer run finds that, with AddressSanitizer too, so the manual says how long the client stays.
+To abstain whenever a timer is left would make every request to Redis or memcached unchecked.
+
+**Cost.** A request that starts a thread which sleeps in a loop for ever is unchecked.
+
+**Test.** `a_request_that_keeps_a_thread_asleep_is_followed_however_silent_it_is`.

@@ -712,6 +712,8 @@ Someone who wrote none of these read each diff against the test that it replaced
 | Change | Reason |
 |---|---|
 | `a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones` has a deadline of an hour, and not 60 s | The clock could fail it. Its 4,000 events of 1 s each still outlast the deadline |
+| `dropping_a_sandbox_ends_its_processes` keeps its sandbox warm, and waits for the processes to end | On a starved machine the idle stop came before the test had listed them. The thread that warms it may be the last to let go |
+| The expected failures of checks-7 to checks-11, replay-2, replay-4 and replay-9 became regression tests | checks-7 is judged by a real replay. checks-9 calls into compiled functions, and not into assembly. replay-9's missing folder must abstain. replay-4's agent sends the new message. checks-6 has a new expected failure |
 | `a_killed_snapshot_is_replaced` keeps its sandbox warm | A stall of 10 s would have stopped the snapshot before the test could kill it |
 | contain-2 became regression tests, and `a_thread_that_did_not_read_the_request_sends_nothing_of_a_freed_block` is gone | The reply is no longer cut. The tests now require that it has nothing of the block, by six ways of copying |
 | contain-3 and sidecar-3 became regression tests | The second waits for the agent's note before it kills the agent |

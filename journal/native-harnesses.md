@@ -91,8 +91,8 @@ A loaded build keeps only its head in memory, once for each machine: 5 to 35 kB 
 ## What stands between this and deleting the twin
 
 1. **The variants above.**
-2. **False faults that the twin does not have**, in `fidelity.rs`. Their two causes are [partly fixed](bug-native-false-faults.md).
-3. **Faults that AddressSanitizer and the twin find**, in `parity.rs`: in `iconv`, `inet_pton` and `gmtime_r`, in what `sscanf` writes, and in a huge `alloca`.
+2. **False faults that the twin does not have**, in `fidelity.rs`. Their two causes are [fixed](bug-native-false-faults.md).
+3. **Faults that AddressSanitizer and the twin find**, in `parity.rs`: in `iconv`, `inet_pton` and `gmtime_r`, in what `sscanf` writes, and in a huge `alloca`. These are [fixed](bug-native-checks-gaps.md).
 4. **Guesses have no proof**, as the twin's taint run was. Several unknown bytes that decide something through masks alone, or through the length of a string, can hide a bug or get a fault reported (`reads.rs`, `unseen_reads.rs`).
 5. **A blocked request costs ten times as much.** The short audit passed 72 of its 73 checks. In `holds`, 356 new faults at once got the answer `busy` too often for 256 to be held. That was with a load of 2.8 a core.
 6. **The samples' modules.** Those in `services/` are the twin's, so with the switch the lab and `cordon drill` need a compiler, and 45 s for the stock. A native module is 1.6 to 3 MB, and goes stale at each change of the runtime.
