@@ -4,6 +4,9 @@
 #include "live.h"
 
 #pragma weak cordon_replay_fault
+#pragma weak cordon_replay_tolerates
+
+__thread bool cordon_may_recover;
 
 enum finding { EXCUSED, CERTIFIED, SHORT_READ, UNDECIDED };
 
@@ -36,6 +39,17 @@ static enum finding look_up(const struct cordon_rules *rules, const struct cordo
     return is_read && fault->extent <= CORDON_SHORT_READ_BYTES ? SHORT_READ : UNDECIDED;
 }
 
+bool cordon_tolerates(const struct cordon_fault *fault) {
+    if (cordon_replay_tolerates) return cordon_replay_tolerates(fault);
+    while (cordon_table) {
+        uint64_t generation = cordon_table->generation;
+        enum finding finding = look_up(&cordon_table->halves[generation % 2], fault);
+        atomic_thread_fence(memory_order_acquire);
+        if (cordon_table->generation == generation) return finding == EXCUSED;
+    }
+    return false;
+}
+
 static enum cordon_decision conclude(const struct cordon_fault *fault, enum cordon_outcome outcome) {
     cordon_count(fault, outcome);
     bool stops = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
@@ -63,7 +77,7 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
         /* A report makes other hosts block, so a server that only observes leaves it to the detectors. */
         if (detector || !observes) cordon_report(fault);
         if (observes) return conclude(fault, CORDON_UNDECIDED);
-        if (detector && fault->write) return conclude(fault, CORDON_STOPPED_BY_DETECTOR);
+        if (detector && fault->write && !cordon_may_recover) return conclude(fault, CORDON_STOPPED_BY_DETECTOR);
         if (!cordon_hold(fault, generation)) return conclude(fault, CORDON_UNDECIDED);
     }
     return CORDON_PROCEED;

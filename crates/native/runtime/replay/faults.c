@@ -26,6 +26,8 @@ static bool is_tolerated(const struct cordon_fault *fault) {
     return false;
 }
 
+EXPORTED bool cordon_replay_tolerates(const struct cordon_fault *fault) { return settings.learning || is_tolerated(fault); }
+
 /* A loop can trip one fault millions of times. The supervisor needs only the farthest, and for a long read only
  * roughly. */
 static enum novelty { KNOWN, FARTHER, NEW } remember(const struct cordon_fault *fault) {
@@ -61,4 +63,11 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     const struct message message = {.kind = MESSAGE_FAULT, .number = ending, .id = cordon_trace, .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
     if (!goes_ahead) RAW(exit_group, 0);
+}
+
+EXPORTED void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered) {
+    if (!replaying) return;
+    if (is_undoable()) abandon_request();
+    const struct message message = {.kind = has_recovered ? MESSAGE_RECOVERED : MESSAGE_CRASHING, .fault = *fault};
+    send_with(channel, &message, sizeof message, -1);
 }

@@ -8,6 +8,7 @@ mod cache;
 mod calls;
 mod confine;
 mod consent;
+mod crashes;
 mod filters;
 mod peers;
 mod player;
@@ -37,6 +38,8 @@ pub(crate) use wire::TOLERATED_MAX;
 
 /// A sandbox that is not kept warm stops after this long without a replay.
 const IDLE_MAX: Duration = Duration::from_secs(10);
+/// A server that takes more processor time than this to start is never stopped, or each witness would be late.
+const COLD_START_MAX: Duration = Duration::from_millis(200);
 /// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
 pub(crate) const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
 
@@ -57,7 +60,8 @@ struct Shared {
 struct State {
     snapshot: Option<Arc<Snapshot>>,
     names: Vec<BugName>,
-    warm: bool,
+    /// It is `None` until [`Sandbox::keep_warm`] has been called.
+    warm: Option<bool>,
     dropped: bool,
     discards_files: bool,
     last_used: Instant,
@@ -78,7 +82,7 @@ impl Sandbox {
         let state = State {
             snapshot: None,
             names: Vec::new(),
-            warm: false,
+            warm: None,
             dropped: false,
             discards_files: false,
             last_used: Instant::now(),
@@ -106,14 +110,21 @@ impl Sandbox {
         self.0.snapshot().map(drop)
     }
 
-    /// A warm sandbox starts at once, in the background, and does not stop when it is idle.
+    /// A warm sandbox starts at once, in the background, and does not stop when it is idle. A server that
+    /// is slow to start is kept warm in any case, so the first call tries a start.
     pub fn keep_warm(&self, warm: bool) {
-        let was_warm = std::mem::replace(&mut self.0.state().warm, warm);
+        let was_warm = self.0.state().warm.replace(warm);
         self.0.changed.notify_all();
-        if warm && !was_warm {
+        let is_trial = was_warm.is_none() && self.bundle().harness().is_none();
+        if is_trial || (warm && was_warm != Some(true)) {
             let shared = self.0.clone();
-            _ = spawn(move || shared.snapshot().map_err(|error| shared.complain(&error)));
+            _ = spawn(move || shared.warm_up());
         }
+    }
+
+    /// Whether the server is running, and will stay so however long it is idle.
+    pub fn is_warm(&self) -> bool {
+        self.0.is_kept(&self.0.state())
     }
 
     /// Tells later replays the names of the signatures. Every check is armed in any case, but only at
@@ -177,8 +188,27 @@ impl Shared {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn is_kept(&self, state: &State) -> bool {
+        let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
+        warm || (self.bundle.harness().is_none() && snapshot.start_up_processor > COLD_START_MAX)
+    }
+
+    fn warm_up(self: &Arc<Self>) {
+        if let Err(error) = self.snapshot() {
+            return self.complain(&error);
+        }
+        let mut state = self.state();
+        let is_kept = self.is_kept(&state);
+        let unwanted = state.snapshot.take_if(|it| !is_kept && Arc::strong_count(it) == 1);
+        drop(state);
+        self.changed.notify_all();
+        drop(unwanted);
+    }
+
     fn complain(&self, error: &Error) {
-        tracing::warn!(service = self.bundle.name(), %error, "cannot replay");
+        if !self.state().dropped {
+            tracing::warn!(service = self.bundle.name(), %error, "cannot replay");
+        }
     }
 
     fn snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>, Error> {
@@ -187,6 +217,9 @@ impl Shared {
         state.last_used = Instant::now();
         if let Some(snapshot) = &state.snapshot {
             return Ok(snapshot.clone());
+        }
+        if state.dropped {
+            return Err(std::io::Error::from(std::io::ErrorKind::Interrupted).into());
         }
         drop(state);
         // Names would slow start-up, whose faults are all tolerated.
@@ -232,7 +265,7 @@ impl Shared {
         let mut state = self.state();
         while state.snapshot.as_ref().is_some_and(|it| Arc::as_ptr(it).addr() == address) {
             let left = IDLE_MAX.saturating_sub(state.last_used.elapsed());
-            if state.warm {
+            if self.is_kept(&state) {
                 state = self.changed.wait(state).unwrap_or_else(PoisonError::into_inner);
             } else if left.is_zero() {
                 let snapshot = state.snapshot.take();
@@ -269,10 +302,12 @@ fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
     if heard.garbled || !heard.faults.iter().all(|fault| is_known(bundle, fault)) {
         return Verdict::Abstained(Abstention::Inconclusive);
     }
-    let faults: Vec<_> = heard.faults.iter().copied().filter(|it| !bundle.tolerates(it)).collect();
+    let faults = heard.faults.iter().copied().filter(|it| !bundle.tolerates(it));
+    let (doubtful, faults): (Vec<_>, Vec<_>) =
+        faults.partition(|it| outcome.doubtful.contains(&it.name));
     match stop {
         _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
-        None if outcome.called_for_help || heard.tried_exec => {
+        None if outcome.called_for_help || heard.tried_exec || !doubtful.is_empty() => {
             Verdict::Abstained(Abstention::Inconclusive)
         }
         // Far accesses alone are as good as clean to most callers, so the replay must have finished.

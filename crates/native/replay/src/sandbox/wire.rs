@@ -48,6 +48,8 @@ pub enum Kind {
     Request,
     Answer,
     Missing,
+    Crashing = 30,
+    Recovered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -186,6 +188,9 @@ pub enum Word {
     Held,
     Dials,
     Peer,
+    Dozing,
+    Doubted,
+    Refuses,
     RandomLength,
     RandomTaken,
     NameCount,

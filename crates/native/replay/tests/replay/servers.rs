@@ -1,5 +1,8 @@
 //! Servers of every usual shape replay, and see the world that their transcript describes.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use cordon_native::{Abstention, Clock, Event, Transcript, Verdict};
 
 use crate::common::*;
@@ -193,6 +196,24 @@ fn a_faulting_read_hides_no_later_fault_and_a_write_ends_the_replay() {
 }
 
 #[test]
+fn a_tolerated_over_read_through_a_stored_pointer_excuses_no_under_read() {
+    let server = Service::new("epoll", "").with("benign/a", "stray 17").run();
+    assert!(!server.trips("stray 16") && !server.trips("stray 17"));
+    assert_eq!(server.functions(&server.request("stray -1")), ["read_through"]);
+    // Some of these are nearer to the next block.
+    let benign: String = (16..80).map(|offset| format!("stray {offset}\n")).collect();
+    assert!(!Service::new("epoll", "").with("benign/a", &benign).run().trips(&benign));
+}
+
+#[test]
+fn a_server_that_is_slow_to_start_is_kept_warm_on_any_host() {
+    let server = Service::new("epoll", "").with("slow-start", "").run();
+    server.sandbox.keep_warm(false);
+    server.sandbox.start().unwrap();
+    assert!(server.sandbox.is_warm() && server.trips("boom"));
+}
+
+#[test]
 fn replays_run_side_by_side() {
     let server = Running::shaped("pool");
     std::thread::scope(|scope| {
@@ -209,9 +230,35 @@ fn replays_run_side_by_side() {
 
 #[test]
 fn calls_on_files_fail_where_linux_refuses_them() {
-    let server = Running::shaped("epoll");
+    let service = Service::new("epoll", "");
+    fs::set_permissions(service.path().join("page"), Permissions::from_mode(0o604)).unwrap();
+    let server = service.run();
     assert!(server.trips("differs 0\nboom"));
-    for which in 0..7 {
+    for which in 0..13 {
         assert!(!server.trips(&format!("differs {which}")), "{which}");
+    }
+}
+
+#[test]
+fn a_fault_must_come_whether_or_not_a_doubtful_call_on_a_file_succeeds() {
+    let server = Running::shaped("epoll");
+    for which in 13..17 {
+        let verdict = server.request(&format!("differs {which}"));
+        assert_eq!(verdict, Verdict::Abstained(Abstention::Inconclusive), "{which}");
+        assert!(server.trips(&format!("differs {which}\nboom")), "{which}");
+    }
+}
+
+#[test]
+fn a_crash_is_a_fault_unless_its_handler_recovers() {
+    for server in ["epoll", "forks"].map(Running::shaped) {
+        for how in ["jump", "mend"] {
+            assert!(!server.trips(&format!("crash {how}\ncrash {how}")), "{how}");
+            assert!(server.trips(&format!("crash {how}\nboom")), "{how}");
+        }
+        for how in ["exit", "wait", "repeat"] {
+            let verdict = server.request(&format!("crash jump\ncrash {how}"));
+            assert_eq!(server.functions(&verdict), ["crash"], "{how}");
+        }
     }
 }

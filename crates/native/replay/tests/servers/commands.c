@@ -3,6 +3,8 @@
 #include "server.h"
 
 #include <dirent.h>
+#include <pthread.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <sys/file.h>
 #include <sys/random.h>
@@ -37,6 +39,13 @@ static __attribute__((noinline)) void over_read(size_t beyond) {
     free((void *)block);
 }
 
+static __attribute__((noinline)) void read_through(long offset) {
+    char *volatile blocks[3];
+    for (int at = 0; at < 3; at++) blocks[at] = calloc(1, block_bytes);
+    const volatile char *volatile stored = blocks[1] + offset; // NOLINT
+    (void)*stored; // NOLINT
+}
+
 /* Reaches one block from another, as some correct programs do. */
 static __attribute__((noinline)) void far_write(size_t between) {
     volatile char *from = malloc(block_bytes);
@@ -50,6 +59,11 @@ static void fill_files(void) {
     for (;;) posix_fallocate(open("/tmp", O_TMPFILE | O_RDWR, 0600), 0, 64 << 20);
 }
 
+static void *keep_house(void *unused) {
+    while (!unused) sleep(1);
+    return NULL;
+}
+
 void prepare_commands(void) {
     shared = mmap(NULL, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     shared[4096] = 's';
@@ -58,6 +72,8 @@ void prepare_commands(void) {
     counter = eventfd(0, EFD_NONBLOCK);
     if (pipe2(notes, O_NONBLOCK) || write(log_file, "started", 7) != 7) abort();
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
+    for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
+    if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
     if (access("far-at-start", F_OK) == 0) far_write(0);
 }
 
@@ -162,6 +178,19 @@ static void touch_files(long count) {
 
 static bool fails(int result, int error) { return result == -1 && errno == error; }
 
+static bool has_mode(const char *path, mode_t mode) {
+    struct stat named, opened;
+    return !stat(path, &named) && !fstat(open(path, O_RDONLY), &opened) && named.st_mode == mode && opened.st_mode == mode; // NOLINT
+}
+
+static bool can_lock(const char *path, int kind) { return !flock(open(path, O_RDONLY), kind | LOCK_NB); }
+
+static bool child_can_lock(int file) {
+    int status = 1;
+    if (fork() == 0) _exit(lockf(file, F_TLOCK, 0));
+    return wait(&status), status == 0;
+}
+
 static bool acts_as_linux(long which) {
     enum { CLOSED = 900 };
     switch (which) {
@@ -172,8 +201,40 @@ static bool acts_as_linux(long which) {
     case 4: return fails(utimensat(AT_FDCWD, "absent", NULL, 0), ENOENT) && !utimensat(AT_FDCWD, "page", NULL, 0);
     case 5: return !mkdir("spool", 0700) && fails(unlink("spool"), EISDIR) && !remove("spool");
     case 6: return fails(rmdir("page"), ENOTDIR) && !unlink("page");
-    default: return fails(mkdir("absent/spool", 0700), ENOENT);
+    case 7: return umask(027), !close(creat("made", 0666)) && !rename("made", "moved") && has_mode("moved", S_IFREG | 0640);
+    case 8: return has_mode("page", S_IFREG | 0604) && !chmod("page", 0400) && has_mode("page", S_IFREG | 0400);
+    case 9: return !chmod(".", 0711) && has_mode(".", S_IFDIR | 0711) && lists("page") && fails(access("page", X_OK), EACCES);
+    case 10: return !mkdir("spool", 0700) && !mkdir("spool/in", 0700) && fails(rmdir("spool"), ENOTEMPTY);
+    case 11: return !mkdir("spool", 0700) && !rmdir("spool") && fails(creat("spool/mail", 0600), ENOENT);
+    case 12: return can_lock("page", LOCK_SH) && can_lock("./page", LOCK_SH) && can_lock("config", LOCK_EX);
+    case 13: return fails(mkdir("absent/spool", 0700), ENOENT);
+    case 14: return can_lock("page", LOCK_EX) && !can_lock("page", LOCK_SH);
+    case 15: return !lockf(log_file, F_TLOCK, 0) && !child_can_lock(log_file);
+    default: return !chmod("page", 0400) && fails(open("page", O_WRONLY), EACCES);
     }
+}
+
+static jmp_buf landing;
+static const char *reaction;
+static char *volatile nowhere;
+
+static void on_crash(int which, siginfo_t *information, void *context) {
+    static char spare[16];
+    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+    if (!strcmp(reaction, "jump")) longjmp(landing, 1);
+    for (int at = 0; !strcmp(reaction, "mend") && at < REG_RSP; at++)
+        if (registers[at] == (greg_t)information->si_addr) registers[at] = (greg_t)spare;
+    if (!strcmp(reaction, "mend")) return;
+    over_read(1);
+    if (!strcmp(reaction, "exit")) _exit(1);
+    if (!strcmp(reaction, "wait")) pause();
+    signal(which, SIG_DFL);
+}
+
+static __attribute__((noinline)) void crash(const char *how) {
+    reaction = how, nowhere = (char *)1234;
+    sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = on_crash, .sa_flags = SA_SIGINFO | SA_NODEFER}, NULL);
+    if (!setjmp(landing)) *nowhere = 1;
 }
 
 static bool condition(const char *name, const char *argument, long number) {
@@ -200,9 +261,11 @@ void run_command(char *line) {
     if (condition(line, argument, number)) overflow();
     if (!strcmp(line, "other")) other_overflow();
     if (!strcmp(line, "peek")) over_read(number);
+    if (!strcmp(line, "stray")) read_through(number);
     if (!strcmp(line, "far")) far_write(number);
     if (!strcmp(line, "touch")) touch_files(number);
     if (!strcmp(line, "reap")) poll_children(number);
+    if (!strcmp(line, "crash")) crash(argument);
     if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "leave")) leave_traces();
