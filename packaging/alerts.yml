@@ -45,10 +45,6 @@ groups:
           / sum by (service) (rate(cordon_checks_total[5m])) > 0.01
         labels: { severity: page }
         annotations: { summary: "Over 1% of requests to {{ $labels.service }} are blocked because they cannot be checked" }
-      - alert: CordonUnchecked
-        expr: increase(cordon_proxy_unchecked_total[5m]) > 0
-        labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} could not check requests for {{ $labels.service }}: {{ $labels.reason }}" }
       - alert: CordonHostBehind
         expr: cordon_log_entries < scalar(quantile(0.5, cordon_log_entries)) or cordon_ready == 0 or cordon_modules_missing == 1
         for: 2m

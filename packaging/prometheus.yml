@@ -8,6 +8,3 @@ scrape_configs:
   - job_name: cordon
     # A list such as [{"targets": ["web-1:9740", "web-2:9740"]}]. docs/monitoring.md shows how to make it.
     file_sd_configs: [{ files: [cordon-hosts.json] }]
-  # The same kind of list, of the addresses that proxies were given as --metrics.
-  - job_name: cordon-proxy
-    file_sd_configs: [{ files: [cordon-proxies.json] }]

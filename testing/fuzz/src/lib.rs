@@ -9,7 +9,6 @@ mod files;
 mod fleet;
 mod host;
 mod native;
-mod proxy;
 mod samples;
 mod wire;
 
@@ -41,8 +40,6 @@ pub const TARGETS: &[Target] = &[
     Target { name: "record", samples: files::records, feed: files::record, heap_kib: 4 << 10 },
     Target { name: "store", samples: files::stores, feed: files::store, heap_kib: 2 << 10 },
     Target { name: "api", samples: api::requests, feed: api::request, heap_kib: 8 << 10 },
-    Target { name: "proxy", samples: proxy::requests, feed: proxy::proxy, heap_kib: 1 << 10 },
-    Target { name: "response", samples: proxy::responses, feed: proxy::response, heap_kib: 64 },
     Target {
         name: "transcript",
         samples: native::transcripts,

@@ -48,7 +48,7 @@
 //! 1. `protocol`. The engine holds it for the whole of each turn. Other threads take it briefly, to
 //!    show the status, the log or the metrics, or to write a log line.
 //! 2. `store`. It is held to append in memory and to read a record, but not during a write or sync.
-//! 3. The rest: the guard's overrides and then its signatures, the programs, the sessions, the
+//! 3. The rest: the guard's overrides and then its signatures, the programs, the
 //!    stage times, the event log and the queue of events.
 //!
 //! Checking a request takes only locks of the third group, so it never waits for a turn of the

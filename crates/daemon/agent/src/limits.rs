@@ -249,7 +249,7 @@ pub const SINGLE_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// busy loop.
 pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// Another API thread starts when each has this many connections. The proxy opens one connection
+/// Another API thread starts when each has this many connections. A client opens one connection
 /// for each request in flight, so this many means that requests are queueing.
 pub const CONNECTIONS_PER_API_THREAD: usize = 8;
 
@@ -280,7 +280,7 @@ pub const LOG_PAGE_ENTRIES: usize = 500;
 // The guard and detections.
 
 /// A small check waits this long for a worker, and is then answered as unchecked. This bounds the
-/// backlog that costly requests can leave. It is half of the time for which the proxy waits.
+/// backlog that costly requests can leave.
 pub const CHECK_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// While the API is full, a check whose connection closes after it waits only this long, for a worker or
@@ -323,13 +323,6 @@ pub const DETECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// This many sampled requests may be in memory to be tried as detections. Further ones are skipped.
 pub const SAMPLED_REQUESTS_MAX: usize = 256;
-
-/// Sessions may use this many MiB unless `session_memory_mb` is set. Beyond it some are evicted,
-/// and their clients send them again.
-pub const SESSION_MEMORY_MB_DEFAULT: usize = 512;
-
-/// Each session is charged this much extra, so that the limit on memory also bounds their number.
-pub const SESSION_OVERHEAD_BYTES: usize = 4 << 10;
 
 // Monitoring.
 

@@ -20,7 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 use tracing_subscriber::prelude::*;
 
-use crate::api::{self, policy, scrape, threads};
+use crate::api::{self, scrape, threads};
 use crate::clock::{boot, wall_clock};
 use crate::engine::renewal::Renewal;
 use crate::engine::{Engine, EngineState};
@@ -33,7 +33,6 @@ use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
-use crate::guard::sessions::Sessions;
 use crate::hooks::Hooks;
 use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX, STALLED_CLIENTS_MAX};
 use crate::monitoring::event_log::EventLog;
@@ -57,7 +56,6 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let outcome = assemble(config, hooks, None)?.run(|_| false);
     std::fs::remove_file(&config.api).ok();
-    std::fs::remove_file(policy::path(&config.api)).ok();
     std::fs::remove_file(socket_path(&config.api)).ok();
     tracing::info!("stopped");
     outcome
@@ -169,7 +167,6 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         views: Lane::new(1),
         api_is_full: false.into(),
         stalled_clients: Semaphore::new(STALLED_CLIENTS_MAX),
-        sessions: Sessions::new(config.session_memory_mb),
         detections: DetectionQueue::new(),
         stage_times: Mutex::new(stage_times),
         metrics,
@@ -241,7 +238,6 @@ pub fn start_logging() {
 
 struct Listeners {
     api: UnixListener,
-    policy: UnixListener,
     sidecars: UnixListener,
 }
 
@@ -250,9 +246,8 @@ struct Listeners {
 fn listen(config: &Config) -> Result<Listeners> {
     // If this fails, binding fails too, and that error says what to do.
     config.api.parent().map(std::fs::create_dir_all);
-    let policy = bind(&policy::path(&config.api))?;
     let sidecars = bind(&socket_path(&config.api))?;
-    Ok(Listeners { api: bind(&config.api)?, policy, sidecars })
+    Ok(Listeners { api: bind(&config.api)?, sidecars })
 }
 
 fn bind(path: &Path) -> Result<UnixListener> {
@@ -274,11 +269,10 @@ fn start_api(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
     let workers = runtime.handle().clone();
     stop_on_signal(&runtime, agent)?;
     let register = |it| runtime.block_on(async { tokio::net::UnixListener::from_std(it) });
-    let policy = policy::serve(agent.clone(), register(listeners.policy)?);
     let api = api::serve(agent.clone(), register(listeners.api)?);
     let servers = servers::serve(agent.clone(), register(listeners.sidecars)?);
     // None is spawned, so none queues behind the tasks of the connections.
-    threads::run_on_a_thread(runtime, async { _ = tokio::join!(policy, api, servers) })?;
+    threads::run_on_a_thread(runtime, async { _ = tokio::join!(api, servers) })?;
     Ok(workers)
 }
 

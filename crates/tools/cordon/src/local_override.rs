@@ -36,7 +36,7 @@ impl Override {
         let has_names = !self.entry.is_empty() || !self.service.is_empty();
         let must_check = has_names && !self.force;
         // An agent that is down cannot check the names. The override must be there when it starts.
-        let guarded = must_check.then(|| cordon_proxy::guarded(&config.api));
+        let guarded = must_check.then(|| cordon_client::guarded(&config.api));
         if let Some(Ok(guarded)) = &guarded {
             self.check_names(guarded)?;
         }
@@ -54,7 +54,7 @@ impl Override {
         overrides.services.extend(self.service);
         overrides.everything |= self.everything;
         overrides.save(&config)?;
-        let in_force = cordon_proxy::reload(&config.api);
+        let in_force = cordon_client::reload(&config.api);
         guarded.transpose().context(
             "the override is saved, and holds from the agent's next start at the latest, but its \
              entries and services could not be checked; give this command again once the agent runs",

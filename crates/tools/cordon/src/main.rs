@@ -2,7 +2,7 @@
 //! subcommand's work.
 //!
 //! `agent` runs a host (`cordon-agent`), and `service` builds a service's sandboxed copy
-//! (`cordon-sandbox`). `proxy`, `auth` and `watch` are in `cordon-proxy`, and `lab` is in
+//! (`cordon-sandbox`). `watch` is in `cordon-client`, and `lab` is in
 //! `cordon-lab`, which production builds leave out. `override` is here, and the other subcommands
 //! that act on a fleet are in `cordon-operator`.
 
@@ -14,7 +14,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::{CommandFactory, Parser};
 use cordon_compiler::Language;
 use cordon_operator::Unknown;
@@ -49,8 +49,13 @@ enum CliCommand {
     /// Make this host's guard allow something that it would block, with no quorum. Prints the
     /// override that is in force
     Override(local_override::Override),
-    #[command(flatten)]
-    Proxy(Box<cordon_proxy::CliCommand>),
+    /// Submit a fuzzer's crashes or Suricata's payloads to the agent as detections
+    Watch(cordon_client::Watch),
+    #[command(name = "proxy", alias = "auth", hide = true, disable_help_flag = true)]
+    Removed {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<OsString>,
+    },
     /// List the formats that this version stores and speaks, with their numbers
     Formats,
     /// Print a shell's completions
@@ -123,9 +128,12 @@ fn run(command: CliCommand) -> Result<()> {
         }
         CliCommand::Operator(command) => cordon_operator::run(command),
         CliCommand::Override(command) => command.run(),
-        CliCommand::Proxy(command) => {
+        CliCommand::Watch(watch) => {
             cordon_agent::start_logging();
-            cordon_proxy::run(*command)
+            cordon_client::watch(watch)
+        }
+        CliCommand::Removed { .. } => {
+            bail!("`proxy` and `auth` are removed; see \"Upgrading from 0.1.0\" in CHANGELOG.md")
         }
         CliCommand::Formats => Ok(std::io::stdout().write_all(&cordon_operator::list_formats())?),
         CliCommand::Completions { shell } => {

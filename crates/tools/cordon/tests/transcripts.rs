@@ -136,18 +136,8 @@ fn an_old_fleet_prunes_its_log_and_hosts_start_from_checkpoints() {
 }
 
 #[test]
-fn the_proxy_and_haproxy_guard_a_native_server() {
-    run("crates/tools/cordon/tests/transcripts/proxy.md");
-}
-
-#[test]
-fn nginx_guards_an_application_with_tls_http2_and_bodies() {
-    run("crates/tools/cordon/tests/transcripts/nginx.md");
-}
-
-#[test]
-fn the_proxy_holds_back_the_message_that_would_complete_an_attack() {
-    run("crates/tools/cordon/tests/transcripts/session.md");
+fn a_sensors_alert_protects_a_server_from_an_attack_of_two_messages() {
+    run_with_loopback("crates/tools/cordon/tests/transcripts/two_messages.md");
 }
 
 #[test]

@@ -14,13 +14,9 @@ use crate::limits::{LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
 /// it. A body over `bytes_max` is read too, but not kept, so that the client gets an answer and not
 /// a broken pipe.
 ///
-/// `before` is the number of bytes that came earlier in the same session. They count towards
-/// being large, because the sandbox may have to replay them all.
-///
 /// The read fails if `stalls` completes while the body is still small.
 pub(crate) async fn read_body(
     mut body: Incoming,
-    before: usize,
     bytes_max: usize,
     large: &Lane,
     stalls: impl Future<Output = ()>,
@@ -28,10 +24,7 @@ pub(crate) async fn read_body(
     let (mut kept, mut bytes, mut turn) = (Vec::new(), 0, None);
     let mut stalls = pin!(stalls);
     loop {
-        if bytes <= bytes_max
-            && before.saturating_add(bytes) > SMALL_BODY_BYTES_MAX
-            && turn.is_none()
-        {
+        if bytes <= bytes_max && bytes > SMALL_BODY_BYTES_MAX && turn.is_none() {
             turn = Some(large.turn().await);
         }
         let frame = match turn {

@@ -1,4 +1,4 @@
-//! The HTTP API on the agent's Unix socket, which detectors, proxies and guarded services call.
+//! The HTTP API on the agent's Unix socket, which detectors and operators' tools call.
 //!
 //! This file accepts connections and routes each request to its handler.
 //! `docs/openapi.yaml` describes every call.
@@ -7,7 +7,6 @@ mod body;
 mod caller;
 mod checks;
 mod crowding;
-pub mod policy;
 mod query;
 mod responses;
 pub mod scrape;
@@ -39,7 +38,6 @@ use crate::api::responses::{
 };
 use crate::api::threads::ApiThreads;
 use crate::guard::detection::DetectionOutcome;
-use crate::guard::sessions::SessionId;
 use crate::guard::verdict::Reason;
 use crate::limits::{
     ACCEPT_RETRY, API_CONNECTIONS_MAX, DESCRIPTORS_RESERVED, KEEP_ALIVE_THIRDS,
@@ -104,7 +102,7 @@ async fn serve_connection(agent: Arc<Agent>, stream: UnixStream, keep_alive: boo
         serving.await.ok();
         return;
     }
-    // A proxy whose own thread is starved opens many connections long before it writes to them.
+    // A client whose own thread is starved opens many connections long before it writes to them.
     let is_silent = || !has_asked.load(Relaxed) && !caller.has_unread_bytes();
     tokio::select! {
         biased;
@@ -124,22 +122,15 @@ async fn route(
     let query = head.uri.query().unwrap_or("");
     match (&head.method, path.as_slice()) {
         (&Method::POST, ["v1", "services", service, "check"]) => {
-            Check { agent, caller, keep_alive, service, query }.request(body).await
-        }
-        (&Method::POST, ["v1", "services", service, "sessions", id]) => {
-            Check { agent, caller, keep_alive, service, query }.message(id, body).await
+            Check { agent, caller, keep_alive, service, query }.answer(body).await
         }
         (&Method::GET, ["v1", "services", service, "unchecked"]) => {
             checked(service, agent.skip(service, Reason::NotReplayed).verdict, false)
         }
-        (&Method::DELETE, ["v1", "services", service, "sessions", id]) => {
-            agent.sessions.forget(SessionId::new(service, id));
-            reply(StatusCode::OK, &json!({"status": "ended"}))
-        }
         (&Method::POST, ["v1", "services", service, "detections"]) => {
             // No body is kept for an unknown service, which `detect` then refuses.
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
-            let read = read_body(body, 0, bytes_max, &agent.detections.reading, pending()).await;
+            let read = read_body(body, bytes_max, &agent.detections.reading, pending()).await;
             let Ok(body) = read.map(|(body, _)| body) else { return cut_short() };
             let give_way = crowding::keeps_others_out(agent, keep_alive);
             let outcome = agent.detect(service, &body, give_way).await;
@@ -166,7 +157,6 @@ async fn route(
         (_, ["v1", "services", _, "check" | "detections"] | ["v1", "reload"]) => {
             wrong_method("POST")
         }
-        (_, ["v1", "services", _, "sessions", _]) => wrong_method("POST, DELETE"),
         (
             _,
             ["v1", "log" | "confirmed" | "status" | "guarded"]

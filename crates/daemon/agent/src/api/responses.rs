@@ -29,10 +29,6 @@ pub(super) fn checked(service: &str, verdict: Verdict, held: bool) -> Response {
         }
         Verdict::CatchingUp => return catching_up(),
         Verdict::UnknownService => return unknown_service(service),
-        Verdict::UnknownSession => {
-            let advice = "send all that this connection has sent, with ?offset=0";
-            return refuse(StatusCode::CONFLICT, verdict.name(), advice);
-        }
     };
     if held {
         body["held"] = true.into();

@@ -50,7 +50,7 @@ pub struct Config {
     /// Whether the guard reports an undecided fault, and holds the request until the committee
     /// decides. The default is true.
     pub hold: Option<bool>,
-    /// The memory, in MiB, for the sessions of services that have `session = true`.
+    /// It has no effect. A file of 0.1.0 may have it.
     pub session_memory_mb: Option<usize>,
     /// The share of checked requests, from 0 to 1, that are also tried as detections.
     #[serde(default)]

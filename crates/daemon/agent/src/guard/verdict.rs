@@ -73,8 +73,6 @@ pub(crate) enum Verdict {
     /// service's module. In both cases the client should ask again.
     CatchingUp,
     UnknownService,
-    /// The guard does not have the earlier messages of this session.
-    UnknownSession,
 }
 
 impl Verdict {
@@ -88,7 +86,6 @@ impl Verdict {
             Self::Unchecked { block: true, .. } => "unchecked_block",
             Self::CatchingUp => "catching_up",
             Self::UnknownService => "unknown_service",
-            Self::UnknownSession => "unknown_session",
         }
     }
 }
@@ -143,7 +140,6 @@ pub(crate) type RunInput<'a> = &'a dyn Fn(&Arc<Program>) -> Result<(Bytes, Outco
 #[derive(derive_more::From)]
 pub(crate) enum NotRun {
     Skipped(Reason),
-    UnknownSession,
     #[from]
     Failed(cordon_sandbox::Error),
 }

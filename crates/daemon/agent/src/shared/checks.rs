@@ -1,14 +1,11 @@
-//! Checks a request or a session's message with the guard, allowing for the host's readiness.
+//! Checks a request with the guard, allowing for the host's readiness.
 
 use std::cell::Cell;
-use std::sync::Arc;
 
 use cordon_host::{NotReady, Standing};
 use cordon_ledger::Signature;
-use cordon_sandbox::Program;
 
 use crate::guard::body::Body;
-use crate::guard::sessions::SessionOffset;
 use crate::guard::verdict::{NotRun, Reason, Replay, RunInput, Verdict};
 use crate::monitoring::event_log::{EventKind, InputSource};
 use crate::shared::Agent;
@@ -26,7 +23,6 @@ pub(crate) struct CheckOutcome {
 }
 
 impl Agent {
-    /// Checks a request that is not part of a session.
     pub fn check(&self, service: &str, request: &Body, may_report: bool) -> CheckOutcome {
         let trips_nothing = Cell::new(false);
         let checked = self.check_with(service, &|program| match request {
@@ -40,35 +36,6 @@ impl Agent {
         let is_sampled =
             may_report && !trips_nothing.get() && rand::random_bool(self.config.detect);
         CheckOutcome { sample: is_sampled.then(|| request.clone()), ..checked }
-    }
-
-    /// Checks everything that a connection has sent, of which `message` is the latest part.
-    pub fn check_message(
-        &self,
-        service: &str,
-        at: SessionOffset,
-        message: &Body,
-        is_sampled: bool,
-    ) -> CheckOutcome {
-        let (is_fed, sample) = (Cell::new(false), Cell::new(None));
-        let feed = |program: &Arc<Program>| {
-            is_fed.set(true);
-            let (input, outcome) = self.sessions.feed(program, at, message)?;
-            if is_sampled && !outcome.bugs.is_empty() {
-                sample.set(Some(Body::Whole(input.clone())));
-            }
-            Ok((input, outcome))
-        };
-        let checked = self.check_with(service, &feed);
-        // The guard runs nothing for a service with no signature, but a detector must still run the
-        // sessions that it samples.
-        if is_sampled
-            && !is_fed.get()
-            && let Some(program) = self.program(service)
-        {
-            feed(&program).ok();
-        }
-        CheckOutcome { sample: sample.take(), ..checked }
     }
 
     /// Gives the verdict on a request that is not replayed, for this reason.
@@ -111,12 +78,12 @@ impl Agent {
     /// Limits the guard's verdict to what the host can know. A host that is not ready blocks by the
     /// signatures that it has, but any other request may match one that it has missed.
     pub fn limit(&self, service: &str, verdict: Verdict, standing: Standing) -> Verdict {
-        use Verdict::{Allow, Block, CatchingUp, Observed, Unchecked, UnknownSession};
+        use Verdict::{Allow, Block, CatchingUp, Observed, Unchecked};
         // No log could change the answer of a host with a local override.
         let is_switched_off = self.guard.is_switched_off(service);
         let verdict = match (verdict, standing.not_ready) {
             (Block(_) | Unchecked { block: true, .. }, _) if !standing.may_block => CatchingUp,
-            (Block(_) | Unchecked { block: true, .. } | UnknownSession, _) => verdict,
+            (Block(_) | Unchecked { block: true, .. }, _) => verdict,
             (Allow | Observed(_), _) if is_switched_off => verdict,
             (Allow | Observed(_), Some(NotReady::Isolated)) => {
                 Unchecked { block: false, reason: Reason::Isolated }

@@ -32,7 +32,6 @@ use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
-use crate::guard::sessions::Sessions;
 use crate::limits::POSTED_DETECTION_BYTES_MAX;
 use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
@@ -73,7 +72,6 @@ pub(crate) struct Agent {
     pub api_is_full: AtomicBool,
     /// One permit for each client that may stall in its request while the API is full.
     pub stalled_clients: Semaphore,
-    pub sessions: Sessions,
     pub detections: DetectionQueue,
     pub programs: Programs,
     pub servers: Servers,

@@ -38,9 +38,3 @@ get() { curl -sS --unix-socket host$1/api.sock http://host$2; echo; }
 post() { curl -sS --unix-socket host$1/api.sock --data-binary @$4 http://host/v1/services/$2/$3; echo; }
 # Waits until each of these ports takes connections, at the address that `found` was given.
 listening() { for port; do timeout 60 bash -c "until : </dev/tcp/$address/$port; do :; done 2>/dev/null"; done; }
-# Runs webfront natively on port 8000. AddressSanitizer ends it if an attack arrives.
-serve_webfront() {
-    clang-19 -O1 -fsanitize=address -I webfront/picohttpparser -o server \
-        "$source/docs/examples/server.c" webfront/harness.c webfront/picohttpparser/*.c
-    ./server $address 8000 >server.log &
-}
