@@ -72,7 +72,7 @@ fn run_in(mut shell: Command, document: &str) {
 
 #[test]
 fn the_quick_start_works_command_by_command() {
-    run("docs/quickstart.md");
+    run_with_loopback("docs/quickstart.md");
 }
 
 #[test]

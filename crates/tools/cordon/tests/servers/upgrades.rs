@@ -124,6 +124,54 @@ fn an_upgrade_under_attack_lets_nothing_through_and_blocks_nothing_legitimate() 
     fleet.operate("audit");
 }
 
+/// Each old server is attacked, and keeps its client, from before the upgrade until a new one has taken its place.
+#[test]
+fn a_roll_from_one_build_to_the_next_under_attack_lets_nothing_through_and_loses_nothing() {
+    let fleet = Fleet::up();
+    let bugs = ["high-shelf", "long-value", "long-name"];
+    let mut detector = fleet.run(fleet.ordinary[0], DETECTOR);
+    for (earlier, bug) in bugs.into_iter().enumerate() {
+        outbreak(&fleet, &mut detector, bug, earlier + 1);
+    }
+    drop(detector);
+    let old = Vec::from_iter((0..3).map(|host| (fleet.run(host, ORDINARY), false)));
+    old.iter().for_each(|it| fleet.wait_until_armed(&it.0, 3));
+    write_new_version(&fleet, &[FIX_SHELF, MOVE_GREET, MOVE_FIND]);
+
+    let attack = |(depot, is_new): &mut (Depot, bool)| {
+        assert!(!greets(depot) && stops(depot, "long-name") && stops(depot, "long-value"));
+        assert!(inputs("attack/high-shelf").iter().all(|it| depot.answers(it) == *is_new));
+        depot.carries_on();
+    };
+    let (mut servers, (started, replacements)) = (old, std::sync::mpsc::channel());
+    std::thread::scope(|threads| {
+        let roll = threads.spawn(|| {
+            fleet.operate("upgrade new");
+            fleet.operate("status --wait");
+            for host in 0..3 {
+                let new = fleet.run(host, NEW_ORDINARY);
+                fleet.wait_until_armed(&new, 4);
+                started.send(new).unwrap();
+            }
+            // It is refused while an old server runs.
+            let retire = || fleet.lab.run("retire depot --older --config fleet/operator.toml");
+            eventually(|| retire().status.success());
+            fleet.operate("status --wait");
+        });
+        loop {
+            let is_last = roll.is_finished();
+            servers.iter_mut().for_each(attack);
+            match replacements.try_recv() {
+                Ok(new @ Depot { host, .. }) => servers[host] = (new, true),
+                Err(_) if is_last => break,
+                Err(_) => {}
+            }
+        }
+    });
+    assert!(servers.iter().all(|it| fleet.view(&it.0)["build"] == 1));
+    assert_eq!(kinds(&fleet)[3..], ["add_build", "signature", "add_build", "retire_builds"]);
+}
+
 #[test]
 fn an_upgrade_whose_benign_requests_hold_an_exploit_lifts_nothing() {
     let fleet = Fleet::up();
@@ -215,6 +263,16 @@ fn a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet() {
     other.operate("status --wait");
     check(&other, DETECTOR);
     assert_eq!(kinds(&other), ["bar", "signature"]);
+
+    // The imported revocation follows an edit by the export's evidence, which is then needed no longer.
+    write_new_version(&other, &[MOVE_GREET]);
+    let upgrade = other.lab.run("upgrade new --config fleet/operator.toml");
+    assert!(String::from_utf8_lossy(&upgrade.stderr).contains("give --imported"), "{upgrade:?}");
+    other.operate(&format!("upgrade new --imported {}", fleet.lab.dir().join("export").display()));
+    other.saved_table(1, |table| table.revoked.len() == 2);
+    other.operate("status --wait");
+    check(&other, NEW_DETECTOR);
+    ["upgrade depot", "upgrade new"].iter().for_each(|it| other.operate(it));
 
     // A service that is retired and enrolled again gets its decisions back too.
     ["retire depot --force", "enrol new", "status --wait"].iter().for_each(|it| fleet.operate(it));

@@ -5,10 +5,9 @@ cd "$(mktemp -d)"
 # found IP SERVICE [SETTING]...: eight hosts, and the operators alice, bob, carol and viewer.
 found() {
     local ip=$1 service=$2 n name
-    address=$ip
     shift 2
     cp -r "$source/services/$service" .
-    service=${service##*/}
+    [ ! -e $service/Makefile ] || make -C $service CC="cordon cc"
     for name in alice bob carol viewer; do cordon keygen operator $name.key >$name.card; done
     {
         printf '%s\n' 'operators = ["alice.card", "bob.card", "carol.card"]' 'viewers = ["viewer.card"]'
@@ -36,5 +35,3 @@ eventually() { local end=$((SECONDS + 120)); until "$@"; do ((SECONDS < end)) ||
 get() { curl -sS --unix-socket host$1/api.sock http://host$2; echo; }
 # post HOST SERVICE check|detections FILE
 post() { curl -sS --unix-socket host$1/api.sock --data-binary @$4 http://host/v1/services/$2/$3; echo; }
-# Waits until each of these ports takes connections, at the address that `found` was given.
-listening() { for port; do timeout 60 bash -c "until : </dev/tcp/$address/$port; do :; done 2>/dev/null"; done; }
