@@ -291,18 +291,20 @@ fn the_signature_of_a_harness_protects_the_server_that_replaces_it() {
             return 0;
         }";
     let settings = "name = 'depot'\nsources = ['harness.c']\nmax_request_bytes = 512\n";
-    let folder = fleet.lab.dir().join("twin");
+    let folder = fleet.lab.dir().join("harness");
     fs::create_dir_all(folder.join("benign")).unwrap();
     for (name, text) in
         [("harness.c", harness), ("service.toml", settings), ("benign/0", "NAME ada\n")]
     {
         fs::write(folder.join(name), text).unwrap();
     }
-    ["retire depot", "enrol twin", "status --wait"].iter().for_each(|it| fleet.operate(it));
+    ["retire depot", "enrol harness", "status --wait"].iter().for_each(|it| fleet.operate(it));
     assert_eq!(fleet.post(0, "detections", &inputs("attack/long-name")[0])["status"], "reported");
     ["status --wait 3", "upgrade depot", "status --wait"].iter().for_each(|it| fleet.operate(it));
     let mut server = fleet.run(1, ORDINARY);
-    fleet.wait_until_armed(&server, 1);
+    fleet.operate("retire depot --older");
+    // The bug has a name in each.
+    fleet.wait_until_armed(&server, 2);
     assert!(!greets(&server) && stops(&server, "long-name"));
     server.carries_on();
 }
