@@ -1,0 +1,99 @@
+#!/usr/bin/env python3
+"""Times `cordon upgrade` on a service with many signatures, and the outbreaks that come before and during it.
+
+An outbreak's time runs from its detection to the answer that it is confirmed. One begins every half second.
+"""
+
+import argparse
+import http.client
+import itertools
+import json
+import resource
+import shutil
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[3]
+EDITS = {
+    "no bug moves": ("2654435761u", "2654435763u"),
+    "every bug moves": ("m, group", "m, renamed"),
+}
+
+
+def confirm(api: str, bug: int) -> float:
+    """Returns how many milliseconds it took."""
+    began = time.monotonic()
+    while True:
+        call = http.client.HTTPConnection("cordon")
+        with socket.socket(socket.AF_UNIX) as call.sock:
+            call.sock.connect(api)
+            call.request("POST", "/v1/services/fresh/detections", b"R" + bug.to_bytes(2, "big") + b"\x10")
+            status = call.getresponse().status
+        if status in (200, 202):
+            return 1000 * (time.monotonic() - began)
+        if status != 429:
+            raise SystemExit(f"bug {bug} got the status {status}")
+        time.sleep(0.02)
+
+
+def measure(args: argparse.Namespace, folder: Path) -> None:
+    apis = [host["api"] for host in json.loads((folder / "fleet/fleet.json").read_text())["hosts"]]
+    bugs = itertools.count(args.signatures)
+
+    def operate(*command: str) -> subprocess.Popen[bytes]:
+        config = ["--config", "fleet/operator.toml"]
+        return subprocess.Popen([args.cordon, *command, *config], cwd=folder, stdout=subprocess.DEVNULL)
+
+    def detect(bug: int) -> float:
+        return confirm(apis[bug % len(apis)], bug)
+
+    def outbreaks(is_over: Callable[[int], bool]) -> str:
+        times: list[float] = []
+        while not is_over(len(times)):
+            times.append(detect(next(bugs)))
+            time.sleep(max(0, 0.5 - times[-1] / 1000))
+        return f"{len(times)} outbreaks, median {statistics.median(times):.0f} ms, worst {max(times):.0f} ms"
+
+    def upgrade() -> str:
+        began, cpu = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+        command = operate("upgrade", "fresh")
+        during = outbreaks(lambda _: command.poll() is not None)
+        took, cpu = time.monotonic() - began, sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - cpu
+        return f"exit {command.returncode} after {took:.0f} s, {cpu:.0f} s of CPU; {during}"
+
+    with ThreadPoolExecutor(128) as pool:
+        list(pool.map(detect, range(args.signatures)))
+    source = folder / "fresh/harness.c"
+    for name, edit in EDITS.items():
+        source.write_text(source.read_text().replace(*edit))
+        subprocess.run([args.cordon, "service", "build", "fresh"], cwd=folder, check=True, capture_output=True)
+        operate("status", "--wait").wait()
+        print(f"no upgrade: {outbreaks(lambda count: count == 20)}", flush=True)
+        print(f"{name}: {upgrade()}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--signatures", type=int, default=10_000)
+    parser.add_argument("--hosts", default="12")
+    parser.add_argument("--committee", default="4")
+    parser.add_argument("--cordon", type=lambda path: Path(path).resolve(), default=ROOT / "target/release/cordon")
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        shutil.copytree(ROOT / "services/fresh", f"{folder}/fresh")
+        size = ["--hosts", args.hosts, "--committee", args.committee, "--service", "fresh"]
+        subprocess.run([args.cordon, "lab", "up", "--dir", "fleet", *size], cwd=folder, check=True)
+        try:
+            measure(args, Path(folder))
+        finally:
+            subprocess.run([args.cordon, "lab", "down", "--dir", "fleet"], cwd=folder, check=True)
+
+
+if __name__ == "__main__":
+    main()
