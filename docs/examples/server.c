@@ -1,4 +1,4 @@
-/* A native HTTP server around a service's harness, for trying the proxy. It knows nothing of
+/* An HTTP server around a service's harness, for the operating guide. It knows nothing of
  * Cordon, and prints the first line of each request that reaches it.   server IP PORT */
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -32,7 +32,7 @@ int main(int argc, char **argv) {
     if (bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 128)) return perror("listen"), 1;
     signal(SIGPIPE, SIG_IGN);
     for (int client; (client = accept(listener, NULL, NULL)) >= 0; close(client)) {
-        static char request[32 << 20];
+        static char request[64 << 10];
         ssize_t size = 0, got;
         while ((got = read(client, request + size, sizeof request - 1 - size)) > 0) {
             request[size += got] = 0;
