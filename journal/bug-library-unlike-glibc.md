@@ -6,7 +6,7 @@ Ids: sandbox-2. Fixed.
 
 **Cause.** The library guessed wherever it was incomplete. It ignored flags, printed unknown conversions as text, and let calls fail or succeed with no effect.
 
-**Fix.** Where a function is known to be incomplete, it now ends the replay as over budget, with the reason. Ordinary calls were corrected or completed: the formats of `printf`, `scanf`, `strftime` and `strptime`, `fnmatch`, `getaddrinfo`, `strerror`, `rand`, `errno` after `malloc` and mathematics, the environment, signal masks, `open_memstream`, `MAP_FIXED`, and sleeping. [The documentation](../docs/signatures.md#what-the-sandbox-cannot-follow) lists what ends a replay, and the differences that remain.
+**Fix.** Where a function is known to be incomplete, it now ends the replay as over budget, with the reason. Ordinary calls were corrected or completed: the formats of `printf`, `scanf`, `strftime` and `strptime`, `fnmatch`, `getaddrinfo`, `strerror`, `rand`, `errno` after `malloc` and mathematics, the environment, signal masks, `open_memstream`, `MAP_FIXED`, and sleeping. The documentation lists what ends a replay, and the differences that remain.
 
 **Test.** `a_library_call_has_the_effects_of_glibcs_or_ends_the_replay` in `crates/sandbox/tests/fidelity.rs`, of whose 42 cases all failed before. `glibc.rs` makes 1,000 generated calls of each of 22 kinds, and every kind had wrong answers before.
 

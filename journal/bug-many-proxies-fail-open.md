@@ -21,4 +21,4 @@ Also `checks_that_wait_for_a_worker_keep_no_other_client_out` in `crates/tools/c
 With 768 checks under way at once, some are unchecked after 50 ms. An agent that gets no processor for a whole second still counts as hung.
 
 **Still open.** A proxy that can reach only the API's socket has only the first fix, so such a flood can still pass an exploit there.
-[`proxy_without_policy_socket.py`](../testing/known-bugs/cases/proxy_without_policy_socket.py) shows that, and is expected to fail. It does not gate CI.
+`proxy_without_policy_socket.py` shows that, and is expected to fail. It does not gate CI.

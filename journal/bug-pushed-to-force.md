@@ -11,6 +11,6 @@ Ids: operator-53, operator-54. Fixed.
 
 **Fix.** An upgrade that is not forced always asks, and gives all its reasons to stop at once. It ignores a capture whose bug the plan blocks anyway.
 
-**Test.** [`doubt_hides_a_variant.py`](../testing/known-bugs/cases/doubt_hides_a_variant.py) and [`liar_stops_rollback.py`](../testing/known-bugs/cases/upgrades/liar_stops_rollback.py).
+**Test.** `doubt_hides_a_variant.py` and [`liar_stops_rollback.py`](../testing/known-bugs/cases/upgrades/liar_stops_rollback.py).
 
 **Cost.** An upgrade that stops for a doubt first spends the time that it takes to ask the hosts. `--force` still asks nobody, so run the command without it first.

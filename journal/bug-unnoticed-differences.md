@@ -39,7 +39,7 @@ The other way round, a use after `munmap` and a division of vectors by zero were
 
 Narrower pointers would end all of these. They would have room for only 64 slots, and so need a table beside memory for their objects, which is another sandbox.
 
-No list of differences can be known to be complete, and [the reference](../docs/signatures.md#differences-that-remain) has those that we know.
+No list of differences can be known to be complete, and the reference has those that we know.
 In a service without `unlisted`, a start-up that needs a file which `files` lacks gets only a warning, and its requests may then have false faults. [No build can prevent that](bug-unlisted-was-required.md) while the key is optional.
 With or without the key, a request that looks in one of the service's own folders, and a listing of such a folder, rest on the owner's word that `files` has all of it.
 

@@ -20,7 +20,7 @@ variants one candidate.
 | **The object, with a rule for each way that it fails** | The rules guess wrong |
 
 When a rule must guess, it gives two faults the same name. A wrong merge only blocks a real exploit that nobody has reported yet, while a
-wrong split lets a variant through. The rules that remain are in [the page on signatures](../docs/signatures.md#how-a-bug-is-named).
+wrong split lets a variant through. The rules that remain are in the page on signatures.
 
 **What an independent trial found.** Our own services and tests all passed. Services written by
 someone who had not seen the code (`testing/trials/independent`) agreed with AddressSanitizer on every fault, but variants of one bug got different names.

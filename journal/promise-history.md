@@ -133,7 +133,7 @@ With the runs on earlier code, the audit has run for about three and a half hour
 5. A host that comes back on an old disk blocks by a revoked signature until it has caught up. The API allows that.
    And an outgoing member that restarts, and has not heard of its handover, may vote on that block again, though the next committee has saved more. It is not ready then.
 6. **A guard reports faults by itself.** Once a service has a signature, a legitimate request that trips a real fault, other than a short over-read,
-   is [reported and blocked](../docs/signatures.md#holding-a-request) unless `benign/` has an example of it.
+   is reported and blocked unless `benign/` has an example of it.
 7. **One bug can need two detections**, and a real overrun that AddressSanitizer passes can be blocked: see [signatures.md](../docs/signatures.md).
 8. **`cordon audit` once found no case for an entry**, of 18,317, which another host still had. A host whose store was damaged
    lost sight of its cases, and never fetched them again. **That bug is fixed, but was not proved to be the cause of this miss**, whose record
@@ -195,8 +195,8 @@ They are kept for the mechanisms and the checks that they name.
 
 | Promise | Mechanism | Checked by | Status |
 |---|---|---|---|
-| One detection blocks the variants that nobody has seen | A bug is named after the object that it misuses. The guard reports any other fault, and holds that request | Audit and lab: `variants_blocked`. `testing/trials`, and [real servers](../docs/benchmarks.md#real-servers) | Holds, except for [short over-reads](../docs/signatures.md#faulting-reads) and requests that cannot be checked |
-| The sandbox finds what AddressSanitizer finds | Every access is checked against the object that its pointer came from | `crates/sandbox/tests/parity.rs`, `crates/sandbox/tests/distant_pointers.rs` | Holds, with [listed differences](../docs/signatures.md#where-the-sandbox-differs-from-addresssanitizer) |
+| One detection blocks the variants that nobody has seen | A bug is named after the object that it misuses. The guard reports any other fault, and holds that request | Audit and lab: `variants_blocked`. `testing/trials`, and real servers | Holds, except for [short over-reads](../docs/signatures.md#faulting-reads) and requests that cannot be checked |
+| The sandbox finds what AddressSanitizer finds | Every access is checked against the object that its pointer came from | `crates/sandbox/tests/parity.rs`, `crates/sandbox/tests/distant_pointers.rs` | Holds, with listed differences |
 | A replay is deterministic, and a build is reproducible | WebAssembly with no clock or I/O, started from a fixed snapshot | `crates/sandbox/tests` | Holds |
 | An exploit cannot leave the sandbox | Wasmtime | Nothing of ours. See [SECURITY.md](../SECURITY.md) | Assumed |
 | The server behind the proxy receives only the bytes that were checked | The proxy is the last hop, and holds each request until it has a verdict | Audit: `only_checked_bytes_pass`, `framing_is_unambiguous`, `no_attack_reaches_server`. `crates/tools/cordon/tests/transcripts` | Holds with `--fail closed`. `--request http-body` does not check the head |
@@ -630,5 +630,5 @@ It excuses a host that is ready with a shorter log than it had shown only after 
 - The sandbox's accuracy and speed, the detectors, `cordon auth`, and `--fail open`.
 - Founding a fleet with `cordon init`, renewing a host's keys, `cordon retire` and `cordon import`.
 - Wrong clocks, and IPv6.
-- On one machine, a power cut takes only the unsynced end of the store. What it does to other files needs [separate machines](#running-it-on-separate-machines).
+- On one machine, a power cut takes only the unsynced end of the store. What it does to other files needs separate machines.
 - The audit sees that a signer had the evidence on its disk, and that a false candidate gets no seal. It cannot see the replay itself.

@@ -45,7 +45,7 @@ These are median microseconds for a round trip. The machine was shared and very 
 
 For a small harness it does not. The one step, of about 15 µs, comes at 256 KiB, where a session moves off the API's thread so that a whole
 replay of it cannot delay other clients. **For Redis it does grow.** The proxy sends only new bytes in both cases, so the cost is in the sandbox,
-which [falls back on whole replays](../docs/signatures.md#sessions). Smaller reads kept it level for some 2,000 commands, at 3 ms each. We
+which falls back on whole replays. Smaller reads kept it level for some 2,000 commands, at 3 ms each. We
 guess that the checkpoint then reached its 4 MB, but did not confirm it.
 
 ## What is left

@@ -36,4 +36,4 @@ every fixture service's requests. Another tests each rule for slopes against the
 - **After a fault we took the thorough copy's step count for the session's**, so the rest of the next message looked too costly to try.
 - **The cost of a message stayed level for the toy harnesses, but grew for Redis.** Redis tests the result of `read` for -1 and 0, which the compiler turned into a switch, and a switch had to have a fixed index. Only
   running a real server showed this. Other such idioms may remain; each costs time and never a verdict.
-- **We expected the interpreter to be 30 times slower than compiled code.** It is over 100, partly because the last message is run twice. [signatures.md](../docs/signatures.md#measured) has the figures.
+- **We expected the interpreter to be 30 times slower than compiled code.** It is over 100, partly because the last message is run twice. signatures.md has the figures.

@@ -1,7 +1,7 @@
 # The signature trials, run by run
 
 We tested signatures on real parsers, with trials whose authors had not seen the sandbox's code. Each trial found a missed variant or a merged name when it was first run, so we fixed
-most of those and ran it again, which means that the last runs are not blind. [signatures.md](../docs/signatures.md#measured) gives the last runs, and this entry keeps the first ones beside them.
+most of those and ran it again, which means that the last runs are not blind. signatures.md gives the last runs, and this entry keeps the first ones beside them.
 
 ## Accuracy
 

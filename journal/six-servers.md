@@ -1,7 +1,7 @@
 # Six real servers, and four test suites
 
 The native engine had passed only small tests, and trials of nginx and Redis. We attacked six real servers live, and ran four projects' own test suites fully armed.
-That found four bugs, which are fixed, and [two delays](bug-late-live-detections.md), which were fixed later. The last results are with [the examples](../examples/README.md#servers-that-are-protected-from-inside) and [the trials](../testing/trials/README.md#real-test-suites).
+That found four bugs, which are fixed, and [two delays](bug-late-live-detections.md), which were fixed later. The last results are with the examples and [the trials](../testing/trials/README.md#real-test-suites).
 
 ## What the first runs found
 
