@@ -712,6 +712,9 @@ Someone who wrote none of these read each diff against the test that it replaced
 | Change | Reason |
 |---|---|
 | Every change to the audit and the cases in [this list](ported-cases.md) | The twin and the proxy are gone |
+| The tests of the WebAssembly engine were ported or deleted | [They have a list of their own](ported-tests.md) |
+| In the lab, a variant that a host was too busy to check breaks `deadline`, and not `variants_blocked`. The last sweep sends each host one request at a time | The answer `busy` comes after a second in a queue, which a slow machine can cause. The run still fails, and the variant still counts as allowed |
+| `with_no_quorum_a_bounded_number_wait_…` no longer requires that 256 requests are held, and waits for its clean request to be allowed | Both needed 562 faulting replays within a second. The upper bound stays |
 | `a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones` has a deadline of an hour, and not 60 s | The clock could fail it. Its 4,000 events of 1 s each still outlast the deadline |
 | `dropping_a_sandbox_ends_its_processes` keeps its sandbox warm, and waits for the processes to end | On a starved machine the idle stop came before the test had listed them. The thread that warms it may be the last to let go |
 | The expected failures of checks-7 to checks-11, replay-2, replay-4 and replay-9 became regression tests | checks-7 is judged by a real replay. checks-9 calls into compiled functions, and not into assembly. replay-9's missing folder must abstain. replay-4's agent sends the new message. checks-6 has a new expected failure |

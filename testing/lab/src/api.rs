@@ -185,11 +185,15 @@ fn classify(response: &Response<Bytes>) -> Reply {
         entry: Option<u64>,
         held: Option<bool>,
         unchecked: Option<bool>,
+        reason: Option<String>,
     }
     let body: Body = serde_json::from_slice(response.body()).unwrap_or_default();
     let word = body.verdict.or(body.status).unwrap_or_default();
     match (response.status(), word.as_str(), body.entry) {
         (StatusCode::OK, "allow", _) => Reply::Allow,
+        (StatusCode::OK, "unchecked", _) if body.reason.as_deref() == Some("busy") => {
+            Reply::NotReplayed
+        }
         (StatusCode::OK, "unchecked", _) => Reply::Unchecked,
         (StatusCode::OK, "block", entry) => {
             let held = body.held.is_some() && body.unchecked.is_none();

@@ -330,6 +330,8 @@ pub enum Reply {
     Allow,
     /// The guard cannot vouch for the request.
     Unchecked,
+    /// The same, because the request waited too long for a worker.
+    NotReplayed,
     /// `entry` is `None` as for `Covered`, or if the service's policy blocks a request that cannot
     /// be checked.
     Block {
@@ -354,7 +356,7 @@ impl Reply {
     /// Whether the request reaches the service. The lab's clients fail open, which is the harder case for
     /// every promise about attacks.
     pub fn may_pass(&self) -> bool {
-        matches!(self, Self::Allow | Self::Unchecked)
+        matches!(self, Self::Allow | Self::Unchecked | Self::NotReplayed)
     }
 }
 

@@ -90,7 +90,8 @@ static long answer_getcwd(const struct call *call) {
 static long answer_chdir(const struct call *call) {
     char path[PATH_BYTES];
     const bool opened = call->number == SYS_fchdir;
-    return resolve(opened ? call->args[0] : AT_FDCWD, opened ? "." : (char *)call->args[0], path) ?: change_folder(path);
+    return resolve(opened ? call->args[0] : AT_FDCWD, opened ? "." : (char *)call->args[0], path) ?:
+        note_if_missing(path, change_folder(path));
 }
 
 static long answer_mkdir(const struct call *call) {

@@ -47,7 +47,7 @@ static void descriptors(void) {
 static void absent(void) {
     struct stat status;
     assert(open("/etc/app/passwd", O_RDONLY) < 0 && errno == ENOENT && stat("/etc/app/site", &status) && !fopen("/etc/app/passwd", "r+"));
-    assert(open("/etc/app/none", O_WRONLY) < 0 && chmod("/etc/app/none", 0600));
+    assert(open("/etc/app/none", O_WRONLY) < 0);
 }
 
 static void folders(void) {

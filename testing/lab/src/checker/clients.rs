@@ -48,7 +48,11 @@ pub fn variants_blocked(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Ver
             attacks.sent += 1;
             attacks.allowed += u64::from(allowed);
         }
-        if allowed {
+        if call.reply == Reply::NotReplayed {
+            let text =
+                format!("host {} was immune, and too busy to check {}", call.host, call.input);
+            verdict.breach(Promise::Deadline, text);
+        } else if allowed {
             let text = format!("host {} was immune, and allowed {}", call.host, call.input);
             verdict.breach(Promise::VariantsBlocked, text);
         }

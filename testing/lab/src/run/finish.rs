@@ -74,12 +74,15 @@ impl Machine {
             return;
         }
         let tests = hosts.len().max(LAST_TESTS_MIN / layout.machines() as usize) as u32;
-        let test = |turn: u32| {
-            let host = hosts[turn as usize % hosts.len()];
-            let variant = turn / outbreaks.len() as u32 * layout.machines() + layout.place;
-            self.test_guard(host, outbreaks[turn as usize % outbreaks.len()], variant)
+        // A host gets one test at a time, so that the lab makes no queue of its own there.
+        let test = async |position: u32| {
+            for turn in (position..tests).step_by(hosts.len()) {
+                let variant = turn / outbreaks.len() as u32 * layout.machines() + layout.place;
+                let outbreak = outbreaks[turn as usize % outbreaks.len()];
+                self.test_guard(hosts[position as usize], outbreak, variant).await;
+            }
         };
-        sweep((0..tests).collect(), test).await;
+        sweep((0..hosts.len() as u32).collect(), test).await;
     }
 
     /// Lifts every fault but crashes, so that the audit that follows fails only for what is in the
