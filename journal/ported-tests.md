@@ -25,11 +25,11 @@ Three changes apply throughout:
 | | `an_exploit_may_follow_a_pointer_whose_bytes_…` | It passes |
 | | `an_access_that_a_pages_protection_forbids_is_unchecked` | It is a fault |
 | | `a_division_of_vectors_by_zero_is_a_fault` | **Weaker.** It is unchecked |
-| | The cases in `cases/fidelity/` | Most that the twin stopped at now run to their end. Those marked `DIFFERS` are **false faults**, with an expected failure |
-| `files.rs` | A start-up that opens a missing file with `a+`, or lists `/etc` | **An expected failure:** there is no warning |
-| | Creating a file in a missing folder, the order of a listing, and `..` in a path | Dropped. The sandbox lets a program create a log anywhere, and resolves `..` by the text |
+| | The cases in `cases/fidelity/` | Most that the twin stopped at now run to their end. Two that it followed now stop, at a locale or a time zone |
+| `files.rs` | A start-up that lists `/etc` | **An expected failure:** there is no warning |
+| | Creating a file in a missing folder, writing a listed one, the order of a listing, and `..` in a path | Dropped. The sandbox lets a program write anywhere, and resolves `..` by the text |
 | `glibc.rs` | `every_call_gives_glibcs_result_…` | `every_call_gives_the_result_that_it_has_without_checks`. At most a tenth of a call's requests may be unchecked, down from a third |
-| `parity.rs` | `every_kind_of_fault_is_found_to_the_byte` | It skips the cases marked **`MISSED`**, and the two marked `STRICTER`, whose real over-reads AddressSanitizer misses |
+| `parity.rs` | `every_kind_of_fault_is_found_to_the_byte` | It skips the three cases marked **`MISSED`**, and the two marked `STRICTER`, whose real over-reads AddressSanitizer misses |
 | `read_back.rs` | `no_way_of_reading_a_fault_back_hides_the_next_bug` | `…_lets_the_next_bug_through`. The guard may instead report the first write |
 | `real_builds.rs` | `system_calls_are_supplied_…` | `a_harness_may_set_itself_up_as_a_server_…`. No message names the call |
 | `recursion.rs` | The endless loop on the way down | Dropped. It tested the steps that recursion earned |

@@ -100,7 +100,7 @@ fn agrees(mark: &str, faults: bool) -> Outcome {
         assert_eq!(BUILDS.1.faults(std::slice::from_ref(&request)), [faults]);
     }
     let outcome = BUILDS.0.run(&request).unwrap();
-    assert!(faults || outcome.bugs.is_empty(), "a correct program has a fault");
+    assert!(faults || outcome.bugs.is_empty(), "sandbox-23: a correct program has a fault");
     let is_noticed = outcome.over_budget || !outcome.bugs.is_empty();
     assert!(!faults || is_noticed, "a crash is called clean");
     outcome
@@ -181,19 +181,6 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "sandbox-23: a correct program has a fault")]
-    fn every_system_call_has_the_result_of_linuxs() {
-        let source = include_str!("cases/fidelity/system.c");
-        let program = common::load_with(&format!("{HARNESS}#line 1\n{source}"), &[], "");
-        let is_clean = |line| common::bugs(&program, &[line, 0]).is_empty();
-        assert!(is_clean(0));
-        assert!(
-            lines_with(source, "DIFFERS(").all(is_clean),
-            "sandbox-23: a correct program has a fault"
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "a correct program has a fault")]
     fn start_up_may_rely_on_the_systems_files_in_a_service_without_unlisted() {
         agrees("/* start-up */", false);
     }

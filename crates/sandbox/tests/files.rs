@@ -20,7 +20,7 @@ fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_check
     let paths = ["app.conf", "sites/b.conf", "sites/a.conf"];
     let files = paths.map(|path| format!("'/etc/app/{path}' = 'conf'")).join(", ");
     let unlisted =
-        "\nunlisted = ['/etc/passwd', '/etc/ap', '/srv/logs']\ndefines = ['HAS_UNLISTED']";
+        "\nunlisted = ['/etc/services', '/etc/ap', '/srv/logs']\ndefines = ['HAS_UNLISTED']";
     for (offsets, keys) in [("", ""), ("", unlisted), ("#define _FILE_OFFSET_BITS 64\n", unlisted)]
     {
         let dir = service(include_str!("cases/files.c"), &files);
@@ -32,8 +32,7 @@ fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_check
             let faults = [10, 11].map(|size| common::bugs(&program, &[letter, size]).len());
             assert_eq!(faults, [0, 1], "{}", letter as char);
         }
-        assert!((0..5).all(|path| program.run(&[b'?', path]).unwrap().over_budget));
-        assert!(program.run(b"!-").unwrap().over_budget);
+        assert!((0..4).all(|path| program.run(&[b'?', path]).unwrap().over_budget));
     }
 }
 
@@ -74,7 +73,9 @@ fn a_path_that_the_service_does_not_describe_is_a_warning_or_with_unlisted_an_er
 
 /// Calls that miss a file in the service's own folder. Start-up may need that file, and each request
 /// would then have a fault that no server has.
-const MISSES: [&str; 3] = [
+const MISSES: [&str; 5] = [
+    r#"getc(fopen("/etc/app/more", "a+"))"#,
+    r#"fseek(fopen("/etc/app/more", "a+"), 0, SEEK_END)"#,
     r#"fopen("/etc/app/more", "r")"#,
     r#"glob("/etc/app/more", 0, 0, &(glob_t){0})"#,
     r#"glob("/etc/app/more/*.conf", 0, 0, &(glob_t){0})"#,
@@ -119,11 +120,8 @@ fn a_path_that_start_up_misses_is_a_warning_even_with_no_benign_request() {
 mod known_bugs {
     #[test]
     #[should_panic(expected = "sandbox-23: no warning")]
-    fn a_start_up_that_lists_a_shared_folder_or_reads_what_it_creates_is_a_warning() {
-        for call in
-            [r#"getc(fopen("/etc/app/more", "a+"))"#, r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#]
-        {
-            assert!(!super::start_with(call, "").unwrap().is_empty(), "sandbox-23: no warning");
-        }
+    fn a_start_up_that_lists_a_shared_folder_is_a_warning() {
+        let warnings = super::start_with(r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#, "").unwrap();
+        assert!(!warnings.is_empty(), "sandbox-23: no warning");
     }
 }

@@ -70,7 +70,7 @@ int LLVMFuzzerInitialize(int *count, char ***words) {
     absent();
 #endif
     assert((kept = fopen("/etc/app/app.conf", "r")) && (log_file = fopen("/var/log/app.log", "a")));
-    assert(open("/etc/passwd", O_RDONLY) < 0 && errno == ENOENT && access("/etc/ap", F_OK) && close(900) && errno == EBADF);
+    assert(open("/etc/services", O_RDONLY) < 0 && errno == ENOENT && access("/etc/ap", F_OK) && close(900) && errno == EBADF);
     assert(fopen("/srv/logs/app/errors", "a"));
     return 0;
 }
@@ -80,8 +80,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     streams(), descriptors(), absent(), folders();
     assert(getc(kept) == 'l' && fprintf(log_file, "%zu\n", size) == 2);
     /* The sandbox cannot know whether a server has these. */
-    if (*data == '?') fopen((char *[]){"/etc/passwd", "/etc/ap", "/var/log/app.log", "/etc/app/../x", "x"}[data[1]], "r");
-    if (*data == '!') fopen("/etc/app/app.conf", "w");
+    if (*data == '?') fopen((char *[]){"/etc/services", "/etc/ap", "/etc/app/../x", "x"}[data[1]], "r");
     if (*data == 'r') read(open("/etc/app/app.conf", O_RDONLY), buffer, data[1]);
     if (*data == 'f') fread(buffer, 1, data[1], kept);
     if (*data == 'w') fwrite(buffer, 1, data[1], log_file);

@@ -13,8 +13,6 @@ static volatile long sink;
 #define FOLLOWS CASE
 /* Marks a case that the sandbox cannot follow, and so must leave unchecked. */
 #define STOPS CASE
-/* Marks a known difference, in which the sandbox finds a fault that a server does not have. */
-#define DIFFERS CASE
 
 static void run(int line, char *text);
 
