@@ -54,6 +54,7 @@ libfaketime also shifts the clocks of processor time, so no replay finished unde
 | The parts `proxy` and `sessions`, the proxy's steps in `front_ends`, and rows D9 and D70 to D76 | Their features are gone. Rows S1 to S7 promise the same of a server |
 | The clients of two proxies, in each fleet under load | Three hosts of each fleet run a real server, with 30 requests a second, as before |
 | The check `upgrades_carry`, and its two planted breaches | Nothing is carried. `variants_blocked`, `never_lifted` and `stays_revoked` judge the verdicts across each upgrade |
+| That a request cannot open `/etc/passwd` | Every sandbox has a made-up one. The step tries `/etc/os-release`, which only the machine has |
 | Races at an activation | They hold up the block that adds a build, and then one that retires the signature's build. A retirement no longer excuses a signature from reaching the log |
 
 Four things in the short audit depended on real time, which native replays made likely to matter.

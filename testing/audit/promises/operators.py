@@ -27,9 +27,7 @@ class Operators:
         self.moment.set()
         out = json.loads(done.stdout) if done.stdout[:1] == "{" else {}
         shown = {key: out[key] for key in ("index", "hash", "ok", "healthy", "behind", "problems") if key in out}
-        self.fleet.note(
-            "command", kind=kind, sent=sent, code=done.returncode, out=shown, said=done.stderr[-300:], **fields
-        )
+        self.fleet.note("command", kind=kind, sent=sent, code=done.returncode, out=shown, said=done.stderr, **fields)
         return done.returncode == 0, out
 
     async def run(self, kinds):

@@ -132,7 +132,7 @@ async def no_escape(t):
     _, (host, *_) = await t.up(services=["sample"])
     await t.certify(host, ATTACK, "sample")
     touched = t.fleet.work / "touched"
-    for target in t.fleet.work / f"{host}/agent.toml", "/proc/self/mem", "/etc/passwd", f"touch {touched}":
+    for target in t.fleet.work / f"{host}/agent.toml", "/proc/self/mem", "/etc/os-release", f"touch {touched}":
         blocked = await t.blocks(host, b"O" + str(target).encode(), "sample")
         t.expect("D12", not blocked and not touched.exists(), f"a request has reached {target}")
     for _ in range(500):
