@@ -169,7 +169,7 @@ impl Inputs {
                 compile_server(&folder)?;
             }
             let advice = || {
-                format!("cannot build `{name}` here: add a built copy of its folder to `services`")
+                format!("cannot build `{name}` here: give `--service` a built copy of its folder")
             };
             inputs.add(folder, scratch).with_context(advice)?;
         }

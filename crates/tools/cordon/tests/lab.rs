@@ -227,6 +227,25 @@ fn down_ends_a_running_fleet_with_its_restarted_hosts() {
 }
 
 #[test]
+fn with_no_compiler_the_lab_and_a_drill_run_on_built_services() {
+    let dir = scenario(1, r#"{ at = "0s", do = "outbreak", reporters = 1 }"#);
+    for name in ["fresh", "mailgate"] {
+        let folder = cordon_fixtures::service(name).unwrap().unpack(dir.path()).unwrap();
+        cordon_sandbox::build(&folder).unwrap();
+    }
+    let fleet = LabFleet::up(dir, "--hosts 8 --service mailgate");
+    let run = |command| cordon(fleet.dir(), command).env("PATH", "/nowhere").output().unwrap();
+    let (lab, drill) = ("lab run s.toml --out out", "drill --config fleet/operator.toml");
+    for refused in [lab, drill].map(run) {
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("a built copy"), "{refused:?}");
+    }
+    assert!(run("enrol fresh --config fleet/operator.toml").status.success());
+    let drilled = run(drill);
+    assert!(String::from_utf8_lossy(&drilled.stdout).contains("confirmed within"), "{drilled:?}");
+    safe_and_live(&fleet.dir().join("out"), &run("lab run s.toml --out out --service fresh"));
+}
+
+#[test]
 fn a_run_that_cannot_be_made_exits_with_2_and_says_why() {
     for (events, advice) in [
         (r#"{ at = "0s", do = "crash", whom = "all" }"#, "unknown field `whom`"),
