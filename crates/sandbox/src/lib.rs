@@ -17,7 +17,6 @@ mod moves;
 mod outcome;
 mod program;
 mod server;
-mod session;
 mod trusted_copy;
 
 pub use build::{Built, build, build_with_progress};
@@ -30,5 +29,4 @@ pub use fault::{BugId, Fault};
 pub use moves::Elsewhere;
 pub use outcome::Outcome;
 pub use program::{HEADINGS, Program};
-pub use session::Session;
 pub use trusted_copy::TrustedCopy;

@@ -193,19 +193,6 @@ impl Program {
         self.harness().is_some_and(|it| it.settings.block_unchecked)
     }
 
-    /// Whether an input is all that a client has sent so far: see [`Program::session`].
-    pub fn has_sessions(&self) -> bool {
-        self.harness().is_some_and(|it| it.settings.session)
-    }
-
-    /// Whether the program takes what a proxy with this `--request` sends. A harness for sessions needs all
-    /// that a client has sent, whatever its service says.
-    pub fn takes(&self, kind: &str) -> bool {
-        let request = self.harness().and_then(|it| it.settings.request.as_deref());
-        request.is_none_or(|request| request == kind)
-            && (matches!(kind, "session" | "connection") || !self.has_sessions())
-    }
-
     /// Returns one of a harness's benign requests that trips a tolerated fault, with that fault's bug.
     pub fn tolerated_request(&self) -> Result<Option<(BugId, &[u8])>, Error> {
         self.harness().map_or(Ok(None), Harness::tolerated_request)

@@ -143,3 +143,27 @@ fn a_module_that_tolerates_more_than_its_benign_requests_trip_is_refused() {
         Err(Error::Tolerance(_))
     ));
 }
+
+#[test]
+fn the_settings_of_the_first_release_still_work_and_those_for_its_proxy_get_a_warning() {
+    let source = format!("{HARNESS} {{ return data[getc(fopen(\"app.conf\", \"r\")) - '0']; }}");
+    let dir = common::folder(&source, &[b"abc"]);
+    fs::write(dir.path().join("conf"), "2").unwrap();
+    let settings = "include = []\ndefines = []\nallocators = []\nfiles = { 'app.conf' = 'conf' }\nunlisted = []
+        session = true\nrequest = 'session'\nblock_unchecked = true\nshort_read_bytes = 0";
+    common::configure(dir.path(), settings);
+    let [session, request] = build(dir.path()).unwrap().warnings.try_into().unwrap();
+    assert!(session.starts_with("`session`") && request.starts_with("`request`"));
+    let program = common::load(dir.path());
+    assert!(program.blocks_unchecked() && program.screen(b"ab").unwrap().reportable.len() == 1);
+}
+
+#[test]
+fn a_module_of_the_first_release_loads_whole_and_never_runs() {
+    let cache = tempfile::tempdir().unwrap();
+    let [module] =
+        files(Path::new("../../testing/samples/0.1.0/modules"), "module").try_into().unwrap();
+    let program = Program::load(&module, cache.path()).unwrap();
+    assert_eq!(blake3::hash(&fs::read(&module).unwrap()), program.digest());
+    assert!(program.is_retired() && matches!(program.screen(b"x"), Err(Error::Retired)));
+}

@@ -191,7 +191,7 @@ fn a_fault_counts_if_it_needs_the_date_but_not_if_it_needs_years_of_running() {
 }
 
 #[test]
-fn recorded_flags_pools_cpp_and_sessions_work() {
+fn recorded_flags_pools_and_cpp_work() {
     let before =
         "void *pool_alloc(void *pool, size_t size); int limit(void); int main() { return 7; }";
     let body = "if (size > 1) ((char *)pool_alloc(0, 8))[limit()] = 1";
@@ -201,18 +201,15 @@ fn recorded_flags_pools_cpp_and_sessions_work() {
         extern \"C\" int limit() { return std::string(LIMIT, 'x').size(); }";
     let database =
         r#"[{"directory": ".", "file": "pool.cc", "command": "c++ -DLIMIT=8 -c pool.cc"}]"#;
-    let settings = "name = 'test'\nsources = ['harness.c', 'pool.cc']\nsession = true
+    let settings = "name = 'test'\nsources = ['harness.c', 'pool.cc']
         compile_commands = 'commands.json'\nallocators = [{ function = 'pool_alloc', size = 2 }]";
     for (name, text) in [("pool.cc", pool), ("commands.json", database), ("service.toml", settings)]
     {
         fs::write(service.path().join(name), text).unwrap();
     }
     let (program, _cache) = load(service.path());
-    assert!(program.has_sessions() && !program.takes("line"));
-    let mut session = program.session();
-    assert_eq!(session.feed(b"x").unwrap(), Outcome::default());
-    assert_eq!(session.feed(b"y").unwrap().bugs.len(), 1);
-    assert_eq!(functions(&program, session.input()), ["LLVMFuzzerTestOneInput"]);
+    assert_eq!(program.screen(b"x").unwrap(), Outcome::default());
+    assert_eq!(functions(&program, b"xy"), ["LLVMFuzzerTestOneInput"]);
 }
 
 #[test]

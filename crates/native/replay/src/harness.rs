@@ -21,10 +21,6 @@ const DEFAULTED: [&str; 8] = [
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Harness {
-    /// Whether an input is all that a client has sent so far on one connection.
-    pub session: bool,
-    /// The kind of request that it takes from a proxy.
-    pub request: Option<String>,
     pub block_unchecked: bool,
     /// If this is set, a guard reports the faulting reads that go farther than this outside their object.
     pub short_read_bytes: Option<u64>,

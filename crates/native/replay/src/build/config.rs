@@ -5,6 +5,7 @@ use std::path::Path;
 
 use cordon_compiler::Allocator;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::Error;
 
@@ -13,7 +14,6 @@ const REQUEST_BYTES_DEFAULT: u32 = 1 << 20;
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
 const SERVER_KEYS: [&str; 6] =
     ["name", "command", "throwaway_keys", "files", "allocators", "max_request_bytes"];
-const REQUEST_KINDS: [&str; 5] = ["http", "http-body", "line", "connection", "session"];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,13 +45,13 @@ pub struct Config {
     /// Paths that the program may look for, although `files` lacks them.
     pub unlisted: Option<Vec<String>>,
     #[serde(default)]
-    pub session: bool,
-    pub request: Option<String>,
-    #[serde(default)]
     pub block_unchecked: bool,
     pub short_read_bytes: Option<u64>,
     /// A budget to use instead of the one that is derived from the benign requests.
     pub budget: Option<Budget>,
+    /// Version 0.1 had these two for its proxy.
+    session: Option<IgnoredAny>,
+    request: Option<IgnoredAny>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -72,6 +72,14 @@ impl Config {
         let (keys, folder) = (text.parse().unwrap_or_default(), path.parent().unwrap_or(path));
         let config = config.and_then(|config| Self::checked(config, &keys, folder));
         config.map_err(|problem| Error::service(path, problem))
+    }
+
+    pub(crate) fn warnings(&self) -> impl Iterator<Item = String> {
+        let keys = [self.session.and(Some("session")), self.request.and(Some("request"))];
+        let warn = |key| {
+            format!("`{key}` was for the proxy, and has no effect. Remove it from service.toml")
+        };
+        keys.into_iter().flatten().map(warn)
     }
 
     pub fn is_harness(&self) -> bool {
@@ -98,9 +106,6 @@ impl Config {
         if let Some(key) = stray.filter(|_| keys.contains_key("command")) {
             return Err(format!("unknown field `{key}` for a service with a `command`"));
         }
-        if self.request.as_deref().is_some_and(|kind| !REQUEST_KINDS.contains(&kind)) {
-            return Err(format!("`request` must be one of {}", REQUEST_KINDS.join(", ")));
-        }
         if let Some(source) = self.sources.iter().find(|source| !folder.join(source).is_file()) {
             return Err(format!("`sources` names {source}, which is not a file"));
         }
@@ -114,7 +119,10 @@ impl Config {
         if (self.command.is_empty() && !self.is_harness())
             || self.command.iter().any(|word| word.contains('\0'))
         {
-            return Err("`command` must list the program and its arguments".into());
+            return Err(
+                "`command` must list the program and its arguments, or `sources` a harness's files"
+                    .into(),
+            );
         }
         match self.allocators.iter().find(|allocator| allocator.size == 0) {
             Some(it) => Err(format!("the `size` of {} must count arguments from 1", it.function)),

@@ -25,6 +25,8 @@ const SHARED_FOLDERS: &str = "/ /dev /etc /etc/ssl /home /opt /proc /run /srv /s
 
 /// The processor time that one step of `budget` stands for.
 const STEP_NS: u64 = 20;
+/// A replay's own page faults could use up a smaller budget.
+const STEPS_MIN: u64 = 1_000_000;
 const DEFAULT_BUDGET: Budget = Budget { steps: 5_000_000, steps_per_byte: 256 };
 
 /// Writes the program to `output`, and returns the service's files that the compiler read.
@@ -53,11 +55,9 @@ pub fn settings(config: &Config) -> Result<Harness, Error> {
     own_folders.retain(|folder| SHARED_FOLDERS.split_whitespace().all(|shared| shared != folder));
     Ok(Harness {
         own_folders: Vec::from_iter(own_folders),
-        session: config.session,
-        request: config.request.clone(),
         block_unchecked: config.block_unchecked,
         short_read_bytes: config.short_read_bytes,
-        budget: time(budget.steps),
+        budget: time(budget.steps.max(STEPS_MIN)),
         budget_per_byte: time(budget.steps_per_byte),
     })
 }

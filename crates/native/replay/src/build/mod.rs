@@ -34,7 +34,8 @@ pub fn build(dir: &Path) -> Result<Built, Error> {
         true => pack::pack_harness(&folder, &config)?,
         false => (pack::pack_server(&folder, &config)?, Vec::new()),
     };
-    let warnings = trial::run(&mut bundle, &folder, &config)?;
+    let mut warnings = trial::run(&mut bundle, &folder, &config)?;
+    warnings.extend(config.warnings());
     let bundle = bundle.encode()?;
     if bundle.len() > BUNDLE_BYTES_MAX {
         return Err(Error::service(dir, "its bundle would be over 64 MB"));
