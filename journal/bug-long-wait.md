@@ -18,4 +18,4 @@ further replays have up to 1,024 pauses, and then the request is unchecked. The 
 
 It misses [a long chain of silent waits](bug-silent-waits.md).
 
-**Tests.** `crates/native/replay/tests/replay/readings.rs`.
+**Tests.** `crates/sandbox/replay/tests/replay/readings.rs`.

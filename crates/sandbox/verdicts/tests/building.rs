@@ -162,7 +162,7 @@ fn the_settings_of_the_first_release_still_work_and_those_for_its_proxy_get_a_wa
 fn a_module_of_the_first_release_loads_whole_and_never_runs() {
     let cache = tempfile::tempdir().unwrap();
     let [module] =
-        files(Path::new("../../testing/samples/0.1.0/modules"), "module").try_into().unwrap();
+        files(Path::new("../../../testing/samples/0.1.0/modules"), "module").try_into().unwrap();
     let program = Program::load(&module, cache.path()).unwrap();
     assert_eq!(blake3::hash(&fs::read(&module).unwrap()), program.digest());
     assert!(program.is_retired() && matches!(program.screen(b"x"), Err(Error::Retired)));

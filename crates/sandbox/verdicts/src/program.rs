@@ -178,11 +178,6 @@ impl Program {
         self.detect_file(Path::new(""), contents)
     }
 
-    /// Like [`Program::run`], but the request may be over `max_request_bytes`.
-    pub fn run_any_size(&self, evidence: &[u8]) -> Result<Outcome, Error> {
-        self.harness().map_or_else(|| self.run(evidence), |it| it.run_any_size(evidence))
-    }
-
     /// Fails if the request in some evidence is over `max_request_bytes`. A transcript has no such limit.
     pub fn check_size(&self, evidence: &[u8]) -> Result<(), Error> {
         self.harness().map_or(Ok(()), |it| it.check_size(evidence))
