@@ -168,8 +168,11 @@ extern uint32_t cordon_quarantined_bytes;
 /* Notes which pointers in a block that is being freed lead to freed blocks. */
 void cordon_note_dangling(struct slot slot);
 
-/* ---- wiping.c */
+/* ---- short_copies.c and wiping.c */
 
+/* Checks a copy's read. It returns `from`, or `to` if it has made a harmless copy itself. */
+const char *cordon_check_source(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
+                                const char *to_base, const char *from_base);
 /* Takes bytes of a freed block that a stopped read is about to get. */
 void cordon_wipe(const char *start, size_t bytes, bool may_be_text);
 
@@ -197,6 +200,14 @@ static inline size_t filter_bit(const struct cordon_site *site) {
 
 static inline bool may_be_named(const struct cordon_site *site) {
     return cordon_site_filter[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
+}
+
+/* Scanning the shadow of a longer range would take longer than looking up its object. */
+enum { SCANNED_BYTES_MAX = 1024 };
+
+static inline __attribute__((always_inline)) bool is_clear(const struct cordon_site *site, const char *address,
+                                                           size_t bytes) {
+    return !bytes || (!may_be_named(site) && bytes <= SCANNED_BYTES_MAX && shadow_allows(address, bytes));
 }
 
 extern cordon_lock cordon_units_lock;

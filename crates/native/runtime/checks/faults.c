@@ -8,9 +8,6 @@
 
 #include "checks.h"
 
-/* Scanning the shadow of a longer range would take longer than looking up its object. */
-enum { SCANNED_BYTES_MAX = 1024 };
-
 __thread const char *cordon_misused;
 
 bool cordon_find_object(const char *address, struct object *found) {
@@ -161,11 +158,6 @@ static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, 
         if (stays && (is_held_long(found.origin) || !(roles_of(named_site(site)->key) & SITE_OF_FREED))) return;
     }
     look_closely(site, address, bytes, base, write);
-}
-
-static inline __attribute__((always_inline)) bool is_clear(const struct cordon_site *site, const char *address,
-                                                           size_t bytes) {
-    return !bytes || (!may_be_named(site) && bytes <= SCANNED_BYTES_MAX && shadow_allows(address, bytes));
 }
 
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {

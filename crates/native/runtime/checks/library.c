@@ -24,12 +24,19 @@ static bool fits(const char *address, size_t bytes) {
     return !cordon_find_object(address, &object) || bytes <= (size_t)(object.start + object.bytes - address);
 }
 
-void cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
-                         const char *to_base, const char *from_base) {
-    cordon_check_read(site, from, bytes, from_base);
+static inline void check_destination(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
+                                     const char *to_base) {
     cordon_check_write(site, to, bytes, to_base);
     size_t distance = to > from ? to - from : from - to;
     if (UNLIKELY(distance < bytes) && fits(to, bytes) && fits(from, bytes)) check_overlap(site, to, bytes, from, bytes);
+}
+
+/* Returns the source that the call is to have. */
+const char *cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
+                                const char *to_base, const char *from_base) {
+    if (UNLIKELY(!is_clear(site, from, bytes))) from = cordon_check_source(site, to, from, bytes, to_base, from_base);
+    check_destination(site, to, from, bytes, to_base);
+    return from;
 }
 
 /* Checks the text and its terminator, or its first `limit` bytes, and returns its length. */
@@ -199,7 +206,9 @@ void cordon_check_strlcat(const struct cordon_site *site, const char *to, const 
 
 void cordon_check_memccpy(const struct cordon_site *site, const char *to, const char *from, size_t byte, size_t limit,
                           const char *to_base, const char *from_base) {
-    cordon_check_memcpy(site, to, from, bytes_through(from, byte, limit), to_base, from_base);
+    size_t bytes = bytes_through(from, byte, limit);
+    cordon_check_read(site, from, bytes, from_base);
+    check_destination(site, to, from, bytes, to_base);
 }
 
 /* Nothing is stored unless the text is an address. */

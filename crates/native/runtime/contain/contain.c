@@ -8,7 +8,7 @@
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
- *    in its variable's padding.
+ *    in its variable's padding, or a `memcpy` take zeros for what it may not read.
  * 5. Rewind to the last read although its handler has returned. That client may be innocent, but it would
  *    be lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
@@ -120,6 +120,7 @@ static bool is_absorbed(const struct cordon_fault *fault, bool is_last_resort) {
 
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
+    bool is_shortened = cordon_shorten_copy(fault, intact);
     cordon_expect_faults();
     cordon_try_redoing(fault, intact);
     if (undo->redo.replied) cordon_undo_commit();
@@ -131,7 +132,7 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
-    if (is_absorbed(fault, false)) return let_pass(fault);
+    if ((is_shortened && !cordon_is_wound_down()) || is_absorbed(fault, false)) return let_pass(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
     try_refusing_allocation(fault);
     if (is_absorbed(fault, true)) return let_pass(fault);

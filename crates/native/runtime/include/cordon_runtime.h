@@ -39,6 +39,9 @@ bool cordon_stack_enlarge(void);
 /* Whether the access that is being raised can go ahead, in the padding of the object that it overruns.
  * A read, or a write on the heap, can only as the last resort. */
 bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort);
+/* If the fault that is being raised is the read of a `memcpy`, this may make that copy zeros for the bytes that it
+ * must not read, and then returns true. It must come before any rewind. */
+bool cordon_shorten_copy(const struct cordon_fault *fault, bool intact);
 /* Makes harmless the dangling pointers in the freed block of the fault that is being raised. */
 void cordon_cut_dangling(void);
 

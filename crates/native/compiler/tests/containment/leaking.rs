@@ -1,4 +1,4 @@
-//! What a program is allowed to read in a freed block must not reach the attacker.
+//! What a program is allowed to read in a freed block, or past an object, must not reach the attacker.
 
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -62,4 +62,13 @@ fn counts_comparisons_and_pointers_in_a_freed_block_still_work() {
 fn a_job_that_reads_a_freed_block_and_sends_nothing_costs_the_next_jobs_client_nothing() {
     let mut server = Server::start(&NOTES, &[]);
     assert_eq!(server.attack("after a job"), ("ok\n".into(), How::Quarantined));
+}
+
+#[test]
+fn a_copy_gets_zeros_for_what_lies_past_its_source_unless_it_passes_its_destination_too() {
+    let mut server = Server::start(&NOTES, &[]);
+    for request in ["ch 9", "ch 100000", "cs 99", "cs 100000"] {
+        assert_eq!(server.attack(request), ("8\n".into(), How::Quarantined), "{request}");
+    }
+    assert_eq!(server.attack("ch 100001"), (String::new(), How::WorkerEnded));
 }

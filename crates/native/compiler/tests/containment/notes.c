@@ -43,10 +43,25 @@ static int show(const char *way, char *reply) {
     }
     return sprintf(reply, "%s\n", account->name);
 }
+
+/* Says how many of the bytes that it copies are not zero. */
+__attribute__((noinline)) static int copy_out(const char *way, char *reply) {
+    static char copy[100000], *volatile blocks[2];
+    char array[8] = "8 bytes!", *volatile source = array;
+    for (size_t at = 0; at < 2; at++) blocks[at] = memset(malloc(8), 'x', 8);
+    if (*way == 'h') source = blocks[0];
+    save();
+    const size_t bytes = strtoul(way + 1, NULL, 10);
+    memcpy(memset(copy, 'x', sizeof copy), source, bytes);
+    size_t count = 0;
+    for (size_t at = 0; at < bytes; at++) count += copy[at] != 0;
+    return sprintf(reply, "%zu\n", count);
+}
 // NOLINTEND
 
 static size_t answer(const char *request, char *reply) {
     if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
+    if (*request == 'c') return (size_t)copy_out(request + 1, reply);
     close_account();
     return (size_t)(*request == 's' ? show(request, reply) : sprintf(reply, "ok\n"));
 }
