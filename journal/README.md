@@ -108,6 +108,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [A guard that cannot learn new signatures](blind-guards.md) stops reporting that it is ready, and survives a bad disk.
 - [The operator is a peer](operator-as-peer.md): the command line verifies the log itself, and believes no host. *Superseded in part.*
 - [An upgrade lifts no signature by itself](watched-signatures.md): one that looks fixed stays watched, and one in doubt must be named.
+- [Observing one signature](observing-one-signature.md): on some hosts or all, while the rest are enforced.
 - [Monitoring](monitoring.md): where events, descriptions of faults and times come from.
 - [Saying whether servers are protected](servers-in-status.md): gaps beside health, and records of stopped attacks.
 - [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.

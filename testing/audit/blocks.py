@@ -77,6 +77,10 @@ def read_addition(r):
     return *read_module(r), tuple(r.listed(lambda: (r.take(16), r.take(16)))), r.byte()
 
 
+def read_observers(r: Reader) -> tuple[int, tuple[int, ...], tuple[int, ...]]:
+    return r.byte(), tuple(r.listed(r.byte)), tuple(r.listed(r.number))
+
+
 def udp_address(address):
     return socket.inet_ntoa(address[0]), address[1]
 
@@ -102,6 +106,8 @@ COMMANDS = [
     ("add_build", read_addition),
     ("retire_builds", lambda r: tuple(r.listed(r.number))),
     ("bar", lambda r: r.spanned(lambda: (r.number(), r.take(16)))[1]),
+    ("observe_entry", lambda r: (r.number(), read_observers(r))),
+    ("observe_new", lambda r: (r.text(), read_observers(r))),
 ]
 
 

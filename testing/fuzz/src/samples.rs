@@ -90,6 +90,10 @@ fn entries() -> Vec<Entry> {
             is_newest: true,
         },
         Command::Bar(Signature { build: BuildId(2), bug: [3; 16] }),
+        Command::ObserveNew {
+            service: "toy".into(),
+            observers: cordon_ledger::Observers::everyone(),
+        },
         Command::RetireBuilds([BuildId(1)].into()),
         Command::Retire { service: "toy".into() },
     ];

@@ -24,6 +24,8 @@ pub struct Table {
     pub tolerated: Option<BTreeSet<Tolerated>>,
     /// The operators have said that the service is only observed.
     pub observed: bool,
+    /// They have said so of these certified names, for this host.
+    pub observed_names: BTreeSet<BugName>,
     /// A local override covers the whole service.
     pub switched_off: bool,
     /// The host has not caught up, so its log may be old or empty. See [`Table::after`].
@@ -46,6 +48,8 @@ impl Table {
         self.certified.extend(&earlier.certified);
         self.revoked.retain(|name| !earlier.certified.contains(name));
         self.revoked.extend(&earlier.revoked);
+        self.observed_names.retain(|name| !earlier.certified.contains(name));
+        self.observed_names.extend(&earlier.observed_names);
         if let Some(overridden) = &mut self.overridden {
             overridden.extend(earlier.overridden.iter().flatten());
         }
@@ -53,7 +57,7 @@ impl Table {
         Self { observed: earlier.observed, ..self }
     }
 
-    /// The names whose faults are stopped, unless the service is only observed.
+    /// The names whose faults are stopped, unless they or the service are only observed.
     pub fn enforced(&self) -> impl Iterator<Item = BugName> {
         let is_lifted = |name| self.overridden.as_ref().is_some_and(|it| it.contains(name));
         self.certified
@@ -71,7 +75,12 @@ impl Table {
     pub fn lifts_more_than(&self, earlier: &Self) -> bool {
         let observes = |table: &Self| table.observed || table.switched_off;
         let known = BTreeSet::from_iter(earlier.lifted());
-        (observes(self) && !observes(earlier)) || self.lifted().any(|name| !known.contains(&name))
+        (observes(self) && !observes(earlier))
+            || self.lifted().any(|name| !known.contains(&name))
+            || self
+                .observed_names
+                .difference(&earlier.observed_names)
+                .any(|name| earlier.certified.contains(name))
     }
 
     /// Lets through all that `later` does.
@@ -82,6 +91,7 @@ impl Table {
             self.overridden.get_or_insert_default().extend(overridden);
         }
         self.observed |= later.observed;
+        self.observed_names.extend(&later.observed_names);
         self.switched_off |= later.switched_off;
     }
 

@@ -24,12 +24,14 @@ enum {
 
 enum cordon_flag { CORDON_DETECTOR = 1, CORDON_OBSERVE = 2, CORDON_RECORDED = 4 };
 
-/* `entries` holds the tolerated faults, then the lifted names, and then the enforced names. */
+/* `entries` holds the tolerated faults, and then the lifted, the observed and the enforced names. */
 struct cordon_rules {
     uint32_t flags;
     uint32_t tolerated;
     uint32_t lifted;
+    uint32_t observed;
     uint32_t enforced;
+    uint32_t unused;
     struct cordon_fault entries[CORDON_TABLE_ENTRIES_MAX];
 };
 

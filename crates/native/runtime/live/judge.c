@@ -1,4 +1,4 @@
-/* Decides whether a faulting access goes ahead, by the seven rules in journal/native-contract.md. */
+/* Decides whether a faulting access goes ahead, by the rules in docs/servers.md. */
 #include <stdatomic.h>
 
 #include "live.h"
@@ -8,7 +8,7 @@
 
 __thread bool cordon_may_recover;
 
-enum finding { EXCUSED, CERTIFIED, SHORT_READ, UNDECIDED };
+enum finding { EXCUSED, CERTIFIED, OBSERVED, SHORT_READ, UNDECIDED };
 
 static bool covers(const struct cordon_fault *name, const struct cordon_fault *fault) {
     bool same_object = !fault->far && name->object != 0 && name->object == fault->object;
@@ -26,13 +26,16 @@ static bool any(bool matches(const struct cordon_fault *, const struct cordon_fa
 /* The rules may be overwritten meanwhile. The caller then discards the result. */
 static enum finding look_up(const struct cordon_rules *rules, const struct cordon_fault *fault) {
     const volatile struct cordon_rules *counts = rules;
-    size_t tolerated = counts->tolerated, lifted = counts->lifted, enforced = counts->enforced;
-    if (tolerated + lifted + enforced > CORDON_TABLE_ENTRIES_MAX) return EXCUSED;
-    const struct cordon_fault *lifted_names = rules->entries + tolerated;
+    size_t tolerated = counts->tolerated, lifted = counts->lifted;
+    size_t observed = counts->observed, enforced = counts->enforced;
+    if (tolerated + lifted + observed + enforced > CORDON_TABLE_ENTRIES_MAX) return EXCUSED;
+    const struct cordon_fault *lifted_names = rules->entries + tolerated, *observed_names = lifted_names + lifted;
 
     if (any(cordon_excuses, rules->entries, tolerated, fault)) return EXCUSED;
     if (any(same_name, lifted_names, lifted, fault)) return EXCUSED;
-    if (any(covers, lifted_names + lifted, enforced, fault)) return CERTIFIED;
+    if (any(same_name, observed_names, observed, fault)) return OBSERVED;
+    if (any(covers, observed_names + observed, enforced, fault)) return CERTIFIED;
+    if (any(covers, observed_names, observed, fault)) return OBSERVED;
     if (fault->far) return EXCUSED;
     if (any(covers, lifted_names, lifted, fault)) return EXCUSED;
     bool is_read = fault->kind == CORDON_BOUNDS && !fault->write;
@@ -73,6 +76,7 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
         if (finding == EXCUSED) break;
         if (recorded && cordon_await_recorder(fault)) continue;
         if (finding == CERTIFIED) return conclude(fault, observes ? CORDON_OBSERVED : CORDON_BLOCKED);
+        if (finding == OBSERVED) return conclude(fault, CORDON_OBSERVED);
         if (finding == SHORT_READ) return conclude(fault, CORDON_SHORT_READ);
         /* A report makes other hosts block, so a server that only observes leaves it to the detectors. */
         if (detector || !observes) cordon_report(fault);

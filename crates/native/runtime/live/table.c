@@ -72,7 +72,7 @@ void cordon_live_start(void) {
 static void arm(void) {
     for (uint64_t generation; (generation = cordon_table->generation) != armed_generation;) {
         const struct cordon_rules *rules = &cordon_table->halves[generation % 2];
-        size_t first = (size_t)rules->tolerated + rules->lifted, count = rules->enforced;
+        size_t first = (size_t)rules->tolerated + rules->lifted, count = (size_t)rules->observed + rules->enforced;
         bool detector = rules->flags & CORDON_DETECTOR;
         if (first + count > CORDON_TABLE_ENTRIES_MAX) continue;
         for (size_t i = 0; i < count; i++) names[i] = rules->entries[first + i];

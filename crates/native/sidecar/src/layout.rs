@@ -49,8 +49,9 @@ impl<const N: usize> SharedBytes<N> {
 #[repr(C)]
 pub struct Rules {
     pub flags: AtomicU32,
-    /// How many of `entries` are tolerated faults, then lifted names, and then enforced names.
-    pub counts: [AtomicU32; 3],
+    /// How many of `entries` are tolerated faults, and then lifted, observed and enforced names.
+    pub counts: [AtomicU32; 4],
+    unused: AtomicU32,
     pub entries: [SharedBytes<FAULT_BYTES>; TABLE_ENTRIES_MAX],
 }
 
@@ -183,7 +184,8 @@ mod tests {
             ("CORDON_OUTCOMES", OUTCOMES),
             ("offsetof(struct cordon_rules, tolerated)", offset_of!(Rules, counts)),
             ("offsetof(struct cordon_rules, lifted)", offset_of!(Rules, counts) + 4),
-            ("offsetof(struct cordon_rules, enforced)", offset_of!(Rules, counts) + 8),
+            ("offsetof(struct cordon_rules, observed)", offset_of!(Rules, counts) + 8),
+            ("offsetof(struct cordon_rules, enforced)", offset_of!(Rules, counts) + 12),
         ];
         let equalities = (constants.into_iter().map(|(c, rust)| (c.to_owned(), rust)))
             .chain(offsets!("cordon_rules", Rules: flags, entries))

@@ -35,10 +35,12 @@ impl TableWriter {
 
         let of_name =
             |name| Fault { name, write: false, extent: 0, far: false, sides: Sides::Unknown };
-        let lists: [&mut dyn Iterator<Item = Fault>; 3] = [
+        let is_observed = |name: &_| table.observed_names.contains(name);
+        let lists: [&mut dyn Iterator<Item = Fault>; 4] = [
             &mut table.tolerated.iter().flatten().map(|tolerated| tolerated.0),
             &mut table.lifted().map(of_name),
-            &mut table.enforced().map(of_name),
+            &mut table.enforced().filter(is_observed).map(of_name),
+            &mut table.enforced().filter(|name| !is_observed(name)).map(of_name),
         ];
         let mut entries = rules.entries.iter();
         for (list, count) in lists.into_iter().zip(&rules.counts) {
@@ -46,6 +48,6 @@ impl TableWriter {
             count.store(written.count() as u32, SeqCst);
         }
         self.0.generation.store(next, SeqCst);
-        rules.counts[2].load(SeqCst)
+        rules.counts[2..].iter().map(|count| count.load(SeqCst)).sum()
     }
 }

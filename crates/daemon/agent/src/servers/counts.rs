@@ -46,9 +46,11 @@ impl CountLog {
                 let covering = table.enforced().filter(|name| name.covers(fault.name));
                 signature = covering.min_by_key(|&name| name != fault.name);
             }
-            let blocker = signature.filter(|_| outcome == Outcome::Blocked);
-            if let Some(blocker) = blocker.and_then(|name| signature_of(agent, group, name)) {
-                agent.event_log.tally(blocker, |tally| tally.blocks += u64::from(times));
+            if let Some(signature) = signature.and_then(|name| signature_of(agent, group, name)) {
+                agent.event_log.tally(signature, |tally| match outcome {
+                    Outcome::Blocked => tally.blocks += u64::from(times),
+                    _ => tally.observed += u64::from(times),
+                });
             }
             let (event, message) = match outcome {
                 Outcome::Blocked => ("block", "blocked a request"),

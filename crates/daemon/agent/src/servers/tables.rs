@@ -46,6 +46,7 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<ProgramHash>
         let saved = Arc::make_mut(&mut saved);
         saved.certified.retain(|name| !table.revoked.contains(name));
         saved.observed |= table.observed;
+        saved.observed_names.extend(&table.observed_names);
     }
     table.after(&saved)
 }

@@ -23,14 +23,20 @@ impl Lift {
     pub(crate) fn all_of(chain: &Chain, height: Height, command: &Command) -> Vec<Self> {
         let (services, lift) = (chain.services(), |signature| Self { signature, height });
         match *command {
+            Command::ObserveEntry { ref observers, .. }
+            | Command::ObserveNew { ref observers, .. }
+                if observers.is_nobody() =>
+            {
+                Vec::new()
+            }
             // An older log may have the signature under its name on an earlier build. An entry has no signature
             // if a later block has ordered that again.
-            Command::Revoke(index) => services
+            Command::Revoke(index) | Command::ObserveEntry { entry: index, .. } => services
                 .lineage(index)
                 .into_iter()
                 .map(|it| lift(services.signature_at(it)))
                 .collect(),
-            Command::Observe { only: true, .. } => vec![lift(None)],
+            Command::Observe { only: true, .. } | Command::ObserveNew { .. } => vec![lift(None)],
             _ => Vec::new(),
         }
     }

@@ -186,6 +186,8 @@ pub struct Tally {
     pub blocks: u64,
     /// Faults of the host's servers that its replay did not have.
     pub unreproduced: u64,
+    /// Faults that the host's servers would have stopped, but only observed.
+    pub observed: u64,
     /// When any count last rose, in microseconds since 1970.
     pub last_us: u64,
 }

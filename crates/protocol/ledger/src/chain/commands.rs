@@ -21,7 +21,9 @@ impl Chain {
     pub fn subject(&self, command: &Command) -> Subject {
         let (fleet, operators) = (self.fleet(), self.fleet.operators());
         let subject = match command {
-            Command::Revoke(index) => self.services.in_force_at(*index).map(Subject::Signature),
+            Command::Revoke(index) | Command::ObserveEntry { entry: index, .. } => {
+                self.services.in_force_at(*index).map(Subject::Signature)
+            }
             Command::Allow(index) => self.services.revoked_at(*index).map(Subject::Signature),
             Command::Update { host, .. } => fleet.get(*host).copied().map(Subject::Record),
             // The address is left out, or a host could escape its removal by moving.

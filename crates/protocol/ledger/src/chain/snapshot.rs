@@ -110,7 +110,9 @@ impl Chain {
             (checkpoints, archivists),
             (services, certifiers, &fleet.state),
         ));
-        if !services.families.is_empty() {
+        if !services.observations.is_empty() {
+            state.extend(encode(&(&services.families, &services.observations)));
+        } else if !services.families.is_empty() {
             state.extend(encode(&services.families));
         }
         state
@@ -125,7 +127,11 @@ impl Chain {
         ) = fields;
         let mut services: Services = services;
         if !rest.is_empty() {
-            services.families = decode(rest)?;
+            let (families, rest) = postcard::take_from_bytes(rest).ok()?;
+            services.families = families;
+            if !rest.is_empty() {
+                services.observations = decode(rest)?;
+            }
         }
         Some(Self {
             verifier: self.verifier.clone(),

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::{
-    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Moved, Operator, PublicKey, Seal,
-    Signature, Time, Token, VrfProof,
+    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Moved, Observers, Operator, PublicKey,
+    Seal, Signature, Time, Token, VrfProof,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
@@ -60,6 +60,10 @@ pub enum Command {
     RetireBuilds(BTreeSet<BuildId>),
     /// Revokes a native bug that has no entry, for an import. [`Command::Allow`] undoes it, by this entry.
     Bar(Signature),
+    /// Says which hosts only observe the signature at `entry`, in place of any that did.
+    ObserveEntry { entry: LogIndex, observers: Observers },
+    /// The same, for each later signature of the service.
+    ObserveNew { service: String, observers: Observers },
 }
 
 /// Says that the signature at `entry` was carried over from the one at `from`, of an earlier build.

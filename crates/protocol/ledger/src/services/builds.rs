@@ -66,6 +66,9 @@ pub struct Services {
     /// A checkpoint has these at its end, and only if there are any, so a state without them keeps its hash.
     #[serde(skip)]
     pub(crate) families: BTreeMap<String, Family>,
+    /// These follow in the same way.
+    #[serde(skip)]
+    pub(crate) observations: BTreeMap<String, crate::Observations>,
 }
 
 impl Services {
@@ -345,12 +348,13 @@ impl Services {
             Command::Allow(index) if self.revoked_at(*index).is_none() => {
                 refuse("that entry is not a revoked signature")
             }
-            _ => Ok(()),
+            _ => self.check_observation(command),
         }
     }
 
     /// Applies a command that concerns services. `at` is the index of the command's own entry.
     pub(crate) fn apply_command(&mut self, command: &Command, at: LogIndex) {
+        self.apply_observation(command, at);
         match command {
             Command::Enrol(module) => self.enrol(module.clone()),
             Command::Activate { build, successors, .. } => {

@@ -5,3 +5,4 @@ pub(crate) mod builds;
 pub(crate) mod chunks;
 pub(crate) mod family;
 pub(crate) mod module;
+pub(crate) mod observation;

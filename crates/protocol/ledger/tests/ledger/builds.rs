@@ -1,5 +1,7 @@
 //! Several builds of one service share their signatures.
 
+use cordon_ledger::Observers;
+
 use super::*;
 
 fn module(version: u8) -> Module {
@@ -134,4 +136,29 @@ fn a_service_keeps_from_one_to_32_builds_and_can_go_back_to_any() {
     assert_eq!((3..40).filter(|&version| log.takes(add(version, &[]))).count(), 30);
     assert!(log.takes(Command::Retire { service: "toy".into() }) && !log.takes(add(1, &[])));
     assert_eq!(log.0.signature_state(on(0, 1)), SignatureState::NoSuchBuild);
+}
+
+#[test]
+fn observers_follow_a_bug_until_it_is_revoked_and_a_default_covers_only_later_bugs() {
+    let abroad = Observers { datacenters: [0].into(), ..Observers::everyone() };
+    let observe = |entry, observers| Command::ObserveEntry { entry: LogIndex(entry), observers };
+    let observed_in = |log: &Log, datacenter| {
+        let observers = |bug| log.0.services().observers(BuildId(0), Some([bug; 16]));
+        let is_observed =
+            |&bug: &u8| observers(bug).is_some_and(|it| it.include(HostId(0), datacenter));
+        Vec::from_iter(log.names().0.into_iter().filter(is_observed))
+    };
+    let mut log = Log::with(&[1, 2]);
+    let crowd = Observers { hosts: (0..101).map(HostId).collect(), ..Observers::default() };
+    assert!(!log.takes(observe(1, crowd)) && !log.takes(observe(9, Observers::everyone())));
+    assert!(log.takes(observe(1, Observers::everyone())));
+    assert!(log.takes(Command::ObserveNew { service: "toy".into(), observers: abroad }));
+    assert!(log.takes(add(1, &[(1, 11), (2, 12)])));
+    let [_, _, new] = [11, 12, 3].map(|bug| log.order(on(1, bug)));
+    assert_eq!((observed_in(&log, 0), observed_in(&log, 1)), (vec![1, 11], vec![1, 3, 11]));
+
+    assert!(log.takes(observe(new.0, Observers::default())));
+    assert!(log.takes(Command::Revoke(LogIndex(1))) && log.takes(Command::Allow(LogIndex(1))));
+    log.order(on(1, 11));
+    assert_eq!((observed_in(&log, 0), observed_in(&log, 1)), (vec![], vec![11]));
 }

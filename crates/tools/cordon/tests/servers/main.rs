@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod fleet;
+mod observing;
 mod reboots;
 mod recording;
 mod upgrades;

@@ -173,11 +173,10 @@ pub enum WriteSubcommand {
     Revoke(WithFleetOptions<Index>),
     /// Let a revoked signature be confirmed again
     Allow(WithFleetOptions<Index>),
-    /// Have every guard of a service count what it would block, and allow it
+    /// Have hosts count what a service's signatures would block, and allow it
     Observe {
-        service: String,
-        #[arg(value_parser = ["on", "off"])]
-        switch: String,
+        #[command(flatten)]
+        what: crate::commands::observe::Observe,
         #[command(flatten)]
         options: FleetOptions,
     },

@@ -157,9 +157,7 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
         WriteSubcommand::Allow(WithFleetOptions { args, options }) => {
             options.command_about(&args.index, Command::Allow).map(drop)
         }
-        WriteSubcommand::Observe { service, switch, options } => {
-            options.command(|_| Ok(Command::Observe { service, only: switch == "on" }))
-        }
+        WriteSubcommand::Observe { what, options } => options.saved(|session| what.submit(session)),
         WriteSubcommand::Enrol { dir, consent, options } => {
             let report = enrol(&mut options.connect()?, &dir, &consent)?;
             options.print(&report)?;

@@ -11,6 +11,7 @@ pub mod carry;
 pub mod drill;
 pub mod exploits;
 pub mod hosts;
+pub mod observe;
 pub mod operators;
 pub mod outcome;
 pub mod removal;

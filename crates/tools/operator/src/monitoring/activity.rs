@@ -67,11 +67,13 @@ impl ActivityTracker {
             let detections = now.detections.saturating_sub(before.detections);
             let blocks = now.blocks.saturating_sub(before.blocks);
             let unreproduced = now.unreproduced.saturating_sub(before.unreproduced);
+            let observed = now.observed.saturating_sub(before.observed);
+            before.observed += observed;
             before.detections += detections;
             before.blocks += blocks;
             before.unreproduced += unreproduced;
-            (detections > 0 || blocks > 0 || unreproduced > 0)
-                .then_some((signature, Tally { detections, blocks, unreproduced, ..now }))
+            (detections > 0 || blocks > 0 || unreproduced > 0 || observed > 0)
+                .then_some((signature, Tally { detections, blocks, unreproduced, observed, ..now }))
         };
         tallies.iter().filter_map(difference).collect()
     }

@@ -57,6 +57,8 @@ enum Kind {
     Revocation,
     /// A server had a fault that its host could not reproduce.
     Unreproduced,
+    /// Servers would have stopped these faults, but only observed them.
+    Observed,
 }
 
 /// All that happened of one kind, to one signature, since the fleet was last asked.
@@ -128,13 +130,14 @@ impl EventPoller {
         let commands = self.commands_from(unread);
         let mut reported: BTreeMap<_, Hosts> = BTreeMap::new();
         let hosts = self.session.hosts();
-        for (signature, host, Tally { detections, blocks, unreproduced, .. }) in
+        for (signature, host, Tally { detections, blocks, unreproduced, observed, .. }) in
             self.activity.poll(&mut self.session, &hosts)
         {
             for (kind, count) in [
                 (Kind::Detection, detections),
                 (Kind::Block, blocks),
                 (Kind::Unreproduced, unreproduced),
+                (Kind::Observed, observed),
             ] {
                 if count > 0 {
                     let (hosts, total) = reported.entry((kind, signature)).or_default();
@@ -156,9 +159,9 @@ impl EventPoller {
         let mut events = Vec::new();
         for ((kind, signature), (mut hosts, count)) in happened {
             match kind {
-                Kind::Detection | Kind::Block
+                Kind::Detection | Kind::Block | Kind::Observed
                     if !confirmed.contains(&signature)
-                        && (kind == Kind::Block || unconfirmed_left == 0) =>
+                        && (kind != Kind::Detection || unconfirmed_left == 0) =>
                 {
                     continue;
                 }
@@ -172,7 +175,7 @@ impl EventPoller {
                 Kind::Unreproduced if unconfirmed_left == 0 => continue,
                 Kind::Unreproduced => unconfirmed_left -= 1,
                 Kind::Confirmation => hosts = self.detectors.remove(&signature).unwrap_or_default(),
-                Kind::Block | Kind::Revocation => {}
+                Kind::Block | Kind::Observed | Kind::Revocation => {}
             }
             events.extend(self.describe(kind, signature, &hosts, count).map(Line::Signature));
         }
@@ -271,6 +274,7 @@ impl fmt::Display for Event {
             Kind::Detection => "exploit detected".into(),
             Kind::Confirmation => "signature confirmed".into(),
             Kind::Block => format!("{count} blocked"),
+            Kind::Observed => format!("{count} observed, and not blocked"),
             Kind::Revocation => "signature revoked".into(),
             Kind::Unreproduced => "a server's fault could not be reproduced".into(),
         };

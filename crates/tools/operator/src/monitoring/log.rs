@@ -2,10 +2,13 @@
 
 use std::fmt;
 
-use cordon_ledger::{Applicant, Command, Entry, HostId, LogIndex, Signature, SignatureState};
+use cordon_ledger::{
+    Applicant, Command, Entry, HostId, LogIndex, Observers, Signature, SignatureState,
+};
 use serde::Serialize;
 
 use crate::client::session::Session;
+use crate::commands::observe;
 use crate::commands::operators::describe_operator;
 use crate::commands::tokens::{describe_token, token_id};
 use crate::monitoring::times::{block_times, format_time};
@@ -87,11 +90,12 @@ fn service_name(session: &Session, build: cordon_ledger::BuildId) -> &str {
 
 fn signature_state(session: &Session, signature: Signature, index: LogIndex) -> &'static str {
     let service = session.chain().services().get(service_name(session, signature.build));
+    let observers = session.chain().services().observers(signature.build, Some(signature.bug));
     match (session.chain().signature_state(signature), service) {
         (SignatureState::NoSuchBuild, _) | (_, None) => "retired",
         (SignatureState::Ordered(at), Some(service)) if at == index => match service {
             _ if service.staged == Some(signature.build) => "staged",
-            _ if service.observe_only => "observed",
+            _ if service.observe_only || observers == Some(&Observers::everyone()) => "observed",
             _ => "in_force",
         },
         _ => "revoked",
@@ -128,6 +132,12 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
         Command::Retire { service } => service.clone(),
         Command::Observe { service, only } => {
             format!("{service} {}", if *only { "on" } else { "off" })
+        }
+        Command::ObserveEntry { entry, observers } => {
+            format!("entry {entry}, {}", observe::describe(session, observers))
+        }
+        Command::ObserveNew { service, observers } => {
+            format!("{service}, {}", observe::describe(session, observers))
         }
         Command::Revoke(index) | Command::Allow(index) => format!("entry {index}"),
         Command::Rotate { .. } => "a new committee".to_owned(),

@@ -12,6 +12,7 @@ use serde::Serialize;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered};
+use crate::commands::observe;
 use crate::founding::room::hosts_lacking;
 use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
@@ -192,7 +193,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
         archive,
         lost_evidence,
-        gaps: all_gaps(&services, &stray_servers, uncounted),
+        gaps: [all_gaps(&services, &stray_servers, uncounted), observe::gaps(session)].concat(),
         services,
         stray_servers,
         versions: census.versions(),

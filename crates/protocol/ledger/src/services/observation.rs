@@ -1,0 +1,105 @@
+//! Single signatures that some or all hosts only observe: they count what they would block, and allow it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BugId, BuildId, Command, HostId, LogIndex, Rejection, Services, Signature};
+
+/// The hosts that observe a signature. The default is none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Observers {
+    /// They are all the hosts that the lists leave out, including any that join later.
+    pub except: bool,
+    pub datacenters: BTreeSet<u8>,
+    pub hosts: BTreeSet<HostId>,
+}
+
+impl Observers {
+    pub const HOSTS_MAX: usize = 100;
+
+    pub fn everyone() -> Self {
+        Self { except: true, ..Self::default() }
+    }
+
+    pub fn is_nobody(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn include(&self, host: HostId, datacenter: u8) -> bool {
+        (self.hosts.contains(&host) || self.datacenters.contains(&datacenter)) != self.except
+    }
+}
+
+/// What operators have said about one service.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Observations {
+    /// By each bug's first name.
+    pub bugs: BTreeMap<BugId, Observers>,
+    /// For any other bug that the log did not have at this index.
+    pub new: Option<(LogIndex, Observers)>,
+}
+
+impl Services {
+    pub fn observations(&self, build: BuildId) -> Option<&Observations> {
+        self.observations.get(&self.build(build)?.module.name)
+    }
+
+    /// Who observes a bug of `build`. `None` stands for a bug that is confirmed, and not yet in the log.
+    pub fn observers(&self, build: BuildId, bug: Option<BugId>) -> Option<&Observers> {
+        let Observations { bugs, new } = self.observations(build)?;
+        let first_name = bug.map(|bug| self.first_name(Signature { build, bug }));
+        let ruling = first_name.and_then(|bug| self.ruling(Signature { build, bug }));
+        let as_new = new.as_ref().filter(|(since, _)| ruling.is_none_or(|it| it.entry > *since));
+        let observers = first_name.and_then(|bug| bugs.get(&bug)).or(as_new.map(|it| &it.1));
+        observers.filter(|it| !it.is_nobody())
+    }
+
+    pub(super) fn check_observation(&self, command: &Command) -> Result<(), Rejection> {
+        Err(Rejection::Inadmissible(match command {
+            Command::ObserveEntry { entry, .. } if self.in_force_at(*entry).is_none() => {
+                "that entry is not a signature in force"
+            }
+            Command::ObserveNew { service, .. } if self.get(service).is_none() => {
+                "no service of that name is enrolled"
+            }
+            Command::ObserveEntry { observers, .. } | Command::ObserveNew { observers, .. }
+                if observers.hosts.len() > Observers::HOSTS_MAX =>
+            {
+                "it names over 100 hosts; name their datacenters"
+            }
+            _ => return Ok(()),
+        }))
+    }
+
+    /// This comes before the command's other effects.
+    pub(super) fn apply_observation(&mut self, command: &Command, at: LogIndex) {
+        let bug_at = |entry| {
+            let signature = self.in_force_at(entry)?;
+            Some((self.build(signature.build)?.module.name.clone(), self.first_name(signature)))
+        };
+        match command {
+            Command::ObserveEntry { entry, observers } => {
+                if let Some((service, bug)) = bug_at(*entry) {
+                    self.observations
+                        .entry(service)
+                        .or_default()
+                        .bugs
+                        .insert(bug, observers.clone());
+                }
+            }
+            Command::ObserveNew { service, observers } => {
+                let new = &mut self.observations.entry(service.clone()).or_default().new;
+                let since = new.as_ref().map_or(at, |it| it.0);
+                *new = (!observers.is_nobody()).then(|| (since, observers.clone()));
+            }
+            Command::Revoke(entry) if !self.observations.is_empty() => {
+                if let Some((service, bug)) = bug_at(*entry) {
+                    self.observations.entry(service).and_modify(|it| _ = it.bugs.remove(&bug));
+                }
+            }
+            Command::Retire { service } => _ = self.observations.remove(service),
+            _ => {}
+        }
+    }
+}

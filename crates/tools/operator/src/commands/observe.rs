@@ -1,0 +1,109 @@
+//! `cordon observe`, for a whole service, one signature, or each new one.
+
+use anyhow::{Context, Result, ensure};
+use cordon_ledger::{Command, Fleet, LogIndex, Observers};
+
+use crate::client::lookup::{await_entry, latest_entry};
+use crate::client::session::Session;
+use crate::commands::hosts::find_host;
+use crate::commands::submit::submit_command;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(group = clap::ArgGroup::new("places").multiple(true).requires("signatures"))]
+pub struct Observe {
+    service: String,
+    #[arg(value_parser = ["on", "off"])]
+    switch: String,
+    /// Only this signature, while the rest are enforced
+    #[arg(long, value_name = "INDEX|BUG", group = "signatures")]
+    entry: Option<String>,
+    /// Only the signatures that are confirmed from now on
+    #[arg(long, group = "signatures")]
+    new: bool,
+    /// Only in this datacenter. It may be repeated
+    #[arg(long, value_name = "NAME", group = "places")]
+    datacenter: Vec<String>,
+    /// Only on this host. It may be repeated
+    #[arg(long, value_name = "HOST", group = "places")]
+    host: Vec<String>,
+    /// Everywhere except in those datacenters and on those hosts
+    #[arg(long, requires = "places")]
+    except: bool,
+}
+
+impl Observe {
+    pub(crate) fn submit(self, session: &mut Session) -> Result<LogIndex> {
+        let (observers, service) = (self.observers(session.chain().fleet())?, self.service);
+        let command = match self.entry {
+            Some(name) => {
+                let entry = await_entry(session, &name)?;
+                let entry = latest_entry(session, entry)?;
+                let signature = session.chain().services().in_force_at(entry);
+                ensure!(
+                    signature.and_then(|it| session.history().service_name(it.build))
+                        == Some(&service),
+                    "entry {entry} is not a signature in force of {service}; `cordon log` lists them"
+                );
+                Command::ObserveEntry { entry, observers }
+            }
+            None if self.new => Command::ObserveNew { service, observers },
+            None => Command::Observe { service, only: !observers.is_nobody() },
+        };
+        submit_command(session, command)
+    }
+
+    fn observers(&self, fleet: &Fleet) -> Result<Observers> {
+        let is_on = self.switch == "on";
+        if self.datacenter.is_empty() && self.host.is_empty() {
+            return Ok(if is_on { Observers::everyone() } else { Observers::default() });
+        }
+        ensure!(is_on, "`off` is for all hosts; to change which ones observe, give `on` again");
+        let datacenter = |name: &String| {
+            fleet.datacenter_named(name).with_context(|| format!("no datacenter is named {name}"))
+        };
+        let host = |name: &String| {
+            let host = find_host(fleet, name)?;
+            fleet.get(host).map(|_| host).with_context(|| format!("host {name} is not enrolled"))
+        };
+        Ok(Observers {
+            except: self.except,
+            datacenters: self.datacenter.iter().map(datacenter).collect::<Result<_>>()?,
+            hosts: self.host.iter().map(host).collect::<Result<_>>()?,
+        })
+    }
+}
+
+pub(crate) fn describe(session: &Session, observers: &Observers) -> String {
+    let all = session.chain().fleet().datacenter_names().zip(0..=u8::MAX);
+    let datacenters = all.filter(|it| observers.datacenters.contains(&it.1));
+    let hosts = observers.hosts.iter().map(|&host| session.history().name(host));
+    let places = Vec::from_iter(datacenters.map(|it| format!("datacenter {}", it.0)).chain(hosts));
+    match (observers.except, places.is_empty()) {
+        (true, true) => "on every host".into(),
+        (true, false) => format!("everywhere but on {}", places.join(", ")),
+        (false, true) => "on no host".into(),
+        (false, false) => format!("on {}", places.join(", ")),
+    }
+}
+
+/// A line for each signature that some host does not enforce.
+pub(crate) fn gaps(session: &Session) -> Vec<String> {
+    let (services, mut gaps) = (session.chain().services(), Vec::new());
+    for (name, service) in services.iter() {
+        let build = service.active;
+        let Some(observations) = services.observations(build) else { continue };
+        let mut add = |what: &str, observers| {
+            gaps.push(format!("{name}: {what} only observed {}", describe(session, observers)))
+        };
+        observations.new.iter().for_each(|it| add("new signatures are", &it.1));
+        for (bug, ruling) in services.rulings(build) {
+            if let Some(observers) = services.observers(build, Some(bug))
+                && !ruling.is_revoked
+            {
+                add(&format!("entry {} is", ruling.entry), observers);
+            }
+        }
+    }
+    gaps
+}
