@@ -129,7 +129,7 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
         cordon_cut_dangling();
         return let_pass(fault);
     }
-    try_enlarging_object(fault);
+    if (!is_shortened) try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
     if ((is_shortened && !cordon_is_wound_down()) || is_absorbed(fault, false)) return let_pass(fault);

@@ -14,6 +14,8 @@ enum {
     ACTIONS_MAX = 1 << 16,
     /* The most freed memory that may wait for a commit. */
     DEFERRED_BYTES_MAX = 16 << 20,
+    /* The most that one run adds to its blocks. One site may allocate thousands. */
+    ENLARGED_BYTES_MAX = 32 << 20,
     /* A commit gives back the pages of a log that has grown longer than this. */
     RESIDENT_BYTES_MAX = 256 << 10,
     ENTRY_BYTES_MAX = 1 << 15,
@@ -155,8 +157,10 @@ size_t cordon_undo_enlargement(uint64_t origin) {
     if (cordon_undo.pauses) return 0;
     if (origin) cordon_undo.latest_origin = origin;
     *origin_word(origin) |= origin_bit(origin);
-    const struct enlargement *enlargement = &cordon_undo.enlargement;
-    return origin == enlargement->origin || enlargement->earlier_origins & origin_bit(origin) ? enlargement->bytes : 0;
+    struct enlargement *enlargement = &cordon_undo.enlargement;
+    if (origin != enlargement->origin && !(enlargement->earlier_origins & origin_bit(origin))) return 0;
+    if (enlargement->bytes != CORDON_UNDO_REFUSED) enlargement->total_bytes += enlargement->bytes;
+    return enlargement->total_bytes <= ENLARGED_BYTES_MAX ? enlargement->bytes : 0;
 }
 
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes) {

@@ -82,6 +82,7 @@ struct enlargement {
     uint64_t origin;
     size_t bytes;
     uint64_t earlier_origins; /* A Bloom filter of the others that get as many bytes. */
+    size_t total_bytes;       /* What this run has added so far. */
 };
 
 /* A lock that the thread keeps through a redo, whether or not the program `is_holding` it. */

@@ -1,4 +1,5 @@
 /* A server that misuses heap blocks, each time just after a write that cannot be undone. */
+#include <malloc.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -40,6 +41,19 @@ static void overrun_two_blocks(void) {
     first[past_end] = 1;
     second[past_end] = 1;
 }
+
+/* Prints how many MB the blocks have in all. */
+static void overrun_first_of_many(void) {
+    size_t bytes = 0;
+    save();
+#pragma nounroll
+    for (size_t at = 0; at < 200; at++) {
+        others[at] = malloc(TEXT_BYTES);
+        memset(others[at], 0, others[at] == others[0] ? 1 << 20 : 1);
+        bytes += malloc_usable_size(others[at]);
+    }
+    dprintf(STDOUT_FILENO, "%zu\n", bytes >> 20);
+}
 // NOLINTEND
 
 /* Flushes the quarantine, and gives every free block of the text's size to someone else. */
@@ -71,6 +85,7 @@ int main(void) {
         if (*request == 'u') use_note();
         if (*request == 'c') churn();
         if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
+        if (*request == 'm') overrun_first_of_many();
         if (*request == 't') overrun_two_blocks();
         if (*request == 'p') save(), lasting = stale->next;
         if (*request == 'p' || *request == 'r') print_whose_input_is_reported();

@@ -22,6 +22,12 @@ fn one_request_can_have_two_blocks_enlarged() {
 }
 
 #[test]
+fn a_site_that_allocates_many_blocks_gets_at_most_32_mb_more() {
+    let mut server = Server::start(&BLOCKS, &[]);
+    assert_eq!((server.attack("many").1, server.line()), (How::Rewound, "31".into()));
+}
+
+#[test]
 fn a_freed_block_does_not_lead_to_memory_that_someone_else_has_been_given() {
     let mut server = Server::start(&BLOCKS, &[]);
     for requests in [&["forget"][..], &["name the fault", "forget", "churn"]] {
