@@ -34,7 +34,9 @@ static inline void check_destination(const struct cordon_site *site, const char 
 /* Returns the source that the call is to have. */
 const char *cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
                                 const char *to_base, const char *from_base) {
-    if (UNLIKELY(!is_clear(site, from, bytes))) from = cordon_check_source(site, to, from, bytes, to_base, from_base);
+    if (UNLIKELY(cordon_copy_rest || !is_clear(site, from, bytes))) {
+        from = cordon_check_source(site, to, from, bytes, to_base, from_base);
+    }
     check_destination(site, to, from, bytes, to_base);
     return from;
 }

@@ -70,5 +70,7 @@ fn a_copy_gets_zeros_for_what_lies_past_its_source_unless_it_passes_its_destinat
     for request in ["ch 9", "ch 100000", "cs 99", "cs 100000"] {
         assert_eq!(server.attack(request), ("8\n".into(), How::Quarantined), "{request}");
     }
+    assert_eq!(server.attack("cp 8"), ("0\n".into(), How::Quarantined));
+    assert_eq!(server.contained(), How::Quarantined);
     assert_eq!(server.attack("ch 100001"), (String::new(), How::WorkerEnded));
 }

@@ -53,6 +53,12 @@ __attribute__((noinline)) static int copy_out(const char *way, char *reply) {
     save();
     const size_t bytes = strtoul(way + 1, NULL, 10);
     memcpy(memset(copy, 'x', sizeof copy), source, bytes);
+    if (*way == 'p') {
+        /* The second piece is a whole block, which no check objects to. */
+        const bool low = blocks[1] < blocks[0];
+        memcpy(copy, blocks[low], blocks[!low] - blocks[low]);
+        memcpy(copy, blocks[!low], bytes);
+    }
     size_t count = 0;
     for (size_t at = 0; at < bytes; at++) count += copy[at] != 0;
     return sprintf(reply, "%zu\n", count);
