@@ -2,7 +2,7 @@
 
 Once a fault is stopped, the server is rewound to the read that began the request, and that read fails. A rewind never crosses anything that the outside
 could have seen. Where that leaves nothing to go back to, there are five narrower means, and then the worker ends. A hook is optional. With their recipes,
-nginx and Redis lost none of their other clients' requests on the ten planted bugs. Without its hook, Redis can still be made to exit by an attacker who adapts.
+nginx and Redis lost none of their other clients' requests on the ten planted bugs. So did Redis without its hook, once [copies could be shortened](#redis-without-its-hook).
 
 ## The problem
 
@@ -35,7 +35,7 @@ on standard output or error does not close it. The first of these that is possib
 1. **Fail the read or the reply** of the client whose handler is running, and drop that connection or datagram. Or go back to the start of the hook.
 2. **Let a quarantined block be used.** It has its old bytes and no other owner. The client is dropped, if it is known.
 3. **Enlarge the overrun block**, if it was allocated since the log last closed, and run again from there.
-4. **Let the hook recover with nothing undone**, if it agrees and no lock has been taken or released.
+4. **Let the hook recover with nothing undone**, if it agrees and no lock has been taken or released. Or let a `memcpy` take zeros for what it may not read.
 5. **Fail the last read although its handler has returned.** That client may be innocent, but the last step would lose it too.
 6. **Fail the latest allocation**, so that the program gives up the request by its own error path.
 7. **End the process** with status 86, and report it.
@@ -82,6 +82,22 @@ nginx with TLS and four workers, with everything armed, took 600 attacks in turn
 
 With everything armed, Redis passed 2,826 of its own tests, the slow ones left out, and failed five. One looks for a function's name in a backtrace, which a checked
 copy lacks. The other four seem to be written for a later Redis: two restore its payloads, and two set a value that this one refuses. We did not run them on a plain build.
+
+## Redis without its hook
+
+After `BLPOP` or a script that logs, all but one of the 26 logged deaths came from one bug: `GETRANGE` copying past a string. The other bugs' sessions happen to contain it too.
+Each row is one run of `examples/run contain redis WORK --no-hook --seconds 2`, with a debug build on a busy machine. It counts the 2,000 attacks that follow an evasion, beside 100,000 requests. No reply was wrong.
+
+| Change | Deaths | Lost | Faults with no signature that went ahead |
+|---|---|---|---|
+| None | 28 | 11,144 | 13,788 |
+| A stopped `memcpy` gets zeros past its source. [Freed blocks are wiped](bug-freed-block-is-shown.md) | We ended it at 5.9 GB | | |
+| Such a copy enlarges no block, and one run adds at most 32 MB | 7 | 3,229 | 9 |
+| The next copy gets zeros too, if it starts where that one ended | 0 | 0 | 0 |
+
+The growth was an older bug that the deaths had hidden: each fault of a long turn made every block of its site four times larger.
+The third row was worse than it looks. Redis copies a long reply in pieces, and the second piece, at a place with no signature, began inside other objects and read them.
+That is the risk of letting any request run on with a false length. A program that continues in another way than by its very next `memcpy` is judged there only by the signatures that cover that place.
 
 ## Cost
 
