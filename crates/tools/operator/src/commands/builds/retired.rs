@@ -104,6 +104,11 @@ impl RetiredSites {
 const REQUEST: &str = "the request";
 
 fn is_same(old: &Site, new: &Site, is_exact: bool) -> bool {
+    // One table numbers a file's string literals, and the other gives them all one name.
+    if old.variable.as_ref().is_some_and(|it| it.starts_with(".str")) {
+        let is_literal = new.variable.as_deref() == Some("a constant");
+        return !is_exact && is_literal && old.file.ends_with(&*new.file);
+    }
     old.variable == new.variable
         && match old.variable.as_deref() {
             Some(REQUEST) => true,
@@ -117,4 +122,40 @@ fn retired_name(class: &str, first: u32, second: u32) -> BugId {
     hasher.update(class.as_bytes()).update(&first.to_le_bytes()).update(&second.to_le_bytes());
     hasher.finalize_xof().fill(&mut bug);
     bug
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+    use crate::founding::roster::build_service;
+
+    /// `mailgate` as 0.1.0 built it, and that version's name for its bug `quoted-boundary`.
+    const MODULE: &str = "7f7c9660abbbd4b0b0faa87e0e5013470eabd2e27075caa87e87db44f940001e.module";
+    const BUG: u128 = 0x10b9c7b357d04b216751643fd887322a;
+
+    #[test]
+    fn no_other_bug_of_its_evidence_is_taken_for_a_retired_bug() {
+        let cache =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples/0.1.0/cache");
+        let module = std::fs::read(cache.join(MODULE)).unwrap();
+        assert!(RetiredSites::read(&module[..100]).is_err());
+        let (sites, folder) = (RetiredSites::read(&module).unwrap(), tempfile::tempdir().unwrap());
+        let (mailgate, file) =
+            (cordon_fixtures::service("mailgate").unwrap(), folder.path().join("module"));
+        std::fs::write(&file, build_service(&mailgate.unpack(folder.path()).unwrap()).unwrap().1)
+            .unwrap();
+        let new = Program::load(&file, folder.path()).unwrap();
+        let follow =
+            |input: &[u8]| sites.follow(BUG.to_be_bytes(), &input.to_vec().into(), &new).unwrap().0;
+
+        let [own, other] = ["quoted-boundary", "long-header"].map(|it| mailgate.attack(it, 0));
+        let [own_name, other_name] = [&own, &other].map(|it| new.run(it).unwrap().bugs[0]);
+        let both = [b"To: a\nResent-From: b\nNotify: c\n", &own[..]].concat();
+        assert_ne!(new.explain(&both).unwrap()[0].bug, own_name);
+        assert_eq!(follow(&both), Elsewhere::Named(own_name));
+        assert_eq!(follow(&other), Elsewhere::OtherBug(other_name));
+        assert_eq!(follow(&mailgate.legit(0)), Elsewhere::Unmapped);
+    }
 }
