@@ -178,6 +178,16 @@ fn add_a_build(world: &mut World) -> Verdict {
     world.expect("it is added", PATIENCE, |world| !world.has_commands())
 }
 
+#[test]
+fn members_take_no_command_that_would_stage_a_build() -> Verdict {
+    let mut world = fleet(Plan::new(7, 0))?;
+    world.command(Command::Enrol(sandbox::module(BuildId(1))));
+    world.run_for(ms(3000))?;
+    outbreak(&mut world, 1)?;
+    assert!(world.chain().services().build(BuildId(1)).is_none());
+    Ok(())
+}
+
 fn is_upgraded(world: &World) -> bool {
     world.chain().services().live_build(BuildId(0)).is_none()
 }

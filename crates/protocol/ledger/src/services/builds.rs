@@ -246,10 +246,8 @@ impl Services {
         successors.map(|it| it.from).collect()
     }
 
-    /// The signatures of the service's earlier builds that no upgrade has carried over, and that no
-    /// operator has revoked. An upgrade cannot prove that it has fixed their bugs, so guards go on
-    /// replaying the service's requests while there are any.
-    pub fn watched(&self, name: &str) -> impl Iterator<Item = (Signature, LogIndex)> {
+    /// The signatures that an activation left behind. They can still be revoked, so that no upgrade brings them back.
+    fn left_behind(&self, name: &str) -> impl Iterator<Item = (Signature, LogIndex)> {
         let carried = self.carried_over(name);
         let active = self.get(name).map(|service| service.active);
         let earlier =
@@ -269,11 +267,11 @@ impl Services {
         })
     }
 
-    /// The signature of the entry at `index`, if it is in force, or is watched.
+    /// The signature of the entry at `index`, if it is in force, or was left behind.
     pub fn in_force_at(&self, index: LogIndex) -> Option<Signature> {
         self.find(index, |build| &build.ordered).or_else(|| {
-            let mut watched = self.by_name.keys().flat_map(|name| self.watched(name));
-            watched.find(|it| it.1 == index).map(|it| it.0)
+            let mut left = self.by_name.keys().flat_map(|name| self.left_behind(name));
+            left.find(|it| it.1 == index).map(|it| it.0)
         })
     }
 
@@ -388,7 +386,7 @@ impl Services {
             }
             Command::Revoke(index) => {
                 if let Some(signature @ Signature { build, .. }) = self.in_force_at(*index) {
-                    // A rollback that is under way would bring a watched signature back, so its
+                    // A rollback that is under way would bring such a signature back, so its
                     // activation must be refused, as after any change to the active build.
                     let service = self.by_name[&self.builds[build.0 as usize].module.name];
                     if build < service.active {

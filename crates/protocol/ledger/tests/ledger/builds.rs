@@ -61,7 +61,6 @@ fn a_signature_holds_for_every_build_and_outlives_its_own() {
     assert!(log.takes(retire(&[0])));
     assert_eq!(log.names(), (vec![1, 2, 3], vec![]));
     assert_eq!(log.0.blocks_in_force().len(), 3);
-    assert_eq!(log.0.services().watched("toy").count(), 0);
     assert!(log.0.is_open(on(0, 4)) && !log.0.takes_reports(on(0, 4)));
     assert_eq!(log.0.services().overtaken_by(on(0, 4)), Some(BuildId(1)));
     assert!(log.takes(Command::Revoke(later[0])));

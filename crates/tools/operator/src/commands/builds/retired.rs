@@ -151,7 +151,7 @@ mod tests {
             |input: &[u8]| sites.follow(BUG.to_be_bytes(), &input.to_vec().into(), &new).unwrap().0;
 
         let [own, other] = ["quoted-boundary", "long-header"].map(|it| mailgate.attack(it, 0));
-        let [own_name, other_name] = [&own, &other].map(|it| new.run(it).unwrap().bugs[0]);
+        let [own_name, other_name] = [&own, &other].map(|it| new.explain(it).unwrap()[0].bug);
         let both = [b"To: a\nResent-From: b\nNotify: c\n", &own[..]].concat();
         assert_ne!(new.explain(&both).unwrap()[0].bug, own_name);
         assert_eq!(follow(&both), Elsewhere::Named(own_name));
