@@ -74,6 +74,8 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Runaway recursion](recursion.md): a recursion earns more steps as it goes deeper, so that a stack overflow is found.
 - [Upgrades](upgrades.md): each known bug is proved again on a new build before that build is active.
 - [Several builds at once](several-builds.md): a native service's builds share their signatures, so a rollout needs no activation.
+- [Leaving the WebAssembly engine](retired-engine.md): an upgrade finds each old bug by its module's table of sites, and runs no old module.
+- [The tests that went with the proxy and with activation](ported-proxy-tests.md): each with its port, or the reason why it has none.
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
 - [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.

@@ -8,7 +8,7 @@ The cases of `testing/known-bugs` have a list of their own.
 | What it checked | Port, or reason |
 |---|---|
 | `proxy.md`: a detector catches an attack while legitimate traffic flows | `an_attack_on_one_server_is_stopped_in_all_the_others_until_it_is_revoked`, and the quick start |
-| `proxy.md`: `detect = 1.0` turns a checked request into a signature | `a_costly_sample_delays_neither_a_detection_nor_a_check` covers the sampling, and `two_messages.md` the signature |
+| `proxy.md`: `detect = 1.0` turns a checked request into a signature | `two_messages.md` |
 | `proxy.md`: Suricata's alert protects a server; no log shows an attack; a service's name cannot steer a call | `two_messages.md` |
 | `proxy.md`: no padding, framing or pipelining hides an attack; every kind of `--request` | Nothing but the server parses a request now. `two_messages.md` cuts an attack into single bytes |
 | `proxy.md`: idle and slow clients, uploads of 10 MB, HAProxy's configuration | Cordon takes no client's connection |

@@ -36,9 +36,20 @@ The first option was rejected by reading the code, and was not built.
 ## What it gains
 
 In `crates/tools/cordon/tests/servers/upgrades.rs`, an upgrade with one fixed, one unchanged and one moved bug adds one signature, for the moved bug. With none moved, an upgrade is one entry, and so is a rollback.
-We have not timed one with thousands of signatures.
+
+`testing/bench/upgrade/measure.py` times one with 10,000 signatures, while a new bug is detected every half second. These runs had 12 hosts, four seats, a debug build,
+and eight cores of a machine whose load average was about 200. An outbreak's time ends when its detector is told that it is confirmed.
+
+| Edit | The upgrade | Its CPU time | Outbreaks before it: median, worst | During it |
+|---|---|---|---|---|
+| No bug moves | 23 s | 27 s | 24 ms, 1,946 ms | 30 ms, 3,916 ms |
+| The same, again | 22 s | 25 s | 23 ms, 48 ms | 30 ms, 407 ms |
+| Every bug moves | 155 s | 55 s | 68 ms, 461 ms | 295 ms, 1,277 ms |
+
+The outbreak of 407 ms came just after the enrolment, and was enforced after 32 ms: only the answer waited, since it needs a replay on the new build too. We did not trace the one of 3,916 ms.
+Bugs that move are a stream of true bugs, so an outbreak among them waits for the pacing of certificates, which is 300 ms.
 
 ## What is left
 
 - The two names of a bug that is found during a rollout get separate entries, since only operators can link names. Each needs its own revocation, as `cordon revoke` then says.
-- A barred bug has no evidence, so an upgrade cannot follow it to a new name, and stops.
+- A barred bug has no evidence, so an upgrade follows it to a new name only by the export that `--imported` names. We rejected putting the evidence in the `Bar`, since every host may read the log.
