@@ -119,3 +119,6 @@ of `/proc` does not promise, so the list is checked in between against each proc
 Two limits also depended on load. The supervisor's own budget paid for polling a server that got no processor, and the backstop was a wall clock. Neither now counts time in which a thread waits for a processor.
 
 `a_thread_that_only_looks_asleep_is_waited_for` is the test. We cannot show that this caused the two failures.
+The crate's 69 tests then passed 16 runs of 16, on one or two cores beside three busy loops, with a load average over 100. Twelve earlier runs had found one test that the idle stop could overtake.
+
+It costs a warm replay of Redis about 5% at the median, in six pairs of runs side by side on a busy machine, which ranged from -10% to 18%. Opening `syscall` anew for each look had cost about 30%.

@@ -44,7 +44,7 @@ const COLD_START_MAX: Duration = Duration::from_millis(200);
 pub(crate) const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
 
 /// Replays transcripts against one bundle. Any number of threads may use it at once, and each replay
-/// takes up to about 550 of the caller's descriptors. Its processes end when it is dropped.
+/// takes up to about 580 of the caller's descriptors. Its processes end when it is dropped.
 pub struct Sandbox(Arc<Shared>);
 
 struct Shared {

@@ -10,13 +10,16 @@ use std::time::Duration;
 
 use super::wire::WAKE_SIGNAL;
 
-/// The status files of this many threads stay open. Any others are opened for each reading.
+/// Two files of each of this many threads stay open. Any others are opened for each reading.
 const OPEN_FILES_MAX: usize = 32;
+/// A status is longer only if the agent is in hundreds of groups.
+const STATUS_BYTES: usize = 4096;
 
 struct Thread {
     process: i32,
     id: i32,
     status: Option<File>,
+    call: Option<File>,
 }
 
 #[derive(PartialEq)]
@@ -65,10 +68,10 @@ impl Tasks {
                 fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten()
             {
                 let Ok(id) = entry.file_name().to_string_lossy().parse() else { continue };
-                let mut thread = Thread { process, id, status: None };
+                let mut thread = Thread { process, id, status: None, call: None };
                 processes.extend(thread.children());
                 if self.threads.len() < OPEN_FILES_MAX {
-                    thread.status = thread.open();
+                    (thread.status, thread.call) = (thread.open("status"), thread.open("syscall"));
                 }
                 self.threads.push(thread);
             }
@@ -187,8 +190,21 @@ impl Thread {
         format!("/proc/{}/task/{}/{file}", self.process, self.id)
     }
 
-    fn open(&self) -> Option<File> {
-        File::open(self.path("status")).ok()
+    fn open(&self, name: &str) -> Option<File> {
+        File::open(self.path(name)).ok()
+    }
+
+    fn start_of<'a>(
+        &self,
+        name: &str,
+        open: Option<&File>,
+        room: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        let size = match open {
+            Some(file) => file.read_at(room, 0),
+            None => self.open(name)?.read_at(room, 0),
+        };
+        Some(&room[..size.ok()?])
     }
 
     fn children(&self) -> Vec<i32> {
@@ -199,19 +215,16 @@ impl Thread {
     /// A thread marks itself as asleep before it looks whether it need sleep, and may be preempted in
     /// between. Only these two files ask the scheduler. Yama may forbid the first, and the second can lag.
     fn is_blocked(&self) -> bool {
-        let place = fs::read(self.path("syscall")).or_else(|_| fs::read(self.path("wchan")));
-        place.is_ok_and(|place| place != b"running\n" && place != b"0")
+        match self.start_of("syscall", self.call.as_ref(), &mut [0; 8]) {
+            Some(call) => call != b"running\n",
+            None => self.start_of("wchan", None, &mut [0; 2]).is_some_and(|place| place != b"0"),
+        }
     }
 
     fn read(&self) -> Option<Status> {
-        let mut text = [0; 4096];
-        let size = match &self.status {
-            Some(file) => file.read_at(&mut text, 0).ok()?,
-            None => self.open()?.read_at(&mut text, 0).ok()?,
-        };
-        match size < text.len() {
-            true => Status::parse(&text[..size]),
-            false => Status::parse(&fs::read(self.path("status")).ok()?),
+        match self.start_of("status", self.status.as_ref(), &mut [0; STATUS_BYTES])? {
+            text if text.len() < STATUS_BYTES => Status::parse(text),
+            _ => Status::parse(&fs::read(self.path("status")).ok()?),
         }
     }
 }
