@@ -40,7 +40,7 @@ mod world;
 
 pub use adversary::Tactics;
 pub use checker::{Broken, Logged, Promise, Verdict};
-pub use daemon::SandboxConditions;
+pub use daemon::{SandboxConditions, Work};
 pub use disk::{DiskFault, FakeDisk, Loss};
 pub use network::NetworkConditions;
 pub use plan::Plan;

@@ -15,6 +15,10 @@ pub const DATAGRAMS_PER_MEMBER_TURN: usize = 16;
 /// neighbours already have a new block before it forwards that block.
 pub const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;
 
+/// Its timers wait until it has read its socket, since what is there may end their work. They wait for this many
+/// turns at most, which a flood stretches to about 20 ms.
+pub const TURNS_BEFORE_TICK_MAX: usize = 32;
+
 /// The protocol is told when the wall clock jumps by more than this. Smaller differences are drift
 /// or scheduling delay, and do not matter to the expiry of tokens.
 pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);

@@ -29,6 +29,8 @@ pub(crate) struct Certificates {
     /// read every message that is waiting.
     is_unsent: bool,
     claims: VecDeque<CertificateClaim>,
+    /// Whether some of those wait for the check of the certificates in `waiting`.
+    is_pull_due: bool,
     /// The newest certificate that the host has checked by looking ahead.
     looked_ahead: Sequence,
     /// The certificates that have arrived and are not checked yet, each with its sender.
@@ -64,7 +66,11 @@ impl Certificates {
         let asked_at = asked_at.filter(|&at| cx.now < at + ASK_CERTIFICATE_AGAIN);
         self.claims.truncate(CERTIFICATE_CLAIMS_MAX - 1);
         self.claims.push_front(CertificateClaim { peer, sequence: theirs, asked_at });
-        self.pull(cx, out);
+        // The host may have the answer already, and not have come to check it.
+        self.is_pull_due = self.waiting.iter().any(|(_, it)| it.sequence() >= theirs);
+        if !self.is_pull_due {
+            self.pull(cx, out);
+        }
     }
 
     /// The host keeps this certificate of a later committee until the handover, and so need not fetch it.
@@ -142,7 +148,10 @@ impl Certificates {
         if mine.number > 0 { self.progress.tell(neighbours, mine) } else { Vec::new() }
     }
 
-    pub fn flood(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+    pub fn on_tick(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+        if self.waiting.is_empty() && std::mem::take(&mut self.is_pull_due) {
+            self.pull(cx, out);
+        }
         if std::mem::take(&mut self.is_unsent)
             && let Some(newest) = cx.confirmed.newest(cx.chain)
         {
@@ -153,6 +162,6 @@ impl Certificates {
 
     /// `Time::ZERO` is always past, so it asks for a tick as soon as the host has read its socket.
     pub fn next_tick(&self) -> Option<Time> {
-        (self.is_unsent || !self.waiting.is_empty()).then_some(Time::ZERO)
+        (self.is_unsent || self.is_pull_due || !self.waiting.is_empty()).then_some(Time::ZERO)
     }
 }

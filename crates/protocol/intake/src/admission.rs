@@ -122,9 +122,9 @@ impl Intake {
                 if !cx.is_confirmed(*signature) {
                     self.unconfirmed.add(*signature, from, input.len(), took);
                 }
-                if origin != Origin::Proof {
-                    out.push(Output::reply(from, Message::Adopted(*signature)));
-                }
+                let mut to = self.claims.take_awaited(*signature);
+                to.extend((origin != Origin::Proof).then_some(from));
+                out.push(Output::Send(to, Message::Adopted(*signature)));
                 out.push(Output::Admitted { from, replayed });
             }
             // The sender lied, and so did every reporter that sealed this very input. Nothing is held against

@@ -125,6 +125,14 @@ impl Claims {
         self.reports(signature).count() >= cx.chain.committee().weak_quorum()
     }
 
+    /// Returns the claimants whose inputs this member has asked for, and no longer needs.
+    pub fn take_awaited(&mut self, signature: Signature) -> Vec<HostId> {
+        let claimants = self.claimants.range_mut(all_hosts(signature));
+        claimants
+            .filter_map(|(key, it)| std::mem::take(&mut it.is_awaited).then_some(key.1))
+            .collect()
+    }
+
     /// A handover or a change of keys may have made reports invalid. Their hosts will claim again.
     pub fn forget_reports(&mut self) {
         self.reports.clear();

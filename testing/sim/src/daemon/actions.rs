@@ -20,6 +20,7 @@ impl World {
             let when = world.now + up_to(world.machines[at].sync_takes, &mut world.rng);
             world.task(at, when, task);
         };
+        self.cores.iter_mut().for_each(|cores| cores.charge(host, &action));
         match action {
             Action::Send { to, message } => self.send(at, &to, message)?,
             Action::Enforce(signatures) => {

@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::adversary::Adversary;
 use crate::checker::Checker;
-use crate::daemon::{Event, Machine};
+use crate::daemon::{Cores, Event, Machine};
 use crate::joining::Joiners;
 use crate::network::Network;
 use crate::operator::Operator;
@@ -34,6 +34,7 @@ pub struct World {
     pub(crate) machines: Vec<Machine>,
     /// Each host's machine, and its twin's.
     pub(crate) homes: Vec<(usize, Option<usize>)>,
+    pub(crate) cores: Option<Cores>,
     pub(crate) network: Network,
     pub(crate) operator: Operator,
     pub(crate) joiners: Joiners,
@@ -69,6 +70,7 @@ impl World {
             now: Time::ZERO,
             machines: Vec::new(),
             homes: Vec::new(),
+            cores: None,
             network: Network {
                 network_conditions: NetworkConditions::default(),
                 cuts: Default::default(),

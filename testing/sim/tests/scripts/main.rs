@@ -23,6 +23,7 @@ mod planted;
 mod rotation;
 mod seeds;
 mod small_fleets;
+mod starved_cores;
 
 use cordon_ledger::{Height, HostId, Time};
 use cordon_sim::{Broken, Plan, Tactics, Verdict, World, ms};

@@ -144,6 +144,8 @@ impl Gossip {
                 let known = comes_next || self.is_known(cx, from);
                 self.on_claim(cx, from, if more { Height(u64::MAX) } else { theirs }, known);
                 if comes_next {
+                    // A block would be flooded if its certificate of confirmation were still waiting.
+                    self.check_certificate(cx, out);
                     return blocks.split_off((height.next().0 - first.0) as usize);
                 }
                 self.puller.prefetcher.keep(from, first, blocks);
@@ -407,12 +409,16 @@ impl Gossip {
         self.puller.pull(cx, out);
     }
 
-    pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.certificates.flood(cx, &self.overlay, out);
+    fn check_certificate(&mut self, cx: Context, out: &mut Vec<Output>) {
         let is_wanted = |(from, waiting): &(HostId, Certificate)| {
             is_newer(cx, waiting) && !self.puller.shuns(cx, *from)
         };
         self.certificates.check_newest(is_wanted, out);
+    }
+
+    pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
+        self.certificates.on_tick(cx, &self.overlay, out);
+        self.check_certificate(cx, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, &self.grafts, out);
         }

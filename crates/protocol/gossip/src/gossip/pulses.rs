@@ -14,6 +14,11 @@ impl Gossip {
         self.pulses.current_until()
     }
 
+    /// When the host last had word from members who were in touch with a quorum.
+    pub fn firm_pulse_at(&self) -> Time {
+        self.pulses.firm_at()
+    }
+
     /// Gives the host's date. It is only a first guess at the fleet's clock, for a member.
     pub fn set_date(&mut self, now: Time, date: Time) {
         self.pulses.clock.set_date(now, date);

@@ -53,6 +53,10 @@ impl Pulses {
         self.current_until
     }
 
+    pub fn firm_at(&self) -> Time {
+        self.firm.1
+    }
+
     pub fn has_caught_up(&self) -> bool {
         self.heard_at.is_some()
     }

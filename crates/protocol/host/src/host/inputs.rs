@@ -17,15 +17,7 @@ impl Host {
     pub(super) fn on_input(&mut self, input: Input) {
         let (cx, out) = (cx!(self), &mut self.out);
         match input {
-            Input::Tick => {
-                self.gossip.on_tick(cx, &mut out.gossip);
-                self.intake.on_tick(cx, &mut out.intake);
-                let neighbours = &self.gossip.overlay().neighbours;
-                self.storage.on_tick(cx, neighbours, &mut self.rng, &mut out.actions);
-                self.detections.on_tick(cx.now, out);
-                self.server.on_tick(cx, &mut self.rng, out);
-                self.look_ahead();
-            }
+            Input::Tick => self.on_tick(),
             Input::Message { from, message } => self.on_message(from, message),
             Input::Detected { request_id, detection, trimmed, took } => {
                 self.storage.restoration.on_detected(cx, &detection);
@@ -93,6 +85,19 @@ impl Host {
         }
     }
 
+    /// A certificate that is waiting is checked first, since it may end what the other timers are for.
+    fn on_tick(&mut self) {
+        self.gossip.on_tick(cx!(self), &mut self.out.gossip);
+        self.route_gossip();
+        let (cx, out) = (cx!(self), &mut self.out);
+        self.intake.on_tick(cx, &mut out.intake);
+        let neighbours = &self.gossip.overlay().neighbours;
+        self.storage.on_tick(cx, neighbours, &mut self.rng, &mut out.actions);
+        self.detections.on_tick(cx.now, out);
+        self.server.on_tick(cx, &mut self.rng, out);
+        self.look_ahead();
+    }
+
     fn on_synced(&mut self) {
         let (cx, out) = (cx!(self), &mut self.out);
         match out.on_synced() {
@@ -129,6 +134,7 @@ impl Host {
                 // Only blocks are returned, and most messages have none. Gossip queues a certificate,
                 // and outputs it in the next tick as `CheckCertificate`.
                 let blocks = self.gossip.on_message(cx, from, message, &mut out.gossip);
+                self.route_gossip();
                 self.on_blocks(Some((from, blocks)));
             }
             Message::Intake(message) => {

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::Submission;
-use crate::config::{BACKOFF_IN_STORM, BACKOFF_MAX, BACKOFF_MIN, member_wait};
+use crate::config::{BACKOFF_IN_STORM, BACKOFF_MAX, BACKOFF_MIN, CONTACT_LOST_AFTER, member_wait};
 use crate::message::{Claim, Message};
 use crate::output::Output;
 
@@ -21,6 +21,7 @@ pub(super) struct Members {
     pub due: Time,
     /// How often the members have been asked since they were last sent a fresh candidate.
     attempts: u32,
+    asked_at: Time,
     /// Whether the members have dropped the candidate, so that it is due to be sent again.
     is_dropped: bool,
     /// Whether the last claim may still bring a leave to recruit.
@@ -73,6 +74,7 @@ impl Submission {
             && !cx.is_confirmed(self.signature);
         self.members = Members {
             due: cx.now + wait + pause,
+            asked_at: cx.now,
             is_partial,
             attempts: self.members.attempts.saturating_add(1),
             seeks_leave: matches!(message, Message::Claim(claim) if !claim.has_candidate),
@@ -102,7 +104,7 @@ impl Submission {
         let is_adopted = are_enough(cx, &self.members.adopting);
         let doubled = (BACKOFF_MIN * (1 << self.members.attempts.min(8))).min(BACKOFF_MAX);
         let longest = if self.is_in_storm { BACKOFF_IN_STORM } else { doubled };
-        let pause = longest.mul_f32(rng.random_range(0.5..1.0));
+        let pause = longest.max(self.overdue_backoff(cx.now)).mul_f32(rng.random_range(0.5..1.0));
         match self.reports.candidate(cx) {
             _ if is_adopted && cx.is_confirmed(self.signature) => self.on_confirmed(cx, rng),
             Some(_) if is_adopted => self.members.stand_by(cx.now + pause),
@@ -123,22 +125,58 @@ impl Submission {
         }
     }
 
+    /// The host has heard from the committee, for the first time since it `lost` contact.
+    pub fn on_contact(&mut self, cx: Context, lost: Time, rng: &mut StdRng) {
+        self.waiting_since = cx.now.min(self.waiting_since + cx.now.saturating_sub(lost));
+        if self.members.asked_at + CONTACT_LOST_AFTER >= lost {
+            self.end_pause(cx, rng);
+        }
+    }
+
+    /// Other signatures have been confirmed or ordered, so members that were busy may have room.
+    pub fn on_progress(&mut self, cx: Context, rng: &mut StdRng) {
+        if are_enough(cx, &self.members.refusing) {
+            self.end_pause(cx, rng);
+        }
+    }
+
+    pub(super) fn end_pause(&mut self, cx: Context, rng: &mut StdRng) {
+        let longest = if self.is_in_storm { BACKOFF_IN_STORM } else { BACKOFF_MAX };
+        if self.members.has_been_asked()
+            && self.members.due > cx.now + longest
+            && !cx.is_confirmed(self.signature)
+        {
+            self.members.due = cx.now + longest.mul_f32(rng.random());
+        }
+    }
+
     /// A member is answered once for each attempt, so a traitor cannot have the input sent at will.
-    pub(super) fn on_member_wants(&mut self, cx: Context, from: HostId, out: &mut Vec<Output>) {
+    pub(super) fn on_member_wants(&mut self, cx: Context, from: HostId) {
         if self.members.has_been_asked()
             && may_see_input(cx, from)
             && self.members.wanting.insert(from)
         {
-            let (signature, input) = (self.signature, self.input().clone());
-            let candidate = self.reports.candidate(cx).map(Message::Candidate);
-            out.push(Output::reply(
-                from,
-                candidate.unwrap_or(Message::Handoff { signature, input }),
-            ));
+            self.unserved.insert(from);
         }
     }
 
+    /// Answers the members' `Want`s. This waits until the host has read its socket, because a host that is slow
+    /// finds there that most of them have had an input from another.
+    pub fn serve_members(&mut self, cx: Context, out: &mut Vec<Output>) {
+        if self.has_unserved() {
+            let (signature, input) = (self.signature, self.input().clone());
+            let candidate = self.reports.candidate(cx).map(Message::Candidate);
+            let to = std::mem::take(&mut self.unserved).into_iter().collect();
+            out.push(Output::Send(to, candidate.unwrap_or(Message::Handoff { signature, input })));
+        }
+    }
+
+    pub fn has_unserved(&self) -> bool {
+        !self.unserved.is_empty()
+    }
+
     pub(super) fn on_member_adopted(&mut self, cx: Context, from: HostId) {
+        self.unserved.remove(&from);
         if self.members.adopting.insert(from) && are_enough(cx, &self.members.adopting) {
             self.witnesses.stop();
             self.members.seeks_leave = false;
