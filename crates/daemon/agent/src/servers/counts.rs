@@ -18,7 +18,12 @@ use crate::shared::Agent;
 impl Group {
     /// Whether the group may have another log line now. Connecting again, under any name, earns none.
     pub(super) fn may_log(&self, agent: &Agent) -> bool {
-        let account = (self.user, agent.label(&self.service).to_owned());
+        self.spend_line(agent, false)
+    }
+
+    /// Ended workers have an allowance of their own, because a flood of attacks uses up the other.
+    fn spend_line(&self, agent: &Agent, is_end: bool) -> bool {
+        let account = (self.user, agent.label(&self.service).to_owned(), is_end);
         let mut accounts = lock_mutex(&agent.servers.log_lines);
         let lines = accounts.entry(account).or_insert(RateLimiter::new(SERVER_LINES_BURST));
         lines.admit(wall_clock(), SERVER_LINE_COST)
@@ -65,7 +70,8 @@ impl CountLog {
             };
             let key = (fault.name, outcome);
             let is_once = matches!(outcome, Outcome::ShortRead | Outcome::Undecided);
-            let has_line = (!is_once || !self.0.contains(&key)) && group.may_log(agent);
+            let has_line = (!is_once || !self.0.contains(&key))
+                && group.spend_line(agent, outcome == Outcome::WorkerEnded);
             let bug = signature.unwrap_or(fault.name);
             if matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector) {
                 keep_stop(agent, group, has_line.then_some(server), bug, count);

@@ -66,8 +66,8 @@ pub(crate) struct Servers {
     host_name: String,
     linked: Mutex<BTreeMap<u64, Server>>,
     groups: Mutex<Vec<Arc<Group>>>,
-    /// By user and enrolled service. All other names share one allowance.
-    log_lines: Mutex<BTreeMap<(u32, String), RateLimiter>>,
+    /// By user, enrolled service, and whether a worker has ended. All other names share one allowance.
+    log_lines: Mutex<BTreeMap<(u32, String, bool), RateLimiter>>,
     /// The tables in the agent's folder, which an earlier agent may have written.
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
     /// Signalled when one of those has been replaced.

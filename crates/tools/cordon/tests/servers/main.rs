@@ -259,6 +259,19 @@ fn a_server_that_lies_to_its_agent_gets_no_signature_and_does_not_hinder_the_oth
 }
 
 #[test]
+fn a_flood_of_attacks_does_not_keep_an_ended_worker_out_of_the_log() {
+    let (fleet, site) = (Fleet::up(), SiteKey::new(1).unwrap());
+    let name = BugName { class: Class::Bounds, site, object: site };
+    let fault = Fault { name, write: true, extent: 100, far: false, sides: Sides::Unknown };
+    let mut counts = vec![Count { fault, outcome: Outcome::Blocked, times: 1, client: None }; 100];
+    let mut server = impostor(&fleet, 0);
+    server.write_all(&link::frame(&ToAgent::Counts(counts.clone()))).unwrap();
+    counts[99].outcome = Outcome::WorkerEnded;
+    server.write_all(&link::frame(&ToAgent::Counts(counts))).unwrap();
+    eventually(|| !fleet.events(0, "worker_ended").is_empty());
+}
+
+#[test]
 fn invented_services_get_no_more_of_the_agents_memory_or_log() {
     let fleet = Fleet::up();
     let site = SiteKey::new(1).unwrap();
