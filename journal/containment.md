@@ -2,7 +2,7 @@
 
 Once a fault is stopped, the server is rewound to the read that began the request, and that read fails. A rewind never crosses anything that the outside
 could have seen. Where that leaves nothing to go back to, there are five narrower means, and then the worker ends. A hook is optional. With their recipes,
-nginx and Redis lost none of their other clients' requests on the ten planted bugs. So did Redis without its hook, once [copies could be shortened](#redis-without-its-hook).
+nginx and Redis lost none of their other clients' requests on the ten planted bugs. Without its hook, an attacker who adapts [can still end Redis](#redis-without-its-hook).
 
 ## The problem
 
@@ -94,6 +94,9 @@ Each row is one run of `examples/run contain redis WORK --no-hook --seconds 2`, 
 | A stopped `memcpy` gets zeros past its source. [Freed blocks are wiped](bug-freed-block-is-shown.md) | We ended it at 5.9 GB | | |
 | Such a copy enlarges no block, and one run adds at most 32 MB | 7 | 3,229 | 9 |
 | The next copy gets zeros too, if it starts where that one ended | 0 | 0 | 0 |
+
+That last row was tuned on seed 1. With `--seed 2` and 5 s, 5,000 such attacks caused 2 deaths, which lost 1,135 of 250,000 requests, and 6 reads at a place with no signature went ahead.
+Both deaths were under `deleted-consumer`. In a debugger the same attacks ended on a read of a freed block that was no longer intact, which fits its having left the 2 MB quarantine.
 
 The growth was an older bug that the deaths had hidden: each fault of a long turn made every block of its site four times larger.
 The third row was worse than it looks. Redis copies a long reply in pieces, and the second piece, at a place with no signature, began inside other objects and read them.
