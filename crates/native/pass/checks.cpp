@@ -41,7 +41,12 @@ Granules granulesOf(int64_t offset, uint64_t bytes, Align alignment) {
 }
 
 Value *withoutOffsets(Value *address) {
-    while (auto *step = dyn_cast<GEPOperator>(address)) address = step->getPointerOperand();
+    while (auto *step = dyn_cast<GEPOperator>(address)) {
+        // A variable whose size is not constant starts after its storage's padding.
+        auto *storage = dyn_cast<AllocaInst>(step->getPointerOperand());
+        if (storage && !storage->isStaticAlloca()) break;
+        address = step->getPointerOperand();
+    }
     return address;
 }
 

@@ -13,22 +13,10 @@ using namespace llvm;
 namespace cordon {
 namespace {
 
-SmallVector<Value *> decidingNumbers(Instruction &instruction) {
-    SmallVector<Value *> numbers;
-    auto *call = dyn_cast<CallBase>(&instruction);
-    if (call && call->getCalledFunction() && !call->getCalledFunction()->isDeclarationForLinker()) return numbers;
-    // A carry can pick out one value as a comparison does.
-    if (isa<CmpInst, SwitchInst, GetElementPtrInst, CallBase>(instruction) ||
-        is_contained({Instruction::Add, Instruction::Sub, Instruction::Mul}, instruction.getOpcode()))
-        append_range(numbers, instruction.operands());
-    if (instruction.isIntDivRem() || instruction.isShift()) numbers.push_back(instruction.getOperand(1));
-    // Addresses differ between forks, so only the results of comparing them count.
-    for (Value *operand : instruction.operands()) {
-        auto *comparison = dyn_cast<CmpInst>(operand);
-        if (comparison && !comparison->getOperand(0)->getType()->isIntegerTy()) numbers.push_back(comparison);
-    }
-    erase_if(numbers, [](Value *it) { return isa<Constant, PtrToIntInst>(it) || !it->getType()->isIntegerTy(); });
-    return numbers;
+bool leavesSight(const Use &pointer) {
+    const User *user = pointer.getUser();
+    if (isa<StoreInst>(user)) return pointer.getOperandNo() == 0;
+    return isa<CallBase, ReturnInst>(user) && !isa<IntrinsicInst>(user);
 }
 
 Constant *wordNamed(StringRef name, Function &user) {
@@ -136,19 +124,18 @@ void keepAccesses(Function &function) {
 
 bool isHarness() { return getenv("CORDON_HARNESS"); }
 
-// The sandbox cannot know what a read outside an object returns on a server. If a request has the same trace whatever
-// the read returns, the program has discarded those bytes.
-void addTrace(Function &copy) {
-    Type *word = Type::getInt64Ty(copy.getContext());
-    Constant *trace = wordNamed("cordon_trace", copy);
+void noteSteps(Function &copy) {
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
-        if (isa<PHINode>(instruction)) continue;
-        IRBuilder<> builder(instruction);
-        for (Value *number : decidingNumbers(*instruction)) {
-            Value *old = bookkeeping(builder.CreateLoad(word, trace));
-            Value *mixed = builder.CreateMul(old, builder.getInt64(0x5bd1e995));
-            bookkeeping(builder.CreateStore(builder.CreateAdd(mixed, builder.CreateZExtOrTrunc(number, word)), trace));
-        }
+        auto *step = dyn_cast<GetElementPtrInst>(instruction);
+        if (!step || step->hasAllConstantIndices() || none_of(step->uses(), leavesSight)) continue;
+        IRBuilder<> builder(step->getNextNode());
+        Type *pointer = builder.getPtrTy();
+        if (step->getType() != pointer) continue;
+        Value *address = builder.CreatePtrToInt(step, builder.getInt64Ty());
+        Value *slot = builder.CreateGEP(ArrayType::get(pointer, 2), wordNamed("cordon_steps", copy),
+                                        builder.CreateURem(address, builder.getInt64(CORDON_STEPS)));
+        bookkeeping(builder.CreateStore(step, slot));
+        bookkeeping(builder.CreateStore(step->getPointerOperand(), builder.CreateConstGEP1_64(pointer, slot, 1)));
     }
 }
 

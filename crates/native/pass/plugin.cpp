@@ -111,7 +111,7 @@ private:
 
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
-        if (isHarness()) addTrace(copy);
+        if (isHarness()) noteSteps(copy);
         cloned.push_back({&original, {&copy}, {}});
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         Function *below = gaps.note(copy, frame, names.sites, unit);

@@ -227,16 +227,11 @@ pub(crate) fn faults(
     faults.iter().filter(move |fault| fault.far == far)
 }
 
-/// Whether this is a read that a replay goes on after.
-pub(crate) fn is_read(fault: &cordon_native::Fault) -> bool {
-    !fault.write && matches!(fault.name.class, Class::Bounds | Class::Freed | Class::Stale)
-}
-
 /// A faulting read is reportable only if `short_read_bytes` is set, and it is not within that of its object.
 pub(crate) fn outcome(verdict: &Verdict, short_read_bytes: Option<u64>) -> Outcome {
     let is_reportable = |fault: &&cordon_native::Fault| {
         let is_long = |max| fault.name.class != Class::Bounds || fault.extent > max;
-        !is_read(fault) || short_read_bytes.is_some_and(is_long)
+        !fault.is_read() || short_read_bytes.is_some_and(is_long)
     };
     let (far, faults) = (faults(verdict, true), faults(verdict, false));
     Outcome {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use common::{configure, folder};
 use cordon_fixtures::{SERVICES, fresh};
-use cordon_native::BugName;
+use cordon_native::{BugName, Class};
 use cordon_sandbox::{BugId, Outcome, Program};
 use tempfile::TempDir;
 
@@ -267,25 +267,80 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
     assert!(blocks(&program, &near, b"h") && blocks(&program, &near, b"nn"));
 }
 
+/// Asserts that a fresh copy has the division by zero, and that no guard, detector or member would sign it.
+fn assert_never_signed(program: &Program, request: &[u8]) {
+    let is_division = |bug: &BugId| BugName::from_id(*bug).unwrap().class == Class::Division;
+    let screened = program.screen(request).unwrap();
+    let bug = screened.bugs.iter().copied().find(is_division).unwrap();
+    assert!(!screened.reportable.contains(&bug) && screened.unreported_read(|_| false).is_some());
+    assert!(!program.detect_request(request).unwrap().bugs.contains(&bug));
+    assert!(!program.proves(request, bug).unwrap());
+    assert!(!program.run(request).unwrap().bugs.contains(&bug));
+}
+
 #[test]
-fn a_tolerated_read_neither_hides_a_bug_nor_invents_one() {
-    let body = "int unknown = data[size];
+fn a_read_outside_an_object_neither_hides_a_bug_nor_invents_one() {
+    let body = "int unknown = data[size] | data[size + 1] << 8;
         if (*data == 'm' && (unknown << 8 & 0xff)) boom();
         if (*data == 'c' && unknown == 7) puts(\"seven\");
-        if (*data == 'h' && unknown == 7) boom();
-        if (*data == 's' && (unknown ^ 7) - 1 >> 8 & size) boom();
-        if (*data == '!') boom();
-        if (*data == 'o' && unknown != 7) boom();
-        if (*data == 'i' && !unknown) boom()";
-    let (program, _cache) = load(harness("", body, &[b"x"]).path());
-    for harmless in [b"x", b"m", b"c"] {
-        assert_eq!(program.screen(harmless).unwrap(), Outcome::default());
+        if (*data == 'h' && unknown) boom();
+        if (*data == '!') printf(\"%d\", unknown), boom();
+        if (*data == 'i') return 1000 / unknown;
+        if (*data == 'o') return 1000 / (unknown >> 15)";
+    for benign in [&[&b"x"[..]][..], &[]] {
+        let (program, _cache) = load(harness("", body, benign).path());
+        [b"i", b"o"].iter().for_each(|request| assert_never_signed(&program, *request));
+        let [certain] = program.screen(b"!").unwrap().reportable[..] else { panic!() };
+        assert!(program.proves(b"!", certain).unwrap());
+        assert!(program.suspects(b"h").unwrap().contains(&certain));
+        if !benign.is_empty() {
+            for harmless in [b"x", b"m", b"c"] {
+                assert_eq!(program.screen(harmless).unwrap(), Outcome::default());
+            }
+            assert!(program.screen(b"h").unwrap().depends_on_guess);
+        }
     }
-    assert!([b"h", b"s"].iter().all(|hidden| program.screen(*hidden).unwrap().depends_on_guess));
-    for invented in [b"i", b"o"].map(|request| program.screen(request).unwrap()) {
-        assert_eq!((invented.bugs.len(), invented.reportable.len()), (1, 0));
-    }
+}
+
+#[test]
+fn a_fault_that_needs_what_start_up_read_outside_an_object_is_never_signed() {
+    let before = "static int unknown;
+        int LLVMFuzzerInitialize(int *c, char ***v) { unknown = ((char *)calloc(1, 24))[28]; return 0; }";
+    let body = "if (*data == '!') boom(); return 1000 / (unknown == 1)";
+    let (program, _cache) = load(harness(before, body, &[]).path());
+    assert_never_signed(&program, b"x");
     assert_eq!(program.screen(b"!").unwrap().reportable.len(), 1);
+}
+
+#[test]
+fn a_bug_behind_a_tolerated_use_of_a_freed_pointer_is_signed() {
+    let body =
+        "const uint8_t **kept = malloc(8); *kept = data; free(kept); if (**kept == '!') boom()";
+    let (program, _cache) = load(harness("", body, &[b"x"]).path());
+    assert_eq!(program.detect_request(b"!").unwrap().bugs.len(), 1);
+}
+
+#[test]
+fn a_named_site_is_blocked_wherever_its_pointer_lands() {
+    let before = "__attribute__((noinline)) void poke(char **at) { **at = 1; }
+        static void stored(long at) { char page[100], *to = page + at; poke(&to); }
+        static void sized(long at, size_t n) { char room[n]; room[at] = 1; }";
+    let body =
+        "long at; memcpy(&at, data + 1, 8); *data == 's' ? stored(at) : sized(at, size + 91)";
+    let (program, _cache) = load(harness(before, body, &[]).path());
+    for (letter, detected) in [(b's', 100), (b's', -1 << 26), (b'v', 100)] {
+        let request = |at: i64| [&[letter][..], &at.to_le_bytes()].concat();
+        arm(&program, &[]);
+        let signatures = program.run(&request(detected)).unwrap().bugs;
+        arm(&program, &signatures);
+        // The later rounds run in a fork that is reused.
+        for _ in 0..20 {
+            for at in [detected, -60_000, -100_000] {
+                assert!(blocks(&program, &signatures, &request(at)), "{letter} {detected} {at}");
+            }
+            assert_eq!(program.screen(&request(99)).unwrap(), Outcome::default());
+        }
+    }
 }
 
 #[test]

@@ -43,6 +43,11 @@ pub struct Fault {
 }
 
 impl Fault {
+    /// Whether this is a read that can go ahead.
+    pub fn is_read(&self) -> bool {
+        !self.write && matches!(self.name.class, Class::Bounds | Class::Freed | Class::Stale)
+    }
+
     pub fn is_short_read(&self) -> bool {
         self.name.class == Class::Bounds && !self.write && self.extent <= SHORT_READ_BYTES
     }

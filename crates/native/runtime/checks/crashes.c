@@ -70,12 +70,14 @@ static uint64_t site_of_crash(const greg_t *registers) {
 }
 
 static struct cordon_fault refused_access(const greg_t *registers) {
-    enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2 };
+    enum { PAGE_FAULT = 14, PAGE_FAULT_WRITES = 2, PAGE_FAULT_FETCHES = 16 };
     bool write = registers[REG_ERR] & PAGE_FAULT_WRITES;
     struct cordon_fault fault = {.kind = CORDON_WILD, .site = site_of_crash(registers), .write = write};
     const char *address = (const char *)registers[REG_CR2];
     struct object request;
-    if (registers[REG_TRAPNO] == PAGE_FAULT && cordon_find_request(address, &request)) {
+    /* A call through a spoiled pointer lands there only by the luck of one start-up's addresses. */
+    bool is_access = registers[REG_TRAPNO] == PAGE_FAULT && !(registers[REG_ERR] & PAGE_FAULT_FETCHES);
+    if (is_access && cordon_find_request(address, &request)) {
         fault.kind = CORDON_BOUNDS, fault.object = request.key;
         fault.extent = address + 1 - (request.start + request.bytes);
     }

@@ -9,6 +9,11 @@
 #include "checks.h"
 
 __thread const char *cordon_misused;
+struct cordon_step cordon_steps[CORDON_STEPS];
+
+static bool can_be_mapped(const char *address) {
+    return (uintptr_t)address >= NULL_BYTES && (uintptr_t)address <= CORDON_ADDRESS_MASK && !in_shadow(address);
+}
 
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
@@ -102,6 +107,12 @@ static size_t judged_bytes(const struct cordon_site *site, const char *address, 
     return cordon_harness ? smaller(bytes, CORDON_GRANULE - (uintptr_t)address % CORDON_GRANULE) : 1;
 }
 
+/* A pointer that has strayed into memory of no object may have been stored or passed on, and so have lost its base. */
+static const char *earlier_base(const char *base) {
+    const struct cordon_step *step = &cordon_steps[(uintptr_t)base % CORDON_STEPS];
+    return step->to == base ? step->from : base;
+}
+
 static __attribute__((noinline)) void look_closely(const struct cordon_site *site, const char *address, size_t bytes,
                                                    const char *base, bool write) {
     site = named_site(site);
@@ -121,6 +132,10 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     if (inside && (!(roles & SITE_OF_BOUNDS) || contains(&touched, base, 0))) return;
 
     bool has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
+    if (!has_base && !known && cordon_harness && !in_heap(address) && can_be_mapped(address)) {
+        base = earlier_base(base);
+        has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
+    }
     if (known && !inside) {
         enum blame blame = BLAME_OWN;
         /* A freed block that the base merely strays into is not the one that was meant. */
@@ -136,6 +151,9 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         bool certain = !known && in_heap(address);
         if (certain || roles & SITE_OF_BOUNDS) {
             cordon_raise_bounds(site, &meant, address, bytes, write, certain ? BLAME_OWN : BLAME_FAR);
+        } else if (roles & SITE_OF_WILD && cordon_harness) {
+            /* The detected variant went as far, but happened to land where nothing was mapped. */
+            cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write, .far = true}, false);
         }
     } else if (!known && in_heap(address) && cordon_find_block(address + slot_at(address).region->slot_bytes, &meant)) {
         /* The address is in a slot that was never used, just before a block. */
@@ -143,7 +161,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         report_misuse(site, &meant, address, bytes, write, blame_between(site, gap, bytes, write));
     } else if ((uintptr_t)address < NULL_BYTES) {
         cordon_foresee_crash((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, SIGSEGV);
-    } else if ((uintptr_t)address > CORDON_ADDRESS_MASK || in_shadow(address)) {
+    } else if (!can_be_mapped(address)) {
         cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write}, false);
     }
 }

@@ -4,7 +4,6 @@
 
 enum { GUESSED_BYTES_MAX = 4096 };
 
-uint64_t cordon_trace;
 struct cordon_guess cordon_guess;
 bool cordon_write_is_harmless;
 
@@ -16,20 +15,18 @@ void cordon_weigh_write(const struct object *meant, const char *address, size_t 
 }
 
 void cordon_guess_bytes(const char *address, size_t bytes) {
-    if (!cordon_guess.is_set) {
-        cordon_guess.bytes = 1;
-        return;
-    }
-    /* The C library reads such a range, and keeps no trace of what it does with the bytes. */
-    if (bytes > sizeof(uint64_t) || bytes & (bytes - 1)) cordon_trace += (uint8_t)cordon_guess.value;
-    for (const char *at = address; at < address + bytes && cordon_guess.bytes < GUESSED_BYTES_MAX; at++) {
+    static size_t guessed_bytes;
+    if (!cordon_guess.is_needed) guessed_bytes = 0;
+    cordon_guess.is_needed = true;
+    if (!cordon_guess.is_set) return;
+    for (const char *at = address; at < address + bytes && guessed_bytes < GUESSED_BYTES_MAX; at++) {
         struct object near;
         bool is_known = cordon_find_object(at, &near);
         if (is_known && near.state == BLOCK_LIVE && (size_t)(at - near.start) < near.bytes) {
             at = near.start + near.bytes - 1;
             continue;
         }
-        cordon_guess.bytes++;
+        guessed_bytes++;
         /* The slot before a region's first block is mapped, although it is never used. */
         if (!is_known && !(in_heap(at) && cordon_find_block(at + slot_at(at).region->slot_bytes, &near))) continue;
         if (!in_heap(at) && cordon_find_global(at, &near)) {

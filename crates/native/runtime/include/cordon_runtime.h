@@ -62,13 +62,10 @@ void cordon_request_prepare(void);
 const uint8_t *cordon_request_place(const uint8_t *bytes, size_t count);
 /* Whether the write that a harness is about to raise would change no other object. Whoever judges it clears this. */
 extern bool cordon_write_is_harmless;
-/* A hash of the numbers that have decided what a harness did. */
-extern uint64_t cordon_trace;
-/* What a harness's faulting reads return, and how many bytes they have read. Without a guess, that stops at 1. */
+/* What a harness's reads outside its objects are to return, and whether it has made one. */
 extern struct cordon_guess {
-    bool is_set;
+    bool is_set, is_needed;
     char value;
-    uint16_t bytes;
 } cordon_guess;
 
 /* Maps what a small request is likely to need, so that it makes no system call. No other thread may be running.

@@ -4,7 +4,7 @@
 #include "cordon_runtime.h"
 
 #pragma weak cordon_arm
-#pragma weak cordon_trace
+#pragma weak cordon_guess
 #pragma weak cordon_write_is_harmless
 
 enum { REMEMBERED_MAX = 256, EXACT_EXTENT_MAX = 256 };
@@ -49,8 +49,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     const bool tolerated = replaying && is_tolerated(fault);
     /* The owner of a harness is shown its tolerated faults too. */
     if (tolerated && (is_undoable() || !serves_requests)) return;
-    if (is_undoable()) abandon_request();
-    const bool possible = fault->kind == CORDON_BOUNDS || fault->kind == CORDON_FREED ||
+    const bool possible = fault->far || fault->kind == CORDON_BOUNDS || fault->kind == CORDON_FREED ||
                           fault->kind == CORDON_STALE || fault->kind == CORDON_OVERLAP;
     /* A harmless access may come before the real bug, and must not hide it. But a write that keeps getting farther
      * would soon be in the next object, where no check would stop it. */
@@ -60,9 +59,12 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->mode == MODE_PAST_WRITES || !replaying);
     if (goes_ahead && novelty == KNOWN) return;
     const uint32_t ending = goes_ahead ? 0 : answer_number(REQUEST_FAULTED);
-    const struct message message = {.kind = MESSAGE_FAULT, .number = ending, .id = cordon_trace, .fault = *fault};
+    const bool follows_read = cordon_guess.is_needed;
+    const struct message message = {.kind = MESSAGE_FAULT, .number = ending, .id = follows_read, .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
-    if (!goes_ahead) RAW(exit_group, 0);
+    if (goes_ahead) return;
+    if (is_undoable()) abandon_request();
+    RAW(exit_group, 0);
 }
 
 EXPORTED void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered) {

@@ -7,7 +7,6 @@
 #pragma weak cordon_harness
 #pragma weak cordon_request_place
 #pragma weak cordon_request_prepare
-#pragma weak cordon_trace
 
 bool serves_requests;
 
@@ -19,11 +18,11 @@ uint32_t answer_number(enum request_end end) {
     const union {
         struct answer fields;
         uint32_t number;
-    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.bytes}};
+    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.is_needed, 0}};
     return it.number;
 }
 
-static void answer(enum request_end end) { tell(MESSAGE_ANSWER, answer_number(end), cordon_trace, -1); }
+static void answer(enum request_end end) { tell(MESSAGE_ANSWER, answer_number(end), 0, -1); }
 
 /* A server would end here too, so the request has done all that it can. */
 static _Noreturn void end_program(long status) {
@@ -55,10 +54,14 @@ static void receive_request(void) {
     request_bytes = message.id;
 }
 
+static void take_guess(void) {
+    cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
+}
+
 static void run_request(void) {
     if (world->mode == MODE_SPACED) cordon_harness |= CORDON_SPACES_BLOCKS;
     if (world->mode == MODE_NAMED_SPACED) cordon_harness |= CORDON_SPACES_NAMED;
-    cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
+    take_guess();
     handle_request(cordon_request_place(world->request, request_bytes), request_bytes);
 }
 
@@ -68,7 +71,7 @@ static _Noreturn void serve_many(void) {
     for (;;) {
         receive_request();
         world->uptime_ns = first_uptime_ns;
-        answer(run_undoably(run_request) ? REQUEST_RETURNED : REQUEST_ABANDONED);
+        if (run_undoably(run_request)) answer(REQUEST_RETURNED);
         undo_request();
     }
 }
@@ -80,6 +83,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     cordon_harness |= CORDON_FILLS_BLOCKS;
     sigaction(SIGABRT, &(struct sigaction){.sa_handler = on_abort}, NULL);
     cordon_request_prepare();
+    take_guess();
     initialize();
     tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
     while (!replaying) RAW(ppoll, NULL, 0, NULL);

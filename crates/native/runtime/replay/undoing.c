@@ -14,6 +14,7 @@
 #include <sys/resource.h>
 #include <sys/rseq.h>
 
+#pragma weak cordon_check_crash
 #pragma weak cordon_map_ahead
 
 enum { RANGES_MAX = 4096, SAVED_PAGES_MAX = 2048, HANDLER_STACK_BYTES = 64 << 10 };
@@ -46,10 +47,11 @@ static void save_page(uintptr_t address) {
 
 static void on_page_fault(int signal, siginfo_t *info, void *context) {
     enum { WAS_A_WRITE = 2 };
-    (void)signal;
     const bool writes = ((ucontext_t *)context)->uc_mcontext.gregs[REG_ERR] & WAS_A_WRITE;
-    if (info->si_code != SEGV_ACCERR || !writes) RAW(exit_group, 0);
-    save_page((uintptr_t)info->si_addr);
+    if (info->si_code == SEGV_ACCERR && writes) return save_page((uintptr_t)info->si_addr);
+    /* This abandons the request if a signature names the site. */
+    cordon_check_crash(signal, context, false);
+    RAW(exit_group, 0);
 }
 
 static void add_range(uintptr_t start, uintptr_t end) {

@@ -14,7 +14,8 @@ enum { WAKE_SIGNAL = 64 };
 
 enum message_kind {
     /* From the library. */
-    MESSAGE_FAULT = 1,     /* `number` is zero if the access goes ahead. Otherwise this is an answer too. */
+    MESSAGE_FAULT = 1,     /* `number` is zero if the access goes ahead. Otherwise this is an answer too.
+                            * `id` says whether a harness has read outside an object before. */
     MESSAGE_SOCKET = 2,    /* Carries the far end of the new socket `id`. `number` is its family. */
     MESSAGE_LISTENER = 3,  /* The socket `id` is the next listener. `number` stands for its address. */
     MESSAGE_DATAGRAMS = 4, /* The same, for a bound datagram socket. */
@@ -35,19 +36,17 @@ enum message_kind {
     /* For a harness. The supervisor sends the first two. */
     MESSAGE_FORK_REUSABLE = 18, /* Like MESSAGE_FORK, for a replay that undoes each request and takes another. */
     MESSAGE_REQUEST = 19,       /* `world.request` has a request of `id` bytes. */
-    MESSAGE_ANSWER = 20,        /* `number` is a `struct answer`, and `id` is the request's trace. */
+    MESSAGE_ANSWER = 20,        /* `number` is a `struct answer`. */
     MESSAGE_MISSING = 21,       /* The program found nothing at the path that follows the message. */
     /* From the library. */
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
 };
 
-/* A reusable replay abandons a request at its first fault that is not tolerated. */
-enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_ABANDONED, REQUEST_FAULTED };
+enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 
 struct answer {
-    uint8_t end, read_clock;
-    uint16_t unknown_bytes;
+    uint8_t end, read_clock, read_outside, unused;
 };
 
 enum request_mode { MODE_PLAIN, MODE_PAST_WRITES, MODE_SPACED, MODE_NAMED_SPACED };

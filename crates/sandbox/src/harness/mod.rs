@@ -122,14 +122,11 @@ impl Harness {
         let mut seen = self.outcome(&called);
         if seen.bugs.is_empty() {
             seen.depends_on_guess =
-                called.unknown_bytes > 0 && !self.is_clean_for_any_guess(request)?;
+                called.read_outside && !self.is_clean_for_each_guess(request)?;
             return Ok(seen);
         }
-        // The guard neither reports nor guesses about a request whose faults all have signatures.
+        // The guard does not report a request whose faults all have signatures.
         let is_decided = faults(&called.verdict, false).all(|it| self.sandbox().is_armed_for(it));
-        if !is_decided {
-            self.weigh_guesses(request, &called, &mut seen)?;
-        }
         if !called.depends_on_date && (is_decided || seen.reportable.is_empty()) {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
@@ -142,6 +139,7 @@ impl Harness {
                 seen.aliases.iter().filter(|names| leaps && !agreed.aliases.contains(names));
             seen.depends_on_uptime = doubtful.copied().collect();
             (seen.bugs, seen.aliases) = (agreed.bugs, agreed.aliases);
+            seen.depends_on_guess = seen.bugs.is_empty() && !called.after_read.is_empty();
             seen.over_budget |= agreed.over_budget;
             seen.has_bug_names = leaps || !seen.bugs.is_empty() || !seen.far.is_empty();
         }
@@ -194,11 +192,11 @@ impl Harness {
             faults(&called.verdict, false).any(|it| wanted.is_none_or(|name| name == it.name))
         };
         let request = Request { wanted, ..self.request(bytes, date, role) };
-        let plain = self.call(request)?;
+        let plain = self.call_with_guesses(request)?;
         if has_one(&plain) || plain.unfinished == Some(Abstention::OverBudget) {
             return Ok(plain);
         }
-        let spaced = self.call(Request { mode: Mode::Spaced, ..request })?;
+        let spaced = self.call_with_guesses(Request { mode: Mode::Spaced, ..request })?;
         Ok(if has_one(&spaced) {
             spaced
         } else {
@@ -211,6 +209,9 @@ impl Harness {
     fn call(&self, request: Request) -> Result<Called, Error> {
         let date = request.date;
         let mut called = self.sandbox().call(request)?;
+        if request.guess.is_some() && called.start_up_read_outside {
+            called = self.sandbox().call_after_start_up(&[request])?.pop().unwrap_or(called);
+        }
         if date == FIXED_DATE
             || !called.depends_on_date
             || !matches!(called.verdict, Verdict::Faulted(_))
@@ -228,23 +229,27 @@ impl Harness {
             .map(|it| Request { mode: Mode::PastWrites, ..self.request(it, date, Role::Member) });
         let requests: Vec<_> = benign.chain([request]).collect();
         let mut calls = match called.start_up_depends_on_date {
-            true => self.sandbox().call_after_start_up(date, &requests)?,
+            true => self.sandbox().call_after_start_up(&requests)?,
             false => {
                 requests.iter().map(|it| self.sandbox().call(*it)).collect::<Result<_, _>>()?
             }
         };
         called = calls.pop().unwrap_or(called);
 
-        let is_excused = |fault: &mut NativeFault| {
+        excuse(&mut called, |fault| {
             let mut harmless = calls.iter().flat_map(|call| faults(&call.verdict, false));
             harmless.any(|it| Tolerated(*it).excuses(fault)) && needs_date(fault)
-        };
-        if let Verdict::Faulted(found) = &mut called.verdict {
-            called.tolerated.extend(found.extract_if(.., is_excused));
-            if found.is_empty() {
-                called.verdict = called.unfinished.map_or(Verdict::Clean, Verdict::Abstained);
-            }
-        }
+        });
         Ok(called)
+    }
+}
+
+/// Treats some of a request's faults as tolerated.
+fn excuse(called: &mut Called, is_excused: impl Fn(&NativeFault) -> bool) {
+    if let Verdict::Faulted(found) = &mut called.verdict {
+        called.tolerated.extend(found.extract_if(.., |fault| is_excused(fault)));
+        if found.is_empty() {
+            called.verdict = called.unfinished.map_or(Verdict::Clean, Verdict::Abstained);
+        }
     }
 }

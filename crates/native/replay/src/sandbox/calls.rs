@@ -1,6 +1,6 @@
 //! The replays of a bundle that has a harness.
 
-use cordon_native::{Abstention, Fault, Verdict};
+use cordon_native::{Abstention, BugName, Fault, Verdict};
 
 use super::{
     BENIGN_PROCESSOR, Mode, Outcome, Request, Sandbox, Snapshot, Stop, is_known, lesson, verdict,
@@ -19,10 +19,12 @@ pub struct Called {
     pub unfinished: Option<Abstention>,
     /// Set by a caller whose further replay of the request was unfinished.
     pub may_hide_more: bool,
-    /// A hash of the numbers that decided what it did, if it ran to its end.
-    pub trace: Option<u64>,
-    /// How many bytes it then had read outside its objects. Without a guess, the count stops at 1.
-    pub unknown_bytes: u16,
+    /// Whether it ran to its end, and had read outside an object.
+    pub read_outside: bool,
+    /// Whether its start-up had.
+    pub start_up_read_outside: bool,
+    /// The faults that it tripped only after such a read, in their order.
+    pub after_read: Vec<BugName>,
 }
 
 impl Sandbox {
@@ -36,26 +38,21 @@ impl Sandbox {
         })
     }
 
-    /// Like [`Sandbox::call`], but many times quicker for a clean request. A fork that has run earlier
-    /// inputs may call it clean, so this is not for evidence.
+    /// Like [`Sandbox::call`], but many times quicker for a request that is clean, or trips only armed names.
+    /// A fork that has run earlier inputs may say so, so this is not for evidence.
     pub fn screen(&self, request: Request) -> Result<Called, Error> {
         self.0.with_snapshot(|snapshot| {
-            let outcome = match snapshot.screen(request) {
-                Ok(read_clock) => Outcome::returned(read_clock),
-                Err(stop @ Some(Stop::OverBudget)) => Outcome { stop, ..Outcome::default() },
-                Err(_) => snapshot.request(request)?,
-            };
+            let is_expected = |it: &Outcome| it.heard.faults.iter().all(|it| self.is_armed_for(it));
+            let outcome = snapshot.screen(request).filter(is_expected);
+            let outcome = outcome.map_or_else(|| snapshot.request(request), Ok)?;
             Ok(Called::new(self.bundle(), snapshot, &outcome))
         })
     }
 
-    /// Like [`Sandbox::call`], in a program that has started on this date. This costs a start-up.
-    pub fn call_after_start_up(
-        &self,
-        date: u64,
-        requests: &[Request],
-    ) -> Result<Vec<Called>, Error> {
-        let snapshot = Snapshot::start(self.bundle(), &self.0.cache, &[], false, Some(date))?;
+    /// Like [`Sandbox::call`], in a program that has started with the last request's date and guess.
+    pub fn call_after_start_up(&self, requests: &[Request]) -> Result<Vec<Called>, Error> {
+        let like = requests.last().copied();
+        let snapshot = Snapshot::start(self.bundle(), &self.0.cache, &[], false, like)?;
         let names = self.0.state().names.clone();
         snapshot.arm(&names)?;
         let call = |request: &Request| {
@@ -91,7 +88,15 @@ impl Sandbox {
 impl Called {
     fn new(bundle: &Bundle, snapshot: &Snapshot, outcome: &Outcome) -> Self {
         let is_tolerated = |fault: &&Fault| is_known(bundle, fault) && bundle.tolerates(fault);
-        let verdict = verdict(bundle, outcome);
+        let (verdict, heard) = (verdict(bundle, outcome), &outcome.heard);
+        let start_up_read_outside =
+            snapshot.start_up_faults.iter().any(|fault| fault.is_read() && !fault.far);
+        let names = |faults: &[Fault]| -> Vec<_> {
+            faults.iter().filter(|it| !it.far && !bundle.tolerates(it)).map(|it| it.name).collect()
+        };
+        let before_read = heard.faults_before_read.as_ref().unwrap_or(&heard.faults);
+        let (certain, mut after_read) = (names(before_read), names(&heard.faults));
+        after_read.retain(|name| start_up_read_outside || !certain.contains(name));
         Self {
             unfinished: match (&verdict, &outcome.stop) {
                 (Verdict::Abstained(why), _) => Some(*why),
@@ -102,8 +107,9 @@ impl Called {
             verdict,
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,
-            trace: outcome.heard.answer.map(|answer| answer.trace),
-            unknown_bytes: outcome.heard.answer.map_or(0, |answer| answer.unknown_bytes),
+            read_outside: heard.answer.is_some_and(|answer| answer.read_outside),
+            start_up_read_outside,
+            after_read,
             depends_on_date: outcome.clock_moved,
             start_up_depends_on_date: snapshot.uptime_ns > 0,
         }

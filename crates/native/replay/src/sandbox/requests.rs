@@ -7,8 +7,8 @@ use std::time::Duration;
 use cordon_native::BugName;
 
 use super::snapshot::{Fork, Outcome, Snapshot, begin, budget};
-use super::watch::{Heard, Stop, TIME_MAX_NS, Watch};
-use super::wire::{Answer, Kind, RequestEnd, Word};
+use super::watch::{Stop, TIME_MAX_NS, Watch};
+use super::wire::{Kind, RequestEnd, Word, World};
 
 /// A reusable fork costs as much to prepare as several plain ones, so this many requests come before the first.
 const REQUESTS_BEFORE_REUSE: u32 = 4;
@@ -35,6 +35,12 @@ pub struct Request<'a> {
 impl<'a> Request<'a> {
     pub fn new(bytes: &'a [u8], date: u64, processor: Duration, mode: Mode) -> Self {
         Self { bytes, date, processor, mode, guess: None, wanted: None }
+    }
+
+    pub(super) fn set_conditions(&self, world: &World) -> io::Result<()> {
+        world.set_date(self.date)?;
+        let word = [self.mode as u8, self.guess.is_some().into(), self.guess.unwrap_or(0), 0];
+        world.set(Word::ModeAndGuess, u32::from_le_bytes(word).into())
     }
 }
 
@@ -74,15 +80,14 @@ impl Snapshot {
         self.in_fork(request.processor, |watch| play(watch, request))
     }
 
-    /// Returns the answer, if a reusable fork finds the request clean. Any other verdict is
-    /// left to a fresh fork, so that it cannot depend on an earlier input.
-    pub fn screen(&self, request: Request) -> Result<Answer, Option<Stop>> {
-        let mut fork = self.reusable().ok_or(None)?;
+    /// Returns `None` unless a reusable fork can play the request.
+    pub fn screen(&self, request: Request) -> Option<Outcome> {
+        let mut fork = self.reusable()?;
         fork.uses += 1;
-        fork.watch.heard = Heard::default();
         fork.watch.allow(request.processor);
         let stop = play(&mut fork.watch, request).err();
-        let answer = fork.watch.heard.answer.filter(|_| stop.is_none());
+        let heard = std::mem::take(&mut fork.watch.heard);
+        let answer = heard.answer.filter(|it| it.end != RequestEnd::Exited && !heard.garbled);
 
         let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
         if answer.is_none() && fork.uses < USES_TO_PAY_OFF {
@@ -94,10 +99,9 @@ impl Snapshot {
         } else {
             _ = self.end(fork.id);
         }
-        match answer {
-            Some(answer) if answer.end == RequestEnd::Returned => Ok(answer),
-            _ => Err(stop),
-        }
+        let has_verdict = answer.is_some() || matches!(stop, Some(Stop::OverBudget));
+        let clock_moved = answer.is_some_and(|answer| answer.read_clock);
+        has_verdict.then(|| Outcome { stop, heard, clock_moved, ..Outcome::default() })
     }
 
     fn reusable(&self) -> Option<Reusable> {
@@ -132,10 +136,7 @@ impl Snapshot {
 fn play(watch: &mut Watch, request: Request) -> Result<(), Stop> {
     watch.wanted = request.wanted;
     watch.world.set_request(request.bytes)?;
-    watch.world.set_date(request.date)?;
-    let (has_guess, guess) = (request.guess.is_some().into(), request.guess.unwrap_or(0));
-    let word = u32::from_le_bytes([request.mode as u8, has_guess, guess, 0]);
-    watch.world.set(Word::ModeAndGuess, word.into())?;
+    request.set_conditions(&watch.world)?;
     watch.channel.send(Kind::Request, request.bytes.len() as u64, &[]).map_err(|_| Stop::Ended)?;
     // Only a harness that sleeps or has threads needs watching through `/proc`, which is slow.
     let waited = watch.await_answer().and_then(|()| watch.run_until(TIME_MAX_NS, |_| false));

@@ -12,11 +12,11 @@ use std::time::Duration;
 use cordon_native::{BugName, Fault, Transcript};
 
 use super::cache::{Unpacked, unpack};
-use super::requests::Reuse;
+use super::requests::{Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, signal};
 use super::watch::{Budget, Heard, Stop, Watch};
-use super::wire::{self, Answer, Channel, Kind, RequestEnd, Word, World};
+use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
 use super::{confine, filters, player};
 use crate::{Bundle, Error, FIXED_DATE, Harness};
 
@@ -44,12 +44,6 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// A harness has returned, with no fault.
-    pub fn returned(answer: Answer) -> Self {
-        let heard = Heard { answer: Some(answer), ..Heard::default() };
-        Self { heard, clock_moved: answer.read_clock, ..Self::default() }
-    }
-
     pub fn has_returned(&self) -> bool {
         self.heard.answer.is_some_and(|answer| answer.end == RequestEnd::Returned)
     }
@@ -91,14 +85,14 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// With `learning`, replays go on after every fault that the server can survive. `date` is in
-    /// seconds, and only for a harness.
+    /// With `learning`, replays go on after every fault that the server can survive. A harness
+    /// starts with the date and the guess of the request `like`.
     pub fn start(
         bundle: &Bundle,
         cache: &Path,
         names: &[BugName],
         learning: bool,
-        date: Option<u64>,
+        like: Option<Request>,
     ) -> Result<Self, Error> {
         let launch = &bundle.manifest.launch;
         let unpacked = unpack(bundle, cache)?;
@@ -110,8 +104,10 @@ impl Snapshot {
         let rules = confine::landlock_rules(&unpacked.root, false)?;
         let (world, (channel, far), (output, printed)) =
             (World::with_names(names)?, Channel::new()?, io::pipe()?);
-        if bundle.harness().is_some() {
-            world.set_date(date.unwrap_or(FIXED_DATE))?;
+        if let Some(request) = like {
+            request.set_conditions(&world)?;
+        } else if bundle.harness().is_some() {
+            world.set_date(FIXED_DATE)?;
         }
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 

@@ -81,6 +81,8 @@ pub struct Heard {
     /// Each has the greatest extent that was reported for it.
     pub faults: Vec<Fault>,
     pub crashes: Crashes,
+    /// What `faults` held when a harness first got bytes from outside an object, if it has changed since.
+    pub faults_before_read: Option<Vec<Fault>>,
     /// Whether some record was not a fault at all.
     pub garbled: bool,
     pub waiting: Option<i32>,
@@ -319,7 +321,10 @@ impl Watch {
         };
         match (kind, descriptor) {
             (Kind::Fault, _) => {
-                self.heard.answer = Answer::decode(number, id).filter(|_| number != 0);
+                self.heard.answer = Answer::decode(number).filter(|_| number != 0);
+                if id != 0 && self.heard.faults_before_read.is_none() {
+                    self.heard.faults_before_read = Some(self.heard.faults.clone());
+                }
                 return self.hear_fault(Fault::decode(&fault), number != 0);
             }
             (Kind::Crashing | Kind::Recovered, _) => {
@@ -356,7 +361,7 @@ impl Watch {
                 return if trusted { Ok(()) } else { Err(Stop::Ended) };
             }
             (Kind::Answer, _) => {
-                self.heard.answer = Answer::decode(number, id);
+                self.heard.answer = Answer::decode(number);
                 return Err(Stop::Ended);
             }
             (Kind::Exited, _) if trusted => {

@@ -57,7 +57,6 @@ pub enum Kind {
 pub enum RequestEnd {
     Returned,
     Exited,
-    Abandoned,
     Faulted,
 }
 
@@ -66,15 +65,14 @@ pub enum RequestEnd {
 pub struct Answer {
     pub end: RequestEnd,
     pub read_clock: bool,
-    pub unknown_bytes: u16,
-    pub trace: u64,
+    pub read_outside: bool,
 }
 
 impl Answer {
-    pub fn decode(number: u32, trace: u64) -> Option<Self> {
-        let [end, read_clock, unknown_bytes @ ..] = number.to_le_bytes();
-        let (end, unknown_bytes) = (RequestEnd::from_repr(end)?, u16::from_le_bytes(unknown_bytes));
-        Some(Self { end, read_clock: read_clock != 0, unknown_bytes, trace })
+    pub fn decode(number: u32) -> Option<Self> {
+        let [end, read_clock, read_outside, _] = number.to_le_bytes();
+        let end = RequestEnd::from_repr(end)?;
+        Some(Self { end, read_clock: read_clock != 0, read_outside: read_outside != 0 })
     }
 }
 
