@@ -3,6 +3,7 @@
 
 #include "cordon_runtime.h"
 
+#pragma weak cordon_check_crash
 #pragma weak cordon_guess
 #pragma weak cordon_harness
 #pragma weak cordon_request_place
@@ -34,6 +35,12 @@ static _Noreturn void end_program(long status) {
 static long answer_exit(const struct call *call) { end_program(call->args[0]); }
 
 static void on_abort(int signal) { end_program(128 + signal); }
+
+/* Most of the world's mapping lies beyond its file, so a wild pointer that happens to land there gets this signal. */
+static void on_bus_error(int signal, siginfo_t *info, void *context) {
+    if ((uintptr_t)info->si_addr - (uintptr_t)world < sizeof *world) cordon_check_crash(SIGSEGV, context, true);
+    RAW(exit_group, 128 + signal);
+}
 
 long note_if_missing(const char *path, long result) {
     struct {
@@ -82,6 +89,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     handle_request = handle;
     cordon_harness |= CORDON_FILLS_BLOCKS;
     sigaction(SIGABRT, &(struct sigaction){.sa_handler = on_abort}, NULL);
+    sigaction(SIGBUS, &(struct sigaction){.sa_sigaction = on_bus_error, .sa_flags = SA_SIGINFO}, NULL);
     cordon_request_prepare();
     take_guess();
     initialize();
