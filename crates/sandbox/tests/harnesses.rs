@@ -293,6 +293,7 @@ fn a_read_outside_an_object_neither_hides_a_bug_nor_invents_one() {
         let [certain] = program.screen(b"!").unwrap().reportable[..] else { panic!() };
         assert!(program.proves(b"!", certain).unwrap());
         assert!(program.suspects(b"h").unwrap().contains(&certain));
+        assert_eq!(blocks(&program, &[certain], b"h"), benign.is_empty());
         if !benign.is_empty() {
             for harmless in [b"x", b"m", b"c"] {
                 assert_eq!(program.screen(harmless).unwrap(), Outcome::default());
@@ -335,7 +336,7 @@ fn a_named_site_is_blocked_wherever_its_pointer_lands() {
         arm(&program, &signatures);
         // The later rounds run in a fork that is reused.
         for _ in 0..20 {
-            for at in [detected, -60_000, -100_000] {
+            for at in [detected, -60_000, -100_000, -1 << 26] {
                 assert!(blocks(&program, &signatures, &request(at)), "{letter} {detected} {at}");
             }
             assert_eq!(program.screen(&request(99)).unwrap(), Outcome::default());

@@ -90,10 +90,13 @@ impl BugName {
     /// Whether a signature with this name covers a fault with the name `fault`.
     ///
     /// The object covers the variants that fault at another site, and the site covers those whose
-    /// block was allocated elsewhere.
+    /// block was allocated elsewhere. An overrun may go so far that it looks like a wild access.
     pub fn covers(self, fault: BugName) -> bool {
         let same_object = self.object != SiteKey::NONE && self.object == fault.object;
-        self.class == fault.class && (self.site == fault.site || same_object)
+        match (self.class, fault.class) {
+            (Class::Bounds, Class::Wild) => self.site == fault.site,
+            (named, found) => named == found && (self.site == fault.site || same_object),
+        }
     }
 
     pub fn id(self) -> BugId {

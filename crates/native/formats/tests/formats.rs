@@ -54,6 +54,9 @@ fn a_signature_covers_its_site_and_its_object_in_its_own_class() {
     assert!(!signature.covers(name(Class::Bounds, 2, 1)));
     assert!(!signature.covers(name(Class::Freed, 1, 2)));
     assert!(!name(Class::Wild, 1, 0).covers(name(Class::Wild, 2, 0)));
+    assert!(
+        signature.covers(name(Class::Wild, 1, 0)) && !signature.covers(name(Class::Wild, 2, 0))
+    );
 }
 
 #[test]

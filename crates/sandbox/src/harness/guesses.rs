@@ -2,7 +2,7 @@
 //!
 //! A replay reads the bytes that really lie there, but a server that has run for a while has others. So
 //! the request is run again with guesses in their place. A guess can withhold a signature or a plain
-//! `allow`, but can never bring about a signature or a block.
+//! `allow`. It never brings about a signature, and it blocks only a request that really faults.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use crate::server::{Role, faults};
 use crate::{BugId, Error};
 
 /// Each bit, and each pair of neighbouring bits, has all its values among these. Tables of flags hold 1.
-const GUESSES: [u8; 5] = [0, 1, 0x55, 0xaa, 0xff];
+pub(super) const GUESSES: [u8; 5] = [0, 1, 0x55, 0xaa, 0xff];
 
 impl Harness {
     /// Whether a request that trips only tolerated faults is clean with each guess too.
@@ -26,6 +26,15 @@ impl Harness {
             }
         }
         Ok(true)
+    }
+
+    /// The bugs that a request trips with some guess.
+    pub(super) fn guessed_bugs(&self, request: Request) -> Result<BTreeSet<BugId>, Error> {
+        let mut bugs = BTreeSet::new();
+        for request in with_each_guess(request) {
+            bugs.extend(names(&self.sandbox().call(request)?).map(BugName::id));
+        }
+        Ok(bugs)
     }
 
     /// Replays a request. A fault that follows a read outside an object counts only if each guess leads to it too.
@@ -55,13 +64,11 @@ impl Harness {
         let request =
             Request { mode: Mode::PastWrites, ..self.request(bytes, present(), Role::Witness) };
         let called = self.sandbox().call(request)?;
-        let mut suspects: Vec<_> = names(&called).collect();
-        if called.read_outside || called.unfinished.is_some() {
-            for request in with_each_guess(request) {
-                suspects.extend(names(&self.sandbox().call(request)?));
-            }
+        let mut suspects: BTreeSet<_> = names(&called).map(BugName::id).collect();
+        if called.read_outside {
+            suspects.append(&mut self.guessed_bugs(request)?);
         }
-        Ok(suspects.into_iter().map(BugName::id).collect())
+        Ok(suspects)
     }
 }
 

@@ -125,8 +125,13 @@ impl Harness {
                 called.read_outside && !self.is_clean_for_each_guess(request)?;
             return Ok(seen);
         }
-        // The guard does not report a request whose faults all have signatures.
+        // The guard neither reports nor guesses about a request whose faults all have signatures.
         let is_decided = faults(&called.verdict, false).all(|it| self.sandbox().is_armed_for(it));
+        if !is_decided && called.read_outside {
+            let processor = request.processor / guesses::GUESSES.len() as u32;
+            seen.guesses.extend(self.guessed_bugs(Request { processor, ..request })?);
+            seen.guesses.retain(|bug| !seen.bugs.contains(bug));
+        }
         if !called.depends_on_date && (is_decided || seen.reportable.is_empty()) {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }

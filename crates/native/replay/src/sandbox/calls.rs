@@ -19,7 +19,7 @@ pub struct Called {
     pub unfinished: Option<Abstention>,
     /// Set by a caller whose further replay of the request was unfinished.
     pub may_hide_more: bool,
-    /// Whether it ran to its end, and had read outside an object.
+    /// Whether it had read outside an object.
     pub read_outside: bool,
     /// Whether its start-up had.
     pub start_up_read_outside: bool,
@@ -89,8 +89,8 @@ impl Called {
     fn new(bundle: &Bundle, snapshot: &Snapshot, outcome: &Outcome) -> Self {
         let is_tolerated = |fault: &&Fault| is_known(bundle, fault) && bundle.tolerates(fault);
         let (verdict, heard) = (verdict(bundle, outcome), &outcome.heard);
-        let start_up_read_outside =
-            snapshot.start_up_faults.iter().any(|fault| fault.is_read() && !fault.far);
+        let reads_outside = |fault: &Fault| fault.is_read() && !fault.far;
+        let start_up_read_outside = snapshot.start_up_faults.iter().any(reads_outside);
         let names = |faults: &[Fault]| -> Vec<_> {
             faults.iter().filter(|it| !it.far && !bundle.tolerates(it)).map(|it| it.name).collect()
         };
@@ -107,7 +107,8 @@ impl Called {
             verdict,
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,
-            read_outside: heard.answer.is_some_and(|answer| answer.read_outside),
+            read_outside: heard.answer.is_some_and(|answer| answer.read_outside)
+                || heard.faults.iter().any(reads_outside),
             start_up_read_outside,
             after_read,
             depends_on_date: outcome.clock_moved,
