@@ -88,19 +88,17 @@ impl Part {
         cache::get_or_build(self.name, digest(&[self.compile, self.link], &sources), |scratch| {
             let (headers, units): (Vec<_>, Vec<_>) =
                 sources.iter().partition(|(path, _)| path.ends_with(".h"));
-            // A pool of its own cannot steal a caller's task, which might then wait for the lock that this one holds.
+            // A pool's thread takes up other tasks while it waits, and a caller's would wait for the lock that this one
+            // holds. So the work has a pool of its own, and a plain thread to await it.
             let pool = rayon::ThreadPoolBuilder::new().build();
             let pool = pool.map_err(|error| Error::Build {
                 part: self.name.into(),
                 messages: error.to_string(),
             })?;
-            let objects = pool.install(|| {
-                units
-                    .par_iter()
-                    .map(|unit| self.object(*unit, &headers))
-                    .collect::<Result<Vec<_>, _>>()
-            })?;
-            self.run(self.clang(scratch, self.link).args(objects).args(["-o", self.name]))
+            let compile = || units.par_iter().map(|unit| self.object(*unit, &headers)).collect();
+            let mut objects: Result<Vec<_>, _> = Ok(Vec::new());
+            std::thread::scope(|scope| _ = scope.spawn(|| objects = pool.install(compile)));
+            self.run(self.clang(scratch, self.link).args(objects?).args(["-o", self.name]))
         })
     }
 
