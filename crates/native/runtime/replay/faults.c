@@ -69,7 +69,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
 
 EXPORTED void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered) {
     if (!replaying) return;
-    if (is_undoable()) abandon_request();
+    if (is_undoable()) RAW(exit_group, 0);
     const struct message message = {.kind = has_recovered ? MESSAGE_RECOVERED : MESSAGE_CRASHING, .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
 }
