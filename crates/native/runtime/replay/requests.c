@@ -3,11 +3,11 @@
 
 #include "cordon_runtime.h"
 
+#pragma weak cordon_check_crash
 #pragma weak cordon_guess
 #pragma weak cordon_harness
 #pragma weak cordon_request_place
 #pragma weak cordon_request_prepare
-#pragma weak cordon_trace
 
 bool serves_requests;
 
@@ -19,11 +19,11 @@ uint32_t answer_number(enum request_end end) {
     const union {
         struct answer fields;
         uint32_t number;
-    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.bytes}};
+    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.is_needed, 0}};
     return it.number;
 }
 
-static void answer(enum request_end end) { tell(MESSAGE_ANSWER, answer_number(end), cordon_trace, -1); }
+static void answer(enum request_end end) { tell(MESSAGE_ANSWER, answer_number(end), 0, -1); }
 
 /* A server would end here too, so the request has done all that it can. */
 static _Noreturn void end_program(long status) {
@@ -35,6 +35,12 @@ static _Noreturn void end_program(long status) {
 static long answer_exit(const struct call *call) { end_program(call->args[0]); }
 
 static void on_abort(int signal) { end_program(128 + signal); }
+
+/* Most of the world's mapping lies beyond its file, so a wild pointer that happens to land there gets this signal. */
+static void on_bus_error(int signal, siginfo_t *info, void *context) {
+    if ((uintptr_t)info->si_addr - (uintptr_t)world < sizeof *world) cordon_check_crash(SIGSEGV, context, true);
+    RAW(exit_group, 128 + signal);
+}
 
 long note_if_missing(const char *path, long result) {
     struct {
@@ -55,10 +61,14 @@ static void receive_request(void) {
     request_bytes = message.id;
 }
 
+static void take_guess(void) {
+    cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
+}
+
 static void run_request(void) {
     if (world->mode == MODE_SPACED) cordon_harness |= CORDON_SPACES_BLOCKS;
     if (world->mode == MODE_NAMED_SPACED) cordon_harness |= CORDON_SPACES_NAMED;
-    cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
+    take_guess();
     handle_request(cordon_request_place(world->request, request_bytes), request_bytes);
 }
 
@@ -68,7 +78,7 @@ static _Noreturn void serve_many(void) {
     for (;;) {
         receive_request();
         world->uptime_ns = first_uptime_ns;
-        answer(run_undoably(run_request) ? REQUEST_RETURNED : REQUEST_ABANDONED);
+        if (run_undoably(run_request)) answer(REQUEST_RETURNED);
         undo_request();
     }
 }
@@ -79,7 +89,9 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     handle_request = handle;
     cordon_harness |= CORDON_FILLS_BLOCKS;
     sigaction(SIGABRT, &(struct sigaction){.sa_handler = on_abort}, NULL);
+    sigaction(SIGBUS, &(struct sigaction){.sa_sigaction = on_bus_error, .sa_flags = SA_SIGINFO}, NULL);
     cordon_request_prepare();
+    take_guess();
     initialize();
     tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
     while (!replaying) RAW(ppoll, NULL, 0, NULL);
