@@ -180,6 +180,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
+| sandbox-41 | [A distant variant is not blocked](bug-distant-variant.md) |
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |

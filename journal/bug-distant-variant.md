@@ -1,6 +1,8 @@
-# sandbox-41: a distant variant is not blocked
+# A distant variant is not blocked
 
-**Open.** The expected failure is in `distant_pointers.rs`.
+Ids: sandbox-41. Open.
+
+The expected failure is in `distant_pointers.rs`.
 
 A check learns its object from the base of the pointer arithmetic beside it. So `block[n]` has one name however large `n` is.
 In `helper(block + n)` or `strlen(table + n)`, the access sees only the sum. A small `n` lands beside the object, and is named after it.
