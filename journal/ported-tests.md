@@ -15,7 +15,7 @@ Three changes apply throughout:
 |---|---|---|
 | `building.rs` | `damaged_native_code_is_rebuilt_…` | `a_damaged_copy_is_made_again_…`. The module is cut within its head. `a_damaged_bundle_is_refused` covers the rest |
 | `clock.rs` | The expected failures for servers-2 and sandbox-4 | They pass. The half of `the_guard_blocks_a_variant_…` about sessions is gone |
-| `distant_pointers.rs` | `a_detection_at_any_offset_blocks_every_other_offset` | **Weaker.** `a_detection_at_a_small_offset_…`, with every seventh offset. 8 of its 14 cases are an expected failure: [sandbox-41](bug-distant-variant.md) |
+| `distant_pointers.rs` | `a_detection_at_any_offset_blocks_every_other_offset` | **Weaker.** `a_detection_at_a_small_offset_…`, with every seventh offset. 3 of its 14 cases are an expected failure: [sandbox-41](bug-distant-variant.md) |
 | `evasions.rs` | `a_cursor_that_follows_its_block_…` | It requires a block, and not an equal name |
 | | `a_long_loop_runs_its_course_…` | `a_long_overflow_before_a_known_bug_is_reported`. A replay ends at such a write |
 | | `a_small_number_in_a_function_pointer_…` | **Weaker.** A detector confirms it, but the guard takes the call for a read. A half-overwritten pointer is left out, since its address is random |
@@ -31,6 +31,11 @@ Three changes apply throughout:
 | `glibc.rs` | `every_call_gives_glibcs_result_…` | `every_call_gives_the_result_that_it_has_without_checks`. At most a tenth of a call's requests may be unchecked, down from a third |
 | `parity.rs` | `every_kind_of_fault_is_found_to_the_byte` | It skips the three cases marked **`MISSED`**, and the two marked `STRICTER`, whose real over-reads AddressSanitizer misses |
 | `read_back.rs` | `no_way_of_reading_a_fault_back_hides_the_next_bug` | `…_lets_the_next_bug_through`. The guard may instead report the first write |
+| `reads.rs` | Three tests of a bug behind one value of a tolerated read, by comparison, sums or masks | **An expected failure** for sandbox-7. Only five values are tried. The test of revoked reads, and one in `clock.rs`, now use one of those |
+| | Six tests of a fault that only rare values avoid: all values but one, arithmetic, wide arithmetic, a costly request, a short string, and a second byte | **An expected failure** for agent-37 |
+| | `a_second_attempt_that_cannot_finish_…` | Its first half is `a_signature_blocks_a_faulting_read_…`. The read leaves the request unchecked in any case |
+| `unseen_reads.rs` | Numbers at an object's end, a pointer in an exempt read, and a byte that changes | **An expected failure** for agent-37. The cases for texts pass |
+| | `a_detector_cannot_get_a_guessed_fault_confirmed` | It passes, with a text in place of a number |
 | `real_builds.rs` | `system_calls_are_supplied_…` | `a_harness_may_set_itself_up_as_a_server_…`. No message names the call |
 | `recursion.rs` | The endless loop on the way down | Dropped. It tested the steps that recursion earned |
 | `signatures.rs` | `every_variant_of_a_bug_has_the_same_signature_…` | **Weaker.** `any_detection_stops_every_variant_of_its_bug` excuses 6 of 36 bugs, and the twin's test 1 of 37 |
@@ -52,7 +57,7 @@ Three changes apply throughout:
 | `a_fault_that_other_hosts_would_not_find_is_unchecked_…` | Other hosts now find it: `an_exploit_that_needs_the_present_time_can_be_confirmed_if_…` |
 | `reading_back_a_tolerated_fault_does_not_hide_the_next_bug` | `a_tolerated_write_neither_makes_a_bug_nor_hides_one` |
 | `the_c_library_computes_what_glibc_does` | `glibc.rs`. The library is now glibc itself |
-| `cpp_is_refused_by_name` | `recorded_flags_pools_…`, in which C++ works |
+| `cpp_is_refused_by_name` | `recorded_flags_pools_and_cpp_work`, in which C++ works |
 | `fresh_bugs_are_all_different` | `no_two_bugs_of_the_stock_share_a_site_or_an_object` |
 | The fuzz target `module` | The target `bundle` |
 | The benchmarks `accuracy`, `faults`, `guard` and `nginx` | `testing/trials`, the example `costs` in `testing/fixtures`, and `testing/bench/servers` |
@@ -64,7 +69,7 @@ Three changes apply throughout:
 | Its compiler and format | `strings_and_brackets_hide_what_is_in_them`, `a_function_that_is_too_long_for_inlined_checks_…`, `what_the_harness_never_reaches_…`, `a_large_program_is_built_in_several_units_…`, `a_module_with_impossibly_many_objects_…` |
 | Counting steps and failed checks | `a_module_with_a_loop_that_is_not_counted_…`, `costly_operands_use_up_the_budget_…`, `using_up_the_checks_before_the_second_guess_…` |
 | Sessions and their interpreter | All three in `sessions.rs`, both in `growth.rs`, `the_interpreter_takes_the_same_steps_…`, and the benchmark `sessions` |
-| The taint run | `no_value_of_the_unknown_bits_changes_a_known_bit_…` |
+| The taint run, and trying every value | `no_value_of_the_unknown_bits_changes_a_known_bit_…`, `a_taint_run_pays_…`, both `…_is_not_replayed_with_every_value`, `a_fault_that_needs_a_guessed_byte_to_change_…` |
 | Its store for bytes outside objects | `what_lies_outside_an_object_behaves_as_memory` |
 | One name for each object | `no_bug_s_signature_blocks_another` |
 | Pointers whose top bytes were not zeros | `a_client_cannot_hide_an_exploit_by_sending_…`, `an_over_read_that_tests_a_top_byte_…`, `an_exploit_may_rely_on_the_top_bytes_…`, the three about start-up's top bytes, and both `top_bytes_do_not_…` |

@@ -15,17 +15,14 @@ pub struct Outcome {
     /// tripped. These are all of `bugs` except the reads that the service has not asked for, and
     /// the faults that depend on a guess, or on a date that evidence cannot carry.
     pub reportable: Vec<BugId>,
-    /// For each fault, its bug and then the names that the bug could have in other variants. A
-    /// signature for any of these blocks the request. The guard leaves out a fault that comes only of
-    /// the years that seem to pass after start-up.
-    pub aliases: Vec<[BugId; 4]>,
-    /// The names of such faults, and of those that the request trips after a recent start-up. Which of
-    /// them occur depends on how long the server has run. Their signatures do not block the request, but
-    /// it is unchecked unless they are revoked or overridden.
-    pub depends_on_uptime: Vec<[BugId; 4]>,
-    /// The sandbox cannot know what an out-of-bounds read would return on a real server, so it
-    /// guesses 0. [`Program::screen`](crate::Program::screen) then runs the request again with 1, and
-    /// these are the bugs that the second attempt trips.
+    /// The faults that a signature can block. The guard leaves out one that comes only of the years that
+    /// seem to pass after start-up.
+    pub faults: Vec<Tripped>,
+    /// The faults that were left out so. Whether they occur depends on how long the server has run. Their
+    /// signatures do not block the request, but it is unchecked unless they are revoked or overridden.
+    pub depends_on_uptime: Vec<Tripped>,
+    /// The further bugs that the request trips if its faulting reads return other bytes. Only
+    /// [`Program::screen`](crate::Program::screen) finds these.
     pub guesses: Vec<BugId>,
     /// Every fault is tolerated, but what the program does next depends on the bytes that it read
     /// outside an object. Only [`Program::screen`](crate::Program::screen) finds this out.
@@ -37,11 +34,26 @@ pub struct Outcome {
     pub date: Option<u64>,
     /// The request's evidence, if it was replayed in a real server.
     pub transcript: Option<Vec<u8>>,
-    /// Whether there are faults, and their ids are those of [`BugName`]s, which can cover each other.
-    pub has_bug_names: bool,
-    /// A real server's accesses that landed in another object. Each is a fault only if a signature names
+    /// The accesses that landed in another object. Each is a fault only if a signature names
     /// its site.
     pub far: Vec<BugName>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tripped {
+    bug: BugId,
+    /// The signature that decides it. This is `bug`, unless [`Outcome::match_signatures`] has found another.
+    signature: BugId,
+}
+
+impl Tripped {
+    pub(crate) fn new(name: BugName) -> Self {
+        Self { bug: name.id(), signature: name.id() }
+    }
+
+    fn names(&self) -> [&BugId; 2] {
+        [&self.bug, &self.signature]
+    }
 }
 
 impl Outcome {
@@ -61,13 +73,13 @@ impl Outcome {
         self.transcript.as_ref().map_or(dated, Vec::len)
     }
 
-    /// Gives each fault of a real server the signature that decides it as an alias, and takes it out of
+    /// Gives each fault the signature that decides it, and takes it out of
     /// `reportable`. `known` has the service's signatures, each with whether it blocks on this host.
     ///
     /// A fault's own name decides first, so that revoking it always lifts the block. Next comes a
     /// signature that covers the fault and blocks, and then one that covers it and has been lifted.
     pub fn match_signatures(&mut self, known: impl FnOnce() -> Vec<(BugId, bool)>) {
-        if !self.has_bug_names {
+        if self.faults.is_empty() && self.far.is_empty() && self.possible_bugs().next().is_none() {
             return;
         }
         let named = |(id, blocks)| Some((BugName::from_id(id)?, id, blocks));
@@ -75,16 +87,16 @@ impl Outcome {
         let is_at_named_site = |far: &&BugName| {
             known.iter().any(|(name, ..)| (name.class, name.site) == (far.class, far.site))
         };
-        self.aliases.extend(self.far.iter().filter(is_at_named_site).map(|far| [far.id(); 4]));
+        self.faults.extend(self.far.iter().filter(is_at_named_site).copied().map(Tripped::new));
         let guessed: Vec<_> = self.guesses.iter().filter_map(|id| BugName::from_id(*id)).collect();
         let covering = known.iter().filter(|(name, ..)| guessed.iter().any(|it| name.covers(*it)));
         self.guesses = covering.map(|(_, id, _)| *id).collect();
-        for names in self.aliases.iter_mut().chain(&mut self.depends_on_uptime) {
-            let Some(fault) = BugName::from_id(names[0]) else { continue };
+        for tripped in self.faults.iter_mut().chain(&mut self.depends_on_uptime) {
+            let Some(fault) = BugName::from_id(tripped.bug) else { continue };
             let covering = known.iter().filter(|(name, ..)| name.covers(fault));
             if let Some(&(_, id, _)) = covering.min_by_key(|it| (it.0 != fault, !it.2)) {
-                names[1] = id;
-                self.reportable.retain(|bug| *bug != names[0]);
+                tripped.signature = id;
+                self.reportable.retain(|bug| *bug != tripped.bug);
             }
         }
     }
@@ -108,7 +120,7 @@ impl Outcome {
         suspects: &mut BTreeSet<BugId>,
         known: impl FnOnce() -> Vec<(BugId, bool)>,
     ) {
-        if self.has_bug_names {
+        if !suspects.is_empty() {
             let known: BTreeSet<_> = known().into_iter().map(|(id, _)| id).collect();
             let undecided: Vec<_> =
                 suspects.difference(&known).filter_map(|id| BugName::from_id(*id)).collect();
@@ -121,8 +133,10 @@ impl Outcome {
     /// Returns the bugs that [`Outcome::match_signatures`] left to a signature with another name, each
     /// with that signature.
     pub fn covered(&self) -> impl Iterator<Item = (BugId, BugId)> {
-        let aliases = self.aliases.iter().filter(|_| self.has_bug_names);
-        aliases.map(|names| (names[0], names[1])).filter(|(bug, signature)| bug != signature)
+        self.faults
+            .iter()
+            .map(|it| (it.bug, it.signature))
+            .filter(|(bug, signature)| bug != signature)
     }
 
     /// Returns the bugs whose signatures block the request. A bug `is_decided` if its signature is
@@ -133,20 +147,20 @@ impl Outcome {
     /// all, and a guess must not undo that.
     pub fn names(&self, is_decided: impl Fn(&BugId) -> bool) -> impl Iterator<Item = BugId> {
         let guesses = if self.bugs.iter().all(is_decided) { &[][..] } else { &self.guesses };
-        self.aliases.iter().flatten().chain(guesses).copied()
+        self.faults.iter().flat_map(Tripped::names).chain(guesses).copied()
     }
 
     /// Returns the bugs that the request may trip. A signature for one of them leaves it unchecked.
     pub fn possible_bugs(&self) -> impl Iterator<Item = &BugId> {
-        self.guesses.iter().chain(self.depends_on_uptime.as_flattened())
+        self.guesses.iter().chain(self.depends_on_uptime.iter().flat_map(Tripped::names))
     }
 
     /// Returns a bug that the guard may not report, and that is not decided under any of its names.
     /// Nothing says whether such a read is harmless, so the guard cannot vouch for the request.
     pub fn unreported_read(&self, is_decided: impl Fn(&BugId) -> bool) -> Option<BugId> {
-        let faults = self.aliases.iter().chain(&self.depends_on_uptime);
-        let undecided = faults.filter(|names| !names.iter().any(&is_decided));
-        undecided.map(|names| names[0]).find(|bug| !self.reportable.contains(bug))
+        let faults = self.faults.iter().chain(&self.depends_on_uptime);
+        let undecided = faults.filter(|it| !it.names().into_iter().any(&is_decided));
+        undecided.map(|it| it.bug).find(|bug| !self.reportable.contains(bug))
     }
 }
 

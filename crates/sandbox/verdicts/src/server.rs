@@ -1,4 +1,4 @@
-//! A build of a real server, replayed natively, in the terms that the guard and the protocol use.
+//! A build of a real server, in the terms that the guard and the protocol use.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
 use cordon_replay::{Bundle, Sandbox};
 
-use crate::outcome::distinct;
+use crate::outcome::{Tripped, distinct};
 use crate::program::fits;
 use crate::trusted_copy::{TrustedCopy, with_note};
 use crate::{BugId, Error, Fault, Outcome, REQUEST_BYTES_MAX};
@@ -234,10 +234,9 @@ pub(crate) fn outcome(verdict: &Verdict, short_read_bytes: Option<u64>) -> Outco
     };
     let (far, faults) = (faults(verdict, true), faults(verdict, false));
     Outcome {
-        has_bug_names: matches!(verdict, Verdict::Faulted(_)),
         far: far.map(|fault| fault.name).collect(),
         bugs: distinct(faults.clone().map(|fault| fault.name.id())),
-        aliases: distinct(faults.clone().map(|fault| [fault.name.id(); 4])),
+        faults: distinct(faults.clone().map(|fault| Tripped::new(fault.name))),
         reportable: faults.filter(is_reportable).map(|fault| fault.name.id()).collect(),
         over_budget: matches!(verdict, Verdict::Abstained(_)),
         ..Outcome::default()

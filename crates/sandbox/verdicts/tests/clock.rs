@@ -229,7 +229,7 @@ fn a_fault_that_is_tolerated_only_after_a_leap_of_years_is_unchecked() {
     assert_eq!(common::verdict(&program, &signatures, &[190, 2]), common::Verdict::Unchecked);
 }
 
-/// A request of one byte reads past a buffer after 2023, and counts itself if that byte is not zero. One of
+/// A request of one byte reads past a buffer after 2023, and counts itself if that byte is 1. One of
 /// two bytes gives the table's index. A benign request counts itself in the row for the days since start-up.
 #[test]
 fn a_leap_of_years_does_not_excuse_a_bug_behind_a_revoked_read() {
@@ -239,7 +239,7 @@ fn a_leap_of_years_does_not_excuse_a_bug_behind_a_revoked_read() {
         int LLVMFuzzerInitialize(int *count, char ***words) { return started = time(0), 0; }
         int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
             long day = (time(0) - started) / 86400;
-            if (size == 1 && tag[7 + (time(0) > 1704067200)] != '!') return 0;
+            if (size == 1 && tag[7 + (time(0) > 1704067200)] != 1) return 0;
             return days[size <= 2 ? *data * 2 : day] = 1;
         }";
     let program = common::load_with(source, &[b"benign"], "");

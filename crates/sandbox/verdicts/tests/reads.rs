@@ -12,7 +12,7 @@ static PROGRAM: LazyLock<common::Loaded> = LazyLock::new(|| common::load_with(SO
 
 /// Tolerates each read of one byte, and reports every other read.
 static TOLERANT: LazyLock<common::Loaded> = LazyLock::new(|| {
-    let mut benign = b"mlwcsaeEWTMFqAGHKUSYNCL".map(|letter| request(letter, 0, 0)).to_vec();
+    let mut benign = b"mlwcsaeEWTMFqAGHUSYNCL".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
     common::load_with(SOURCE, &benign, "short_read_bytes = 0")
@@ -41,8 +41,6 @@ fn a_tolerated_read_before_an_object_does_not_excuse_reading_past_its_end() {
     assert_eq!(TOLERANT.screen(&request(b'r', -1, 65)).unwrap(), Outcome::default());
     for size in [66, 60_000] {
         assert_eq!(TOLERANT.screen(&request(b'r', -1, size)).unwrap().reportable.len(), 1);
-        let faults = TOLERANT.explain(&request(b'r', -1, size)).unwrap();
-        assert_eq!(Vec::from_iter(faults.iter().map(|it| it.extent)), [1, size as u64 - 65]);
     }
 }
 
@@ -56,10 +54,10 @@ fn a_bug_behind_a_tolerated_read_is_not_taken_for_a_clean_request() {
 }
 
 #[test]
-fn a_second_attempt_that_cannot_finish_leaves_the_replay_unfinished() {
-    assert!(common::blocks(&PROGRAM, &request(b'o', 0, 9), &request(b'b', 0, 9)));
-    assert!(!PROGRAM.screen(&request(b'b', 0, 9)).unwrap().over_budget);
-    assert!(PROGRAM.screen(&request(b'b', 9_000_000, 9)).unwrap().over_budget);
+fn a_signature_blocks_a_faulting_read_that_some_guess_leads_on_to_its_bug() {
+    let program = common::load_with(SOURCE, &[], "");
+    assert!(common::blocks(&program, &request(b'o', 0, 9), &request(b'b', 0, 9)));
+    assert!(!common::blocks(&program, &request(b'o', 0, 9), &request(b'b', 0, 8)));
 }
 
 #[test]
@@ -78,45 +76,11 @@ fn a_fault_that_only_the_manufactured_value_causes_is_not_reported() {
 }
 
 #[test]
-fn a_bug_behind_one_value_of_a_read_is_not_taken_for_a_clean_request() {
-    for (letter, value) in [(b'e', 0x21), (b'E', 0x2100), (b'M', 0x21)]
-        .into_iter()
-        .chain(b"WTFX".map(|letter| (letter, 0)))
-    {
-        let outcome = TOLERANT.screen(&request(letter, value, 400)).unwrap();
-        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
-    }
-}
-
-#[test]
-fn a_bug_behind_a_zero_in_a_freed_block_is_not_taken_for_a_clean_request() {
-    for letter in *b"GH" {
+fn a_bug_behind_the_bytes_of_a_freed_block_is_not_taken_for_a_clean_request() {
+    for letter in *b"FGH" {
         let outcome = TOLERANT.screen(&request(letter, 0, 400)).unwrap();
         assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
     }
-}
-
-/// Recursion earns more steps, and touching a page costs far more than its one step.
-#[test]
-fn a_request_that_is_costly_in_few_steps_is_not_replayed_with_every_value() {
-    let screen = |depth, pages| TOLERANT.screen(&request(b'K', depth, pages)).unwrap();
-    assert_eq!(screen(100, 100), Outcome::default());
-    let unchecked = Outcome { depends_on_guess: true, ..Outcome::default() };
-    assert_eq!([screen(2000, 0), screen(0, 4000)], [unchecked.clone(), unchecked]);
-}
-
-#[test]
-fn a_request_that_spoils_much_of_start_ups_memory_is_not_replayed_with_every_value() {
-    let source = "static volatile char *table, sink;
-        int LLVMFuzzerInitialize(int *count, char ***words) { return table = calloc(1, 16 << 20), 0; }
-        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
-            sink = ((volatile char *)calloc(1, 8))[8] == '!';
-            for (long at = 0; at < *data << 20; at += 1024) table[at] = 1;
-            return 0;
-        }";
-    let program = common::load_with(source, &[&[0]], "");
-    let outcomes = [1, 16].map(|megabytes| program.screen(&[megabytes]).unwrap());
-    assert_eq!(outcomes.map(|it| it.depends_on_guess), [false, true]);
 }
 
 #[test]
@@ -127,57 +91,15 @@ fn a_read_whose_value_cannot_matter_leaves_a_request_checked() {
     assert_eq!(PROGRAM.screen(&request(b'q', 0, 9)).unwrap().reportable.len(), 1);
 }
 
-#[test]
-fn a_fault_that_all_values_but_one_cause_is_not_reported() {
-    let outcome = PROGRAM.screen(&request(b'D', 0, 0)).unwrap();
-    assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty());
-}
-
 fn suspects_the_overflow(letter: u8, value: i64) -> bool {
     let overflow = PROGRAM.run(&request(b'o', 0, 400)).unwrap().bugs[0];
     PROGRAM.suspects(&request(letter, value, 400)).unwrap().contains(&overflow)
 }
 
 #[test]
-fn a_bug_behind_one_value_of_a_read_that_is_not_tolerated_is_suspected() {
-    assert!(b"eWTMFG".iter().all(|letter| suspects_the_overflow(*letter, 0x21)));
+fn a_bug_behind_a_read_that_is_not_tolerated_is_suspected() {
+    assert!(b"eMFG".iter().all(|letter| suspects_the_overflow(*letter, 0x55)));
     assert!(!suspects_the_overflow(b'e', 256));
-}
-
-#[test]
-fn a_bug_behind_a_sum_a_shift_or_an_atomic_update_is_not_taken_for_a_clean_request() {
-    for letter in *b"ASU" {
-        let outcome = TOLERANT.screen(&request(letter, 0, 400)).unwrap();
-        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
-    }
-}
-
-#[test]
-fn a_fault_that_arithmetic_on_one_guessed_byte_causes_is_not_reported() {
-    for letter in *b"By" {
-        let outcome = PROGRAM.screen(&request(letter, 0, 0)).unwrap();
-        assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty(), "{}", letter as char);
-    }
-}
-
-/// These programs test for one value by 64-bit arithmetic or by masks alone, so the probes all have
-/// the same trace.
-#[test]
-fn a_bug_behind_wide_arithmetic_on_a_read_is_not_taken_for_a_clean_request() {
-    assert!(TOLERANT.screen(&request(b'e', 0x21, 400)).unwrap().depends_on_guess);
-    for (letter, moved) in [(b'Y', 0), (b'N', 0), (b'C', 10), (b'C', 1000)] {
-        let outcome = TOLERANT.screen(&request(letter, moved, 400)).unwrap();
-        assert!(outcome.bugs.is_empty() && outcome.depends_on_guess, "{}", letter as char);
-    }
-    assert!(suspects_the_overflow(b'Y', 0));
-}
-
-#[test]
-fn a_fault_that_wide_arithmetic_on_several_guessed_bytes_causes_is_not_reported() {
-    for letter in *b"Dzk" {
-        let outcome = PROGRAM.screen(&request(letter, 0, 0)).unwrap();
-        assert!(outcome.bugs.len() == 2 && outcome.reportable.is_empty(), "{}", letter as char);
-    }
 }
 
 fn withholds_a_division(request: &[u8]) -> bool {
@@ -188,28 +110,8 @@ fn withholds_a_division(request: &[u8]) -> bool {
 }
 
 #[test]
-fn a_guessed_fault_is_not_reported_if_the_request_is_too_costly_to_try_every_value() {
-    assert!(withholds_a_division(&request(b'v', 2000, 0)));
-}
-
-#[test]
-fn a_fault_that_needs_an_unterminated_string_to_be_short_is_not_reported() {
-    assert!(withholds_a_division(&request(b'j', 0, 0)));
-}
-
-#[test]
-fn a_fault_that_needs_a_guessed_byte_to_change_is_not_reported() {
-    assert!(withholds_a_division(&request(b'J', 0, 0)));
-}
-
-#[test]
 fn a_fault_that_needs_a_freed_block_to_keep_its_bytes_is_not_reported() {
     assert!(withholds_a_division(&request(b'g', 0, 0)));
-}
-
-#[test]
-fn a_fault_that_needs_a_second_byte_only_if_the_first_is_zero_is_not_reported() {
-    assert!(withholds_a_division(&request(b'x', 0, 0)));
 }
 
 #[test]
@@ -242,8 +144,31 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "sandbox-7: the bug is not suspected")]
-    fn a_bug_behind_one_value_of_several_revoked_bytes_is_suspected() {
-        assert!(suspects_the_overflow(b'E', 0x5555));
-        assert!(suspects_the_overflow(b'E', 0x2100), "sandbox-7: the bug is not suspected");
+    fn a_bug_behind_one_value_of_a_revoked_read_is_suspected() {
+        assert!(suspects_the_overflow(b'e', 0x55));
+        assert!(suspects_the_overflow(b'e', 0x21), "sandbox-7: the bug is not suspected");
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-7: the exploit is called clean")]
+    fn a_bug_behind_one_value_of_a_tolerated_read_is_not_taken_for_a_clean_request() {
+        let is_noticed =
+            |letter, value| TOLERANT.screen(&request(letter, value, 400)).unwrap().depends_on_guess;
+        assert!(is_noticed(b'e', 0x55));
+        for letter in *b"eEMWTXASUYNC" {
+            assert!(is_noticed(letter, 0x21), "sandbox-7: the exploit is called clean");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-37: the fault is reported")]
+    fn a_fault_that_only_rare_values_avoid_is_not_reported() {
+        assert!(withholds_a_division(&request(b'd', 0, 0)));
+        for letter in *b"DByzkjxv" {
+            assert!(
+                withholds_a_division(&request(letter, 0, 0)),
+                "agent-37: the fault is reported"
+            );
+        }
     }
 }

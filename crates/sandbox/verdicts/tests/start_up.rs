@@ -47,7 +47,7 @@ fn a_harness_that_never_returns_fails_the_build_with_the_reason() {
 fn a_fault_during_start_up_is_a_warning_and_no_fault_of_any_request() {
     let source = format!(
         "static char *name; static int ready;
-         {INITIALIZE} {{ name = malloc(4); return ready = 1 + name[4]; }}
+         {INITIALIZE} {{ name = malloc(4); ready = 1; return name[4]; }}
          {HARNESS} {{ return name[size * ready]; }}"
     );
     let dir = common::folder(&source, &[b"a"]);

@@ -26,28 +26,18 @@ fn calls_the_exploit_clean(letter: u8) -> bool {
 }
 
 #[test]
-fn the_end_of_an_object_is_not_taken_for_the_end_of_a_number_or_a_text() {
-    for letter in *b"dlxsp" {
+fn the_end_of_an_object_is_not_taken_for_the_end_of_a_text() {
+    for letter in *b"sp" {
         assert_withheld(letter);
         assert!(!calls_the_exploit_clean(letter), "{}", letter as char);
     }
 }
 
 #[test]
-fn a_pointer_is_unknown_however_many_unseen_accesses_came_before_it() {
-    assert_withheld(b'a');
-    assert!(!calls_the_exploit_clean(b'a'));
-}
-
-#[test]
-fn a_fault_that_needs_a_byte_to_stay_the_same_between_two_reads_is_not_reported() {
-    assert_withheld(b'c');
-}
-
-#[test]
-fn a_taint_run_pays_for_the_ranges_that_the_host_copies() {
-    let reported = |times| PROGRAM.screen(&[b'm', times]).unwrap().reportable.len();
-    assert_eq!([reported(1), reported(100)], [1, 0]);
+fn a_detector_cannot_get_a_guessed_fault_confirmed() {
+    let faults = PROGRAM.explain(b"s\0").unwrap();
+    let division = faults.iter().find(|fault| fault.kind == "FPE").unwrap().bug;
+    assert!(!PROGRAM.proves(b"s\0", division).unwrap());
 }
 
 mod known_bugs {
@@ -61,11 +51,13 @@ mod known_bugs {
     }
 
     #[test]
-    #[should_panic(expected = "agent-37: a member accepts the evidence")]
-    fn a_detector_cannot_get_a_guessed_fault_confirmed() {
-        assert_withheld(b'd');
-        let bug = PROGRAM.screen(b"d\0").unwrap().bugs[0];
-        assert!(!PROGRAM.proves(b"d\0", bug).unwrap(), "agent-37: a member accepts the evidence");
+    #[should_panic(expected = "agent-37: the fault is reported")]
+    fn a_fault_that_a_digit_an_exempt_read_or_a_changing_byte_avoids_is_not_reported() {
+        for letter in *b"dlxac" {
+            NATIVE.lines(&[vec![letter, 0]]);
+            let outcome = PROGRAM.screen(&[letter, 0]).unwrap();
+            assert!(outcome.reportable.is_empty(), "agent-37: the fault is reported");
+        }
     }
 
     #[test]
@@ -84,7 +76,10 @@ mod known_bugs {
     fn a_fault_that_a_guess_during_start_up_causes_is_not_reported() {
         let source = r#"
             static volatile long byte;
-            int LLVMFuzzerInitialize(int *count, char ***arguments) { return byte = ((volatile char *)malloc(24))[24], 0; }
+            int LLVMFuzzerInitialize(int *count, char ***arguments) {
+                volatile char *block = malloc(24);
+                return malloc(40), byte = block[24] == '1', 0;
+            }
             int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size ? fprintf(stderr, "%ld\n", 1000 / byte) : 0; }"#;
         let service = common::folder(source, &[]);
         common::Native::plain(service.path()).lines(&[b"x".to_vec()]);

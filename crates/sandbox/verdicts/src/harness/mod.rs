@@ -1,4 +1,4 @@
-//! A build of a libFuzzer harness, replayed natively, in the terms that the guard and the protocol use.
+//! A build of a libFuzzer harness, in the terms that the guard and the protocol use.
 //!
 //! Its evidence is the request itself, perhaps with a date: see `cordon_replay::evidence`.
 
@@ -52,10 +52,6 @@ impl Harness {
 
     pub fn run(&self, input: &[u8]) -> Result<Outcome, Error> {
         self.check_size(input)?;
-        self.run_any_size(input)
-    }
-
-    pub fn run_any_size(&self, input: &[u8]) -> Result<Outcome, Error> {
         Ok(self.outcome(&self.replay(input, Role::Member)?))
     }
 
@@ -104,11 +100,8 @@ impl Harness {
         Ok(if fixed.covers(&dated) { fixed } else { Outcome { date: Some(date), ..dated } })
     }
 
-    pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
-        self.screen_at(request, present())
-    }
-
-    pub fn screen_at(&self, bytes: &[u8], date: u64) -> Result<Outcome, Error> {
+    pub fn screen(&self, bytes: &[u8]) -> Result<Outcome, Error> {
+        let date = present();
         fits(bytes.len(), REQUEST_BYTES_MAX)?;
         let request =
             Request { mode: Mode::NamedSpaced, ..self.request(bytes, date, Role::Witness) };
@@ -139,13 +132,11 @@ impl Harness {
         seen.reportable.retain(|bug| agreed.bugs.contains(bug));
         if called.depends_on_date {
             // A fault that only the leap brings about may or may not occur on a server.
-            let doubtful =
-                seen.aliases.iter().filter(|names| leaps && !agreed.aliases.contains(names));
+            let doubtful = seen.faults.iter().filter(|it| leaps && !agreed.faults.contains(it));
             seen.depends_on_uptime = doubtful.copied().collect();
-            (seen.bugs, seen.aliases) = (agreed.bugs, agreed.aliases);
+            (seen.bugs, seen.faults) = (agreed.bugs, agreed.faults);
             seen.depends_on_guess = seen.bugs.is_empty() && !called.after_read.is_empty();
             seen.over_budget |= agreed.over_budget;
-            seen.has_bug_names = leaps || !seen.bugs.is_empty() || !seen.far.is_empty();
         }
         Ok(Outcome { date: agreed.date, ..seen })
     }

@@ -28,11 +28,6 @@ static unsigned is_two_marks(unsigned value) {
     return ~value & 1;
 }
 static unsigned after_tag(void) { return ((volatile struct pair *)(tag() + 8))->both; }
-EXEMPT long last_of_many_peeks(volatile unsigned char *block) {
-    long first = block[8], last = first;
-    for (int turn = 0; turn < 40; turn++) last = block[8];
-    return first == last;
-}
 
 /* As in glibc, the constants are in variables. */
 EXEMPT long portable_length(const char *text) {
@@ -46,7 +41,6 @@ static int recurse(long depth) {
     for (int turn = 0; turn < 100; turn++) frame[turn] = turn;
     return depth ? recurse(depth - 1) + frame[0] : 0;
 }
-static void touch_pages(long count) { for (volatile char *pages = malloc(4096 * count); count--;) pages[4096 * count] = 1; }
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     long a, b;
@@ -73,7 +67,6 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'F': { volatile long *block = calloc(3, 8); free((void *)block); if (block[1]) overflow(b); break; }
     case 'G': { volatile char *block = memset(malloc(24), 'x', 24); free((void *)block); if (!block[7]) overflow(b); break; }
     case 'H': { volatile long *block = memset(malloc(24), 'x', 24); free((void *)block); if (!block[0]) overflow(b); break; }
-    case 'K': sink = tag()[8] == '!'; recurse(a), touch_pages(b); break;
     case 'U': if (__atomic_fetch_add(tag() + 8, 1, __ATOMIC_RELAXED)) overflow(b); break;
     case 'X': if (peek(tag())) overflow(b); break;
     case 'q': sink = tag()[8] == '!' & a; overflow(b); break;
@@ -87,7 +80,6 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'z': sink = 1000 / is_exclamation(((volatile struct pair *)(tag() + 8))->both); break;
     case 'k': sink = 1000 / is_two_marks(after_tag()); break;
     case 'j': sink = 1000 / (strlen((char *)tag()) > 9); break;
-    case 'J': sink = 1000 / last_of_many_peeks(tag()); break;
     case 'g': { volatile long *block = calloc(3, 8); free((void *)block); sink = 1000 / block[0]; break; }
     case 'h': overflow(9); sink = 1000 / tag()[8]; break;
     case 'v': sink = is_exclamation(tag()[8]); recurse(a); sink = 1000 / sink; break;

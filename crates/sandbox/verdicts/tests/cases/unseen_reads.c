@@ -1,6 +1,5 @@
 /* Reads whose bytes the guard once took for known. A request is a letter and a number. */
 static volatile long sink;
-static char sent[1 << 16];
 
 static void overflow(long count) { volatile char name[8]; while (count-- > 0) name[count] = 'x'; }
 
@@ -41,10 +40,7 @@ static long guessed(int letter) {
 
 int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     if (size != 2) return 0;
-    if (*data == 'm') {
-        for (int turn = 0; turn < 16 * data[1]; turn++) memcpy(sent, calloc(8, 1), sizeof sent);
-        overflow(9);
-    } else if (!data[1]) fprintf(stderr, "%ld\n", 1000 / guessed(*data));
+    if (!data[1]) fprintf(stderr, "%ld\n", 1000 / guessed(*data));
     else overflow(data[1] & -!!guessed(*data));
     return 0;
 }
