@@ -159,6 +159,27 @@ fn old_pulses_keep_no_host_ready_even_if_a_traitor_says_that_they_are_new() {
     }
 }
 
+/// The fleet's clock gains 8 s while the host is cut off. Liars then give it a pulse that is 8 s old, and looks new.
+#[test]
+fn a_host_that_has_seen_its_clock_to_be_wrong_renews_no_lease_by_it() {
+    let not_ready_because = |has_seen_it: bool| {
+        let (mut running, [traitor]) = (ready(), members());
+        answered(&mut running, 3, |_| Some(0));
+        polled(&mut running, 9, |_, _| None);
+        for ahead in has_seen_it.then_some(8000).into_iter().chain([0]) {
+            polled(&mut running, 3, |peer, now| {
+                let is_liar = peer == traitor || !members::<4>().contains(&peer);
+                is_liar.then(|| {
+                    (0, None, pulse(&genesis_chain(), fleet_clock(now) + ahead, |_| Some(0)))
+                })
+            });
+        }
+        running.0.not_ready_because()
+    };
+    assert_eq!(not_ready_because(false), None, "the control, which the threat model describes");
+    assert_eq!(not_ready_because(true), Some(NotReady::Isolated));
+}
+
 /// Such a host has never seen a newer pulse to compare them with.
 #[test]
 fn old_pulses_keep_no_host_ready_that_has_had_only_such_since_its_start() {
