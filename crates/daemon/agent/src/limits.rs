@@ -334,15 +334,11 @@ pub const SAMPLED_REQUESTS_MAX: usize = 256;
 /// dropped and counted.
 pub const LOG_BACKLOG_BYTES_MAX: usize = 1 << 20;
 
-/// An event's log line is written this long after it. The line needs a replay, which must not
-/// compete with the outbreak during its deadline of 1 s.
+/// An event's log line is written this long after it. Events that come meanwhile can share the line.
 pub const EVENT_LINE_DELAY: Duration = Duration::from_secs(1);
 
 /// This many lines may wait. A further event is counted, but gets no line.
 pub const EVENT_LINES_WAITING_MAX: usize = 1024;
-
-/// Waiting lines may keep this many bytes of input. A further line may lack its fault's details.
-pub const EVENT_INPUT_BYTES_MAX: usize = 32 << 20;
 
 /// The times of stages are kept for this many signatures. Only recent outbreaks are of interest, so
 /// the oldest are forgotten.

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use cordon_native::{TABLE_FORMAT, TRANSCRIPT_FORMAT};
+use cordon_native::{BugName, Sides, TABLE_FORMAT, TRANSCRIPT_FORMAT};
 use cordon_replay::{BUNDLE_FORMAT, FIXED_DATE, Sandbox};
 
 use crate::harness::Harness;
@@ -68,6 +68,14 @@ impl Program {
     /// Names a running server's fault by this build's table of sites. Only a real server has one.
     pub fn describe(&self, fault: &cordon_native::Fault) -> Option<Fault> {
         self.server().filter(|_| self.takes_transcripts()).map(|it| it.for_people(fault))
+    }
+
+    /// The kind and the place of a bug, which its name gives without a replay. It is `None` if this build lacks the site.
+    pub fn locate(&self, bug: BugId) -> Option<Fault> {
+        let (name, server) = (BugName::from_id(bug)?, self.server()?);
+        server.sandbox().bundle().sites().get(name.site)?;
+        let (write, extent, far, sides) = (false, 0, false, Sides::Unknown);
+        Some(server.for_people(&cordon_native::Fault { name, write, extent, far, sides }))
     }
 
     /// The sandbox, which only a retired build lacks.

@@ -7,7 +7,7 @@ use cordon_ledger::Signature;
 
 use crate::guard::body::Body;
 use crate::guard::verdict::{NotRun, Reason, Replay, RunInput, Verdict};
-use crate::monitoring::event_log::{EventKind, InputSource};
+use crate::monitoring::event_log::EventKind;
 use crate::shared::Agent;
 
 /// The result of running one request through the guard.
@@ -125,7 +125,7 @@ impl Agent {
             _ => (EventKind::BlockedRequest, self.guard.blocked_by(replay, verdict)),
         };
         if let Some(signature) = signature {
-            self.event_log.record(kind, signature, InputSource::Input(replay.evidence()));
+            self.event_log.record(kind, signature);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Writes the lines that wait in the event log, after finding the fault behind each signature.
+//! Writes the lines that wait in the event log.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use cordon_sandbox::Fault;
 
 use crate::limits::EVENT_LINE_DELAY;
 use crate::locks::lock_mutex;
-use crate::monitoring::event_log::{EventKind, InputSource, PendingLine};
+use crate::monitoring::event_log::{EventKind, PendingLine};
 use crate::shared::Agent;
 
 /// Writes each batch of waiting lines shortly after its first event, until the process ends.
@@ -15,34 +15,20 @@ pub(crate) async fn keep_writing(agent: Arc<Agent>) {
         agent.event_log.arrived.notified().await;
         tokio::time::sleep(EVENT_LINE_DELAY).await;
         let agent = agent.clone();
-        tokio::task::spawn_blocking(move || write_waiting(&agent, true)).await.ok();
+        tokio::task::spawn_blocking(move || write_waiting(&agent)).await.ok();
     }
 }
 
-/// Writes every waiting line now. Finding a line's fault takes a replay, which can last for
-/// seconds. Without `may_replay`, a line names its fault only if an earlier one did.
-pub(crate) fn write_waiting(agent: &Agent, may_replay: bool) {
-    for ((kind, signature), PendingLine { at_us, count, source }) in agent.event_log.take_waiting()
-    {
+/// Writes every waiting line now.
+pub(crate) fn write_waiting(agent: &Agent) {
+    for ((kind, signature), PendingLine { at_us, count }) in agent.event_log.take_waiting() {
         let (host, module) = {
             let protocol = lock_mutex(&agent.protocol);
             let (me, chain) = (protocol.host().id(), protocol.host().chain());
             let Some(build) = chain.services().build(signature.build) else { continue };
             (chain.fleet().name(me).map_or(me.default_name(), Into::into), build.module.clone())
         };
-        let explain = || {
-            let input = match source.filter(|_| may_replay)? {
-                InputSource::Input(input) => input,
-                InputSource::Evidence(height) => {
-                    lock_mutex(&agent.store).evidence(height, signature)?.input
-                }
-            };
-            let fault = agent.programs.get(module.digest)?.fault(&input, signature.bug)?;
-            lock_mutex(&agent.event_log.faults).insert(signature, fault.clone());
-            Some(fault)
-        };
-        let known = lock_mutex(&agent.event_log.faults).get(&signature).cloned();
-        let fault = known.or_else(explain);
+        let fault = agent.programs.get(module.digest).and_then(|it| it.locate(signature.bug));
         let (event, message) = match kind {
             EventKind::Detection => ("detection", "detected an exploit"),
             EventKind::Confirmation => ("confirmation", "the committee confirmed a signature"),
