@@ -54,7 +54,12 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     crate::allocator::keep_freed_memory();
     // A write beyond `ulimit -f`, even to a file in memory, then fails and does not kill the agent.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
-    let outcome = assemble(config, hooks, None)?.run(|_| false);
+    let engine = assemble(config, hooks, None)?;
+    let agent = engine.agent.clone();
+    let outcome = engine.run(|_| false);
+    if let Err(error) = servers::tables::save(&agent) {
+        tracing::warn!(%error, "cannot save the tables before stopping");
+    }
     std::fs::remove_file(&config.api).ok();
     std::fs::remove_file(socket_path(&config.api)).ok();
     tracing::info!("stopped");

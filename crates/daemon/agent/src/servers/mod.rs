@@ -12,10 +12,11 @@ mod link;
 mod queue;
 mod reports;
 mod stops;
-mod tables;
+pub mod tables;
 mod unsaved;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use cordon_ledger::{BuildId, RateLimiter, Time};
@@ -65,11 +66,15 @@ pub(crate) struct Servers {
     /// The name for log lines. It is kept here so that no server waits for the protocol's lock.
     host_name: String,
     linked: Mutex<BTreeMap<u64, Server>>,
+    /// Whether a server has connected since the agent started.
+    has_seen_one: AtomicBool,
     groups: Mutex<Vec<Arc<Group>>>,
     /// By user, enrolled service, and whether a worker has ended. All other names share one allowance.
     log_lines: Mutex<BTreeMap<(u32, String, bool), RateLimiter>>,
     /// The tables in the agent's folder, which an earlier agent may have written.
     saved: Mutex<BTreeMap<String, Arc<Table>>>,
+    /// Held while they are replaced.
+    saving: Mutex<()>,
     /// Signalled when one of those has been replaced.
     saves: watch::Sender<()>,
     /// The tables that lift more than those do.
@@ -98,6 +103,8 @@ impl Servers {
         Self {
             host_name,
             linked: Mutex::default(),
+            has_seen_one: AtomicBool::default(),
+            saving: Mutex::default(),
             groups: Mutex::default(),
             log_lines: Mutex::default(),
             stops: Mutex::default(),
@@ -146,6 +153,8 @@ impl Servers {
 pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
     let start_thread = async {
         let first = link::accept(&listener).await.into_std()?;
+        agent.servers.has_seen_one.store(true, SeqCst);
+        agent.servers.review();
         let (agent, listener) = (agent.clone(), listener.into_std()?);
         let work = move || {
             cordon_sidecar::wake_promptly();

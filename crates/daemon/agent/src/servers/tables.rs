@@ -6,12 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::{fs, io};
 
 use cordon_native::Table;
 use cordon_native::link::{Detect, tables_path};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::files::replace::replace_file;
 use crate::guard::lanes::Lane;
@@ -19,7 +21,9 @@ use crate::guard::tolerance::tolerated;
 use crate::locks::lock_mutex;
 use crate::servers::Server;
 use crate::servers::election::post;
-use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
+use crate::servers::limits::{
+    LIFT_WAIT_MAX, SERVERLESS_SAVE_DELAY_MS, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY,
+};
 use crate::shared::Agent;
 use crate::shared::builds::{Builds, ProgramHash};
 
@@ -158,10 +162,28 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
     };
     follow(&agent, || async {
         if !services_to_save(&agent).is_empty() {
+            let delay = Duration::from_millis(rand::random_range(SERVERLESS_SAVE_DELAY_MS));
+            timeout(delay, until_urgent(&agent)).await.ok();
             save_all().await;
         }
     })
     .await
+}
+
+/// Returns once a server has been linked, or some table has no file, or lifts more than its file does.
+async fn until_urgent(agent: &Agent) {
+    let is_urgent = |service: &String| {
+        let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
+        saved.is_none_or(|saved| current(agent, service, None).lifts_more_than(&saved))
+    };
+    let (mut guard, mut others) = (agent.guard.changes(), agent.servers.changed.subscribe());
+    while !agent.servers.has_seen_one.load(SeqCst) && !services_to_save(agent).iter().any(is_urgent)
+    {
+        tokio::select! {
+            _ = guard.changed() => {}
+            _ = others.changed() => {}
+        }
+    }
 }
 
 /// The services that have a native build here, or had one.
@@ -175,7 +197,8 @@ fn services_to_save(agent: &Agent) -> BTreeSet<String> {
 }
 
 /// Tries every service, even if one fails.
-fn save(agent: &Agent) -> io::Result<()> {
+pub(crate) fn save(agent: &Agent) -> io::Result<()> {
+    let _alone = lock_mutex(&agent.servers.saving);
     let outcomes =
         Vec::from_iter(services_to_save(agent).into_iter().map(|it| save_one(agent, it)));
     outcomes.into_iter().collect()
