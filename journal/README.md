@@ -83,6 +83,8 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Crashes, scopes, small variables and older pool blocks](closing-the-checks-gaps.md): four gaps in the checks are closed, by rules that no working program trips.
 - [Older pool blocks, and variables of finished calls](annexes-and-gaps.md): every pool block has bounds even while dormant, and a watched call runs below a gap.
 - [Harnesses in the native engine](native-harnesses.md): they still let more variants through than the twin does, so it stays the default.
+- [One engine](one-engine.md): the samples are built on demand, and a witness starts its sandbox cold.
+- [The tests of the WebAssembly engine](ported-tests.md): each with its port, or the reason why it has none.
 - [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
 - [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.

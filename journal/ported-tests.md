@@ -1,6 +1,6 @@
 # The tests of the WebAssembly engine
 
-392ca686 is the last commit in which that engine, the *twin*, builds a harness on the way to this version. These are its Rust tests that were renamed, changed or deleted with it.
+These are the Rust tests that were renamed, changed or deleted with [that engine](one-engine.md), the *twin*. d5584f17 has the originals.
 Every other test of the sandbox kept its name and now runs natively. Unless a path is given, a file is among the tests of `cordon-sandbox`.
 
 Three changes apply throughout:
