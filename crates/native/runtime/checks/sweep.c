@@ -12,7 +12,11 @@ enum {
     /* A block waits for this much to be freed after it, and for longer if the heap is large. */
     WAITING_BYTES_MIN = 4 << 20,
     SWEPT_FOR_EACH_BYTE_MAX = 16,
+    /* A sweep answers only for the blocks that were waiting when it began. So it begins late, and runs this fast. */
+    PACE = 64,
     STEP_BYTES = 32 << 10,
+    BATCH_BYTES = 4 << 10,
+    BATCH_SLOTS = 64,
     /* Beyond either of these, the oldest block is used again whatever points to it. */
     WAITING_BLOCKS_MAX = 1 << 26,
     KEPT_BYTES_MAX = 64 << 20,
@@ -40,21 +44,52 @@ static bool has_waiting[ONE_WAY_REGIONS];
 static struct {
     unsigned turn, region;
     uint32_t index;
-    size_t offset, bytes, last_bytes;
+    size_t offset, bytes, freed_bytes;
+    size_t rest_bytes; /* It begins once this much more has been freed. */
     long credit;
 } sweep;
 
 extern char __data_start[], _end[];
 
-static void sweep_words(const char *start, size_t bytes) {
+/* No processor can foresee which words are pointers, or which slots are live. So the loops below do not branch on
+ * either, and this list lies between them. It has offsets into the heap, which a sweep does not take for pointers. */
+static uintptr_t found[BATCH_BYTES / sizeof(uintptr_t)];
+
+static size_t find_pointers(const char *start, size_t bytes, size_t count) {
     const uintptr_t heap = cordon_heap_start;
-    const struct bits *all = pointed_to[sweep.turn];
     for (const uintptr_t *word = (uintptr_t *)start, *last = word + bytes / sizeof *word; word < last; word++) {
-        uintptr_t address = __atomic_load_n(word, __ATOMIC_RELAXED), region = (address - heap) >> REGION_SHIFT;
-        if (LIKELY(region >= ONE_WAY_REGIONS) || !all[region].count) continue;
-        uint32_t index = slot_at((void *)address).index;
-        if (index < all[region].count) all[region].bytes[index / 8] |= 1 << index % 8;
+        uintptr_t offset = found[count] = __atomic_load_n(word, __ATOMIC_RELAXED) - heap;
+        count += offset < (uintptr_t)ONE_WAY_REGIONS << REGION_SHIFT;
     }
+    return count;
+}
+
+static void note_pointers(size_t count) {
+    const struct bits *all = pointed_to[sweep.turn];
+    size_t wanted = 0;
+    for (size_t at = 0; at < count; at++) {
+        uintptr_t offset = found[wanted] = found[at];
+        wanted += all[offset >> REGION_SHIFT].count != 0;
+    }
+    for (size_t at = 0; at < wanted; at++) {
+        const struct bits *bits = &all[found[at] >> REGION_SHIFT];
+        uint32_t index = slot_at((void *)(cordon_heap_start + found[at])).index;
+        if (index < bits->count) bits->bytes[index / 8] |= 1 << index % 8;
+    }
+}
+
+/* Takes a slot that is smaller than a batch. A batch ends within its one-way chunk. */
+static size_t sweep_batch(struct slot slot) {
+    size_t each = slot.region->slot_bytes, slots = smaller(BATCH_BYTES / each, BATCH_SLOTS), live_count = 0, count = 0;
+    const char *live[BATCH_SLOTS];
+    for (sweep.index = smaller((slot.index / slots + 1) * slots, slot.region->used); slot.index < sweep.index; slot.index++) {
+        live[live_count] = slot_start(slot);
+        live_count += is_live(slot_state(slot));
+    }
+    for (size_t at = 0; at < live_count; at++) __builtin_prefetch(live[at], 0, 0);
+    for (size_t at = 0; at < live_count; at++) count = find_pointers(live[at], each, count);
+    note_pointers(count);
+    return live_count * each + slots * sizeof(uint32_t);
 }
 
 /* Sweeps the next part of the present object, and returns how much that was. */
@@ -64,16 +99,23 @@ static size_t sweep_part(const char *start, size_t bytes) {
     uintptr_t page = round_down((uintptr_t)start, PAGE_BYTES);
     /* The program may have made some pages of a large block unreadable. */
     if (bytes < PAGE_BYTES || !madvise((void *)page, (uintptr_t)start + part - page, MADV_POPULATE_READ)) {
-        sweep_words(start, part);
+        for (size_t done = 0; done < part; done += BATCH_BYTES)
+            note_pointers(find_pointers(start + done, smaller(part - done, BATCH_BYTES), 0));
     }
     sweep.offset = sweep.offset + part < bytes ? sweep.offset + part : 0;
     return part;
 }
 
-static __attribute__((noinline)) void begin_sweep(void) {
+static void end_sweep(void) {
+    /* The next should end just as the blocks that this one has judged run out. */
+    size_t period = WAITING_BYTES_MIN - smaller(sweep.freed_bytes, WAITING_BYTES_MIN);
+    if (period < sweep.bytes / SWEPT_FOR_EACH_BYTE_MAX) period = sweep.bytes / SWEPT_FOR_EACH_BYTE_MAX;
     judged = next_judged;
+    sweep = (__typeof__(sweep)){.turn = !sweep.turn, .rest_bytes = period - smaller(sweep.freed_bytes, period)};
+}
+
+static void begin_sweep(void) {
     next_judged = end;
-    sweep = (__typeof__(sweep)){.turn = !sweep.turn, .last_bytes = sweep.bytes, .credit = sweep.credit};
     for (unsigned region = 0; region < ONE_WAY_REGIONS; region++) {
         struct bits *bits = &pointed_to[sweep.turn][region];
         if (!has_waiting[region]) continue;
@@ -101,9 +143,10 @@ static size_t advance(void) {
     if (UNLIKELY(sweep.region == REGION_COUNT)) {
         const char *globals = (char *)round_up((uintptr_t)__data_start, sizeof(void *));
         skip_table(globals, cordon_origin_keys, sizeof cordon_origin_keys);
+        skip_table(globals, cordon_origin_roles, sizeof cordon_origin_roles);
         skip_table(globals, (const void *)cordon_stand_ins, sizeof cordon_stand_ins);
         bytes = sweep_part(globals, _end - globals);
-        if (!sweep.offset) begin_sweep();
+        sweep.region += !sweep.offset;
         return bytes + STEP_COST;
     }
     struct slot slot = {&cordon_regions[sweep.region], sweep.index};
@@ -112,6 +155,8 @@ static size_t advance(void) {
         sweep.index = 0;
     } else if (sweep.region >= ONE_WAY_REGIONS && (sweep.index = cordon_one_way_skip(slot)) != slot.index) {
         sweep.offset = 0;
+    } else if (slot.region->slot_bytes < BATCH_BYTES) {
+        bytes = sweep_batch(slot);
     } else {
         /* Another thread may be changing the tag. */
         size_t live_bytes = is_live(slot_state(slot)) ? smaller(block_bytes(slot), slot.region->slot_bytes) : 0;
@@ -147,20 +192,24 @@ static void judge_oldest(void) {
     cordon_reuse((struct slot){&cordon_regions[block.region], block.index});
 }
 
-FLAT __attribute__((noinline)) void cordon_sweep_hold(struct slot slot) {
-    if (!ring) ring = reserve(WAITING_BLOCKS_MAX * sizeof *ring, PROT_READ | PROT_WRITE);
-    if (!ring) return cordon_reuse(slot);
-    has_waiting[slot.region - cordon_regions] = true;
-    push((struct waiting){slot.index, slot.region - cordon_regions, false});
-
-    /* Two sweeps should take no longer than a block waits anyway. */
-    size_t pace = smaller(2 * sweep.last_bytes / WAITING_BYTES_MIN + 1, SWEPT_FOR_EACH_BYTE_MAX);
-    if (sweep.bytes > sweep.last_bytes) pace = SWEPT_FOR_EACH_BYTE_MAX;
-    sweep.credit += (long)(pace * slot.region->slot_bytes);
+static FLAT __attribute__((noinline)) void sweep_for(size_t freed_bytes) {
+    if (!sweep.freed_bytes) begin_sweep();
+    sweep.freed_bytes += freed_bytes;
+    sweep.credit += (long)freed_bytes * (freed_bytes < STEP_BYTES ? PACE : SWEPT_FOR_EACH_BYTE_MAX);
     for (bool is_due = sweep.credit >= STEP_BYTES; is_due && sweep.credit > 0;) {
         size_t bytes = advance();
         sweep.bytes += bytes;
         sweep.credit -= (long)bytes;
+        if (sweep.region > REGION_COUNT) end_sweep();
     }
+}
+
+void cordon_sweep_hold(struct slot slot) {
+    if (UNLIKELY(!ring)) ring = reserve(WAITING_BLOCKS_MAX * sizeof *ring, PROT_READ | PROT_WRITE);
+    if (UNLIKELY(!ring)) return cordon_reuse(slot);
+    has_waiting[slot.region - cordon_regions] = true;
+    push((struct waiting){slot.index, slot.region - cordon_regions, false});
+    sweep.rest_bytes -= smaller(sweep.rest_bytes, slot.region->slot_bytes);
+    if (UNLIKELY(!sweep.rest_bytes)) sweep_for(slot.region->slot_bytes);
     while ((first < judged && waiting_bytes > WAITING_BYTES_MIN) || is_crowded()) judge_oldest();
 }
