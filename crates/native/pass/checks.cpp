@@ -22,7 +22,7 @@ namespace {
 // One load of the shadow covers an access of up to this size, however it is aligned.
 constexpr uint64_t InlineBytesMax = 48;
 // A named site slows the others in its group. Each group takes a word of the processor's cache.
-constexpr size_t GroupAnchors = 4;
+constexpr size_t GroupTests = 4;
 
 // A run of granules, counted from the one that an anchor points into.
 struct Granules {
@@ -165,6 +165,8 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
                     accesses[*voucher].steers &= access.steers;
                     continue;
                 }
+                const size_t *earlier = find_if(checked, [&](size_t at) { return accesses[at].anchor == access.anchor; });
+                access.leader = earlier == checked.end() ? accesses.size() : accesses[*earlier].leader;
                 if (checked.size() == RememberedMax) checked.erase(checked.begin());
                 checked.push_back(accesses.size());
                 access.stretch = stretch;
@@ -182,18 +184,24 @@ void Checker::run() {
     std::vector<Access> accesses;
     std::vector<Instruction *> others;
     plan(accesses, others);
-    MapVector<std::pair<unsigned, Value *>, SmallVector<const Access *>> neighbours;
-    for (const Access &access : accesses) {
+    MapVector<size_t, MapVector<unsigned, SmallVector<const Access *>>> families;
+    for (auto [number, access] : enumerate(accesses)) {
         Value *bytes = ConstantInt::get(Type::getInt64Ty(function.getContext()), access.bytes);
         if (access.bytes > InlineBytesMax) {
             checkRange(*access.instruction, access.address, bytes, access.writes);
         } else if (!checkAgainstVariable(*access.instruction, access.address, bytes, flagsOf(access))) {
-            neighbours[{access.stretch, access.anchor}].push_back(&access);
+            families[families.contains(access.leader) ? access.leader : number][access.stretch].push_back(&access);
         }
     }
-    for (auto [number, entry] : enumerate(neighbours)) {
-        if (number % GroupAnchors == GroupAnchors - 1) unit.startGroup();
-        checkShadow(entry.second);
+    size_t grouped = 1;
+    for (const auto &stretches : make_second_range(families)) {
+        grouped += stretches.size();
+        if (grouped > GroupTests) {
+            unit.startGroup();
+            grouped = stretches.size();
+        }
+        Value *shadow = shadowOf(*stretches.front().second.front());
+        for (const auto &neighbours : make_second_range(stretches)) checkShadow(neighbours, shadow);
     }
     for (Instruction *instruction : others) {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
@@ -298,8 +306,16 @@ void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool
     labelForCrashes(access);
 }
 
+// Accesses with the same leader share this.
+Value *Checker::shadowOf(const Access &access) {
+    IRBuilder<> builder(access.instruction);
+    Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
+    Value *masked = builder.CreateAnd(builder.CreatePtrToInt(access.anchor, builder.getInt64Ty()), mask);
+    return builder.CreateIntToPtr(builder.CreateLShr(masked, Log2_64(CORDON_GRANULE)), builder.getPtrTy());
+}
+
 // `neighbours` have the same anchor and stretch. All are tested before the first, and close ones share a test.
-void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
+void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
     struct Test {
         Granules granules;
         SmallVector<const Access *> accesses;
@@ -317,9 +333,6 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours) {
     // In a harness, a pointer into the shadow crashes its check. See `forbid_shadow` in the runtime.
     if (isHarness()) labelForCrashes(*neighbours.front()->instruction);
     IRBuilder<> builder(neighbours.front()->instruction);
-    Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
-    Value *masked = builder.CreateAnd(builder.CreatePtrToInt(anchor, builder.getInt64Ty()), mask);
-    Value *shadow = builder.CreateIntToPtr(builder.CreateLShr(masked, Log2_64(CORDON_GRANULE)), builder.getPtrTy());
     for (const auto &[granules, accesses] : tests) {
         builder.SetInsertPoint(neighbours.front()->instruction);
         Value *first = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadow, CORDON_SHADOW_OFFSET + granules.first);

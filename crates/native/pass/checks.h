@@ -40,13 +40,16 @@ private:
         int64_t offset = 0;
         // Between accesses in the same stretch, there is no call and no branch.
         unsigned stretch = 0;
+        // The number of the first access with this anchor that comes on every path here, with no call since.
+        size_t leader = 0;
     };
 
     llvm::SmallVector<Access, 2> accessesOf(llvm::Instruction &instruction) const;
     void plan(std::vector<Access> &accesses, std::vector<llvm::Instruction *> &others) const;
     const Variable *variableAt(llvm::Value *storage) const;
     bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
-    void checkShadow(llvm::ArrayRef<const Access *> neighbours);
+    llvm::Value *shadowOf(const Access &access);
+    void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);
     void checkDivision(llvm::Instruction &division);
     void checkDepth();
