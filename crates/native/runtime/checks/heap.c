@@ -48,8 +48,10 @@ static void lay_out(unsigned number, uintptr_t heap) {
     bool is_one_way = number >= ONE_WAY_REGIONS;
     uint64_t bytes =
         is_one_way ? (uint64_t)ONE_WAY_SLOT_MIN << (number - ONE_WAY_REGIONS) : class_bytes(number % CLASS_COUNT);
-    /* The first quarter is for the tags. The stagger keeps the regions' first lines out of each other's cache sets. */
-    uintptr_t slots = heap + ((uint64_t)number << REGION_SHIFT) + (1UL << (REGION_SHIFT - 2)) + number % 64 * 64;
+    /* The stagger keeps the regions' first lines and pages, and their shadows, out of each other's sets in the
+     * processor's caches. The first quarter is for the tags. */
+    uintptr_t stagger = number * (CORDON_GRANULE + 1UL) * PAGE_BYTES + number % 64 * 64UL;
+    uintptr_t slots = heap + ((uint64_t)number << REGION_SHIFT) + (1UL << (REGION_SHIFT - 2)) + stagger;
     cordon_regions[number] = (struct region){
         .slots = (char *)round_up(slots, is_one_way ? 1UL << 32 : bytes & -bytes),
         .slot_bytes = bytes,
