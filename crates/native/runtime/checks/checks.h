@@ -229,8 +229,16 @@ static inline bool is_held_long(uint32_t origin) {
 
 extern cordon_lock cordon_quarantine_lock;
 
+/* A thread takes that lock once for all these blocks. */
+enum { FREED_BLOCKS_MAX = 24, FREED_BYTES_MAX = 16 << 10 };
+struct freed {
+    size_t count, bytes;
+    struct slot slots[FREED_BLOCKS_MAX];
+};
+extern __thread struct freed *cordon_freed;
+
 /* A block leaves quarantine long after it left the processor's cache, and is then used again at once. */
-enum { PREFETCH_BLOCKS = 8 };
+enum { PREFETCH_BLOCKS = FREED_BLOCKS_MAX };
 static inline void prefetch_slot(struct slot slot) {
     __builtin_prefetch(slot_tag(slot));
     __builtin_prefetch(slot_start(slot));

@@ -35,12 +35,13 @@ void cordon_reuse(struct slot slot) {
         cordon_one_way_finish(slot);
         return;
     }
-    if (*origin_roles(slot_origin(slot)) & NAMED_FOR_FREED && !in_watched_region(slot) &&
+    if (in_watched_region(slot)) return recycle_slot(slot);
+    if (*origin_roles(slot_origin(slot)) & NAMED_FOR_FREED &&
         abandoned_bytes + slot.region->slot_bytes <= ABANDONED_BYTES_MAX) {
         abandoned_bytes += slot.region->slot_bytes;
         return;
     }
-    if (!in_watched_region(slot) && *shadow_of(slot_start(slot))) cordon_clear_marks(slot, 0);
+    if (*shadow_of(slot_start(slot))) cordon_clear_marks(slot, 0);
     recycle_slot(slot);
 }
 
@@ -53,29 +54,41 @@ static void hold(struct quarantine *quarantine, struct slot slot) {
         quarantine->bytes -= oldest.region->slot_bytes;
         cordon_reuse(oldest);
     }
-    if (quarantine == &for_detectors && quarantine->count > PREFETCH_BLOCKS) {
-        prefetch_slot(slot_of(quarantine->blocks[place(quarantine, PREFETCH_BLOCKS)]));
+    if (quarantine->count > PREFETCH_BLOCKS) {
+        struct slot soon = slot_of(quarantine->blocks[place(quarantine, PREFETCH_BLOCKS)]);
+        quarantine == &for_one_way ? __builtin_prefetch(slot_tag(soon)) : prefetch_slot(soon);
     }
     quarantine->blocks[place(quarantine, quarantine->count++)] = (struct held){slot.region - cordon_regions, slot.index};
     quarantine->bytes += slot.region->slot_bytes;
     if (quarantine != &for_one_way) cordon_quarantined_bytes += slot.region->slot_bytes;
 }
 
-FLAT __attribute__((noinline)) void cordon_hold_or_recycle(void *block) {
-    struct slot slot = slot_at(block);
-    unsigned mode = cordon_mode;
-    bool is_named = is_held_long(slot_origin(slot));
-    if (!is_named && !is_one_way(slot) && !(mode & (WATCHES_EVERYTHING | HOLDS_EVERYTHING))) return recycle_slot(slot);
-    set_state(slot, BLOCK_HELD);
+static FLAT __attribute__((noinline)) void hold_all(const struct slot *slots, size_t count) {
     lock(&cordon_quarantine_lock);
-    if (is_one_way(slot)) {
-        hold(&for_one_way, slot);
-    } else if (is_named && !cordon_is_mapped_ahead) {
-        cordon_sweep_hold(slot);
-    } else if (mode & WATCHES_EVERYTHING) {
-        hold(&for_detectors, slot);
-    } else {
-        hold(&brief, slot);
+    for (const struct slot *slot = slots; slot < slots + count; slot++) {
+        if (is_one_way(*slot)) {
+            hold(&for_one_way, *slot);
+        } else if (is_held_long(slot_origin(*slot)) && !cordon_is_mapped_ahead) {
+            cordon_sweep_hold(*slot);
+        } else if (cordon_mode & WATCHES_EVERYTHING) {
+            hold(&for_detectors, *slot);
+        } else {
+            hold(&brief, *slot);
+        }
     }
     unlock(&cordon_quarantine_lock);
+}
+
+FLAT __attribute__((noinline)) void cordon_hold_or_recycle(void *block) {
+    struct slot slot = slot_at(block);
+    bool holds_all = cordon_mode & (WATCHES_EVERYTHING | HOLDS_EVERYTHING);
+    if (!holds_all && !is_held_long(slot_origin(slot)) && !is_one_way(slot)) return recycle_slot(slot);
+    set_state(slot, BLOCK_HELD);
+    struct freed *own = cordon_freed;
+    if (UNLIKELY(!own)) return hold_all((struct slot[]){slot}, 1);
+    own->slots[own->count++] = slot;
+    own->bytes += slot.region->slot_bytes;
+    if (own->count < FREED_BLOCKS_MAX && own->bytes < FREED_BYTES_MAX) return;
+    hold_all(own->slots, own->count);
+    own->count = own->bytes = 0;
 }

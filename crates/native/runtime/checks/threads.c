@@ -7,11 +7,13 @@
 struct records {
     struct bin bins[REGION_COUNT];
     struct records *next, *next_spare;
+    struct freed freed;
     struct variables variables;
     _Alignas(16) char scratch[THREAD_SCRATCH_BYTES];
 };
 
 __thread struct bin *cordon_bins;
+__thread struct freed *cordon_freed;
 __thread struct variables *cordon_variables;
 cordon_lock cordon_threads_lock;
 static __thread bool was_attached;
@@ -23,6 +25,7 @@ static void detach(void *own) {
     struct records *records = own;
     cordon_stack_forget();
     cordon_bins = NULL;
+    cordon_freed = NULL;
     cordon_variables = NULL;
     lock(&cordon_threads_lock);
     records->next_spare = spares;
@@ -45,6 +48,7 @@ void cordon_thread_attach(void) {
     unlock(&cordon_threads_lock);
     if (!records) return;
     cordon_bins = records->bins;
+    cordon_freed = &records->freed;
     cordon_variables = &records->variables;
     pthread_setspecific(detach_key, records);
 }
