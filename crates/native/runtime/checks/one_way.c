@@ -14,9 +14,12 @@ enum {
     /* A chunk's shadow is whole pages. A larger slot is a chunk by itself. */
     CHUNK_BYTES_MIN = PAGE_BYTES * CORDON_GRANULE,
     /* Chunks are opened and retired in runs, to save system calls. */
-    RUN_BYTES = 256 << 10,
+    RUN_BYTES = 512 << 10,
+    /* For one size of slot, and for all. */
     RESIDENT_BYTES_MAX = 6 << 20,
-    SPARES_MAX = 4,
+    ALL_RESIDENT_BYTES_MAX = 10 << 20,
+    PREFETCHED_BYTES_MAX = 2 << 10,
+    SPARES_MAX = 2,
     MARKS_BYTES = 2 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };
@@ -28,7 +31,7 @@ enum { UNFINISHED_MASK = (1 << CORDON_ORIGIN_SHIFT) - 1 };
 static struct cycle {
     uint32_t *chunks; /* How many of its slots have yet to leave quarantine, and the origin of one. */
     uint32_t next_slot, open_end;
-    size_t retiring_first, retiring_count;
+    size_t retiring_first, retiring_count, resident_bytes;
 } cycles[ONE_WAY_COUNT];
 /* It leaves out the chunks that only wait for the rest of their run. */
 static size_t resident_bytes;
@@ -124,11 +127,12 @@ static bool map_run(const struct region *region, char *start, size_t bytes) {
 /* Opens the next chunks that have no block left from the last time round. */
 static __attribute__((noinline)) bool open_run(struct region *region, struct cycle *cycle) {
     size_t each = chunk_bytes(region), total = CYCLE_BYTES >> __builtin_ctzl(each), count = 1;
-    if (resident_bytes + each > RESIDENT_BYTES_MAX || (!cycle->chunks && !start_cycle(region, cycle))) return false;
+    if (cycle->resident_bytes + each > RESIDENT_BYTES_MAX || resident_bytes + each > ALL_RESIDENT_BYTES_MAX) return false;
+    if (!cycle->chunks && !start_cycle(region, cycle)) return false;
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
-    /* A size that is seldom asked for gets only one chunk, as there are many sizes. */
-    while (cycle->next_slot && (first + count) * each % RUN_BYTES && !(cycle->chunks[first + count] & UNFINISHED_MASK))
+    /* A size's first runs are short, as there are many sizes and most are seldom asked for. */
+    while (count < first && (first + count) * each % RUN_BYTES && !(cycle->chunks[first + count] & UNFINISHED_MASK))
         count++;
     /* The addresses may have come round to chunks that are still to be retired. */
     if (cycle->retiring_first * each / RUN_BYTES == first * each / RUN_BYTES) retire_run(region, cycle);
@@ -143,6 +147,7 @@ static __attribute__((noinline)) bool open_run(struct region *region, struct cyc
     for (size_t chunk = first; chunk < first + count; chunk++) cycle->chunks[chunk] = each / region->slot_bytes;
     cycle->next_slot = begin.index;
     cycle->open_end = end.index;
+    cycle->resident_bytes += count * each;
     resident_bytes += count * each;
     if (region->used < end.index) region->used = end.index;
     return true;
@@ -154,6 +159,11 @@ struct slot cordon_one_way_take(size_t padded_bytes) {
     struct region *region = &cordon_regions[ONE_WAY_REGIONS + power];
     struct cycle *cycle = cycle_of(region);
     if (cycle->next_slot == cycle->open_end && !open_run(region, cycle)) return (struct slot){NULL, 0};
+    /* The next slot is not in the processor's cache, and its block will probably be like this one. */
+    struct slot next = {region, cycle->next_slot + 1};
+    for (size_t at = 0; at < smaller(padded_bytes, PREFETCHED_BYTES_MAX); at += 64) __builtin_prefetch(slot_start(next) + at, 0, 0);
+    __builtin_prefetch(slot_start(next) + region->slot_bytes - 1, 0, 0);
+    __builtin_prefetch(slot_tag(next));
     return (struct slot){region, cycle->next_slot++};
 }
 
@@ -163,6 +173,7 @@ void cordon_one_way_finish(struct slot slot) {
     set_state(slot, BLOCK_FREE);
     cycle->chunks[chunk] = slot_origin(slot) | unfinished;
     if (unfinished) return;
+    cycle->resident_bytes -= chunk_bytes(slot.region);
     resident_bytes -= chunk_bytes(slot.region);
     if (chunk != cycle->retiring_first + cycle->retiring_count) retire_run(slot.region, cycle);
     if (!cycle->retiring_count++) cycle->retiring_first = chunk;
