@@ -34,7 +34,10 @@ void cordon_note_dangling(struct slot slot) {
     if (!note) return;
     char *const *words = (char **)slot_start(slot);
     *note = (struct note){.quarantined_bytes = cordon_quarantined_bytes};
-    for (size_t at = 0, count = words_of(slot); at < count; at++) note->dangling |= (uint64_t)is_dangling(words[at]) << at;
+    uint64_t pointers = 0;
+    for (size_t left = words_of(slot); left--;) pointers = 2 * pointers + in_heap(words[left]);
+    for (; pointers; pointers &= pointers - 1)
+        if (is_dangling(words[__builtin_ctzl(pointers)])) note->dangling |= pointers & -pointers;
     note->seal = seal_of(note);
 }
 
