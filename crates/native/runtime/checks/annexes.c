@@ -2,6 +2,8 @@
 #include "cordon_undo.h"
 
 enum { PARENT_BYTES_MIN = 128, PARENT_BYTES_MAX = 48 << 10, PARENTS_MAX = (1UL << REGION_SHIFT) / PARENT_BYTES_MIN };
+/* A large parent mostly has large pieces, which need little room for their padding and records. */
+enum { SPARE_BYTES = 1000 };
 
 /* The pieces follow this, and their records grow downwards from `bytes`. */
 struct annex {
@@ -39,7 +41,8 @@ static struct annex **link_of(struct slot parent) {
 }
 
 static __attribute__((noinline)) void open_annex(struct slot parent, struct annex **link) {
-    size_t bytes = round_down(block_bytes(parent) * 5 / 4 + 64, 16);
+    size_t spare = smaller(block_bytes(parent) / 4 + 64, block_bytes(parent) / 16 + SPARE_BYTES);
+    size_t bytes = round_down(block_bytes(parent) + spare, 16);
     struct annex *annex = cordon_allocate(bytes, 16, ANNEX_ORIGIN << CORDON_ORIGIN_SHIFT), *none = NULL;
     if (!annex) return;
     *annex = (struct annex){.bytes = bytes, .used = sizeof *annex, .parent_bytes = block_bytes(parent)};

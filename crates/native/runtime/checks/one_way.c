@@ -17,10 +17,10 @@ enum {
     RUN_BYTES = 512 << 10,
     /* For one size of slot, and for all. */
     RESIDENT_BYTES_MAX = 6 << 20,
-    ALL_RESIDENT_BYTES_MAX = 10 << 20,
+    ALL_RESIDENT_BYTES_MAX = 8 << 20,
     PREFETCHED_BYTES_MAX = 2 << 10,
     SPARES_MAX = 2,
-    MARKS_BYTES = 2 << 20,
+    MARKS_BYTES = 1 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };
 #define CYCLE_BYTES (16UL << 30)
