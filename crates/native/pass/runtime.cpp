@@ -146,16 +146,17 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
     // The section lets a tool tell which of a program's keys are origins.
     GlobalVariable *originKeys = table(ConstantDataArray::get(context, origins), true);
     if (!origins.empty()) originKeys->setSection("cordon_origins");
+    SmallVector<uint16_t> shortKeys(map_range(sites, [](const cordon_site &site) { return uint16_t(site.key); }));
     Constant *fields = ConstantStruct::getAnon({
         builder.getInt32(0),
         builder.getInt32(origins.size()),
         builder.getInt32(sites.size()),
         builder.getInt32(groupCount),
         builder.getInt32(globals.size()),
-        builder.getInt32(0),
         null,
         originKeys,
         table(bytesOf(context, ArrayRef(sites)), true, sitesPlaceholder),
+        table(ConstantDataArray::get(context, shortKeys), true),
         table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), groupCount)), false, masksPlaceholder),
         globals.empty()
             ? null

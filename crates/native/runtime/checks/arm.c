@@ -18,18 +18,26 @@ static uint32_t origin_count = RESERVED_ORIGINS;
 static bool has_names;
 static bool older_blocks_need_marks;
 
+/* Returns the number of the first site from `at` on whose key a signature names, or else the count of sites. */
+static uint32_t next_named(const struct cordon_unit *unit, uint32_t at) {
+    for (; at < unit->site_count; at++) {
+        unsigned low = unit->short_keys[at];
+        if (UNLIKELY(cordon_short_keys[low / 64] >> low % 64 & 1) && roles_of(unit->sites[at].key)) break;
+    }
+    return at;
+}
+
 /* Returns the mode that the names in this unit call for. */
-static unsigned needs_of(struct cordon_unit *unit) {
+static unsigned needs_of(const struct cordon_unit *unit) {
     unsigned mode = 0;
-    for (const struct cordon_site *site = unit->sites; site < unit->sites + unit->site_count; site++) {
+    for (uint32_t at = next_named(unit, 0); at < unit->site_count; at = next_named(unit, at + 1)) {
+        const struct cordon_site *site = &unit->sites[at];
         unsigned roles = roles_of(site->key);
-        if (LIKELY(!roles)) continue;
         mode |= ARMED;
         if (roles & SITE_OF_BOUNDS && !(site->flags & CORDON_SITE_STATIC)) mode |= BOUNDS_EVERYTHING;
         if (roles & SITE_OF_FREED) mode |= HOLDS_EVERYTHING;
         if (roles & SITE_OF_STALE) mode |= SCOPES_EVERYTHING;
     }
-    unit->has_named_site = mode != 0;
     for (uint32_t at = 0; at < unit->origin_count; at++) mode |= roles_of(unit->origins[at]) ? ARMED : 0;
     for (uint32_t at = 0; at < unit->global_count; at++) mode |= roles_of(unit->globals[at].key) ? ARMED : 0;
     return mode;
@@ -50,13 +58,13 @@ static void suspect_ranges(const struct cordon_unit *unit) {
 
 /* A unit lists its sites group by group. Each mask is written only once, because its checks may be running. */
 static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
-    const struct cordon_site *site = unit->sites, *end = site + (unit->has_named_site ? unit->site_count : 0);
+    uint32_t at = next_named(unit, 0);
     bool has_named_range = false;
     for (uint32_t number = 0; number < unit->group_count; number++) {
         uint64_t mask = round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
         bool watches = mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING);
-        for (; site < end && site->group == number; site++) {
-            if (LIKELY(!roles_of(site->key))) continue;
+        for (; at < unit->site_count && unit->sites[at].group == number; at = next_named(unit, at + 1)) {
+            const struct cordon_site *site = &unit->sites[at];
             if (site->bytes) mask = 0;
             if (site->flags & CORDON_SITE_ESCAPES) watches = true;
             const struct cordon_site *first = site;

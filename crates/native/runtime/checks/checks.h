@@ -145,6 +145,8 @@ struct name_table {
     } entries[];
 };
 extern struct name_table *cordon_names;
+/* A bit for the low 16 bits of each key in that table. */
+extern uint64_t cordon_short_keys[(UINT16_MAX + 1) / 64];
 
 static inline struct name_entry *name_entry(struct name_table *table, uint64_t key) {
     uint64_t at = key & table->mask;

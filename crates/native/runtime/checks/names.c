@@ -6,6 +6,7 @@ enum { FIRST_CAPACITY = 2048 };
 
 struct name_table *cordon_names;
 static size_t key_count;
+uint64_t cordon_short_keys[(UINT16_MAX + 1) / 64];
 
 /* Checks mostly look for keys that are absent, so the table stays at least seven eighths empty. */
 static void make_room(size_t more_keys) {
@@ -27,6 +28,7 @@ static void add_roles(uint64_t key, unsigned roles) {
     struct name_entry *entry = name_entry(cordon_names, key);
     key_count += !entry->key;
     entry->key = key;
+    cordon_short_keys[(uint16_t)key / 64] |= 1UL << key % 64;
     entry->next_roles |= roles;
 }
 

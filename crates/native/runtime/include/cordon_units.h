@@ -91,10 +91,10 @@ struct cordon_global {
 struct cordon_unit {
     uint32_t first_origin; /* Set by the runtime, and already shifted by CORDON_ORIGIN_SHIFT. */
     uint32_t origin_count, site_count, group_count, global_count;
-    uint32_t has_named_site; /* Set by the runtime. */
     struct cordon_unit *next;
     const uint64_t *origins; /* The keys of the calls that may allocate. */
     const struct cordon_site *sites;
+    const uint16_t *short_keys; /* The low bits of each site's key, which spare arming from reading the records. */
     /* A few neighbouring checks form a group. They mask each address with the group's word before they read its
      * shadow. The word is zero if a signature names one of them. Every access then looks like one through a null
      * pointer, and so gets a closer look. */
