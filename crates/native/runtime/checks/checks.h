@@ -244,6 +244,7 @@ enum { PREFETCH_BLOCKS = FREED_BLOCKS_MAX };
 static inline void prefetch_slot(struct slot slot) {
     __builtin_prefetch(slot_tag(slot));
     __builtin_prefetch(slot_start(slot));
+    __builtin_prefetch(slot_start(slot) + slot.region->slot_bytes - 1);
     __builtin_prefetch(shadow_of(slot_start(slot)));
 }
 

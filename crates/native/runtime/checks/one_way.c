@@ -5,7 +5,7 @@
  * retired: its memory and tags go back to the kernel, and its shadow becomes a view of one shared run of marks.
  *
  * A long-lived block keeps its whole chunk. If those come to RESIDENT_BYTES_MAX, new blocks get ordinary slots
- * until some are freed, and sweep.c looks after those. The caller holds `cordon_quarantine_lock`. */
+ * until some are freed, and sweep.c looks after those. `cordon_quarantine_lock` guards all this. */
 #include <string.h>
 
 #include "checks.h"
@@ -124,11 +124,15 @@ static bool map_run(const struct region *region, char *start, size_t bytes) {
     return map_afresh(start, bytes, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0);
 }
 
+static bool is_full(const struct region *region) {
+    return cycle_of(region)->resident_bytes + chunk_bytes(region) > RESIDENT_BYTES_MAX ||
+           resident_bytes + chunk_bytes(region) > ALL_RESIDENT_BYTES_MAX;
+}
+
 /* Opens the next chunks that have no block left from the last time round. */
 static __attribute__((noinline)) bool open_run(struct region *region, struct cycle *cycle) {
     size_t each = chunk_bytes(region), total = CYCLE_BYTES >> __builtin_ctzl(each), count = 1;
-    if (cycle->resident_bytes + each > RESIDENT_BYTES_MAX || resident_bytes + each > ALL_RESIDENT_BYTES_MAX) return false;
-    if (!cycle->chunks && !start_cycle(region, cycle)) return false;
+    if (is_full(region) || (!cycle->chunks && !start_cycle(region, cycle))) return false;
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
     /* A size's first runs are short, as there are many sizes and most are seldom asked for. */
@@ -158,13 +162,18 @@ struct slot cordon_one_way_take(size_t padded_bytes) {
     if (power >= ONE_WAY_COUNT) return (struct slot){NULL, 0};
     struct region *region = &cordon_regions[ONE_WAY_REGIONS + power];
     struct cycle *cycle = cycle_of(region);
-    if (cycle->next_slot == cycle->open_end && !open_run(region, cycle)) return (struct slot){NULL, 0};
+    struct slot slot = {region, 0};
+    /* A size may stay full for good, so that is first tested without the lock. */
+    if (cycle->next_slot == cycle->open_end && is_full(region)) return slot;
+    lock(&cordon_quarantine_lock);
+    if (cycle->next_slot != cycle->open_end || open_run(region, cycle)) slot.index = cycle->next_slot++;
+    unlock(&cordon_quarantine_lock);
     /* The next slot is not in the processor's cache, and its block will probably be like this one. */
-    struct slot next = {region, cycle->next_slot + 1};
+    struct slot next = {region, slot.index + 1};
     for (size_t at = 0; at < smaller(padded_bytes, PREFETCHED_BYTES_MAX); at += 64) __builtin_prefetch(slot_start(next) + at, 0, 0);
     __builtin_prefetch(slot_start(next) + region->slot_bytes - 1, 0, 0);
     __builtin_prefetch(slot_tag(next));
-    return (struct slot){region, cycle->next_slot++};
+    return slot;
 }
 
 void cordon_one_way_finish(struct slot slot) {

@@ -57,6 +57,7 @@ static uintptr_t found[BATCH_BYTES / sizeof(uintptr_t)];
 
 static size_t find_pointers(const char *start, size_t bytes, size_t count) {
     const uintptr_t heap = cordon_heap_start;
+    for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch(start + BATCH_BYTES + at, 0, 0);
     for (const uintptr_t *word = (uintptr_t *)start, *last = word + bytes / sizeof *word; word < last; word++) {
         uintptr_t offset = found[count] = __atomic_load_n(word, __ATOMIC_RELAXED) - heap;
         count += offset < (uintptr_t)ONE_WAY_REGIONS << REGION_SHIFT;
@@ -86,7 +87,6 @@ static size_t sweep_batch(struct slot slot) {
         live[live_count] = slot_start(slot);
         live_count += is_live(slot_state(slot));
     }
-    for (size_t at = 0; at < live_count; at++) __builtin_prefetch(live[at], 0, 0);
     for (size_t at = 0; at < live_count; at++) count = find_pointers(live[at], each, count);
     note_pointers(count);
     return live_count * each + slots * sizeof(uint32_t);

@@ -74,9 +74,7 @@ static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, boo
     struct slot slot = {NULL, 0};
     if (bytes > BLOCK_BYTES_MAX) return slot;
     if (watched && is_held_long(origin) && !cordon_is_mapped_ahead) {
-        lock(&cordon_quarantine_lock);
         slot = cordon_one_way_take(with_padding(bytes) > alignment ? with_padding(bytes) : alignment);
-        unlock(&cordon_quarantine_lock);
         if (slot.index) return slot;
     }
     unsigned region = region_for(bytes, alignment, watched);
