@@ -18,6 +18,7 @@ static struct annex **annexes;
 static __thread struct {
     const char *parent;
     struct annex **link;
+    size_t sought; /* The number of the piece that it last searched for, in any annex. */
 } latest;
 
 static struct piece *piece_at(struct annex *annex, size_t number) {
@@ -159,8 +160,12 @@ static struct annex *annex_in(struct slot slot) {
 struct piece *cordon_annex_find(struct slot slot, const char *address) {
     struct annex *annex = annex_in(slot);
     if (!annex) return NULL;
-    struct piece *last = piece_at(annex, annex->count - 1);
-    return address >= (char *)annex + last->offset ? last : piece_at(annex, search(annex, address - (char *)annex, false));
+    size_t offset = address - (char *)annex, last = annex->count - 1, number = latest.sought;
+    if (offset >= piece_at(annex, last)->offset) return piece_at(annex, last);
+    if (number >= last || offset < piece_at(annex, number)->offset || offset >= piece_at(annex, number + 1)->offset) {
+        latest.sought = number = search(annex, offset, false);
+    }
+    return piece_at(annex, number);
 }
 
 void cordon_annex_watch(struct slot slot) {

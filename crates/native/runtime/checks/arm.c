@@ -8,8 +8,8 @@ volatile uint8_t cordon_mode;
 __thread char cordon_resume_values[CORDON_RESUME_BYTES];
 uint64_t cordon_origin_keys[ORIGINS_MAX];
 uint8_t cordon_origin_roles[ORIGINS_MAX];
-uint64_t cordon_site_filter[SITE_FILTER_WORDS];
-static uint64_t next_filter[SITE_FILTER_WORDS];
+struct site_filter cordon_site_filter;
+static struct site_filter next_filter;
 cordon_lock cordon_units_lock;
 struct cordon_unit *cordon_units;
 /* Origin 0 is that of blocks which unchecked code allocates. */
@@ -43,9 +43,10 @@ static unsigned needs_of(const struct cordon_unit *unit) {
     return mode;
 }
 
-static void add_to_filter(const struct cordon_site *site) {
-    next_filter[filter_bit(site) / 64] |= 1UL << filter_bit(site) % 64;
-    cordon_site_filter[filter_bit(site) / 64] |= 1UL << filter_bit(site) % 64;
+static void add_to_filter(const struct cordon_site *site, unsigned roles) {
+    uint64_t word = filter_bit(site) / 64, bit = 1UL << filter_bit(site) % 64;
+    cordon_site_filter.of_freed[word] |= next_filter.of_freed[word] |= roles & SITE_OF_FREED ? bit : 0;
+    cordon_site_filter.named[word] |= next_filter.named[word] |= bit;
 }
 
 static bool is_range(const struct cordon_site *site) { return !site->bytes && !(site->flags & CORDON_SITE_STATIC); }
@@ -53,7 +54,7 @@ static bool is_range(const struct cordon_site *site) { return !site->bytes && !(
 /* A wrong length often reaches several of a file's copies, with objects that have no marks. So those get a close look. */
 static void suspect_ranges(const struct cordon_unit *unit) {
     for (const struct cordon_site *site = unit->sites; site < unit->sites + unit->site_count; site++)
-        if (is_range(site)) add_to_filter(site);
+        if (is_range(site)) add_to_filter(site, 0);
 }
 
 /* A unit lists its sites group by group. Each mask is written only once, because its checks may be running. */
@@ -69,7 +70,7 @@ static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
             if (site->flags & CORDON_SITE_ESCAPES) watches = true;
             const struct cordon_site *first = site;
             while (first > unit->sites && first[-1].flags & CORDON_SITE_MERGED) first--;
-            add_to_filter(first);
+            add_to_filter(first, roles_of(site->key));
             has_named_range |= is_range(site) && roles_of(site->key) & SITE_OF_BOUNDS;
         }
         if (watches || mode & BOUNDS_EVERYTHING) mask |= CORDON_RECORDS_VARIABLES;
@@ -107,9 +108,12 @@ static void enter_mode(unsigned mode) {
     if (!mode) cordon_undo_arming(false);
     if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
     cordon_origin_roles[HELD_ANNEX_ORIGIN] = NAMED_FOR_FREED;
-    memset(next_filter, 0, sizeof next_filter);
+    memset(&next_filter, 0, sizeof next_filter);
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) arm_unit(unit, mode);
-    for (size_t at = 0; at < SITE_FILTER_WORDS; at++) cordon_site_filter[at] = next_filter[at];
+    for (size_t at = 0; at < SITE_FILTER_WORDS; at++) {
+        cordon_site_filter.named[at] = next_filter.named[at];
+        cordon_site_filter.of_freed[at] = next_filter.of_freed[at];
+    }
     cordon_mode = mode;
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
     if (older_blocks_need_marks) cordon_watch_older_blocks();

@@ -194,14 +194,19 @@ extern volatile uint8_t cordon_mode;
 
 /* One bit stands for many sites, by their records' addresses. It spares most checks from reading the record. */
 enum { SITE_FILTER_WORDS = 256 };
-extern uint64_t cordon_site_filter[SITE_FILTER_WORDS];
+extern struct site_filter {
+    uint64_t named[SITE_FILTER_WORDS], of_freed[SITE_FILTER_WORDS];
+} cordon_site_filter;
 
 static inline size_t filter_bit(const struct cordon_site *site) {
     return (uintptr_t)site / sizeof *site % (SITE_FILTER_WORDS * 64UL);
 }
 
 static inline bool may_be_named(const struct cordon_site *site) {
-    return cordon_site_filter[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
+    return cordon_site_filter.named[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
+}
+static inline bool may_be_site_of_freed(const struct cordon_site *site) {
+    return cordon_site_filter.of_freed[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
 }
 
 /* Scanning the shadow of a longer range would take longer than looking up its object. */

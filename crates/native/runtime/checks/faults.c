@@ -167,15 +167,17 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
 }
 
 /* A named site may run for every request. If it stays in its base's heap block, it is spared from `look_closely`. */
+static inline bool stays_in_block(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
+    if (!in_heap(address) || UNLIKELY(cordon_has_poison || !slot_at(address).index)) return false;
+    struct allocation found = allocation_at(slot_at(address), address);
+    struct object block = {found.start, found.bytes, 0, BLOCK_LIVE};
+    return LIKELY(is_live(found.state) && contains(&block, address, bytes) && contains(&block, base, 0)) &&
+           (!may_be_site_of_freed(site) || is_held_long(found.origin));
+}
+
 static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, const char *address, size_t bytes,
                                                 const char *base, bool write) {
-    if (in_heap(address) && !cordon_has_poison && slot_at(address).index) {
-        struct allocation found = allocation_at(slot_at(address), address);
-        struct object block = {found.start, found.bytes, 0, BLOCK_LIVE};
-        bool stays = is_live(found.state) && contains(&block, address, bytes) && contains(&block, base, 0);
-        if (stays && (is_held_long(found.origin) || !(roles_of(named_site(site)->key) & SITE_OF_FREED))) return;
-    }
-    look_closely(site, address, bytes, base, write);
+    if (!stays_in_block(site, address, bytes, base)) look_closely(site, address, bytes, base, write);
 }
 
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
@@ -187,19 +189,24 @@ void cordon_check_write(const struct cordon_site *site, const char *address, siz
 }
 
 /* This is apart so that its caller saves only the few registers that it uses itself. */
-static COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cordon_site *site, const char *address,
-                                                                const char *base) {
-    look(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+static COLD_ENTRY __attribute__((noinline)) void judge_access(const struct cordon_site *site, const char *address,
+                                                              const char *base) {
+    look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+}
+
+static FLAT COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cordon_site *site, const char *address,
+                                                                     const char *base, unsigned bytes) {
+    if (!stays_in_block(site, address, bytes, base)) judge_access(site, address, base);
 }
 
 /* Checked code calls this when a load or a store finds a mark in or beside its shadow. */
 COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base,
                                     unsigned bytes) {
-    if (may_be_named(site)) return look_at_access(site, address, base);
+    if (may_be_named(site)) return look_at_access(site, address, base, bytes);
     size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
     const int8_t *shadow = shadow_of(address);
     for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
-    if (*shadow && *shadow < (int)end) look_at_access(site, address, base);
+    if (*shadow && *shadow < (int)end) look_at_access(site, address, base, bytes);
 }
 
 /* Checked code calls this when an access leaves the variable that the source says it is meant for. */
