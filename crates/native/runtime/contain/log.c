@@ -113,9 +113,19 @@ static inline void append(const char *from, size_t size) {
     cordon_undo_log.cursor = entry + padded(size) + sizeof(uint64_t);
 }
 
+static bool in_fresh_block(const char *address, size_t size) {
+    const struct undo *undo = &cordon_undo;
+    for (unsigned index = 0; index < undo->fresh_block_count && index < FRESH_BLOCKS_MAX; index++) {
+        struct extent block = undo->fresh_blocks[index];
+        if (address >= block.start && address < block.end) return size <= (size_t)(block.end - address);
+    }
+    return false;
+}
+
 __attribute__((noinline)) static void save_any(const void *address, size_t size) {
     const struct cordon_undo_log *log = &cordon_undo_log;
-    if (!address) return;
+    /* A rewind frees such a block, whatever it holds. */
+    if (!address || in_fresh_block(address, size)) return;
     if (size > LOG_BYTES || log->cursor + size + size / 1024 + 16 >= log->end) return cordon_undo_abandon();
     for (const char *from = address; size;) {
         size_t part = size < ENTRY_BYTES_MAX ? size : ENTRY_BYTES_MAX;
@@ -221,8 +231,7 @@ static void find_stack(void) {
 
 static bool is_fresh(const char *address) {
     const struct undo *undo = &cordon_undo;
-    for (unsigned index = 0; index < undo->fresh_block_count && index < FRESH_BLOCKS_MAX; index++)
-        if (address >= undo->fresh_blocks[index].start && address < undo->fresh_blocks[index].end) return true;
+    if (in_fresh_block(address, 1)) return true;
     if (!undo->stack_start) find_stack();
     return address >= undo->stack_start && address < undo->fresh_stack_end;
 }
