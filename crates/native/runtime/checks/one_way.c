@@ -13,13 +13,15 @@
 enum {
     /* A chunk's shadow is whole pages. A larger slot is a chunk by itself. */
     CHUNK_BYTES_MIN = PAGE_BYTES * CORDON_GRANULE,
-    /* Chunks are opened and retired in runs, to save system calls. */
-    RUN_BYTES = 512 << 10,
-    /* For one size of slot, and for all. */
+    /* Chunks are opened and retired in runs, each of which costs system calls and empties the TLB. The size that has
+     * used the most addresses gets long runs, once it has used BUSY_BYTES. */
+    RUN_BYTES = 256 << 10,
+    LONG_RUN_BYTES = 2 << 20,
+    BUSY_BYTES = 16 << 20,
+    /* For the busiest size, and for the others together. */
     RESIDENT_BYTES_MAX = 6 << 20,
-    ALL_RESIDENT_BYTES_MAX = 8 << 20,
     PREFETCHED_BYTES_MAX = 2 << 10,
-    SPARES_MAX = 2,
+    SPARES_MAX = 4,
     MARKS_BYTES = 1 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };
@@ -31,17 +33,25 @@ enum { UNFINISHED_MASK = (1 << CORDON_ORIGIN_SHIFT) - 1 };
 static struct cycle {
     uint32_t *chunks; /* How many of its slots have yet to leave quarantine, and the origin of one. */
     uint32_t next_slot, open_end;
-    size_t retiring_first, retiring_count, resident_bytes;
-} cycles[ONE_WAY_COUNT];
+    size_t retiring_first, retiring_count, resident_bytes, opened_bytes;
+} cycles[ONE_WAY_COUNT], *busiest = cycles;
 /* It leaves out the chunks that only wait for the rest of their run. */
 static size_t resident_bytes;
 /* It is filled only as it is needed, because all at once would hold up a request for milliseconds. */
 static char *marks;
 static size_t marks_filled;
 /* The pages of retired runs. Moving them to new runs spares the kernel from freeing, finding and zeroing them. */
-static void *spares[SPARES_MAX];
-static size_t spare_count;
+static struct spares {
+    size_t count, count_max;
+    void *runs[SPARES_MAX];
+} short_spares = {.count_max = SPARES_MAX}, long_spares = {.count_max = 1}, no_spares;
 
+static struct spares *spares_of(size_t bytes) {
+    return bytes == RUN_BYTES ? &short_spares : bytes == LONG_RUN_BYTES ? &long_spares : &no_spares;
+}
+static size_t run_bytes(const struct cycle *cycle) {
+    return cycle == busiest && cycle->opened_bytes >= BUSY_BYTES ? LONG_RUN_BYTES : RUN_BYTES;
+}
 static struct cycle *cycle_of(const struct region *region) {
     return &cycles[region - &cordon_regions[ONE_WAY_REGIONS]];
 }
@@ -85,7 +95,7 @@ static bool all_retired(const struct region *region, size_t chunk, size_t bytes)
     return !count;
 }
 
-/* The run lies within one aligned stretch of RUN_BYTES, or is one chunk. Retired memory reads as zeros, because the
+/* The run lies within one aligned stretch of LONG_RUN_BYTES, or is one chunk. Retired memory reads as zeros, because the
  * check of a string reads it before it judges. */
 static __attribute__((noinline)) void retire_run(struct region *region, struct cycle *cycle) {
     size_t first = cycle->retiring_first, count = cycle->retiring_count, bytes = count * chunk_bytes(region);
@@ -97,9 +107,10 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
         memset(marks + marks_filled, SHADOW_MARK, PAGE_BYTES);
     /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
     mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow_of((void *)start));
-    if (bytes == RUN_BYTES && spare_count < SPARES_MAX) {
-        spares[spare_count] = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
-        spare_count += spares[spare_count] != MAP_FAILED;
+    struct spares *spares = spares_of(bytes);
+    if (spares->count < spares->count_max) {
+        spares->runs[spares->count] = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+        spares->count += spares->runs[spares->count] != MAP_FAILED;
     }
     /* The kernel frees a page table only if one call covers all of it. */
     if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
@@ -116,17 +127,18 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
 }
 
 static bool map_run(const struct region *region, char *start, size_t bytes) {
-    if (bytes == RUN_BYTES && spare_count &&
-        mremap(spares[spare_count - 1], bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) {
-        spare_count--;
+    struct spares *spares = spares_of(bytes);
+    if (spares->count &&
+        mremap(spares->runs[spares->count - 1], bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) {
+        spares->count--;
         return true;
     }
     return map_afresh(start, bytes, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0);
 }
 
 static bool is_full(const struct region *region) {
-    return cycle_of(region)->resident_bytes + chunk_bytes(region) > RESIDENT_BYTES_MAX ||
-           resident_bytes + chunk_bytes(region) > ALL_RESIDENT_BYTES_MAX;
+    size_t counted = cycle_of(region) == busiest ? busiest->resident_bytes : resident_bytes - busiest->resident_bytes;
+    return counted + chunk_bytes(region) > RESIDENT_BYTES_MAX;
 }
 
 /* Opens the next chunks that have no block left from the last time round. */
@@ -136,10 +148,10 @@ static __attribute__((noinline)) bool open_run(struct region *region, struct cyc
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
     /* A size's first runs are short, as there are many sizes and most are seldom asked for. */
-    while (count < first && (first + count) * each % RUN_BYTES && !(cycle->chunks[first + count] & UNFINISHED_MASK))
+    while (count < first && (first + count) * each % run_bytes(cycle) && !(cycle->chunks[first + count] & UNFINISHED_MASK))
         count++;
     /* The addresses may have come round to chunks that are still to be retired. */
-    if (cycle->retiring_first * each / RUN_BYTES == first * each / RUN_BYTES) retire_run(region, cycle);
+    if (cycle->retiring_first * each / LONG_RUN_BYTES == first * each / LONG_RUN_BYTES) retire_run(region, cycle);
     struct slot begin = first_slot(region, first), end = first_slot(region, first + count);
     char *start = slot_start(begin), *tags = tag_page((struct slot){region, end.index - 1});
     if (!map_run(region, start, count * each) ||
@@ -151,6 +163,8 @@ static __attribute__((noinline)) bool open_run(struct region *region, struct cyc
     for (size_t chunk = first; chunk < first + count; chunk++) cycle->chunks[chunk] = each / region->slot_bytes;
     cycle->next_slot = begin.index;
     cycle->open_end = end.index;
+    cycle->opened_bytes += count * each;
+    if (cycle->opened_bytes > busiest->opened_bytes) busiest = cycle;
     cycle->resident_bytes += count * each;
     resident_bytes += count * each;
     if (region->used < end.index) region->used = end.index;
@@ -186,7 +200,7 @@ void cordon_one_way_finish(struct slot slot) {
     resident_bytes -= chunk_bytes(slot.region);
     if (chunk != cycle->retiring_first + cycle->retiring_count) retire_run(slot.region, cycle);
     if (!cycle->retiring_count++) cycle->retiring_first = chunk;
-    if ((chunk + 1) * chunk_bytes(slot.region) % RUN_BYTES == 0) retire_run(slot.region, cycle);
+    if ((chunk + 1) * chunk_bytes(slot.region) % run_bytes(cycle) == 0) retire_run(slot.region, cycle);
 }
 
 uint32_t cordon_one_way_skip(struct slot slot) {
