@@ -43,7 +43,9 @@ static size_t marks_filled;
 /* The pages of retired runs. Moving them to new runs spares the kernel from freeing, finding and zeroing them. */
 static struct spares {
     size_t count, count_max;
-    void *runs[SPARES_MAX];
+    struct spare {
+        void *pages, *shadow; /* The second is marked all over, or is MAP_FAILED. */
+    } runs[SPARES_MAX];
 } short_spares = {.count_max = SPARES_MAX}, long_spares = {.count_max = 1}, no_spares;
 
 static struct spares *spares_of(size_t bytes) {
@@ -66,6 +68,18 @@ static void *tag_page(struct slot slot) { return (void *)round_down((uintptr_t)s
 static bool map_afresh(void *start, size_t bytes, int protection, int flags) {
     flags |= MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
     return mmap(start, bytes, protection, flags, -1, 0) != MAP_FAILED;
+}
+
+static void *take_pages(void *start, size_t bytes) {
+    return mremap(start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+}
+
+/* Takes what `take_pages` returned, and uses it up. */
+static bool put_pages(void *pages, size_t bytes, void *start) {
+    if (pages == MAP_FAILED) return false;
+    if (mremap(pages, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) return true;
+    munmap(pages, bytes);
+    return false;
 }
 
 static bool start_cycle(struct region *region, struct cycle *cycle) {
@@ -105,12 +119,17 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
     size_t offset = start / CORDON_GRANULE % MARKS_BYTES;
     for (; marks_filled < offset + bytes / CORDON_GRANULE; marks_filled += PAGE_BYTES)
         memset(marks + marks_filled, SHADOW_MARK, PAGE_BYTES);
-    /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
-    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow_of((void *)start));
     struct spares *spares = spares_of(bytes);
-    if (spares->count < spares->count_max) {
-        spares->runs[spares->count] = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
-        spares->count += spares->runs[spares->count] != MAP_FAILED;
+    struct spare *spare = spares->count < spares->count_max ? &spares->runs[spares->count] : NULL;
+    int8_t *shadow = shadow_of((void *)start);
+    /* Another thread would find no marks there for a moment. */
+    if (spare) spare->shadow = __libc_single_threaded ? take_pages(shadow, bytes / CORDON_GRANULE) : MAP_FAILED;
+    /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
+    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow);
+    if (spare && (spare->pages = take_pages((void *)start, bytes)) != MAP_FAILED) {
+        spares->count++;
+    } else if (spare && spare->shadow != MAP_FAILED) {
+        munmap(spare->shadow, bytes / CORDON_GRANULE);
     }
     /* The kernel frees a page table only if one call covers all of it. */
     if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
@@ -126,14 +145,16 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
     }
 }
 
+/* Maps the run, and marks it all over. */
 static bool map_run(const struct region *region, char *start, size_t bytes) {
     struct spares *spares = spares_of(bytes);
-    if (spares->count &&
-        mremap(spares->runs[spares->count - 1], bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) {
-        spares->count--;
-        return true;
-    }
-    return map_afresh(start, bytes, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0);
+    struct spare spare = spares->count ? spares->runs[--spares->count] : (struct spare){MAP_FAILED, MAP_FAILED};
+    int flags = region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0;
+    bool is_mapped = put_pages(spare.pages, bytes, start) || map_afresh(start, bytes, PROT_READ | PROT_WRITE, flags);
+    if (put_pages(spare.shadow, bytes / CORDON_GRANULE, shadow_of(start))) return is_mapped;
+    if (!map_afresh(shadow_of(start), bytes / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE)) return false;
+    memset(shadow_of(start), SHADOW_MARK, bytes / CORDON_GRANULE);
+    return is_mapped;
 }
 
 static bool is_full(const struct region *region) {
@@ -151,15 +172,13 @@ static __attribute__((noinline)) bool open_run(struct region *region, struct cyc
     while (count < first && (first + count) * each % run_bytes(cycle) && !(cycle->chunks[first + count] & UNFINISHED_MASK))
         count++;
     /* The addresses may have come round to chunks that are still to be retired. */
-    if (cycle->retiring_first * each / LONG_RUN_BYTES == first * each / LONG_RUN_BYTES) retire_run(region, cycle);
+    if (cycle->retiring_first + cycle->retiring_count > first) retire_run(region, cycle);
     struct slot begin = first_slot(region, first), end = first_slot(region, first + count);
     char *start = slot_start(begin), *tags = tag_page((struct slot){region, end.index - 1});
     if (!map_run(region, start, count * each) ||
-        !map_afresh(shadow_of(start), count * each / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE) ||
         mprotect(tags, (char *)tag_page(begin) + PAGE_BYTES - tags, PROT_READ | PROT_WRITE)) {
         return false;
     }
-    memset(shadow_of(start), SHADOW_MARK, count * each / CORDON_GRANULE);
     for (size_t chunk = first; chunk < first + count; chunk++) cycle->chunks[chunk] = each / region->slot_bytes;
     cycle->next_slot = begin.index;
     cycle->open_end = end.index;
