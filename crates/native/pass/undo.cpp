@@ -1,8 +1,8 @@
 // A rewind is safe if everything that ran since the checkpoint was logged. So a clone logs each store, closes the
 // log before it calls code that may not, and tells the runtime before it returns to a frame that is not yet saved.
 //
-// Two sections say at run time which code logs. `cordon_entries` has the functions that jump to a clone, and
-// `cordon_clones` has the clones.
+// Three sections say at run time which code logs. `cordon_entries` has the functions that jump to a clone, and
+// `cordon_clones` has those clones. `cordon_rare_clones` has the others, so that they take no memory until they run.
 #include "undo.h"
 
 #include "llvm/Analysis/CaptureTracking.h"
@@ -27,6 +27,7 @@ namespace {
 
 constexpr StringLiteral EntriesSection = "cordon_entries";
 constexpr StringLiteral ClonesSection = "cordon_clones";
+constexpr StringLiteral RareClonesSection = "cordon_rare_clones";
 
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
 enum LogField { Cursor, End, InvertedTop };
@@ -46,6 +47,7 @@ CallInst *callRuntime(IRBuilder<> &builder, const Twine &name, ArrayRef<Value *>
 Constant *sectionBound(Module &module, StringRef side, StringRef section) {
     auto *bound = cast<GlobalVariable>(module.getOrInsertGlobal((side + section).str(), Type::getInt8Ty(module.getContext())));
     bound->setVisibility(GlobalValue::HiddenVisibility);
+    if (section == RareClonesSection) bound->setLinkage(GlobalValue::ExternalWeakLinkage);
     return bound;
 }
 
@@ -111,7 +113,7 @@ private:
     SmallPtrSet<const Value *, 8> notedVariables;
     SmallVector<Value *> seals;
 
-    bool isOriginal() const { return function.getSection() != ClonesSection; }
+    bool isOriginal() const { return !is_contained({ClonesSection, RareClonesSection}, function.getSection()); }
 
     void before(Instruction *instruction) {
         builder.SetInsertPoint(instruction);
@@ -368,7 +370,8 @@ void registerSections(Module &module) {
     LLVMContext &context = module.getContext();
     Constant *bounds = ConstantStruct::getAnon(
             {sectionBound(module, "__start_", EntriesSection), sectionBound(module, "__stop_", EntriesSection),
-           sectionBound(module, "__start_", ClonesSection), sectionBound(module, "__stop_", ClonesSection)});
+           sectionBound(module, "__start_", ClonesSection), sectionBound(module, "__stop_", ClonesSection),
+           sectionBound(module, "__start_", RareClonesSection), sectionBound(module, "__stop_", RareClonesSection)});
     for (StringRef action : {"add_module", "remove_module"}) {
         auto *caller = Function::Create(FunctionType::get(Type::getVoidTy(context), false), GlobalValue::LinkOnceODRLinkage,
                                         "cordon." + action, module);
@@ -404,7 +407,7 @@ void instrument(Module &module, ArrayRef<Cloned> functions) {
         if (!function.original->hasSection()) function.original->setSection(EntriesSection);
         if (function.original->hasExactDefinition() && function.original->isDSOLocal()) logging.insert(function.original);
         for (Function *clone : function.clones) {
-            clone->setSection(ClonesSection);
+            clone->setSection(clone == function.clones.front() ? ClonesSection : RareClonesSection);
             logging.insert(clone);
         }
     }

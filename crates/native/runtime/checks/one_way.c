@@ -21,7 +21,7 @@ enum {
     /* For the busiest size, and for the others together. */
     RESIDENT_BYTES_MAX = 6 << 20,
     PREFETCHED_BYTES_MAX = 2 << 10,
-    SPARES_MAX = 4,
+    SPARES_MAX = 2,
     MARKS_BYTES = 1 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };

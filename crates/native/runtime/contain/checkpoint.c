@@ -20,6 +20,8 @@ struct module {
     /* The clones, which log their stores and keep frame pointers. */
     const char *clones_start;
     const char *clones_end;
+    const char *rare_clones_start;
+    const char *rare_clones_end;
 };
 
 static struct module modules[MODULES_MAX];
@@ -58,8 +60,10 @@ void cordon_undo_remove_module(const struct module *module) {
 }
 
 static bool is_clone(const char *code) {
-    for (unsigned index = 0, count = __atomic_load_n(&module_count, __ATOMIC_ACQUIRE); index < count; index++)
+    for (unsigned index = 0, count = __atomic_load_n(&module_count, __ATOMIC_ACQUIRE); index < count; index++) {
         if (code >= modules[index].clones_start && code < modules[index].clones_end) return true;
+        if (code >= modules[index].rare_clones_start && code < modules[index].rare_clones_end) return true;
+    }
     return false;
 }
 
