@@ -32,7 +32,7 @@ constexpr StringLiteral RareClonesSection = "cordon_rare_clones";
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
 enum LogField { Cursor, End, InvertedTop };
 constexpr uint64_t ArgumentListBytes = 24;
-constexpr unsigned SizeShift = 48;
+constexpr unsigned SizeShift = 48, UsualSize = 8;
 constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
 
 CallInst *callRuntime(IRBuilder<> &builder, const Twine &name, ArrayRef<Value *> arguments, size_t fixed = SIZE_MAX) {
@@ -166,7 +166,8 @@ private:
             used += alignTo(extent.bytes, 8);
             // Storing the size over the pointer's top bytes takes no register.
             builder.CreateStore(pointer, at(cursor, used), /*isVolatile=*/true);
-            builder.CreateStore(builder.getInt16(extent.bytes), at(cursor, used + SizeShift / 8), /*isVolatile=*/true);
+            if (uint8_t size = extent.bytes ^ UsualSize)
+                builder.CreateStore(builder.getInt8(size), at(cursor, used + SizeShift / 8), /*isVolatile=*/true);
             used += 8;
         }
         builder.CreateStore(at(cursor, used), field(Cursor));
@@ -358,7 +359,9 @@ private:
             for (Value *seal : seals) before(builder.CreateStore(builder.getInt64(0), seal, true));
             if (isOriginal()) before(runtime.ifPresent(&*builder.GetInsertPoint()));
             Value *slot = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
-            onlyIf(builder.CreateICmpUGE(asNumber(slot), builder.CreateNot(asNumber(load(InvertedTop)))), true);
+            Value *beyond = asNumber(builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, 1));
+            Value *sum = builder.CreateBinaryIntrinsic(Intrinsic::uadd_with_overflow, beyond, asNumber(load(InvertedTop)));
+            onlyIf(builder.CreateExtractValue(sum, 1), true);
             callRuntime(builder, seals.empty() ? "leave" : "leave_noted",
                         {builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, -8)});
         }

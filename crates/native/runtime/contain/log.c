@@ -20,6 +20,7 @@ enum {
     RESIDENT_BYTES_MAX = 256 << 10,
     ENTRY_BYTES_MAX = 1 << 15,
     SIZE_SHIFT = 48,
+    USUAL_SIZE = 8,
     MEMORY_BYTES = REPLIES_OFFSET + REPLIES_BYTES_MAX + ACTIONS_MAX * sizeof(struct action),
 };
 
@@ -109,7 +110,7 @@ bool cordon_undo_begin(void) {
 static inline void append(const char *from, size_t size) {
     char *entry = cordon_undo_log.cursor;
     cordon_copy(entry, from, size);
-    *(uint64_t *)(entry + padded(size)) = (uintptr_t)from | (uint64_t)size << SIZE_SHIFT;
+    *(uint64_t *)(entry + padded(size)) = (uintptr_t)from | (size ^ USUAL_SIZE) << SIZE_SHIFT;
     cordon_undo_log.cursor = entry + padded(size) + sizeof(uint64_t);
 }
 
@@ -206,7 +207,7 @@ struct entry {
 
 static struct entry entry_before(const char *cursor) {
     uint64_t word = ((const uint64_t *)cursor)[-1];
-    size_t size = word >> SIZE_SHIFT;
+    size_t size = word >> SIZE_SHIFT ^ USUAL_SIZE;
     char *address = (char *)(word & (((uint64_t)1 << SIZE_SHIFT) - 1));
     return (struct entry){address, size, (char *)cursor - sizeof word - padded(size)};
 }

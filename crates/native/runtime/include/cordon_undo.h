@@ -11,7 +11,7 @@
 
 /* pass/undo.cpp depends on this layout. */
 struct cordon_undo_log {
-    /* Compiled code appends the old bytes, padded to 8, and then `address | size << 48`. */
+    /* Compiled code appends the old bytes, padded to 8, and then `address | (size ^ 8) << 48`. */
     char *cursor;
     /* Null while the log is closed. Sixteen entries of up to 64 bytes may start at any cursor below it. */
     char *end;
