@@ -56,6 +56,7 @@ enum { THREAD_FRAMES_MAX = 8192, FINISHED_FRAMES_MAX = 1024 };
 struct variables {
     uint32_t count;
     uint32_t doubted; /* This many of the oldest are not to be relied on. */
+    uint32_t marked;  /* Only this many of the oldest can have marks to clear. */
     uint64_t finished_count;
     struct variable_frame list[THREAD_FRAMES_MAX];
     struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */

@@ -56,6 +56,7 @@ static inline void drop(struct variable_frame *record) {
 
 static inline void keep_only(struct variables *own, uint32_t kept) {
     for (; own->count > kept; own->count--) drop(&own->list[own->count - 1]);
+    if (own->marked > kept) own->marked = kept;
     if (own->doubted > kept) own->doubted = kept;
 }
 
@@ -75,7 +76,9 @@ COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const cha
     record->frame = frame;
     record->ended_or_bytes = bytes;
     __atomic_store_n(&record->storage, storage, __ATOMIC_RELEASE);
-    if (UNLIKELY(mask & CORDON_FOLLOWS_SCOPES)) mark_afresh(record);
+    if (LIKELY(!(mask & CORDON_FOLLOWS_SCOPES))) return;
+    own->marked = own->count;
+    mark_afresh(record);
 }
 
 static void switch_scope(struct variable_frame *record, unsigned number) {
@@ -158,9 +161,8 @@ static __attribute__((noinline)) COLD_ENTRY void leave_any(const void *frame) {
 
 COLD_ENTRY void cordon_stack_leave(const void *frame) {
     struct variables *own = cordon_variables;
-    struct variable_frame *top = own && own->count > 1 ? &own->list[own->count - 1] : NULL;
-    if (!top || top->frame != frame || top[-1].frame == frame || is_gap(top - 1) || *shadow_of(top->storage))
-        return leave_any(frame);
+    struct variable_frame *top = own && own->count > (own->marked ?: 1) ? &own->list[own->count - 1] : NULL;
+    if (!top || top->frame != frame || top[-1].frame == frame || is_gap(top - 1)) return leave_any(frame);
     top->storage = NULL;
     own->count--;
 }
@@ -223,6 +225,7 @@ static bool watch_list(struct variables *variables, void *unused) {
     for (uint32_t at = 0; at < variables->count; at++) {
         if (read_record(&variables->list[at], &record)) mark_watched(&record);
     }
+    variables->marked = THREAD_FRAMES_MAX;
     return false;
 }
 
