@@ -46,7 +46,9 @@ impl Intake {
         signature: Signature,
         out: &mut Vec<Output>,
     ) {
-        if self.proven.has(cx.now, signature) || self.scheduler.expects_to_prove(cx.now, signature)
+        if cx.is_confirmed(signature)
+            || self.proven.has(cx.now, signature)
+            || self.scheduler.expects_to_prove(cx.now, signature)
         {
             out.push(Output::reply(from, Message::Adopted(signature)));
         } else if self.want_limiter.allows(cx, from, signature) {

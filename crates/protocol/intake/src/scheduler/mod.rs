@@ -189,6 +189,15 @@ impl Scheduler {
         Some(job)
     }
 
+    /// Drops the waiting jobs that were only to get `signature` confirmed. A submitter that still needs one asks again.
+    pub fn on_confirmed(&mut self, signature: Signature) {
+        for serial in Vec::from_iter(self.serials_for(signature)) {
+            if matches!(self.waiting[&serial].job.task, Task::Check { .. } | Task::Handoff { .. }) {
+                self.remove(serial);
+            }
+        }
+    }
+
     /// Enough hosts now vouch for `signature`.
     pub fn vouch_for(&mut self, now: Time, signature: Signature) {
         let mut senders = BTreeSet::new();
