@@ -1,8 +1,8 @@
 // A rewind is safe if everything that ran since the checkpoint was logged. So a clone logs each store, closes the
 // log before it calls code that may not, and tells the runtime before it returns to a frame that is not yet saved.
 //
-// Two sections say at run time which code logs. `cordon_entries` has the functions that jump to a clone, and
-// `cordon_clones` has the clones.
+// Three sections say at run time which code logs. `cordon_entries` has the functions that jump to a clone, and
+// `cordon_clones` has those clones. `cordon_rare_clones` has the others, so that they take no memory until they run.
 #include "undo.h"
 
 #include "llvm/Analysis/CaptureTracking.h"
@@ -27,11 +27,12 @@ namespace {
 
 constexpr StringLiteral EntriesSection = "cordon_entries";
 constexpr StringLiteral ClonesSection = "cordon_clones";
+constexpr StringLiteral RareClonesSection = "cordon_rare_clones";
 
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
 enum LogField { Cursor, End, InvertedTop };
 constexpr uint64_t ArgumentListBytes = 24;
-constexpr unsigned SizeShift = 48;
+constexpr unsigned SizeShift = 48, UsualSize = 8;
 constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
 
 CallInst *callRuntime(IRBuilder<> &builder, const Twine &name, ArrayRef<Value *> arguments, size_t fixed = SIZE_MAX) {
@@ -46,6 +47,7 @@ CallInst *callRuntime(IRBuilder<> &builder, const Twine &name, ArrayRef<Value *>
 Constant *sectionBound(Module &module, StringRef side, StringRef section) {
     auto *bound = cast<GlobalVariable>(module.getOrInsertGlobal((side + section).str(), Type::getInt8Ty(module.getContext())));
     bound->setVisibility(GlobalValue::HiddenVisibility);
+    if (section == RareClonesSection) bound->setLinkage(GlobalValue::ExternalWeakLinkage);
     return bound;
 }
 
@@ -111,7 +113,7 @@ private:
     SmallPtrSet<const Value *, 8> notedVariables;
     SmallVector<Value *> seals;
 
-    bool isOriginal() const { return function.getSection() != ClonesSection; }
+    bool isOriginal() const { return !is_contained({ClonesSection, RareClonesSection}, function.getSection()); }
 
     void before(Instruction *instruction) {
         builder.SetInsertPoint(instruction);
@@ -164,7 +166,8 @@ private:
             used += alignTo(extent.bytes, 8);
             // Storing the size over the pointer's top bytes takes no register.
             builder.CreateStore(pointer, at(cursor, used), /*isVolatile=*/true);
-            builder.CreateStore(builder.getInt16(extent.bytes), at(cursor, used + SizeShift / 8), /*isVolatile=*/true);
+            if (uint8_t size = extent.bytes ^ UsualSize)
+                builder.CreateStore(builder.getInt8(size), at(cursor, used + SizeShift / 8), /*isVolatile=*/true);
             used += 8;
         }
         builder.CreateStore(at(cursor, used), field(Cursor));
@@ -356,7 +359,9 @@ private:
             for (Value *seal : seals) before(builder.CreateStore(builder.getInt64(0), seal, true));
             if (isOriginal()) before(runtime.ifPresent(&*builder.GetInsertPoint()));
             Value *slot = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
-            onlyIf(builder.CreateICmpUGE(asNumber(slot), builder.CreateNot(asNumber(load(InvertedTop)))), true);
+            Value *beyond = asNumber(builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, 1));
+            Value *sum = builder.CreateBinaryIntrinsic(Intrinsic::uadd_with_overflow, beyond, asNumber(load(InvertedTop)));
+            onlyIf(builder.CreateExtractValue(sum, 1), true);
             callRuntime(builder, seals.empty() ? "leave" : "leave_noted",
                         {builder.CreateConstGEP1_64(builder.getInt8Ty(), slot, -8)});
         }
@@ -368,7 +373,8 @@ void registerSections(Module &module) {
     LLVMContext &context = module.getContext();
     Constant *bounds = ConstantStruct::getAnon(
             {sectionBound(module, "__start_", EntriesSection), sectionBound(module, "__stop_", EntriesSection),
-           sectionBound(module, "__start_", ClonesSection), sectionBound(module, "__stop_", ClonesSection)});
+           sectionBound(module, "__start_", ClonesSection), sectionBound(module, "__stop_", ClonesSection),
+           sectionBound(module, "__start_", RareClonesSection), sectionBound(module, "__stop_", RareClonesSection)});
     for (StringRef action : {"add_module", "remove_module"}) {
         auto *caller = Function::Create(FunctionType::get(Type::getVoidTy(context), false), GlobalValue::LinkOnceODRLinkage,
                                         "cordon." + action, module);
@@ -404,7 +410,7 @@ void instrument(Module &module, ArrayRef<Cloned> functions) {
         if (!function.original->hasSection()) function.original->setSection(EntriesSection);
         if (function.original->hasExactDefinition() && function.original->isDSOLocal()) logging.insert(function.original);
         for (Function *clone : function.clones) {
-            clone->setSection(ClonesSection);
+            clone->setSection(clone == function.clones.front() ? ClonesSection : RareClonesSection);
             logging.insert(clone);
         }
     }

@@ -2,6 +2,8 @@
 #include "cordon_undo.h"
 
 enum { PARENT_BYTES_MIN = 128, PARENT_BYTES_MAX = 48 << 10, PARENTS_MAX = (1UL << REGION_SHIFT) / PARENT_BYTES_MIN };
+/* A large parent mostly has large pieces, which need little room for their padding and records. */
+enum { SPARE_BYTES = 1000 };
 
 /* The pieces follow this, and their records grow downwards from `bytes`. */
 struct annex {
@@ -16,6 +18,7 @@ static struct annex **annexes;
 static __thread struct {
     const char *parent;
     struct annex **link;
+    size_t sought; /* The number of the piece that it last searched for, in any annex. */
 } latest;
 
 static struct piece *piece_at(struct annex *annex, size_t number) {
@@ -39,7 +42,8 @@ static struct annex **link_of(struct slot parent) {
 }
 
 static __attribute__((noinline)) void open_annex(struct slot parent, struct annex **link) {
-    size_t bytes = round_down(block_bytes(parent) * 5 / 4 + 64, 16);
+    size_t spare = smaller(block_bytes(parent) / 4 + 64, block_bytes(parent) / 16 + SPARE_BYTES);
+    size_t bytes = round_down(block_bytes(parent) + spare, 16);
     struct annex *annex = cordon_allocate(bytes, 16, ANNEX_ORIGIN << CORDON_ORIGIN_SHIFT), *none = NULL;
     if (!annex) return;
     *annex = (struct annex){.bytes = bytes, .used = sizeof *annex, .parent_bytes = block_bytes(parent)};
@@ -156,8 +160,12 @@ static struct annex *annex_in(struct slot slot) {
 struct piece *cordon_annex_find(struct slot slot, const char *address) {
     struct annex *annex = annex_in(slot);
     if (!annex) return NULL;
-    struct piece *last = piece_at(annex, annex->count - 1);
-    return address >= (char *)annex + last->offset ? last : piece_at(annex, search(annex, address - (char *)annex, false));
+    size_t offset = address - (char *)annex, last = annex->count - 1, number = latest.sought;
+    if (offset >= piece_at(annex, last)->offset) return piece_at(annex, last);
+    if (number >= last || offset < piece_at(annex, number)->offset || offset >= piece_at(annex, number + 1)->offset) {
+        latest.sought = number = search(annex, offset, false);
+    }
+    return piece_at(annex, number);
 }
 
 void cordon_annex_watch(struct slot slot) {

@@ -56,6 +56,7 @@ enum { THREAD_FRAMES_MAX = 8192, FINISHED_FRAMES_MAX = 1024 };
 struct variables {
     uint32_t count;
     uint32_t doubted; /* This many of the oldest are not to be relied on. */
+    uint32_t marked;  /* Only this many of the oldest can have marks to clear. */
     uint64_t finished_count;
     struct variable_frame list[THREAD_FRAMES_MAX];
     struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */
@@ -145,6 +146,8 @@ struct name_table {
     } entries[];
 };
 extern struct name_table *cordon_names;
+/* A bit for the low 16 bits of each key in that table. */
+extern uint64_t cordon_short_keys[(UINT16_MAX + 1) / 64];
 
 static inline struct name_entry *name_entry(struct name_table *table, uint64_t key) {
     uint64_t at = key & table->mask;
@@ -192,14 +195,19 @@ extern volatile uint8_t cordon_mode;
 
 /* One bit stands for many sites, by their records' addresses. It spares most checks from reading the record. */
 enum { SITE_FILTER_WORDS = 256 };
-extern uint64_t cordon_site_filter[SITE_FILTER_WORDS];
+extern struct site_filter {
+    uint64_t named[SITE_FILTER_WORDS], of_freed[SITE_FILTER_WORDS];
+} cordon_site_filter;
 
 static inline size_t filter_bit(const struct cordon_site *site) {
     return (uintptr_t)site / sizeof *site % (SITE_FILTER_WORDS * 64UL);
 }
 
 static inline bool may_be_named(const struct cordon_site *site) {
-    return cordon_site_filter[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
+    return cordon_site_filter.named[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
+}
+static inline bool may_be_site_of_freed(const struct cordon_site *site) {
+    return cordon_site_filter.of_freed[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
 }
 
 /* Scanning the shadow of a longer range would take longer than looking up its object. */
@@ -229,11 +237,20 @@ static inline bool is_held_long(uint32_t origin) {
 
 extern cordon_lock cordon_quarantine_lock;
 
+/* A thread takes that lock once for all these blocks. */
+enum { FREED_BLOCKS_MAX = 24, FREED_BYTES_MAX = 16 << 10 };
+struct freed {
+    size_t count, bytes;
+    struct slot slots[FREED_BLOCKS_MAX];
+};
+extern __thread struct freed *cordon_freed;
+
 /* A block leaves quarantine long after it left the processor's cache, and is then used again at once. */
-enum { PREFETCH_BLOCKS = 8 };
+enum { PREFETCH_BLOCKS = FREED_BLOCKS_MAX };
 static inline void prefetch_slot(struct slot slot) {
     __builtin_prefetch(slot_tag(slot));
     __builtin_prefetch(slot_start(slot));
+    __builtin_prefetch(slot_start(slot) + slot.region->slot_bytes - 1);
     __builtin_prefetch(shadow_of(slot_start(slot)));
 }
 

@@ -5,7 +5,7 @@
  * retired: its memory and tags go back to the kernel, and its shadow becomes a view of one shared run of marks.
  *
  * A long-lived block keeps its whole chunk. If those come to RESIDENT_BYTES_MAX, new blocks get ordinary slots
- * until some are freed, and sweep.c looks after those. The caller holds `cordon_quarantine_lock`. */
+ * until some are freed, and sweep.c looks after those. `cordon_quarantine_lock` guards all this. */
 #include <string.h>
 
 #include "checks.h"
@@ -13,11 +13,16 @@
 enum {
     /* A chunk's shadow is whole pages. A larger slot is a chunk by itself. */
     CHUNK_BYTES_MIN = PAGE_BYTES * CORDON_GRANULE,
-    /* Chunks are opened and retired in runs, to save system calls. */
+    /* Chunks are opened and retired in runs, each of which costs system calls and empties the TLB. The size that has
+     * used the most addresses gets long runs, once it has used BUSY_BYTES. */
     RUN_BYTES = 256 << 10,
+    LONG_RUN_BYTES = 2 << 20,
+    BUSY_BYTES = 16 << 20,
+    /* For the busiest size, and for the others together. */
     RESIDENT_BYTES_MAX = 6 << 20,
-    SPARES_MAX = 4,
-    MARKS_BYTES = 2 << 20,
+    PREFETCHED_BYTES_MAX = 2 << 10,
+    SPARES_MAX = 2,
+    MARKS_BYTES = 1 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };
 #define CYCLE_BYTES (16UL << 30)
@@ -28,17 +33,27 @@ enum { UNFINISHED_MASK = (1 << CORDON_ORIGIN_SHIFT) - 1 };
 static struct cycle {
     uint32_t *chunks; /* How many of its slots have yet to leave quarantine, and the origin of one. */
     uint32_t next_slot, open_end;
-    size_t retiring_first, retiring_count;
-} cycles[ONE_WAY_COUNT];
+    size_t retiring_first, retiring_count, resident_bytes, opened_bytes;
+} cycles[ONE_WAY_COUNT], *busiest = cycles;
 /* It leaves out the chunks that only wait for the rest of their run. */
 static size_t resident_bytes;
 /* It is filled only as it is needed, because all at once would hold up a request for milliseconds. */
 static char *marks;
 static size_t marks_filled;
 /* The pages of retired runs. Moving them to new runs spares the kernel from freeing, finding and zeroing them. */
-static void *spares[SPARES_MAX];
-static size_t spare_count;
+static struct spares {
+    size_t count, count_max;
+    struct spare {
+        void *pages, *shadow; /* The second is marked all over, or is MAP_FAILED. */
+    } runs[SPARES_MAX];
+} short_spares = {.count_max = SPARES_MAX}, long_spares = {.count_max = 1}, no_spares;
 
+static struct spares *spares_of(size_t bytes) {
+    return bytes == RUN_BYTES ? &short_spares : bytes == LONG_RUN_BYTES ? &long_spares : &no_spares;
+}
+static size_t run_bytes(const struct cycle *cycle) {
+    return cycle == busiest && cycle->opened_bytes >= BUSY_BYTES ? LONG_RUN_BYTES : RUN_BYTES;
+}
 static struct cycle *cycle_of(const struct region *region) {
     return &cycles[region - &cordon_regions[ONE_WAY_REGIONS]];
 }
@@ -53,6 +68,18 @@ static void *tag_page(struct slot slot) { return (void *)round_down((uintptr_t)s
 static bool map_afresh(void *start, size_t bytes, int protection, int flags) {
     flags |= MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
     return mmap(start, bytes, protection, flags, -1, 0) != MAP_FAILED;
+}
+
+static void *take_pages(void *start, size_t bytes) {
+    return mremap(start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+}
+
+/* Takes what `take_pages` returned, and uses it up. */
+static bool put_pages(void *pages, size_t bytes, void *start) {
+    if (pages == MAP_FAILED) return false;
+    if (mremap(pages, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) return true;
+    munmap(pages, bytes);
+    return false;
 }
 
 static bool start_cycle(struct region *region, struct cycle *cycle) {
@@ -82,7 +109,7 @@ static bool all_retired(const struct region *region, size_t chunk, size_t bytes)
     return !count;
 }
 
-/* The run lies within one aligned stretch of RUN_BYTES, or is one chunk. Retired memory reads as zeros, because the
+/* The run lies within one aligned stretch of LONG_RUN_BYTES, or is one chunk. Retired memory reads as zeros, because the
  * check of a string reads it before it judges. */
 static __attribute__((noinline)) void retire_run(struct region *region, struct cycle *cycle) {
     size_t first = cycle->retiring_first, count = cycle->retiring_count, bytes = count * chunk_bytes(region);
@@ -92,11 +119,17 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
     size_t offset = start / CORDON_GRANULE % MARKS_BYTES;
     for (; marks_filled < offset + bytes / CORDON_GRANULE; marks_filled += PAGE_BYTES)
         memset(marks + marks_filled, SHADOW_MARK, PAGE_BYTES);
+    struct spares *spares = spares_of(bytes);
+    struct spare *spare = spares->count < spares->count_max ? &spares->runs[spares->count] : NULL;
+    int8_t *shadow = shadow_of((void *)start);
+    /* Another thread would find no marks there for a moment. */
+    if (spare) spare->shadow = __libc_single_threaded ? take_pages(shadow, bytes / CORDON_GRANULE) : MAP_FAILED;
     /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
-    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow_of((void *)start));
-    if (bytes == RUN_BYTES && spare_count < SPARES_MAX) {
-        spares[spare_count] = mremap((void *)start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
-        spare_count += spares[spare_count] != MAP_FAILED;
+    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow);
+    if (spare && (spare->pages = take_pages((void *)start, bytes)) != MAP_FAILED) {
+        spares->count++;
+    } else if (spare && spare->shadow != MAP_FAILED) {
+        munmap(spare->shadow, bytes / CORDON_GRANULE);
     }
     /* The kernel frees a page table only if one call covers all of it. */
     if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
@@ -112,37 +145,46 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
     }
 }
 
+/* Maps the run, and marks it all over. */
 static bool map_run(const struct region *region, char *start, size_t bytes) {
-    if (bytes == RUN_BYTES && spare_count &&
-        mremap(spares[spare_count - 1], bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) {
-        spare_count--;
-        return true;
-    }
-    return map_afresh(start, bytes, PROT_READ | PROT_WRITE, region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0);
+    struct spares *spares = spares_of(bytes);
+    struct spare spare = spares->count ? spares->runs[--spares->count] : (struct spare){MAP_FAILED, MAP_FAILED};
+    int flags = region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0;
+    bool is_mapped = put_pages(spare.pages, bytes, start) || map_afresh(start, bytes, PROT_READ | PROT_WRITE, flags);
+    if (put_pages(spare.shadow, bytes / CORDON_GRANULE, shadow_of(start))) return is_mapped;
+    if (!map_afresh(shadow_of(start), bytes / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE)) return false;
+    memset(shadow_of(start), SHADOW_MARK, bytes / CORDON_GRANULE);
+    return is_mapped;
+}
+
+static bool is_full(const struct region *region) {
+    size_t counted = cycle_of(region) == busiest ? busiest->resident_bytes : resident_bytes - busiest->resident_bytes;
+    return counted + chunk_bytes(region) > RESIDENT_BYTES_MAX;
 }
 
 /* Opens the next chunks that have no block left from the last time round. */
 static __attribute__((noinline)) bool open_run(struct region *region, struct cycle *cycle) {
     size_t each = chunk_bytes(region), total = CYCLE_BYTES >> __builtin_ctzl(each), count = 1;
-    if (resident_bytes + each > RESIDENT_BYTES_MAX || (!cycle->chunks && !start_cycle(region, cycle))) return false;
+    if (is_full(region) || (!cycle->chunks && !start_cycle(region, cycle))) return false;
     size_t first = chunk_of((struct slot){region, cycle->next_slot});
     while (!first || first == total || cycle->chunks[first] & UNFINISHED_MASK) first = first % total + 1;
-    /* A size that is seldom asked for gets only one chunk, as there are many sizes. */
-    while (cycle->next_slot && (first + count) * each % RUN_BYTES && !(cycle->chunks[first + count] & UNFINISHED_MASK))
+    /* A size's first runs are short, as there are many sizes and most are seldom asked for. */
+    while (count < first && (first + count) * each % run_bytes(cycle) && !(cycle->chunks[first + count] & UNFINISHED_MASK))
         count++;
     /* The addresses may have come round to chunks that are still to be retired. */
-    if (cycle->retiring_first * each / RUN_BYTES == first * each / RUN_BYTES) retire_run(region, cycle);
+    if (cycle->retiring_first + cycle->retiring_count > first) retire_run(region, cycle);
     struct slot begin = first_slot(region, first), end = first_slot(region, first + count);
     char *start = slot_start(begin), *tags = tag_page((struct slot){region, end.index - 1});
     if (!map_run(region, start, count * each) ||
-        !map_afresh(shadow_of(start), count * each / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE) ||
         mprotect(tags, (char *)tag_page(begin) + PAGE_BYTES - tags, PROT_READ | PROT_WRITE)) {
         return false;
     }
-    memset(shadow_of(start), SHADOW_MARK, count * each / CORDON_GRANULE);
     for (size_t chunk = first; chunk < first + count; chunk++) cycle->chunks[chunk] = each / region->slot_bytes;
     cycle->next_slot = begin.index;
     cycle->open_end = end.index;
+    cycle->opened_bytes += count * each;
+    if (cycle->opened_bytes > busiest->opened_bytes) busiest = cycle;
+    cycle->resident_bytes += count * each;
     resident_bytes += count * each;
     if (region->used < end.index) region->used = end.index;
     return true;
@@ -153,8 +195,18 @@ struct slot cordon_one_way_take(size_t padded_bytes) {
     if (power >= ONE_WAY_COUNT) return (struct slot){NULL, 0};
     struct region *region = &cordon_regions[ONE_WAY_REGIONS + power];
     struct cycle *cycle = cycle_of(region);
-    if (cycle->next_slot == cycle->open_end && !open_run(region, cycle)) return (struct slot){NULL, 0};
-    return (struct slot){region, cycle->next_slot++};
+    struct slot slot = {region, 0};
+    /* A size may stay full for good, so that is first tested without the lock. */
+    if (cycle->next_slot == cycle->open_end && is_full(region)) return slot;
+    lock(&cordon_quarantine_lock);
+    if (cycle->next_slot != cycle->open_end || open_run(region, cycle)) slot.index = cycle->next_slot++;
+    unlock(&cordon_quarantine_lock);
+    /* The next slot is not in the processor's cache, and its block will probably be like this one. */
+    struct slot next = {region, slot.index + 1};
+    for (size_t at = 0; at < smaller(padded_bytes, PREFETCHED_BYTES_MAX); at += 64) __builtin_prefetch(slot_start(next) + at, 0, 0);
+    __builtin_prefetch(slot_start(next) + region->slot_bytes - 1, 0, 0);
+    __builtin_prefetch(slot_tag(next));
+    return slot;
 }
 
 void cordon_one_way_finish(struct slot slot) {
@@ -163,10 +215,11 @@ void cordon_one_way_finish(struct slot slot) {
     set_state(slot, BLOCK_FREE);
     cycle->chunks[chunk] = slot_origin(slot) | unfinished;
     if (unfinished) return;
+    cycle->resident_bytes -= chunk_bytes(slot.region);
     resident_bytes -= chunk_bytes(slot.region);
     if (chunk != cycle->retiring_first + cycle->retiring_count) retire_run(slot.region, cycle);
     if (!cycle->retiring_count++) cycle->retiring_first = chunk;
-    if ((chunk + 1) * chunk_bytes(slot.region) % RUN_BYTES == 0) retire_run(slot.region, cycle);
+    if ((chunk + 1) * chunk_bytes(slot.region) % run_bytes(cycle) == 0) retire_run(slot.region, cycle);
 }
 
 uint32_t cordon_one_way_skip(struct slot slot) {

@@ -20,6 +20,7 @@ enum {
     RESIDENT_BYTES_MAX = 256 << 10,
     ENTRY_BYTES_MAX = 1 << 15,
     SIZE_SHIFT = 48,
+    USUAL_SIZE = 8,
     MEMORY_BYTES = REPLIES_OFFSET + REPLIES_BYTES_MAX + ACTIONS_MAX * sizeof(struct action),
 };
 
@@ -109,13 +110,23 @@ bool cordon_undo_begin(void) {
 static inline void append(const char *from, size_t size) {
     char *entry = cordon_undo_log.cursor;
     cordon_copy(entry, from, size);
-    *(uint64_t *)(entry + padded(size)) = (uintptr_t)from | (uint64_t)size << SIZE_SHIFT;
+    *(uint64_t *)(entry + padded(size)) = (uintptr_t)from | (size ^ USUAL_SIZE) << SIZE_SHIFT;
     cordon_undo_log.cursor = entry + padded(size) + sizeof(uint64_t);
+}
+
+static bool in_fresh_block(const char *address, size_t size) {
+    const struct undo *undo = &cordon_undo;
+    for (unsigned index = 0; index < undo->fresh_block_count && index < FRESH_BLOCKS_MAX; index++) {
+        struct extent block = undo->fresh_blocks[index];
+        if (address >= block.start && address < block.end) return size <= (size_t)(block.end - address);
+    }
+    return false;
 }
 
 __attribute__((noinline)) static void save_any(const void *address, size_t size) {
     const struct cordon_undo_log *log = &cordon_undo_log;
-    if (!address) return;
+    /* A rewind frees such a block, whatever it holds. */
+    if (!address || in_fresh_block(address, size)) return;
     if (size > LOG_BYTES || log->cursor + size + size / 1024 + 16 >= log->end) return cordon_undo_abandon();
     for (const char *from = address; size;) {
         size_t part = size < ENTRY_BYTES_MAX ? size : ENTRY_BYTES_MAX;
@@ -196,7 +207,7 @@ struct entry {
 
 static struct entry entry_before(const char *cursor) {
     uint64_t word = ((const uint64_t *)cursor)[-1];
-    size_t size = word >> SIZE_SHIFT;
+    size_t size = word >> SIZE_SHIFT ^ USUAL_SIZE;
     char *address = (char *)(word & (((uint64_t)1 << SIZE_SHIFT) - 1));
     return (struct entry){address, size, (char *)cursor - sizeof word - padded(size)};
 }
@@ -221,8 +232,7 @@ static void find_stack(void) {
 
 static bool is_fresh(const char *address) {
     const struct undo *undo = &cordon_undo;
-    for (unsigned index = 0; index < undo->fresh_block_count && index < FRESH_BLOCKS_MAX; index++)
-        if (address >= undo->fresh_blocks[index].start && address < undo->fresh_blocks[index].end) return true;
+    if (in_fresh_block(address, 1)) return true;
     if (!undo->stack_start) find_stack();
     return address >= undo->stack_start && address < undo->fresh_stack_end;
 }
