@@ -52,7 +52,7 @@ impl Sandbox {
     /// Like [`Sandbox::call`], in a program that has started with the last request's date and guess.
     pub fn call_after_start_up(&self, requests: &[Request]) -> Result<Vec<Called>, Error> {
         let like = requests.last().copied();
-        let snapshot = Snapshot::start(self.bundle(), &self.0.cache, &[], false, like)?;
+        let snapshot = self.0.start(&[], false, like)?;
         let names = self.0.state().names.clone();
         snapshot.arm(&names)?;
         let call = |request: &Request| {
@@ -70,7 +70,7 @@ impl Sandbox {
     pub fn earns_its_tolerance(&self) -> Result<bool, Error> {
         let bundle = self.bundle();
         let names: Vec<_> = bundle.tolerated().iter().map(|it| it.0.name).collect();
-        let snapshot = Snapshot::start(bundle, &self.0.cache, &names, true, None)?;
+        let snapshot = self.0.start(&names, true, None)?;
         let mut tripped = snapshot.start_up_faults.clone();
         for (bytes, date) in
             bundle.benign().into_iter().filter(|_| !names.is_empty()).map(evidence::split)

@@ -2,27 +2,26 @@
 //! where the machine allows them. Landlock and seccomp are enough by themselves. Namespaces also hide
 //! which files exist outside.
 
-use std::ffi::{CString, OsString};
-use std::fs::{self, File};
+use std::ffi::CString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command};
 
 use landlock::{
     ABI, Access, AccessFs, AccessNet, BitFlags, CompatLevel, Compatible, PathBeneath, PathFd,
     Ruleset, RulesetAttr, RulesetCreatedAttr, Scope,
 };
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, setrlimit};
-use rustix::thread::{CapabilitySet, CapabilitySets, UnshareFlags};
+use rustix::thread::{CapabilitySet, CapabilitySets};
 
 use super::cache::{Unpacked, inside};
+use super::child::{Child, CommandLine};
 use super::filters;
+use super::jail::{DEVICES, Jail, Network};
 use crate::Error;
 use crate::bundle::{LIBRARIES, LOADER, Launch, REPLAY_LIBRARY};
 
-const DEVICES: [&str; 2] = ["/dev/null", "/dev/zero"];
 const LIMITS: [(Resource, u64); 6] = [
     (Resource::Core, 0),
     (Resource::Memlock, 0),
@@ -71,6 +70,7 @@ pub fn landlock_rules(root: &Path, start_up: bool) -> Result<OwnedFd, Error> {
 pub fn spawn(
     launch: &Launch,
     unpacked: &Unpacked,
+    network: Option<&Network>,
     channel: OwnedFd,
     output: OwnedFd,
 ) -> Result<Child, Error> {
@@ -81,48 +81,61 @@ pub fn spawn(
         let needs = "it needs /proc, and a kernel with CONFIG_CHECKPOINT_RESTORE";
         return Err(Error::Unconfined(needs.into()));
     }
-    let path = |path: &str| OsString::from(inside(&unpacked.root, path));
-    let mut command = Command::new(path(LOADER));
-    command.args(["--inhibit-cache", "--library-path"]).arg(path(LIBRARIES));
-    // The loader splits this option at spaces, so the library is named from the working folder.
-    command.current_dir(&unpacked.root).arg("--preload").arg(format!(".{REPLAY_LIBRARY}"));
-    command.arg("--argv0").arg(&launch.command[0]).arg(path(&launch.program));
-    command.args(&launch.command[1..]).env_clear().env("PATH", "/usr/bin:/bin").env("HOME", "/");
-    command.stdin(channel).stdout(output.try_clone()?).stderr(output).process_group(0);
-
-    let jail = Jail::prepare(unpacked)?;
+    let command = command_line(launch, &unpacked.root)?;
+    let root =
+        CString::new(unpacked.root.as_os_str().as_encoded_bytes()).map_err(io::Error::from)?;
+    let jail = network.map(|network| Jail::prepare(unpacked, network)).transpose()?;
     let rules = landlock_rules(&unpacked.root, true)?;
     let filter = filters::start_up().map_err(io::Error::other)?;
     let is_root = rustix::process::getuid().is_root() || rustix::process::geteuid().is_root();
-    let confine = move || {
-        _ = jail.enter();
-        rustix::process::chdir(&jail.root)?;
+    let confine = || {
+        rustix::process::setpgid(None, None)?;
+        // When memory runs out, the kernel should end the sandbox before the agent or a live server.
+        _ = rustix::fs::open(c"/proc/self/oom_score_adj", OFlags::WRONLY, Mode::empty())
+            .and_then(|score| rustix::io::write(score, b"1000"));
+        _ = jail.as_ref().map(Jail::enter);
+        rustix::process::chdir(&root)?;
         drop_privileges(is_root)?;
-        // SAFETY: Neither call takes a pointer. The first keeps the agent's descriptors from the program.
+        // SAFETY: No call takes a pointer. `close_range` keeps the agent's descriptors from the program.
         #[expect(unsafe_code)]
         let failed = unsafe {
-            libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) != 0
+            (0..)
+                .zip([&channel, &output, &output])
+                .any(|(at, it)| libc::dup2(it.as_raw_fd(), at) < 0)
+                || libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) != 0
                 || libc::syscall(libc::SYS_landlock_restrict_self, rules.as_raw_fd(), 0) != 0
         };
         if failed || seccompiler::apply_filter(&filter).is_err() {
             return Err(io::Error::last_os_error());
         }
-        Ok(())
+        Err(command.run())
     };
-    // SAFETY: `confine` only makes system calls. It neither allocates nor takes a lock.
+    // SAFETY: `confine` only makes system calls.
     #[expect(unsafe_code)]
-    unsafe {
-        command.pre_exec(confine)
-    };
-    let child = command.spawn().map_err(|cause| {
+    unsafe { Child::start(0, confine) }.map_err(|cause| {
         Error::Unconfined(format!(
             "cannot start {} under seccomp and Landlock, with 2,048 descriptors: {cause}",
             inside(&unpacked.root, LOADER).display()
         ))
-    })?;
-    // When memory runs out, the kernel should end the sandbox before the agent or a live server.
-    _ = fs::write(format!("/proc/{}/oom_score_adj", child.id()), "1000");
-    Ok(child)
+    })
+}
+
+fn command_line(launch: &Launch, root: &Path) -> io::Result<CommandLine> {
+    let paths = [LOADER, LIBRARIES, &launch.program].map(|path| inside(root, path));
+    let [loader, libraries, program] = paths.each_ref().map(|it| it.as_os_str().as_encoded_bytes());
+    // The loader splits this option at spaces, so the library is named from the working folder.
+    let library = format!(".{REPLAY_LIBRARY}");
+    let loading = [
+        loader,
+        b"--inhibit-cache",
+        b"--library-path",
+        libraries,
+        b"--preload",
+        library.as_bytes(),
+    ];
+    let naming = [b"--argv0", launch.command[0].as_bytes(), program];
+    let arguments = launch.command[1..].iter().map(String::as_bytes);
+    CommandLine::new(loading.into_iter().chain(naming).chain(arguments))
 }
 
 fn drop_privileges(is_root: bool) -> io::Result<()> {
@@ -137,47 +150,4 @@ fn drop_privileges(is_root: bool) -> io::Result<()> {
     }
     rustix::thread::clear_ambient_capability_set()?;
     Ok(rustix::thread::set_no_new_privs(true)?)
-}
-
-/// A root that holds only the bundle, `/proc` and two devices, each at its usual path.
-struct Jail {
-    folder: CString,
-    root: CString,
-    mounts: Vec<(CString, CString)>,
-}
-
-impl Jail {
-    fn prepare(unpacked: &Unpacked) -> io::Result<Self> {
-        let text = |path: &Path| CString::new(path.as_os_str().as_encoded_bytes());
-        let mut mounts = Vec::new();
-        for source in [&unpacked.root, Path::new("/proc")].into_iter().chain(DEVICES.map(Path::new))
-        {
-            let target = unpacked.jail.join(source.strip_prefix("/").unwrap_or(source));
-            if source.is_dir() {
-                fs::create_dir_all(&target)?;
-            } else {
-                fs::create_dir_all(target.parent().unwrap_or(&target))?;
-                File::create(&target)?;
-            }
-            mounts.push((text(source)?, text(&target)?));
-        }
-        Ok(Self { folder: text(&unpacked.jail)?, root: text(&unpacked.root)?, mounts })
-    }
-
-    fn enter(&self) -> io::Result<()> {
-        let namespaces = UnshareFlags::NEWUSER
-            | UnshareFlags::NEWNS
-            | UnshareFlags::NEWNET
-            | UnshareFlags::NEWIPC
-            | UnshareFlags::NEWUTS;
-        // SAFETY: The flags leave the table of descriptors alone, and the process has one thread.
-        #[expect(unsafe_code)]
-        unsafe {
-            rustix::thread::unshare_unsafe(namespaces)?
-        };
-        for (source, target) in &self.mounts {
-            rustix::mount::mount_bind_recursive(source, target)?;
-        }
-        Ok(rustix::process::chroot(&self.folder)?)
-    }
 }

@@ -6,10 +6,12 @@
 
 mod cache;
 mod calls;
+mod child;
 mod confine;
 mod consent;
 mod crashes;
 mod filters;
+mod jail;
 mod peers;
 mod player;
 mod readings;
@@ -22,13 +24,14 @@ mod watch;
 mod wire;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, BugName, Fault, SiteKey, Tolerated, Transcript, Verdict};
 
 use crate::{Bundle, Error};
 pub use calls::Called;
+pub(crate) use jail::Network;
 pub(crate) use player::is_answer;
 pub(crate) use readings::each_reading;
 pub use requests::{Mode, Request};
@@ -51,6 +54,7 @@ struct Shared {
     bundle: Arc<Bundle>,
     cache: PathBuf,
     learning: bool,
+    network: OnceLock<Network>,
     state: Mutex<State>,
     changed: Condvar,
     /// Held while a snapshot starts, so that `state` is never held for long.
@@ -88,7 +92,8 @@ impl Sandbox {
             last_used: Instant::now(),
         };
         let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
-        Self(Arc::new(Shared { bundle, cache, learning, state, changed, starting }))
+        let network = OnceLock::new();
+        Self(Arc::new(Shared { bundle, cache, learning, network, state, changed, starting }))
     }
 
     pub fn bundle(&self) -> &Arc<Bundle> {
@@ -110,15 +115,24 @@ impl Sandbox {
         self.0.snapshot().map(drop)
     }
 
+    /// Stops the server once its replays have ended. The next replay starts it again.
+    pub fn stop(&self) {
+        let snapshot = self.0.state().snapshot.take();
+        self.0.changed.notify_all();
+        drop(snapshot);
+    }
+
     /// A warm sandbox starts at once, in the background, and does not stop when it is idle. A server that
     /// is slow to start is kept warm in any case, so the first call tries a start.
     pub fn keep_warm(&self, warm: bool) {
         let was_warm = self.0.state().warm.replace(warm);
         self.0.changed.notify_all();
         let is_trial = was_warm.is_none() && self.bundle().harness().is_none();
+        let shared = self.0.clone();
         if is_trial || (warm && was_warm != Some(true)) {
-            let shared = self.0.clone();
             _ = spawn(move || shared.warm_up());
+        } else if was_warm.is_none() {
+            _ = spawn(move || _ = shared.network());
         }
     }
 
@@ -171,13 +185,9 @@ impl Sandbox {
 
 impl Drop for Sandbox {
     fn drop(&mut self) {
-        let mut state = self.0.state();
-        state.dropped = true;
-        let (snapshot, discards_files) = (state.snapshot.take(), state.discards_files);
-        drop(state);
-        self.0.changed.notify_all();
-        drop(snapshot);
-        if discards_files {
+        self.0.state().dropped = true;
+        self.stop();
+        if self.0.state().discards_files {
             _ = cache::discard(&self.0.bundle, &self.0.cache);
         }
     }
@@ -191,6 +201,20 @@ impl Shared {
     fn is_kept(&self, state: &State) -> bool {
         let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
         warm || (self.bundle.harness().is_none() && snapshot.start_up_processor > COLD_START_MAX)
+    }
+
+    /// A failure may pass, so it is not remembered.
+    fn network(&self) -> Option<&Network> {
+        self.network.get().or_else(|| Network::new().map(|new| self.network.get_or_init(|| new)))
+    }
+
+    fn start(
+        &self,
+        names: &[BugName],
+        learning: bool,
+        like: Option<Request>,
+    ) -> Result<Snapshot, Error> {
+        Snapshot::start(&self.bundle, &self.cache, self.network(), names, learning, like)
     }
 
     fn warm_up(self: &Arc<Self>) {
@@ -223,8 +247,7 @@ impl Shared {
         }
         drop(state);
         // Names would slow start-up, whose faults are all tolerated.
-        let snapshot =
-            Arc::new(Snapshot::start(&self.bundle, &self.cache, &[], self.learning, None)?);
+        let snapshot = Arc::new(self.start(&[], self.learning, None)?);
         let mut state = self.state();
         snapshot.arm(&state.names)?;
         if !state.dropped {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::process::Child;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -12,6 +11,8 @@ use std::time::Duration;
 use cordon_native::{BugName, Fault, Transcript};
 
 use super::cache::{Unpacked, unpack};
+use super::child::Child;
+use super::jail::Network;
 use super::requests::{Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, signal};
@@ -49,15 +50,6 @@ impl Outcome {
     }
 }
 
-/// The first process of a sandbox. When its channel closes, it kills all the others and exits.
-struct Keeper(Child);
-
-impl Drop for Keeper {
-    fn drop(&mut self) {
-        _ = self.0.wait();
-    }
-}
-
 /// A replay that the snapshot has been asked for.
 pub(super) struct Fork {
     pub id: u64,
@@ -80,7 +72,8 @@ pub struct Snapshot {
     pub start_up_faults: Vec<Fault>,
     pub unknown_paths: BTreeSet<String>,
     pub left_out: Option<LeftOut>,
-    _keeper: Keeper,
+    /// The first process. When its channel closes, it kills all the others and exits.
+    _keeper: Child,
     _unpacked: Unpacked,
 }
 
@@ -90,6 +83,7 @@ impl Snapshot {
     pub fn start(
         bundle: &Bundle,
         cache: &Path,
+        network: Option<&Network>,
         names: &[BugName],
         learning: bool,
         like: Option<Request>,
@@ -111,8 +105,8 @@ impl Snapshot {
         }
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 
-        let keeper = Keeper(confine::spawn(launch, &unpacked, far, printed.into())?);
-        let first = keeper.0.id() as i32;
+        let keeper = confine::spawn(launch, &unpacked, network, far, printed.into())?;
+        let first = keeper.id();
         let budget = Budget::new(START_UP_PROCESSOR, START_UP_MEMORY_BYTES);
         let mut watch = Watch::new(channel, world, Tasks::new(first, false), budget);
         watch.output = Some(output);
