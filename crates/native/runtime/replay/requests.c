@@ -3,6 +3,8 @@
 
 #include "cordon_runtime.h"
 
+#include <sys/single_threaded.h>
+
 #pragma weak cordon_check_crash
 #pragma weak cordon_guess
 #pragma weak cordon_harness
@@ -93,7 +95,9 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     cordon_request_prepare();
     take_guess();
     initialize();
-    tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
+    /* Only other threads and processes need the supervisor to see that they are at rest. */
+    if (__libc_single_threaded && !world->forks) RAW(kill, RAW(getpid), WAKE_SIGNAL);
+    else tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
     while (!replaying) RAW(ppoll, NULL, 0, NULL);
 
     serving_process = RAW(getpid);

@@ -72,7 +72,7 @@ static void become_replay(int own_channel, int own_world, bool reusable) {
         SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
     const int listener = must(RAW(seccomp, SECCOMP_SET_MODE_FILTER, flags, &filter), "apply seccomp");
     tell(MESSAGE_READY, RAW(getpid), 0, listener);
-    /* The supervisor sends no input until this thread sleeps, and by then it alone has the listener. */
+    /* No input is read before this: the supervisor waits for this thread to sleep, unless it is the only one. */
     RAW(close, listener);
 }
 
@@ -86,7 +86,7 @@ static void become_snapshot(void) {
     uint64_t server_action[4];
     const uint64_t default_action[4] = {0};
     RAW(rt_sigaction, SIGCHLD, default_action, server_action, sizeof(uint64_t));
-    tell(MESSAGE_FROZEN, 0, 0, -1);
+    tell(MESSAGE_FROZEN, RAW(getpid), 0, -1);
     struct message request;
     int received[3];
     while (receive_with(channel, &request, sizeof request, received) > 0) {

@@ -200,7 +200,7 @@ impl Shared {
 
     fn is_kept(&self, state: &State) -> bool {
         let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
-        warm || (self.bundle.harness().is_none() && snapshot.start_up_processor > COLD_START_MAX)
+        warm || snapshot.start_up_processor.is_some_and(|it| it > COLD_START_MAX)
     }
 
     /// A failure may pass, so it is not remembered.

@@ -55,7 +55,7 @@ pub fn play(
     }
     linger(watch, &AFTER_CLOSING_MS)?;
     outlook.has_timer |= has_timer(watch)?;
-    watch.check_budget()
+    watch.check_budget().map(drop)
 }
 
 /// A recorder sees a dial, or a request for random bytes, after the event that caused it. The server

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cordon_native::BugName;
 
-use super::snapshot::{Fork, Outcome, Snapshot, begin, budget};
+use super::snapshot::{Fork, Outcome, Snapshot, budget};
 use super::watch::{Stop, TIME_MAX_NS, Watch};
 use super::wire::{Kind, RequestEnd, Word, World};
 
@@ -116,7 +116,7 @@ impl Snapshot {
         let Fork { id, channel, world } = self.fork(Kind::ForkReusable).ok()?;
         drop(reuse);
         let mut watch = Watch::of_fork(channel, world, budget());
-        if begin(&mut watch, 0).is_ok() {
+        if self.begin(&mut watch).is_ok() {
             return Some(Reusable { id, watch, uses: 0 });
         }
         self.reuse.lock().unwrap_or_else(PoisonError::into_inner).wait = REQUESTS_AFTER_FAILURE;

@@ -68,7 +68,10 @@ pub struct Snapshot {
     pub uptime_ns: u64,
     /// The uptime until which a replay is still starting.
     listening_ns: u64,
-    pub start_up_processor: Duration,
+    /// It is not measured for a harness.
+    pub start_up_processor: Option<Duration>,
+    /// The memory of a harness that has one thread. Its forks need no look through `/proc` before their input.
+    lone_bytes: Option<u64>,
     pub start_up_faults: Vec<Fault>,
     pub unknown_paths: BTreeSet<String>,
     pub left_out: Option<LeftOut>,
@@ -120,7 +123,12 @@ impl Snapshot {
         })?;
         Ok(Self {
             uptime_ns: watch.world.get(Word::UptimeNs)?,
-            start_up_processor: watch.tasks.processor_time(),
+            start_up_processor: watch.harness.is_none().then(|| watch.tasks.processor_time()),
+            lone_bytes: watch.heard.lone_process.map(|process| {
+                let mut tasks = Tasks::new(process, true);
+                tasks.assume_alone();
+                tasks.usage(0).resident_bytes
+            }),
             channel: watch.channel,
             spare: Mutex::new(None),
             reuse: Mutex::default(),
@@ -211,7 +219,7 @@ impl Snapshot {
         self.prepare()?;
         let mut watch = Watch::of_fork(channel, world, budget());
         watch.harness = self.harness.clone();
-        let outcome = begin(&mut watch, self.listening_ns).and_then(|()| {
+        let outcome = self.begin(&mut watch).and_then(|()| {
             watch.allow(processor);
             let has_listener = watch.peers.has_listener();
             let stop = play(&mut watch).err();
@@ -231,6 +239,23 @@ impl Snapshot {
         self.end(id)?;
         outcome
     }
+
+    /// Waits until a new fork can be given its input.
+    pub(super) fn begin(&self, watch: &mut Watch) -> io::Result<()> {
+        let failure =
+            |stop| io::Error::other(format!("the snapshot gave no confined replay: {stop:?}"));
+        watch.await_ready().map_err(failure)?;
+        if let Some(bytes) = self.lone_bytes {
+            watch.tasks.assume_alone();
+            watch.budget.baseline_bytes = bytes;
+        } else {
+            watch.run_until(self.listening_ns, |_| false).map_err(failure)?;
+            let processes = watch.tasks.processes().len().max(1) as u64;
+            watch.budget.baseline_bytes = watch.tasks.usage(0).resident_bytes / processes;
+        }
+        watch.trusted = false;
+        Ok(())
+    }
 }
 
 impl Drop for Snapshot {
@@ -246,15 +271,4 @@ pub(super) fn budget() -> Budget {
         baseline_bytes: START_UP_MEMORY_BYTES,
         ..Budget::new(START_UP_PROCESSOR, REPLAY_MEMORY_BYTES)
     }
-}
-
-/// Waits until a new fork can be given its input.
-pub(super) fn begin(watch: &mut Watch, listening_ns: u64) -> io::Result<()> {
-    if let Err(stop) = watch.await_ready().and_then(|()| watch.run_until(listening_ns, |_| false)) {
-        return Err(io::Error::other(format!("the snapshot gave no confined replay: {stop:?}")));
-    }
-    let processes = watch.tasks.processes().len().max(1) as u64;
-    watch.budget.baseline_bytes = watch.tasks.resident_bytes_over(0) / processes;
-    watch.trusted = false;
-    Ok(())
 }

@@ -24,8 +24,10 @@ pub struct LeftOut {
 
 /// Kills every process but the keeper and the one that it freezes.
 pub fn run(watch: &mut Watch, keeper: i32) -> Result<Option<LeftOut>, Error> {
-    let waited = watch.run_until(SLEEP_MAX_NS, |heard| heard.waiting.is_some());
-    waited.map_err(|stop| explain(watch, stop))?;
+    run_until_waiting(watch).map_err(|stop| explain(watch, stop))?;
+    if watch.heard.frozen {
+        return Ok(None);
+    }
     let server = watch.heard.waiting;
     let server = server.ok_or_else(|| failure(watch, "it waits for something else".into()))?;
     let left_out = left_out(watch, keeper, server)?;
@@ -37,6 +39,16 @@ pub fn run(watch: &mut Watch, keeper: i32) -> Result<Option<LeftOut>, Error> {
     let others = watch.tasks.processes().into_iter().filter(|it| ![keeper, server].contains(it));
     others.for_each(|process| signal(process, libc::SIGKILL));
     Ok(left_out)
+}
+
+fn run_until_waiting(watch: &mut Watch) -> Result<(), Stop> {
+    if watch.harness.is_some() {
+        watch.await_start_up()?;
+    }
+    if watch.heard.frozen {
+        return Ok(());
+    }
+    watch.run_until(SLEEP_MAX_NS, |heard| heard.frozen || heard.waiting.is_some())
 }
 
 fn left_out(watch: &mut Watch, keeper: i32, server: i32) -> Result<Option<LeftOut>, Error> {

@@ -33,6 +33,12 @@ struct Status {
     switches: u64,
 }
 
+pub struct Usage {
+    pub processor: Duration,
+    pub resident_bytes: u64,
+    pub wants_processor: bool,
+}
+
 pub struct Tasks {
     root: i32,
     threads: Vec<Thread>,
@@ -47,6 +53,12 @@ pub struct Tasks {
 impl Tasks {
     pub fn new(root: i32, told_of_threads: bool) -> Self {
         Self { root, threads: Vec::new(), times: BTreeMap::new(), stale: true, told_of_threads }
+    }
+
+    /// Spares a listing, if the caller knows that the root has one thread and no child.
+    pub fn assume_alone(&mut self) {
+        self.threads = vec![Thread { process: self.root, id: self.root, status: None, call: None }];
+        self.stale = false;
     }
 
     pub fn has_root(&self) -> bool {
@@ -106,7 +118,7 @@ impl Tasks {
         idle
     }
 
-    pub fn wants_processor(&self) -> bool {
+    fn wants_processor(&self) -> bool {
         self.threads.iter().any(|it| it.read().is_some_and(|status| status.state == b'R'))
     }
 
@@ -137,21 +149,30 @@ impl Tasks {
     }
 
     pub fn processor_time(&mut self) -> Duration {
-        for process in self.processes() {
-            let time = self.times.entry(process).or_default();
-            *time = processor_time_of(process).max(*time);
+        self.list();
+        for threads in self.threads.chunk_by(|one, other| one.process == other.process) {
+            let time = self.times.entry(threads[0].process).or_default();
+            *time = processor_time_of(threads[0].process).max(*time);
         }
         self.times.values().sum()
     }
 
-    /// Adds up what each process has in memory beyond `baseline_bytes`, which a fork shares.
-    pub fn resident_bytes_over(&mut self, baseline_bytes: u64) -> u64 {
-        self.list();
-        let of_process = |threads: &[Thread]| {
-            let mut sizes = threads.iter().filter_map(Thread::read).map(|it| it.resident_bytes);
-            sizes.find(|size| *size > 0).unwrap_or(0).saturating_sub(baseline_bytes)
-        };
-        self.threads.chunk_by(|one, other| one.process == other.process).map(of_process).sum()
+    /// Each process's memory counts beyond `baseline_bytes`, which a fork shares.
+    pub fn usage(&mut self, baseline_bytes: u64) -> Usage {
+        let processor = self.processor_time();
+        let mut usage = Usage { processor, resident_bytes: 0, wants_processor: false };
+        for threads in self.threads.chunk_by(|one, other| one.process == other.process) {
+            let mut size = 0;
+            for status in threads.iter().filter_map(Thread::read) {
+                size = status.resident_bytes.max(size);
+                usage.wants_processor |= status.state == b'R';
+                if size > 0 && usage.wants_processor {
+                    break;
+                }
+            }
+            usage.resident_bytes += size.saturating_sub(baseline_bytes);
+        }
+        usage
     }
 
     /// Adds up the files in memory that the root process has open.

@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::consent::Consent;
 use super::crashes::Crashes;
 use super::peers::Peers;
-use super::tasks::{Tasks, own_time};
+use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{Answer, Channel, Kind, Message, Word, World};
 use crate::Harness;
 
@@ -24,6 +24,11 @@ const UNKNOWN_PATHS_MAX: usize = 256;
 const OUTPUT_BYTES_MAX: usize = 2048;
 /// The supervisor checks the budget this often, and sleeps no longer.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
+/// While the server gets no processor, the interval grows up to this. On a crowded machine the checks
+/// would otherwise take the time that it is waiting for.
+const STARVED_CHECK_INTERVAL: Duration = Duration::from_millis(16);
+/// A harness's start-up has no input to guard against, and a check costs as much as a tenth of a short one.
+const START_UP_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// Files cost more to measure, so only one check in this many includes them.
 const CHECKS_PER_FILE_CHECK: u64 = 16;
 /// A run has hung after this many times its budget, and [`BACKSTOP_MIN`] more. Time that it or the
@@ -89,6 +94,8 @@ pub struct Heard {
     /// For each process of start-up, which of its forks made it.
     pub forks: BTreeMap<i32, u64>,
     pub frozen: bool,
+    /// The process of a harness that has made no thread or child, and so has frozen itself.
+    pub lone_process: Option<i32>,
     pub plaintext: bool,
     /// Whether a request made the server try to run another program, which the sandbox refuses.
     pub tried_exec: bool,
@@ -117,6 +124,7 @@ pub struct Watch {
     loose_ends: Vec<OwnedFd>,
     consent: Option<Consent>,
     checked: Instant,
+    interval: Duration,
     checks: u64,
     /// The server's processor time at the last check, and the supervisor's.
     used: Option<(Duration, Duration)>,
@@ -140,6 +148,7 @@ impl Watch {
             harness: None,
             loose_ends: Vec::new(),
             consent: None,
+            interval: CHECK_INTERVAL,
             checks: 0,
             used: None,
             checked,
@@ -154,19 +163,32 @@ impl Watch {
     /// Gives the replay this much processor time, from now on.
     pub fn allow(&mut self, processor: Duration) {
         let own = processor.saturating_mul(SUPERVISOR_FACTOR).saturating_add(SUPERVISOR_MIN);
-        (self.checked, self.used) = (Instant::now(), None);
+        let used = (self.tasks.processor_time(), own_time());
+        (self.checked, self.interval, self.used) = (Instant::now(), CHECK_INTERVAL, Some(used));
         self.budget = Budget {
-            processor: self.tasks.processor_time().saturating_add(processor),
-            own_processor: own_time().saturating_add(own),
+            processor: used.0.saturating_add(processor),
+            own_processor: used.1.saturating_add(own),
             baseline_bytes: self.budget.baseline_bytes,
             ..Budget::new(processor, self.budget.memory_bytes)
         };
     }
 
-    /// Listens until a harness has been silent for a moment. Its answer ends the replay, like any `Stop`.
+    /// Listens until a harness is silent and asleep. Its answer ends the replay, like any `Stop`.
     pub fn await_answer(&mut self) -> Result<(), Stop> {
-        while self.serve(CHECK_INTERVAL)? {
+        while self.serve(self.interval)? || self.check_budget()? {
             self.check_budget_if_due()?;
+        }
+        Ok(())
+    }
+
+    /// Listens to a harness's start-up until it waits for a request, or for anything else.
+    pub fn await_start_up(&mut self) -> Result<(), Stop> {
+        while !self.heard.frozen && self.heard.waiting.is_none() {
+            let has_heard = self.serve(START_UP_CHECK_INTERVAL)?;
+            let is_due = !has_heard || self.checked.elapsed() >= START_UP_CHECK_INTERVAL;
+            if is_due && !self.heard.frozen && !self.check_budget()? {
+                break;
+            }
         }
         Ok(())
     }
@@ -188,7 +210,7 @@ impl Watch {
         let began = Instant::now();
         loop {
             // A short sleep beats yielding, which on a busy host gives away a whole time slice.
-            let patience = (began.elapsed() / 8).clamp(Duration::from_micros(1), CHECK_INTERVAL);
+            let patience = (began.elapsed() / 8).clamp(Duration::from_micros(1), self.interval);
             let idle =
                 !self.serve(patience)? && self.tasks.is_idle() && !self.serve(Duration::ZERO)?;
             self.check_budget_if_due()?;
@@ -199,33 +221,34 @@ impl Watch {
     }
 
     pub fn check_budget_if_due(&mut self) -> Result<(), Stop> {
-        if self.checked.elapsed() >= CHECK_INTERVAL { self.check_budget() } else { Ok(()) }
+        if self.checked.elapsed() >= self.interval { self.check_budget().map(drop) } else { Ok(()) }
     }
 
-    pub fn check_budget(&mut self) -> Result<(), Stop> {
+    /// Returns whether the server wants a processor.
+    pub fn check_budget(&mut self) -> Result<bool, Stop> {
         self.checks += 1;
-        let mut bytes = self.tasks.resident_bytes_over(self.budget.baseline_bytes);
+        let Usage { processor: used, resident_bytes: mut bytes, wants_processor } =
+            self.tasks.usage(self.budget.baseline_bytes);
         if self.checks.is_multiple_of(CHECKS_PER_FILE_CHECK) {
             bytes += self.tasks.written_bytes();
         }
-        let (used, own) = (self.tasks.processor_time(), own_time());
-        match self.used.replace((used, own)) {
-            _ if !self.tasks.wants_processor() => {
-                let left = self.budget.backstop.checked_sub(CHECK_INTERVAL);
-                self.budget.backstop = left.ok_or(Stop::Hung)?;
-            }
+        let (own, interval) = (own_time(), std::mem::replace(&mut self.interval, CHECK_INTERVAL));
+        if !wants_processor {
+            self.budget.backstop = self.budget.backstop.checked_sub(interval).ok_or(Stop::Hung)?;
+        }
+        if let Some((_, own_earlier)) = self.used.replace((used, own)).filter(|it| it.0 == used) {
+            self.interval = (interval * 4).min(STARVED_CHECK_INTERVAL);
             // The input is not to blame for the cost of watching a server that gets no processor.
-            Some((earlier, own_earlier)) if earlier == used => {
+            if wants_processor {
                 let watching = own.saturating_sub(own_earlier);
                 self.budget.own_processor = self.budget.own_processor.saturating_add(watching);
             }
-            _ => {}
         }
         self.checked = Instant::now();
         let is_over = used > self.budget.processor
             || own > self.budget.own_processor
             || bytes > self.budget.memory_bytes;
-        if is_over { Err(Stop::OverBudget) } else { Ok(()) }
+        if is_over { Err(Stop::OverBudget) } else { Ok(wants_processor) }
     }
 
     /// Returns whether the server has written to a process that replays lack, such as its master.
@@ -346,7 +369,10 @@ impl Watch {
                 self.loose_ends.push(end);
             }
             (Kind::Waiting, _) if trusted => _ = self.heard.waiting.get_or_insert(number as i32),
-            (Kind::Frozen, _) if trusted => self.heard.frozen = true,
+            (Kind::Frozen, _) if trusted => {
+                self.heard.frozen = true;
+                self.heard.lone_process = self.heard.waiting.is_none().then_some(number as i32);
+            }
             (Kind::Ready, listener) if trusted => {
                 self.tasks = Tasks::new(number as i32, true);
                 self.consent = listener.map(Consent::new);
