@@ -148,6 +148,7 @@ impl Sandbox {
         if state.names != names {
             state.names = names.into();
             let broken = state.snapshot.take_if(|snapshot| snapshot.arm(names).is_err());
+            self.0.fork_ahead_if_kept(&state);
             drop(state);
             self.0.changed.notify_all();
             drop(broken);
@@ -203,6 +204,11 @@ impl Shared {
         warm || snapshot.start_up_processor.is_some_and(|it| it > COLD_START_MAX)
     }
 
+    /// If this fails, so will the next replay, which then starts the server again.
+    fn fork_ahead_if_kept(&self, state: &State) {
+        _ = state.snapshot.as_ref().filter(|_| self.is_kept(state)).map(|it| it.prepare());
+    }
+
     /// A failure may pass, so it is not remembered.
     fn network(&self) -> Option<&Network> {
         self.network.get().or_else(|| Network::new().map(|new| self.network.get_or_init(|| new)))
@@ -222,6 +228,7 @@ impl Shared {
             return self.complain(&error);
         }
         let mut state = self.state();
+        self.fork_ahead_if_kept(&state);
         let is_kept = self.is_kept(&state);
         let unwanted = state.snapshot.take_if(|it| !is_kept && Arc::strong_count(it) == 1);
         drop(state);
@@ -249,7 +256,9 @@ impl Shared {
         // Names would slow start-up, whose faults are all tolerated.
         let snapshot = Arc::new(self.start(&[], self.learning, None)?);
         let mut state = self.state();
-        snapshot.arm(&state.names)?;
+        if !state.names.is_empty() {
+            snapshot.arm(&state.names)?;
+        }
         if !state.dropped {
             let (shared, address) = (self.clone(), Arc::as_ptr(&snapshot).addr());
             spawn(move || shared.stop_when_idle(address))?;
@@ -280,6 +289,7 @@ impl Shared {
             self.state().snapshot.take_if(|current| Arc::ptr_eq(current, &snapshot));
             self.changed.notify_all();
         }
+        self.fork_ahead_if_kept(&self.state());
         Ok(outcome?)
     }
 

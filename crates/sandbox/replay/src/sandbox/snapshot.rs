@@ -25,6 +25,8 @@ const START_UP_PROCESSOR: Duration = Duration::from_secs(60);
 const START_UP_MEMORY_BYTES: u64 = 4 << 30;
 /// What a replay may add to the snapshot's memory.
 const REPLAY_MEMORY_BYTES: u64 = 512 << 20;
+/// New names or an idle stop waste a fork that was made in advance, so a few replays must come first.
+const FORKS_BEFORE_SPARE: u64 = 3;
 
 /// How one replay went.
 #[derive(Default)]
@@ -60,9 +62,11 @@ pub(super) struct Fork {
 /// The fields are dropped in order, so the channel closes before the keeper is awaited.
 pub struct Snapshot {
     channel: Channel,
-    /// The next replay is forked in advance, so that its caller need not wait for that.
+    /// The next replay may be forked in advance, so that its caller need not wait for that.
     spare: Mutex<Option<Fork>>,
     forks: AtomicU64,
+    /// The id of the first fork that has the present names.
+    first_armed: AtomicU64,
     pub(super) reuse: Mutex<Reuse>,
     harness: Option<Arc<Harness>>,
     pub uptime_ns: u64,
@@ -133,6 +137,7 @@ impl Snapshot {
             spare: Mutex::new(None),
             reuse: Mutex::default(),
             forks: AtomicU64::new(0),
+            first_armed: AtomicU64::new(0),
             listening_ns: early.listening_ns,
             left_out,
             start_up_faults: watch.heard.faults,
@@ -151,7 +156,7 @@ impl Snapshot {
     }
 
     /// Makes sure that a replay has been forked in advance.
-    fn prepare(&self) -> io::Result<()> {
+    pub fn prepare(&self) -> io::Result<()> {
         let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
         if spare.is_none() {
             *spare = Some(self.fork(Kind::Fork)?);
@@ -163,9 +168,10 @@ impl Snapshot {
     pub fn arm(&self, names: &[BugName]) -> io::Result<()> {
         let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
         self.channel.send(Kind::Arm, 0, &[World::with_names(names)?.0.as_fd()])?;
-        let fork = self.fork(Kind::Fork)?;
-        self.retire_reusable(fork.id)?;
-        spare.replace(fork).map_or(Ok(()), |stale| self.end(stale.id))
+        let first_id = self.forks.load(Ordering::Relaxed);
+        self.first_armed.store(first_id, Ordering::Relaxed);
+        self.retire_reusable(first_id)?;
+        spare.take().map_or(Ok(()), |stale| self.end(stale.id))
     }
 
     pub(super) fn end(&self, id: u64) -> io::Result<()> {
@@ -216,7 +222,9 @@ impl Snapshot {
     ) -> io::Result<Outcome> {
         let spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner).take();
         let Fork { id, channel, world } = spare.map_or_else(|| self.fork(Kind::Fork), Ok)?;
-        self.prepare()?;
+        if id >= self.first_armed.load(Ordering::Relaxed) + FORKS_BEFORE_SPARE {
+            self.prepare()?;
+        }
         let mut watch = Watch::of_fork(channel, world, budget());
         watch.harness = self.harness.clone();
         let outcome = self.begin(&mut watch).and_then(|()| {
