@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use cordon_native::{BugName, Fault, Transcript};
+use rustix::process::getpriority_process;
 
 use super::cache::{Unpacked, unpack};
 use super::child::Child;
 use super::jail::Network;
 use super::requests::{Request, Reuse};
 use super::start_up::{self, LeftOut};
-use super::tasks::{Tasks, signal};
+use super::tasks::{Tasks, set_group_niceness, signal};
 use super::watch::{Budget, Heard, Stop, Watch};
 use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
 use super::{confine, filters, player};
@@ -67,6 +68,8 @@ pub struct Snapshot {
     forks: AtomicU64,
     /// The id of the first fork that has the present names.
     first_armed: AtomicU64,
+    /// The lowest niceness that any caller has had.
+    niceness: AtomicI32,
     pub(super) reuse: Mutex<Reuse>,
     harness: Option<Arc<Harness>>,
     pub uptime_ns: u64,
@@ -80,7 +83,7 @@ pub struct Snapshot {
     pub unknown_paths: BTreeSet<String>,
     pub left_out: Option<LeftOut>,
     /// The first process. When its channel closes, it kills all the others and exits.
-    _keeper: Child,
+    keeper: Child,
     _unpacked: Unpacked,
 }
 
@@ -136,6 +139,7 @@ impl Snapshot {
             channel: watch.channel,
             spare: Mutex::new(None),
             reuse: Mutex::default(),
+            niceness: AtomicI32::new(getpriority_process(None).map_err(io::Error::from)?),
             forks: AtomicU64::new(0),
             first_armed: AtomicU64::new(0),
             listening_ns: early.listening_ns,
@@ -143,9 +147,18 @@ impl Snapshot {
             start_up_faults: watch.heard.faults,
             unknown_paths: watch.heard.unknown_paths,
             harness: watch.harness,
-            _keeper: keeper,
+            keeper,
             _unpacked: unpacked,
         })
+    }
+
+    /// Raises the snapshot's priority to the calling thread's, and returns that thread's niceness.
+    fn keep_up_with_caller(&self) -> io::Result<i32> {
+        let niceness = getpriority_process(None)?;
+        if self.niceness.fetch_min(niceness, Ordering::Relaxed) > niceness {
+            set_group_niceness(self.keeper.id(), niceness);
+        }
+        Ok(niceness)
     }
 
     pub(super) fn fork(&self, kind: Kind) -> io::Result<Fork> {
@@ -248,11 +261,13 @@ impl Snapshot {
         outcome
     }
 
-    /// Waits until a new fork can be given its input.
+    /// Waits until a new fork can be given its input, and gives it the calling thread's priority.
     pub(super) fn begin(&self, watch: &mut Watch) -> io::Result<()> {
         let failure =
             |stop| io::Error::other(format!("the snapshot gave no confined replay: {stop:?}"));
+        let niceness = self.keep_up_with_caller()?;
         watch.await_ready().map_err(failure)?;
+        watch.tasks.set_niceness(niceness);
         if let Some(bytes) = self.lone_bytes {
             watch.tasks.assume_alone();
             watch.budget.baseline_bytes = bytes;

@@ -8,6 +8,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
+use rustix::process::{Pid, setpriority_pgrp};
+
 use super::wire::WAKE_SIGNAL;
 
 /// Two files of each of this many threads stay open. Any others are opened for each reading.
@@ -63,6 +65,11 @@ impl Tasks {
 
     pub fn has_root(&self) -> bool {
         self.root != 0
+    }
+
+    /// The root must lead a process group.
+    pub fn set_niceness(&self, niceness: i32) {
+        set_group_niceness(self.root, niceness);
     }
 
     pub fn expect_more(&mut self) {
@@ -276,6 +283,11 @@ pub fn signal(process: i32, signal: i32) {
     unsafe {
         libc::kill(process, signal)
     };
+}
+
+/// Does nothing if the system forbids that priority.
+pub fn set_group_niceness(group: i32, niceness: i32) {
+    _ = Pid::from_raw(group).map(|group| setpriority_pgrp(Some(group), niceness));
 }
 
 /// The processor time that the calling thread has used.
