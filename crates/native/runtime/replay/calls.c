@@ -4,7 +4,8 @@
 
 #include <linux/seccomp.h>
 
-enum { CALL_NUMBERS = 512, INSTRUCTIONS_MAX = 512 };
+/* A conditional jump spans at most this many instructions. */
+enum { TESTS_MAX = 255, CALL_NUMBERS = 512 };
 
 /* The filter lets through whatever is called from the one `syscall` instruction here. */
 __asm__(".text\n"
@@ -49,34 +50,33 @@ static void on_diverted_call(int signal, siginfo_t *info, void *context) {
     registers[REG_RAX] = answers[number](&call);
 }
 
-/* Appends the test for one call, which jumps to `caller_test` if the call is to be diverted. */
-static size_t add_test(struct sock_filter *filter, size_t at, const struct diversion *diversion,
-                       size_t caller_test) {
-    filter[at++] = JUMP(BPF_JEQ, diversion->number, 0, diversion->mask ? 4 : 1);
+/* Puts the test for one call before `at`, and returns its start. A diverted call jumps to TESTS_MAX. */
+static size_t prepend_test(struct sock_filter *filter, size_t at, const struct diversion *diversion) {
+    must(at <= 3 ? -E2BIG : 0, "list the diverted calls");
+    const size_t distance = TESTS_MAX - at;
     if (diversion->mask) {
-        filter[at++] = LOAD(offsetof(struct seccomp_data, args) + sizeof(long) * diversion->argument);
-        filter[at++] = JUMP(BPF_JSET, diversion->mask, 1, 0);
-        filter[at++] = RETURN(SECCOMP_RET_ALLOW);
+        filter[--at] = JUMP(BPF_JSET, diversion->mask, distance, distance - 1);
+        filter[--at] = LOAD(offsetof(struct seccomp_data, args) + sizeof(long) * diversion->argument);
+        filter[--at] = JUMP(BPF_JEQ, diversion->number, 0, 2);
+    } else {
+        filter[--at] = JUMP(BPF_JEQ, diversion->number, distance, 0);
     }
-    filter[at] = JUMP(BPF_JA, caller_test - at - 1, 0, 0);
-    return at + 1;
+    return at;
 }
 
 void divert_calls(void) {
     const struct diversion *const lists[] = {file_calls,   identity_calls, process_calls, request_calls,
                                              socket_calls, timer_calls,    wait_calls};
-    const size_t caller_test = INSTRUCTIONS_MAX - 6;
-    struct sock_filter filter[INSTRUCTIONS_MAX];
-    size_t at = 0;
-    filter[at++] = LOAD(offsetof(struct seccomp_data, nr));
+    struct sock_filter filter[TESTS_MAX + 6];
+    size_t first = TESTS_MAX, at = TESTS_MAX;
+    filter[--first] = RETURN(SECCOMP_RET_ALLOW);
     for (size_t list = 0; list < COUNT(lists); list++) {
         for (const struct diversion *diversion = lists[list]; diversion->answer; diversion++) {
-            must(at + 6 > caller_test ? -E2BIG : 0, "list the diverted calls");
             answers[diversion->number] = diversion->answer;
-            at = add_test(filter, at, diversion, caller_test);
+            first = prepend_test(filter, first, diversion);
         }
     }
-    while (at < caller_test) filter[at++] = RETURN(SECCOMP_RET_ALLOW);
+    filter[--first] = LOAD(offsetof(struct seccomp_data, nr));
     const uint64_t caller = (uint64_t)after_raw_call;
     filter[at++] = LOAD(offsetof(struct seccomp_data, instruction_pointer));
     filter[at++] = JUMP(BPF_JEQ, (uint32_t)caller, 0, 2);
@@ -88,6 +88,6 @@ void divert_calls(void) {
     /* The handler blocks no signal, so the server's signals interrupt a diverted wait as usual. */
     const struct sigaction action = {.sa_sigaction = on_diverted_call, .sa_flags = SA_SIGINFO | SA_NODEFER};
     sigaction(SIGSYS, &action, NULL);
-    const struct sock_fprog program = {at, filter};
+    const struct sock_fprog program = {at - first, filter + first};
     must(RAW(seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program), "divert system calls");
 }

@@ -12,6 +12,8 @@ use seccompiler::{
     SeccompRule, TargetArch,
 };
 
+use super::ranges::answering;
+
 #[rustfmt::skip]
 const ALLOWED: &[c_long] = &[
     // Descriptors that the process already has.
@@ -68,15 +70,13 @@ fn one_of(argument: u8, mask: c_int, values: &[c_int]) -> Result<Vec<SeccompRule
 
 /// Any other call fails with `ENOSYS`, on which the C library falls back to an older one.
 pub fn start_up() -> Result<BpfProgram, BackendError> {
-    let mut rules: BTreeMap<_, _> =
-        ALLOWED.iter().chain(SUPERVISED).map(|it| (*it, vec![])).collect();
     let is_zero = |argument| SeccompCondition::new(argument, Qword, SeccompCmpOp::Eq, 0);
     let is_unix = SeccompCondition::new(0, Dword, SeccompCmpOp::Eq, AF_UNIX as u64)?;
     let pair_of = |kind: c_int| {
         let kind = SeccompCondition::new(1, Dword, SeccompCmpOp::MaskedEq(0xf), kind as u64)?;
         SeccompRule::new(vec![is_unix.clone(), kind])
     };
-    rules.extend([
+    let rules = BTreeMap::from([
         (SYS_clone, one_of(0, ESCAPING_CLONE, &[0])?),
         // Before Linux 6.2, Landlock does not stop an open from truncating.
         (SYS_openat, one_of(2, O_TRUNC | O_CREAT | O_PATH, &[0])?),
@@ -89,20 +89,16 @@ pub fn start_up() -> Result<BpfProgram, BackendError> {
         (SYS_socketpair, vec![pair_of(SOCK_STREAM)?, pair_of(SOCK_SEQPACKET)?]),
         (SYS_prlimit64, vec![SeccompRule::new(vec![is_zero(0)?, is_zero(2)?])?]),
     ]);
+    let calls = ALLOWED.iter().chain(SUPERVISED).copied();
+    let free = answering(calls.filter(|call| !rules.contains_key(call)), SECCOMP_RET_ALLOW);
     let refused = SeccompAction::Errno(ENOSYS as u32);
-    SeccompFilter::new(rules, refused, SeccompAction::Allow, TargetArch::x86_64)?.try_into()
+    let rest = SeccompFilter::new(rules, refused, SeccompAction::Allow, TargetArch::x86_64)?;
+    Ok([free, rest.try_into()?].concat())
 }
 
 pub fn replay() -> Result<BpfProgram, BackendError> {
-    let rules = SUPERVISED.iter().map(|call| (*call, vec![])).collect();
-    // The crate has no action that asks a supervisor, so another stands in for it.
-    let stand_in = SeccompAction::Trace(0);
-    let filter = SeccompFilter::new(rules, SeccompAction::Allow, stand_in, TargetArch::x86_64)?;
-    let mut program = BpfProgram::try_from(filter)?;
-    for instruction in &mut program {
-        if u32::from(instruction.code) == BPF_RET | BPF_K && instruction.k == SECCOMP_RET_TRACE {
-            instruction.k = SECCOMP_RET_USER_NOTIF;
-        }
-    }
-    Ok(program)
+    let supervised = answering(SUPERVISED.iter().copied(), SECCOMP_RET_USER_NOTIF);
+    let (allowed, unused) = (SeccompAction::Allow, SeccompAction::Trap);
+    let rest = SeccompFilter::new(BTreeMap::new(), allowed, unused, TargetArch::x86_64)?;
+    Ok([supervised, rest.try_into()?].concat())
 }

@@ -14,6 +14,7 @@ mod filters;
 mod jail;
 mod peers;
 mod player;
+mod ranges;
 mod readings;
 mod requests;
 mod routing;
