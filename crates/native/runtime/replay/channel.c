@@ -8,6 +8,17 @@ int channel;
 struct settings settings;
 struct world *world;
 bool replaying;
+static bool has_said_ready;
+
+/* The descriptors that all of a user's processes have in flight count against this one's small limit. Until a replay
+ * is ready, the supervisor does not take its sleep for idleness, so it can wait for the others to be received. */
+static bool awaited_room_for_descriptor(void) {
+    enum { PAUSES_MAX = 500, PAUSE_NS = 10 * 1000 * 1000 };
+    static int pauses;
+    if (!replaying || has_said_ready || pauses++ >= PAUSES_MAX) return false;
+    RAW(ppoll, NULL, 0, &((struct timespec){.tv_nsec = PAUSE_NS}));
+    return true;
+}
 
 union control {
     struct cmsghdr header;
@@ -24,7 +35,7 @@ long send_with(int socket, const void *bytes, size_t size, int descriptor) {
                                    .msg_controllen = descriptor < 0 ? 0 : CMSG_SPACE(sizeof(int))};
     long result;
     do result = RAW(sendmsg, socket, &message, MSG_NOSIGNAL);
-    while (result == -EINTR);
+    while (result == -EINTR || (result == -ETOOMANYREFS && awaited_room_for_descriptor()));
     return result;
 }
 
@@ -45,6 +56,7 @@ long receive_with(int socket, void *bytes, size_t size, int descriptors[3]) {
 void tell(enum message_kind kind, uint32_t number, uint64_t id, int descriptor) {
     const struct message message = {.kind = kind, .number = number, .id = id};
     must(send_with(channel, &message, sizeof message, descriptor), "reach the supervisor");
+    if (kind == MESSAGE_READY) has_said_ready = true;
 }
 
 int hide(long descriptor) {
