@@ -18,6 +18,8 @@ use crate::bundle::{Bundle, LOADER, Launch};
 const PREFIX: &str = "bundle-";
 /// A copy that no sandbox has started for this long is deleted when another is unpacked.
 const UNUSED_MAX: Duration = Duration::from_secs(24 * 3600);
+/// Noting a use writes to the disk's journal, which may be busy.
+const USE_NOTED_EVERY: Duration = Duration::from_secs(600);
 /// Every file seems to date from the middle of 2025, shortly before the sandbox's clock starts.
 const MODIFIED: Duration = Duration::from_secs(1_750_000_000);
 const URANDOM_BYTES: u64 = 1 << 20;
@@ -85,7 +87,9 @@ fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
     }
     let lock = File::open(&copy)?;
     lock.lock_shared()?;
-    lock.set_modified(SystemTime::now())?;
+    if !lock.metadata()?.modified()?.elapsed().is_ok_and(|age| age < USE_NOTED_EVERY) {
+        lock.set_modified(SystemTime::now())?;
+    }
     // A child that another thread is starting may hold a copy of this descriptor, so closing is not enough.
     guard.unlock()?;
     Ok(Unpacked { root: copy.join("root"), jail: copy.join("jail"), _lock: lock, _spare: None })

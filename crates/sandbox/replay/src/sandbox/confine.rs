@@ -18,7 +18,7 @@ use rustix::thread::{CapabilitySet, CapabilitySets};
 use super::cache::{Unpacked, inside};
 use super::child::{Child, CommandLine};
 use super::filters;
-use super::jail::{DEVICES, Jail, Network};
+use super::jail::{DEVICES, Jail};
 use crate::Error;
 use crate::bundle::{LIBRARIES, LOADER, Launch, REPLAY_LIBRARY};
 
@@ -70,7 +70,7 @@ pub fn landlock_rules(root: &Path, start_up: bool) -> Result<OwnedFd, Error> {
 pub fn spawn(
     launch: &Launch,
     unpacked: &Unpacked,
-    network: Option<&Network>,
+    jail: &Jail,
     channel: OwnedFd,
     output: OwnedFd,
 ) -> Result<Child, Error> {
@@ -84,7 +84,7 @@ pub fn spawn(
     let command = command_line(launch, &unpacked.root)?;
     let root =
         CString::new(unpacked.root.as_os_str().as_encoded_bytes()).map_err(io::Error::from)?;
-    let jail = network.map(|network| Jail::prepare(unpacked, network)).transpose()?;
+    let namespaces = jail.namespaces(unpacked)?;
     let rules = landlock_rules(&unpacked.root, true)?;
     let filter = filters::start_up().map_err(io::Error::other)?;
     let is_root = rustix::process::getuid().is_root() || rustix::process::geteuid().is_root();
@@ -93,7 +93,7 @@ pub fn spawn(
         // When memory runs out, the kernel should end the sandbox before the agent or a live server.
         _ = rustix::fs::open(c"/proc/self/oom_score_adj", OFlags::WRONLY, Mode::empty())
             .and_then(|score| rustix::io::write(score, b"1000"));
-        _ = jail.as_ref().map(Jail::enter);
+        _ = namespaces.enter();
         rustix::process::chdir(&root)?;
         drop_privileges(is_root)?;
         // SAFETY: No call takes a pointer. `close_range` keeps the agent's descriptors from the program.

@@ -1,84 +1,137 @@
 //! The namespaces of a sandbox, where the machine allows them.
+//!
+//! The kernel makes and destroys namespaces under locks that the whole machine queues for. So each sandbox makes its
+//! own once, and keeps them while it is stopped.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use rustix::fs::{Mode, OFlags};
+use rustix::mount::{UnmountFlags, mount_bind, mount_bind_recursive, mount_move, unmount};
 use rustix::thread::{UnshareFlags, move_into_link_name_space};
 
 use super::cache::Unpacked;
 use super::child::Child;
 
 pub const DEVICES: [&str; 2] = ["/dev/null", "/dev/zero"];
+/// The first gives the right to enter the others.
+const KINDS: [(UnshareFlags, &CStr); 5] = [
+    (UnshareFlags::NEWUSER, c"/proc/self/ns/user"),
+    (UnshareFlags::NEWNET, c"/proc/self/ns/net"),
+    (UnshareFlags::NEWIPC, c"/proc/self/ns/ipc"),
+    (UnshareFlags::NEWUTS, c"/proc/self/ns/uts"),
+    (UnshareFlags::NEWNS, c"/proc/self/ns/mnt"),
+];
 
-/// A user namespace, and an empty network namespace inside it. Each sandbox has its own, and keeps them while
-/// it is stopped: the kernel makes and destroys a network under locks that the whole machine queues for.
-pub struct Network([OwnedFd; 2]);
+#[derive(Default)]
+pub struct Jail(Mutex<Option<(Root, Arc<Namespaces>)>>);
 
-impl Network {
-    pub fn new() -> Option<Self> {
-        let mut network = None;
-        let make = || {
-            unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNET)?;
-            let open =
-                |path| rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-            network = Some(Self([open(c"/proc/self/ns/user")?, open(c"/proc/self/ns/net")?]));
-            Ok(())
-        };
+impl Jail {
+    /// Makes as many of the namespaces as it can. A failure may pass, so only a whole set is kept.
+    pub(super) fn namespaces(&self, unpacked: &Unpacked) -> io::Result<Arc<Namespaces>> {
+        let root = Root::plan(unpacked)?;
+        let mut kept = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, namespaces)) = kept.as_ref().filter(|(its_root, _)| *its_root == root) {
+            return Ok(namespaces.clone());
+        }
+        let mut namespaces = Namespaces::default();
+        let mut is_whole = false;
+        let make = || namespaces.make().and_then(|()| root.mount()).map(|()| is_whole = true);
         // SAFETY: `make` only makes system calls.
         #[expect(unsafe_code)]
         drop(unsafe { Child::start(libc::CLONE_FILES, make) });
-        network
+        let namespaces = Arc::new(namespaces);
+        *kept = is_whole.then(|| (root, namespaces.clone()));
+        Ok(namespaces)
+    }
+}
+
+#[derive(Default)]
+pub struct Namespaces([Option<OwnedFd>; KINDS.len()]);
+
+impl Namespaces {
+    fn make(&mut self) -> io::Result<()> {
+        // SAFETY: No flag for a namespace affects the table of descriptors.
+        #[expect(unsafe_code)]
+        unsafe {
+            rustix::thread::unshare_unsafe(KINDS.iter().map(|(flag, _)| *flag).collect())?
+        };
+        for (namespace, (_, path)) in self.0.iter_mut().zip(KINDS) {
+            *namespace =
+                Some(rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?);
+        }
+        Ok(())
+    }
+
+    pub fn enter(&self) -> io::Result<()> {
+        Ok(self
+            .0
+            .iter()
+            .flatten()
+            .try_for_each(|it| move_into_link_name_space(it.as_fd(), None))?)
     }
 }
 
 /// A root that holds only the bundle, `/proc` and two devices, each at its usual path.
-pub struct Jail<'a> {
-    network: &'a Network,
+#[derive(PartialEq)]
+struct Root {
     folder: CString,
-    mounts: Vec<(CString, CString)>,
+    mounts: Vec<Mount>,
 }
 
-impl<'a> Jail<'a> {
-    pub fn prepare(unpacked: &Unpacked, network: &'a Network) -> io::Result<Self> {
+#[derive(PartialEq)]
+struct Mount {
+    source: CString,
+    target: CString,
+    /// A mount is lost if either end is deleted. These tell when one has been made again.
+    inodes: [u64; 2],
+    target_changed: [i64; 2],
+}
+
+impl Root {
+    fn plan(unpacked: &Unpacked) -> io::Result<Self> {
         let text = |path: &Path| CString::new(path.as_os_str().as_encoded_bytes());
-        let mut mounts = Vec::new();
-        for source in [&unpacked.root, Path::new("/proc")].into_iter().chain(DEVICES.map(Path::new))
-        {
+        let mount = |source: &Path| {
             let target = unpacked.jail.join(source.strip_prefix("/").unwrap_or(source));
-            if !target.exists() {
-                make_mount_point(source, &target)?;
-            }
-            mounts.push((text(source)?, text(&target)?));
-        }
-        Ok(Self { network, folder: text(&unpacked.jail)?, mounts })
+            let status = target.metadata().or_else(|_| make_mount_point(source, &target))?;
+            Ok(Mount {
+                source: text(source)?,
+                target: text(&target)?,
+                inodes: [source.metadata()?.ino(), status.ino()],
+                target_changed: [status.ctime(), status.ctime_nsec()],
+            })
+        };
+        let sources =
+            [&unpacked.root, Path::new("/proc")].into_iter().chain(DEVICES.map(Path::new));
+        Ok(Self {
+            folder: text(&unpacked.jail)?,
+            mounts: sources.map(mount).collect::<io::Result<_>>()?,
+        })
     }
 
-    pub fn enter(&self) -> io::Result<()> {
-        for namespace in &self.network.0 {
-            move_into_link_name_space(namespace.as_fd(), None)?;
+    fn mount(&self) -> io::Result<()> {
+        mount_bind(&self.folder, &self.folder)?;
+        for Mount { source, target, .. } in &self.mounts {
+            mount_bind_recursive(source, target)?;
         }
-        unshare(UnshareFlags::NEWNS | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS)?;
-        for (source, target) in &self.mounts {
-            rustix::mount::mount_bind_recursive(source, target)?;
+        rustix::process::chdir(&self.folder)?;
+        // The copies of the machine's mounts would keep its disks busy. An initial RAM disk can only be covered.
+        match rustix::process::pivot_root(c".", c".") {
+            Ok(()) => Ok(unmount(c".", UnmountFlags::DETACH)?),
+            Err(_) => Ok(mount_move(c".", c"/")?),
         }
-        Ok(rustix::process::chroot(&self.folder)?)
     }
 }
 
-fn make_mount_point(source: &Path, target: &Path) -> io::Result<()> {
+fn make_mount_point(source: &Path, target: &Path) -> io::Result<fs::Metadata> {
     if source.is_dir() {
-        return fs::create_dir_all(target);
+        return fs::create_dir_all(target).and_then(|()| target.metadata());
     }
     fs::create_dir_all(target.parent().unwrap_or(target))?;
-    File::create(target).map(drop)
-}
-
-fn unshare(namespaces: UnshareFlags) -> io::Result<()> {
-    // SAFETY: No flag for a namespace affects the table of descriptors.
-    #[expect(unsafe_code)]
-    Ok(unsafe { rustix::thread::unshare_unsafe(namespaces) }?)
+    File::options().append(true).create(true).open(target)?.metadata()
 }

@@ -25,14 +25,14 @@ mod watch;
 mod wire;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, BugName, Fault, SiteKey, Tolerated, Transcript, Verdict};
 
 use crate::{Bundle, Error};
 pub use calls::Called;
-pub(crate) use jail::Network;
+pub(crate) use jail::Jail;
 pub(crate) use player::is_answer;
 pub(crate) use readings::each_reading;
 pub use requests::{Mode, Request};
@@ -55,7 +55,7 @@ struct Shared {
     bundle: Arc<Bundle>,
     cache: PathBuf,
     learning: bool,
-    network: OnceLock<Network>,
+    jail: Jail,
     state: Mutex<State>,
     changed: Condvar,
     /// Held while a snapshot starts, so that `state` is never held for long.
@@ -93,17 +93,18 @@ impl Sandbox {
             last_used: Instant::now(),
         };
         let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
-        let network = OnceLock::new();
-        Self(Arc::new(Shared { bundle, cache, learning, network, state, changed, starting }))
+        let jail = Jail::default();
+        Self(Arc::new(Shared { bundle, cache, learning, jail, state, changed, starting }))
     }
 
     pub fn bundle(&self) -> &Arc<Bundle> {
         &self.0.bundle
     }
 
-    /// Writes the bundle's files to the cache now, so that the first replay need not.
+    /// Writes the bundle's files to the cache and makes its namespaces now, so that the first replay need not.
     pub fn unpack(&self) -> Result<(), Error> {
-        cache::unpack(&self.0.bundle, &self.0.cache).map(drop)
+        let unpacked = cache::unpack(&self.0.bundle, &self.0.cache)?;
+        Ok(self.0.jail.namespaces(&unpacked).map(drop)?)
     }
 
     /// The bundle's files are then deleted from the cache, unless another sandbox is running them.
@@ -129,11 +130,9 @@ impl Sandbox {
         let was_warm = self.0.state().warm.replace(warm);
         self.0.changed.notify_all();
         let is_trial = was_warm.is_none() && self.bundle().harness().is_none();
-        let shared = self.0.clone();
         if is_trial || (warm && was_warm != Some(true)) {
+            let shared = self.0.clone();
             _ = spawn(move || shared.warm_up());
-        } else if was_warm.is_none() {
-            _ = spawn(move || _ = shared.network());
         }
     }
 
@@ -210,18 +209,13 @@ impl Shared {
         _ = state.snapshot.as_ref().filter(|_| self.is_kept(state)).map(|it| it.prepare());
     }
 
-    /// A failure may pass, so it is not remembered.
-    fn network(&self) -> Option<&Network> {
-        self.network.get().or_else(|| Network::new().map(|new| self.network.get_or_init(|| new)))
-    }
-
     fn start(
         &self,
         names: &[BugName],
         learning: bool,
         like: Option<Request>,
     ) -> Result<Snapshot, Error> {
-        Snapshot::start(&self.bundle, &self.cache, self.network(), names, learning, like)
+        Snapshot::start(&self.bundle, &self.cache, &self.jail, names, learning, like)
     }
 
     fn warm_up(self: &Arc<Self>) {

@@ -13,7 +13,7 @@ use rustix::process::getpriority_process;
 
 use super::cache::{Unpacked, unpack};
 use super::child::Child;
-use super::jail::Network;
+use super::jail::Jail;
 use super::requests::{Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
@@ -93,7 +93,7 @@ impl Snapshot {
     pub fn start(
         bundle: &Bundle,
         cache: &Path,
-        network: Option<&Network>,
+        jail: &Jail,
         names: &[BugName],
         learning: bool,
         like: Option<Request>,
@@ -115,7 +115,7 @@ impl Snapshot {
         }
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 
-        let keeper = confine::spawn(launch, &unpacked, network, far, printed.into())?;
+        let keeper = confine::spawn(launch, &unpacked, jail, far, printed.into())?;
         let first = keeper.id();
         let budget = Budget::new(START_UP_PROCESSOR, START_UP_MEMORY_BYTES);
         let mut watch = Watch::new(channel, world, Tasks::new(first, false), budget);

@@ -1,5 +1,6 @@
 //! A replay cannot harm its host, its snapshot or later replays, whatever it does.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::net::TcpListener;
@@ -67,6 +68,36 @@ fn no_probe_escapes_with_or_without_namespaces() {
             assert_eq!(fs::read_to_string(folder.join("secret")).unwrap(), "text");
         });
         assert!(server.trips("leave\ntraces 9"));
+    }
+}
+
+#[test]
+fn sandboxes_share_no_network_namespace() {
+    let networks = |server: &Running| {
+        server.sandbox.keep_warm(true);
+        assert!(server.trips("boom"));
+        let of = |id| fs::read_link(format!("/proc/{id}/ns/net")).ok();
+        ids_in(server.cache.path())
+            .into_iter()
+            .filter_map(|id| of(id.as_raw_pid()))
+            .collect::<BTreeSet<_>>()
+    };
+    let [server, other] = [(); 2].map(|()| Running::shaped("epoll"));
+    let first = networks(&server);
+    assert_eq!(first.len(), 1);
+    let has_namespaces = !first.contains(&fs::read_link("/proc/self/ns/net").unwrap());
+    assert_eq!(networks(&other) != first, has_namespaces);
+}
+
+#[test]
+fn a_sandbox_starts_again_after_either_end_of_its_mounts_is_deleted() {
+    let server = Running::shaped("epoll");
+    server.sandbox.start().unwrap();
+    for part in ["jail/dev", "jail", "root"] {
+        server.sandbox.stop();
+        let copy = fs::read_dir(server.cache.path()).unwrap().next().unwrap().unwrap().path();
+        fs::remove_dir_all(copy.join(part)).unwrap();
+        assert!(server.trips("boom"), "{part}");
     }
 }
 
@@ -165,14 +196,17 @@ fn only_names_from_the_build_are_believed_and_never_a_tolerated_one() {
 }
 
 /// The processes whose command line names `cache`.
-fn processes_in(cache: &Path) -> Vec<rustix::fd::OwnedFd> {
+fn ids_in(cache: &Path) -> Vec<Pid> {
     let is_ours = |entry: &fs::DirEntry| {
         fs::read_to_string(entry.path().join("cmdline"))
             .is_ok_and(|it| it.starts_with(cache.to_str().unwrap()))
     };
     let ours = fs::read_dir("/proc").unwrap().flatten().filter(is_ours);
-    let ids = ours.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-    ids.filter_map(|id| pidfd_open(id, PidfdFlags::empty()).ok()).collect()
+    ours.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)).collect()
+}
+
+fn processes_in(cache: &Path) -> Vec<rustix::fd::OwnedFd> {
+    ids_in(cache).into_iter().filter_map(|id| pidfd_open(id, PidfdFlags::empty()).ok()).collect()
 }
 
 fn await_end(processes: &[rustix::fd::OwnedFd]) {

@@ -13,8 +13,7 @@ use cordon_native::{BugName, Class, Event, Fault, Sides, SiteKey, Tolerated, Tra
 use super::config::Config;
 use crate::bundle::Transport;
 use crate::sandbox::{
-    BENIGN_PROCESSOR, Network, Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading, is_known,
-    lesson,
+    BENIGN_PROCESSOR, Jail, Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading, is_known, lesson,
 };
 use crate::{Bundle, Error};
 
@@ -37,8 +36,8 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
     // A forged signature could name any site, so the far accesses of every site must be seen.
     let name = |(site, _)| BugName { class: Class::Bounds, site, object: SiteKey::NONE };
     let names: Vec<_> = bundle.sites().iter().map(name).collect();
-    let network = Network::new();
-    let mut snapshot = Snapshot::start(bundle, cache.path(), network.as_ref(), &names, true, None)?;
+    let jail = Jail::default();
+    let mut snapshot = Snapshot::start(bundle, cache.path(), &jail, &names, true, None)?;
     let mut lessons = match config.is_harness() {
         true => {
             snapshot.left_out = None;
@@ -49,7 +48,7 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
     if let Some(others) = snapshot.left_out.take_if(|it| it.has_helpers || lessons.called_for_help)
     {
         bundle.manifest.early_snapshot = Some(others.remedy);
-        snapshot = Snapshot::start(bundle, cache.path(), network.as_ref(), &names, true, None)?;
+        snapshot = Snapshot::start(bundle, cache.path(), &jail, &names, true, None)?;
         lessons = Lessons::gather(bundle, &snapshot, folder)?;
     }
 
