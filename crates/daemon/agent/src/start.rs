@@ -138,6 +138,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));
     let name = host.chain().fleet().name(me).map_or(me.default_name(), Into::into);
+    let servers = Servers::new(config, secret, name, host.chain().fleet().count());
     let programs = Programs::open(config, host.chain());
     let protocol: Box<dyn Protocol> = match hooks.protocol {
         Some(wrap) => wrap(host, &setup),
@@ -165,7 +166,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         config: config.clone(),
         guard,
         programs,
-        servers: Servers::new(config, secret, name),
+        servers,
         held_requests: Semaphore::new(HELD_REQUESTS_MAX),
         small_checks: Lane::new(config.api_threads.unwrap_or_else(threads::default_count)),
         large_checks: Lane::new(LARGE_BODIES_MAX),

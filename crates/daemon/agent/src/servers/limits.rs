@@ -45,9 +45,10 @@ pub const SERVER_LINES_BURST: Duration = Duration::from_secs(10);
 /// How many faults of one server are remembered, so that each has one line.
 pub const SERVER_NAMES_LOGGED_MAX: usize = 1024;
 
-/// An agent that has seen no server saves new signatures after a wait in this range, in milliseconds, or when it stops.
-/// Where hosts share a disk, their syncs would otherwise hold up the members' (`journal/load.md`).
-pub const SERVERLESS_SAVE_DELAY_MS: std::ops::Range<u64> = 30_000..90_000;
+/// An agent that has seen no server saves new signatures after a random wait, or when it stops. The wait is at most this
+/// long for each host of the fleet. Where hosts share a disk, their syncs would otherwise hold up the members'.
+pub const SERVERLESS_SAVE_DELAY_PER_HOST: Duration = Duration::from_millis(30);
+pub const SERVERLESS_SAVE_DELAY_MAX: Duration = Duration::from_secs(60);
 
 /// The pause after the tables' files are brought up to date, and after a failure to do so.
 pub const TABLE_SAVE_PAUSE: Duration = Duration::from_millis(100);

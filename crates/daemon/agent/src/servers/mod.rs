@@ -31,7 +31,10 @@ use crate::files::setup::Secret;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
 use crate::servers::election::Election;
-use crate::servers::limits::{SEARCHES_QUEUED_MAX, SERVER_REPORTS_AT_ONCE};
+use crate::servers::limits::{
+    SEARCHES_QUEUED_MAX, SERVER_REPORTS_AT_ONCE, SERVERLESS_SAVE_DELAY_MAX,
+    SERVERLESS_SAVE_DELAY_PER_HOST,
+};
 use crate::servers::queue::Queue;
 use crate::shared::Agent;
 use crate::shared::builds::ProgramHash;
@@ -68,6 +71,8 @@ pub(crate) struct Servers {
     linked: Mutex<BTreeMap<u64, Server>>,
     /// Whether a server has connected since the agent started.
     has_seen_one: AtomicBool,
+    /// Until then, how long new signatures may wait to be saved.
+    save_delay_max: Time,
     groups: Mutex<Vec<Arc<Group>>>,
     /// By user, enrolled service, and whether a worker has ended. All other names share one allowance.
     log_lines: Mutex<BTreeMap<(u32, String, bool), RateLimiter>>,
@@ -99,11 +104,13 @@ pub(crate) struct ServerView {
 }
 
 impl Servers {
-    pub fn new(config: &Config, secret: &Secret, host_name: String) -> Self {
+    pub fn new(config: &Config, secret: &Secret, host_name: String, hosts: usize) -> Self {
         Self {
             host_name,
             linked: Mutex::default(),
             has_seen_one: AtomicBool::default(),
+            save_delay_max: (SERVERLESS_SAVE_DELAY_PER_HOST * hosts as u32)
+                .min(SERVERLESS_SAVE_DELAY_MAX),
             saving: Mutex::default(),
             groups: Mutex::default(),
             log_lines: Mutex::default(),

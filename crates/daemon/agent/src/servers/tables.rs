@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 use std::{fs, io};
 
 use cordon_native::Table;
@@ -21,9 +20,7 @@ use crate::guard::tolerance::tolerated;
 use crate::locks::lock_mutex;
 use crate::servers::Server;
 use crate::servers::election::post;
-use crate::servers::limits::{
-    LIFT_WAIT_MAX, SERVERLESS_SAVE_DELAY_MS, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY,
-};
+use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
 use crate::shared::Agent;
 use crate::shared::builds::{Builds, ProgramHash};
 
@@ -162,7 +159,7 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
     };
     follow(&agent, || async {
         if !services_to_save(&agent).is_empty() {
-            let delay = Duration::from_millis(rand::random_range(SERVERLESS_SAVE_DELAY_MS));
+            let delay = agent.servers.save_delay_max.mul_f32(rand::random());
             timeout(delay, until_urgent(&agent)).await.ok();
             save_all().await;
         }
@@ -170,11 +167,12 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
     .await
 }
 
-/// Returns once a server has been linked, or some table has no file, or lifts more than its file does.
+/// Returns once a server has been linked, or some table has no file or a provisional one, or lifts more than its file does.
 async fn until_urgent(agent: &Agent) {
     let is_urgent = |service: &String| {
         let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
-        saved.is_none_or(|saved| current(agent, service, None).lifts_more_than(&saved))
+        let table = current(agent, service, None);
+        saved.is_none_or(|it| table.lifts_more_than(&it) || (it.provisional && !table.provisional))
     };
     let (mut guard, mut others) = (agent.guard.changes(), agent.servers.changed.subscribe());
     while !agent.servers.has_seen_one.load(SeqCst) && !services_to_save(agent).iter().any(is_urgent)
