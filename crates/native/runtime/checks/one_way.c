@@ -18,7 +18,8 @@ enum {
     RUN_BYTES = 256 << 10,
     LONG_RUN_BYTES = 2 << 20,
     BUSY_BYTES = 16 << 20,
-    /* For the busiest size, and for the others together. */
+    /* The busiest size may have this much whatever the others have, so that its blocks go on leaving quarantine. */
+    BUSIEST_BYTES_MIN = 3 << 20,
     RESIDENT_BYTES_MAX = 6 << 20,
     PREFETCHED_BYTES_MAX = 2 << 10,
     SPARES_MAX = 2,
@@ -149,7 +150,7 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
 static bool map_run(const struct region *region, char *start, size_t bytes) {
     struct spares *spares = spares_of(bytes);
     struct spare spare = spares->count ? spares->runs[--spares->count] : (struct spare){MAP_FAILED, MAP_FAILED};
-    int flags = region->slot_bytes <= PAGE_BYTES ? MAP_POPULATE : 0;
+    int flags = region->slot_bytes <= PAGE_BYTES && cycle_of(region)->opened_bytes >= LONG_RUN_BYTES ? MAP_POPULATE : 0;
     bool is_mapped = put_pages(spare.pages, bytes, start) || map_afresh(start, bytes, PROT_READ | PROT_WRITE, flags);
     if (put_pages(spare.shadow, bytes / CORDON_GRANULE, shadow_of(start))) return is_mapped;
     if (!map_afresh(shadow_of(start), bytes / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE)) return false;
@@ -158,8 +159,8 @@ static bool map_run(const struct region *region, char *start, size_t bytes) {
 }
 
 static bool is_full(const struct region *region) {
-    size_t counted = cycle_of(region) == busiest ? busiest->resident_bytes : resident_bytes - busiest->resident_bytes;
-    return counted + chunk_bytes(region) > RESIDENT_BYTES_MAX;
+    if (cycle_of(region) == busiest && busiest->resident_bytes + chunk_bytes(region) <= BUSIEST_BYTES_MIN) return false;
+    return resident_bytes + chunk_bytes(region) > RESIDENT_BYTES_MAX + 2 * (run_bytes(busiest) - RUN_BYTES);
 }
 
 /* Opens the next chunks that have no block left from the last time round. */
