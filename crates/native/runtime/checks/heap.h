@@ -39,7 +39,8 @@ struct region {
     uint64_t slot_bytes;
     uint64_t reciprocal;
     uint32_t used;      /* Slots from here on were never handed out. Slot 0 never is. */
-    uint16_t tag_words; /* A large slot keeps its slack in a second word. */
+    uint8_t tag_words;  /* A large slot keeps its slack in a second word. */
+    bool has_parents;   /* A pool has carved up one of its blocks. */
     uint16_t bin_limit;
 };
 

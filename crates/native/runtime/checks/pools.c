@@ -133,6 +133,7 @@ static FLAT __attribute__((noinline)) void *stand_in_for(char *block, size_t byt
         }
         if (is_plain && UNLIKELY(is_recycled(slot, parent, block, bytes))) return block;
         if (slot_state(slot) == BLOCK_LIVE) set_state(slot, BLOCK_MARKED);
+        if (UNLIKELY(!slot.region->has_parents)) slot.region->has_parents = true;
         bool wants_room = is_plain && kept == bytes;
         cordon_annex_prepare(slot, block, kept, wants_room);
         if (wants_room) copy = cordon_annex_add(block, bytes, origin);

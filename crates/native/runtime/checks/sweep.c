@@ -55,9 +55,12 @@ extern char __data_start[], _end[];
  * either, and this list lies between them. It has offsets into the heap, which a sweep does not take for pointers. */
 static uintptr_t found[BATCH_BYTES / sizeof(uintptr_t)];
 
+static void prefetch_batch_after(const char *start) {
+    for (size_t at = 0; at < BATCH_BYTES; at += 64) __builtin_prefetch(start + BATCH_BYTES + at);
+}
+
 static size_t find_pointers(const char *start, size_t bytes, size_t count) {
     const uintptr_t heap = cordon_heap_start;
-    for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch(start + BATCH_BYTES + at, 0, 0);
     for (const uintptr_t *word = (uintptr_t *)start, *last = word + bytes / sizeof *word; word < last; word++) {
         uintptr_t offset = found[count] = __atomic_load_n(word, __ATOMIC_RELAXED) - heap;
         count += offset < (uintptr_t)ONE_WAY_REGIONS << REGION_SHIFT;
@@ -87,6 +90,7 @@ static size_t sweep_batch(struct slot slot) {
         live[live_count] = slot_start(slot);
         live_count += is_live(slot_state(slot));
     }
+    if (live_count) prefetch_batch_after(live[0]);
     for (size_t at = 0; at < live_count; at++) count = find_pointers(live[at], each, count);
     note_pointers(count);
     return live_count * each + slots * sizeof(uint32_t);
@@ -99,8 +103,10 @@ static size_t sweep_part(const char *start, size_t bytes) {
     uintptr_t page = round_down((uintptr_t)start, PAGE_BYTES);
     /* The program may have made some pages of a large block unreadable. */
     if (bytes < PAGE_BYTES || !madvise((void *)page, (uintptr_t)start + part - page, MADV_POPULATE_READ)) {
-        for (size_t done = 0; done < part; done += BATCH_BYTES)
+        for (size_t done = 0; done < part; done += BATCH_BYTES) {
+            prefetch_batch_after(start + done);
             note_pointers(find_pointers(start + done, smaller(part - done, BATCH_BYTES), 0));
+        }
     }
     sweep.offset = sweep.offset + part < bytes ? sweep.offset + part : 0;
     return part;
