@@ -22,7 +22,6 @@ enum {
     BUSIEST_BYTES_MIN = 3 << 20,
     RESIDENT_BYTES_MAX = 6 << 20,
     PREFETCHED_BYTES_MAX = 2 << 10,
-    SPARES_MAX = 2,
     MARKS_BYTES = 1 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };
@@ -35,23 +34,14 @@ static struct cycle {
     uint32_t *chunks; /* How many of its slots have yet to leave quarantine, and the origin of one. */
     uint32_t next_slot, open_end;
     size_t retiring_first, retiring_count, resident_bytes, opened_bytes;
+    size_t ready_bytes; /* The size of the next run, if that is mapped already. */
 } cycles[ONE_WAY_COUNT], *busiest = cycles;
 /* It leaves out the chunks that only wait for the rest of their run. */
 static size_t resident_bytes;
 /* It is filled only as it is needed, because all at once would hold up a request for milliseconds. */
 static char *marks;
 static size_t marks_filled;
-/* The pages of retired runs. Moving them to new runs spares the kernel from freeing, finding and zeroing them. */
-static struct spares {
-    size_t count, count_max;
-    struct spare {
-        void *pages, *shadow; /* The second is marked all over, or is MAP_FAILED. */
-    } runs[SPARES_MAX];
-} short_spares = {.count_max = SPARES_MAX}, long_spares = {.count_max = 1}, no_spares;
 
-static struct spares *spares_of(size_t bytes) {
-    return bytes == RUN_BYTES ? &short_spares : bytes == LONG_RUN_BYTES ? &long_spares : &no_spares;
-}
 static size_t run_bytes(const struct cycle *cycle) {
     return cycle == busiest && cycle->opened_bytes >= BUSY_BYTES ? LONG_RUN_BYTES : RUN_BYTES;
 }
@@ -71,16 +61,15 @@ static bool map_afresh(void *start, size_t bytes, int protection, int flags) {
     return mmap(start, bytes, protection, flags, -1, 0) != MAP_FAILED;
 }
 
-static void *take_pages(void *start, size_t bytes) {
-    return mremap(start, bytes, bytes, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+/* This spares the kernel from freeing, finding and zeroing pages. Their old place reads as zeros. */
+static bool move_pages(void *from, size_t bytes, void *to) {
+    return mremap(from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, to) == to;
 }
 
-/* Takes what `take_pages` returned, and uses it up. */
-static bool put_pages(void *pages, size_t bytes, void *start) {
-    if (pages == MAP_FAILED) return false;
-    if (mremap(pages, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == start) return true;
-    munmap(pages, bytes);
-    return false;
+static bool mark_afresh(const char *start, size_t bytes) {
+    if (!map_afresh(shadow_of(start), bytes / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE)) return false;
+    memset(shadow_of(start), SHADOW_MARK, bytes / CORDON_GRANULE);
+    return true;
 }
 
 static bool start_cycle(struct region *region, struct cycle *cycle) {
@@ -110,6 +99,18 @@ static bool all_retired(const struct region *region, size_t chunk, size_t bytes)
     return !count;
 }
 
+/* Makes the next run of a whole one that is being retired. */
+static void hand_on(struct region *region, struct cycle *cycle, char *start, size_t bytes) {
+    struct slot next = {region, cycle->open_end};
+    size_t offset = next.index * region->slot_bytes;
+    if (cycle->ready_bytes || bytes != run_bytes(cycle) || offset % bytes || offset == CYCLE_BYTES) return;
+    if (slot_start(next) == start || !all_retired(region, chunk_of(next), bytes)) return;
+    if (!move_pages(start, bytes, slot_start(next))) return;
+    /* Another thread would find the old run unmarked for a moment. */
+    bool has_marks = __libc_single_threaded && move_pages(shadow_of(start), bytes / CORDON_GRANULE, shadow_of(slot_start(next)));
+    if (has_marks || mark_afresh(slot_start(next), bytes)) cycle->ready_bytes = bytes;
+}
+
 /* The run lies within one aligned stretch of LONG_RUN_BYTES, or is one chunk. Retired memory reads as zeros, because the
  * check of a string reads it before it judges. */
 static __attribute__((noinline)) void retire_run(struct region *region, struct cycle *cycle) {
@@ -120,21 +121,14 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
     size_t offset = start / CORDON_GRANULE % MARKS_BYTES;
     for (; marks_filled < offset + bytes / CORDON_GRANULE; marks_filled += PAGE_BYTES)
         memset(marks + marks_filled, SHADOW_MARK, PAGE_BYTES);
-    struct spares *spares = spares_of(bytes);
-    struct spare *spare = spares->count < spares->count_max ? &spares->runs[spares->count] : NULL;
-    int8_t *shadow = shadow_of((void *)start);
-    /* Another thread would find no marks there for a moment. */
-    if (spare) spare->shadow = __libc_single_threaded ? take_pages(shadow, bytes / CORDON_GRANULE) : MAP_FAILED;
+    hand_on(region, cycle, (char *)start, bytes);
     /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
-    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow);
-    if (spare && (spare->pages = take_pages((void *)start, bytes)) != MAP_FAILED) {
-        spares->count++;
-    } else if (spare && spare->shadow != MAP_FAILED) {
-        munmap(spare->shadow, bytes / CORDON_GRANULE);
-    }
+    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow_of((void *)start));
     /* The kernel frees a page table only if one call covers all of it. */
     if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
-        map_afresh((void *)round_down(start, PAGE_TABLE_SPAN), PAGE_TABLE_SPAN, PROT_READ, 0);
+        char *span = (char *)round_down(start, PAGE_TABLE_SPAN);
+        map_afresh(span, PAGE_TABLE_SPAN, PROT_READ, 0);
+        if ((size_t)(slot_start((struct slot){region, cycle->open_end}) - span) < PAGE_TABLE_SPAN) cycle->ready_bytes = 0;
     } else {
         map_afresh((void *)start, bytes, PROT_READ, 0);
     }
@@ -148,14 +142,12 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
 
 /* Maps the run, and marks it all over. */
 static bool map_run(const struct region *region, char *start, size_t bytes) {
-    struct spares *spares = spares_of(bytes);
-    struct spare spare = spares->count ? spares->runs[--spares->count] : (struct spare){MAP_FAILED, MAP_FAILED};
-    int flags = region->slot_bytes <= PAGE_BYTES && cycle_of(region)->opened_bytes >= LONG_RUN_BYTES ? MAP_POPULATE : 0;
-    bool is_mapped = put_pages(spare.pages, bytes, start) || map_afresh(start, bytes, PROT_READ | PROT_WRITE, flags);
-    if (put_pages(spare.shadow, bytes / CORDON_GRANULE, shadow_of(start))) return is_mapped;
-    if (!map_afresh(shadow_of(start), bytes / CORDON_GRANULE, PROT_READ | PROT_WRITE, MAP_POPULATE)) return false;
-    memset(shadow_of(start), SHADOW_MARK, bytes / CORDON_GRANULE);
-    return is_mapped;
+    struct cycle *cycle = cycle_of(region);
+    bool is_ready = cycle->ready_bytes == bytes;
+    bool will_fill = region->slot_bytes <= PAGE_BYTES && cycle->opened_bytes >= LONG_RUN_BYTES;
+    cycle->ready_bytes = 0;
+    return is_ready ||
+           (map_afresh(start, bytes, PROT_READ | PROT_WRITE, will_fill ? MAP_POPULATE : 0) && mark_afresh(start, bytes));
 }
 
 static bool is_full(const struct region *region) {
