@@ -11,7 +11,6 @@ enum {
     MARKED_BYTES_MAX = 16 << 20,
     MAPPED_STEP_BYTES = 64 << 10,
     DENSE_STEP_BYTES = 512 << 10,
-    OLDER_BATCH_SLOTS = 256,
 };
 
 uint8_t cordon_harness;
@@ -201,9 +200,12 @@ static void mark_tight_block(char *start, size_t slot_bytes, unsigned slack) {
     *before = (int8_t)(*before ?: CORDON_GRANULE - 1);
 }
 
-/* Returns how far the shadow from `start` on is ready to be marked. Where marks are dense, one call for many of its
+/* Returns how far the shadow from the slot on is ready to be marked. Where marks are dense, one call for many of its
  * pages costs less than a fault for each. */
-static const char *prepare_shadow(const char *start, bool is_dense) {
+static const char *prepare_shadow(struct slot slot, const char *mapped_end) {
+    const char *start = slot_start(slot);
+    bool is_dense = (uintptr_t)start - (uintptr_t)mapped_end < PAGE_BYTES &&
+                    (slot.region->used - slot.index) * slot.region->slot_bytes >= DENSE_STEP_BYTES;
     size_t bytes = is_dense ? DENSE_STEP_BYTES : MAPPED_STEP_BYTES;
     if (!cordon_shadow_map(start - CORDON_GRANULE, bytes + MAPPED_STEP_BYTES)) return NULL;
     void *page = (void *)round_down((uintptr_t)shadow_of(start), PAGE_BYTES);
@@ -211,49 +213,29 @@ static const char *prepare_shadow(const char *start, bool is_dense) {
     return start + bytes;
 }
 
-/* Lists the live blocks and annexes that may need marks among the next slots, with no branch for each. */
-static size_t find_older(struct region region, uint32_t first, uint32_t found[static OLDER_BATCH_SLOTS]) {
-    bool everything = cordon_mode & WATCHES_EVERYTHING;
-    size_t count = 0;
-    for (uint32_t index = first, end = smaller(first + (size_t)OLDER_BATCH_SLOTS, region.used); index < end; index++) {
-        uint32_t tag = *slot_tag((struct slot){&region, index});
-        found[count] = index;
-        count += (everything | (*origin_roles(tag) & NAMED_FOR_BOUNDS) | (tag >> CORDON_ORIGIN_SHIFT == ANNEX_ORIGIN)) &
-                 is_live(tag & STATE_MASK);
-    }
-    return count;
-}
-
-static void watch_older_in(struct region *region) {
-    struct region copy = *region;
-    const char *mapped_end = NULL;
-    uint32_t found[OLDER_BATCH_SLOTS] = {0};
-    for (size_t first = 1; first < copy.used; first += OLDER_BATCH_SLOTS) {
-        for (size_t at = 0, count = find_older(copy, first, found); at < count; at++) {
-            struct slot slot = {region, found[at]};
-            uint32_t tag = *slot_tag((struct slot){&copy, found[at]}), slack = tag >> SLACK_SHIFT & SLACK_MASK;
-            if (UNLIKELY(tag >> CORDON_ORIGIN_SHIFT == ANNEX_ORIGIN)) {
-                cordon_annex_prefetch((struct slot){region, found[smaller(at + 4, count - 1)]});
+/* Another thread may be freeing a block meanwhile, which only leaves a stale mark. */
+void cordon_watch_older_blocks(void) {
+    uint8_t everything = cordon_mode & WATCHES_EVERYTHING ? NAMED_FOR_BOUNDS : 0;
+    for (unsigned number = PLAIN_REGIONS; number < WATCHED_REGIONS; number++) {
+        struct region region = cordon_regions[number];
+        const char *mapped_end = NULL;
+        for (uint32_t index = 1; index < region.used; index++) {
+            uint32_t tag = *slot_tag((struct slot){&region, index}), slack = tag >> SLACK_SHIFT & SLACK_MASK;
+            struct slot slot = {&cordon_regions[number], index};
+            if (UNLIKELY(tag >> CORDON_ORIGIN_SHIFT == ANNEX_ORIGIN) && is_live(tag & STATE_MASK)) {
+                cordon_annex_prefetch((struct slot){slot.region, smaller(index + 8UL, region.used - 1)});
                 cordon_annex_watch(slot);
-                if (!(cordon_mode & WATCHES_EVERYTHING)) continue;
             }
-            char *start = slot_start((struct slot){&copy, found[at]});
-            if (UNLIKELY(start >= mapped_end)) {
-                bool has_more = (copy.used - found[at]) * copy.slot_bytes >= DENSE_STEP_BYTES;
-                mapped_end = prepare_shadow(start, has_more && count * MAPPED_STEP_BYTES > 4 * copy.slot_bytes * OLDER_BATCH_SLOTS);
-            }
-            if (LIKELY(copy.tag_words == 1 && slack < smaller(16, copy.slot_bytes - 1) && start < mapped_end)) {
-                mark_tight_block(start, copy.slot_bytes, slack);
+            if (!((*origin_roles(tag) | everything) & NAMED_FOR_BOUNDS) || !is_live(tag & STATE_MASK)) continue;
+            char *start = slot_start((struct slot){&region, index});
+            if (UNLIKELY(start >= mapped_end)) mapped_end = prepare_shadow(slot, mapped_end);
+            if (region.tag_words == 1 && slack < smaller(16, region.slot_bytes - 1) && start < mapped_end) {
+                mark_tight_block(start, region.slot_bytes, slack);
             } else {
                 mark_surroundings(slot);
             }
         }
     }
-}
-
-/* Another thread may be freeing a block meanwhile, which only leaves a stale mark. */
-void cordon_watch_older_blocks(void) {
-    for (unsigned number = PLAIN_REGIONS; number < WATCHED_REGIONS; number++) watch_older_in(&cordon_regions[number]);
 }
 
 void cordon_shrink(struct slot slot, size_t bytes) {
