@@ -123,7 +123,8 @@ static __attribute__((noinline)) void retire_run(struct region *region, struct c
         memset(marks + marks_filled, SHADOW_MARK, PAGE_BYTES);
     hand_on(region, cycle, (char *)start, bytes);
     /* A length of zero asks for a second view. Neighbouring views have neighbouring offsets, and so merge. */
-    mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow_of((void *)start));
+    void *view = mremap(marks + offset, 0, bytes / CORDON_GRANULE, MREMAP_MAYMOVE | MREMAP_FIXED, shadow_of((void *)start));
+    if (view == MAP_FAILED) mark_afresh((char *)start, bytes);
     /* The kernel frees a page table only if one call covers all of it. */
     if (bytes < PAGE_TABLE_SPAN && all_retired(region, first, PAGE_TABLE_SPAN)) {
         char *span = (char *)round_down(start, PAGE_TABLE_SPAN);

@@ -120,6 +120,11 @@ static void flush_and_use(long bytes, long turns) {
 CASE(dangling_after_a_flush) { flush_and_use(4000, 100000); }
 CASE(dangling_after_a_flush_of_small_blocks) { flush_and_use(24, 2000000); }
 CASE(dangling_after_a_flush_of_large_blocks) { flush_and_use(3 << 20, 200); }
+/* By then, blocks lie in long runs that took over the pages and marks of earlier ones. */
+CASE(dangling_after_a_flush_in_a_busy_server) {
+    for (long turn = 0; turn < 20000; turn++) free(make(4000));
+    flush_and_use(4000, 20000);
+}
 LATE_CASE(dangling_older_block_after_a_flush) { flush_and_use(4000, 20000); }
 /* The attacker first keeps enough scattered blocks alive that no address can be given up. */
 CASE(dangling_after_a_flush_among_long_lived_blocks) {
