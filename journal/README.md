@@ -85,6 +85,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Harnesses in the native engine](native-harnesses.md): they still let more variants through than the twin does, so it stays the default.
 - [One engine](one-engine.md): the samples are built on demand, and a witness starts its sandbox cold.
 - [The tests of the WebAssembly engine](ported-tests.md): each with its port, or the reason why it has none.
+- [Harnesses in the native engine](native-harnesses.md): the gate, at which they and the protected servers let no more variants through than the twin.
 - [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
 - [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
@@ -179,11 +180,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
 | replay-2 | [A raw request that faults only after many silent waits replays as clean](bug-silent-waits.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |
-| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
 | sandbox-41 | [A distant variant is not blocked](bug-distant-variant.md) |
-| agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
@@ -384,6 +383,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | replay-1 | [A raw request that faulted only after a long wait replayed as clean](bug-long-wait.md) |
 | sandbox-5, servers-3 | [Recursion that fits a native stack got a false signature](bug-legal-recursion.md) |
 | sandbox-6 | [Pointers and arguments that work on x86-64 Linux got false signatures](bug-native-pointers.md) |
+| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
+| agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](bug-endless-recursion-missed.md) |
 | sandbox-9 | [The host's arithmetic was outside the budget](bug-uncharged-arithmetic.md) |
 | sandbox-12 | [A request of three bytes could keep the guard busy for 17 seconds](bug-probes-cost-too-much.md) |

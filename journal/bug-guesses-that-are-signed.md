@@ -1,13 +1,19 @@
 # A fault that only the sandbox's guess causes can still get a signature
 
-Ids: agent-37. Open.
+Ids: agent-37. Partly fixed.
 
-**How it shows.** The guard [needs a proof](bug-signature-from-a-guess.md) before it reports a fault that follows a read outside an object. Three routes need none. In each, the tests' program runs natively without harm.
+**How it shows.** A program reads outside an object, and divides by what it finds. With glibc's allocator it runs without harm. The sandbox has other bytes there, and the division gets a signature.
 
-| Route | Why it is open |
+**Fix.** The twin's guard [needed a proof](bug-signature-from-a-guess.md), but its detectors and members needed none, and nothing noticed a read during start-up.
+Now all of them apply [one rule](native-harnesses.md#bytes-outside-an-object): the fault must occur with the copy's real bytes, and with each guess.
+
+**Still open.** That is no proof, as the twin's taint run was for the guard. In each of these cases a fresh copy really has the fault, and it is signed.
+
+| The fault is avoided only by | Why no guess finds that |
 |---|---|
-| A detector, or a lying host, reports the request | Members accept a fault that occurs with zeros beside the object. If they asked for a proof, no real exploit that uses what it over-reads could get a signature |
-| With `short_read_bytes`, a search goes far past an object only because the guesses do not end it | A real over-read by a search looks the same, and reporting those is what the setting is for |
-| Start-up reads outside an object, and keeps the value. A request later faults because of it | The snapshot does not say which of its bytes came from a guess. `build` warns of start-up's fault, unless AddressSanitizer would miss it. No fix has been tried |
+| A mixture of bytes, or a byte that changes between two reads | A guess puts one value in every byte |
+| A rare value, if a liar reports the fault, if start-up reads it, or if the request is costly or makes a system call | Only five values are tried then |
+| Any value, in a `no_sanitize` function or just after `0x` in `strtol` | No check sees the read |
+| Any value, in a real server's build | Its replays make no guesses |
 
-**Test.** Three expected failures in `crates/sandbox/tests/unseen_reads.rs`.
+**Test.** The expected failures in `reads.rs` and `unseen_reads.rs`, in `crates/sandbox/verdicts/tests`. Those of the fix call `assert_never_signed`, in `harnesses.rs`.

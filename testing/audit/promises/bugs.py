@@ -26,11 +26,9 @@ ROWS_OF = {
     "outside-27": "B7 B8 B9 D1 D17 D28 D37",
     "outside-28": "D1 D17",
     "network-43": "D30",
-    "sandbox-7": "D2",
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
-    "sandbox-25": "D2",
     "sidecar-2": "S1 S5",
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use common::{configure, folder};
 use cordon_fixtures::{SERVICES, fresh};
-use cordon_native::{BugName, Class};
+use cordon_native::BugName;
 use cordon_sandbox::{BugId, Outcome, Program};
 use tempfile::TempDir;
 
@@ -266,9 +266,8 @@ fn faults_that_need_poison_dirty_blocks_or_room_are_found() {
 
 /// Asserts that a fresh copy has the division by zero, and that no guard, detector or member would sign it.
 fn assert_never_signed(program: &Program, request: &[u8]) {
-    let is_division = |bug: &BugId| BugName::from_id(*bug).unwrap().class == Class::Division;
     let screened = program.screen(request).unwrap();
-    let bug = screened.bugs.iter().copied().find(is_division).unwrap();
+    let bug = common::division(&screened);
     assert!(!screened.reportable.contains(&bug) && screened.unreported_read(|_| false).is_some());
     assert!(!program.detect_request(request).unwrap().bugs.contains(&bug));
     assert!(!program.proves(request, bug).unwrap());

@@ -98,15 +98,16 @@ fn suspects_the_overflow(letter: u8, value: i64) -> bool {
 
 #[test]
 fn a_bug_behind_a_read_that_is_not_tolerated_is_suspected() {
-    assert!(b"eMFG".iter().all(|letter| suspects_the_overflow(*letter, 0x55)));
+    assert!(b"eWTMFGY".iter().all(|letter| suspects_the_overflow(*letter, 0x21)));
     assert!(!suspects_the_overflow(b'e', 256));
 }
 
 fn withholds_a_division(request: &[u8]) -> bool {
-    let faults = PROGRAM.explain(request).unwrap();
-    let division = faults.iter().find(|fault| fault.kind == "FPE").unwrap().bug;
     let outcome = PROGRAM.screen(request).unwrap();
-    !outcome.reportable.contains(&division) && outcome.unreported_read(|_| false).is_some()
+    let division = common::division(&outcome);
+    !outcome.reportable.contains(&division)
+        && outcome.unreported_read(|_| false).is_some()
+        && !PROGRAM.detect_request(request).unwrap().bugs.contains(&division)
 }
 
 #[test]
@@ -139,36 +140,21 @@ fn several_unknown_bytes_that_decide_nothing_hide_no_fault_and_leave_a_request_c
     }
 }
 
+#[test]
+fn a_fault_that_one_value_of_a_byte_avoids_is_not_reported() {
+    for letter in *b"DBykv" {
+        assert!(withholds_a_division(&request(letter, 0, 0)), "{}", letter as char);
+    }
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "sandbox-7: the bug is not suspected")]
-    fn a_bug_behind_one_value_of_a_revoked_read_is_suspected() {
-        assert!(suspects_the_overflow(b'e', 0x55));
-        assert!(suspects_the_overflow(b'e', 0x21), "sandbox-7: the bug is not suspected");
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-7: the exploit is called clean")]
-    fn a_bug_behind_one_value_of_a_tolerated_read_is_not_taken_for_a_clean_request() {
-        let is_noticed =
-            |letter, value| TOLERANT.screen(&request(letter, value, 400)).unwrap().depends_on_guess;
-        assert!(is_noticed(b'e', 0x55));
-        for letter in *b"eEMWTXASUYNC" {
-            assert!(is_noticed(letter, 0x21), "sandbox-7: the exploit is called clean");
-        }
-    }
-
-    #[test]
     #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_fault_that_only_rare_values_avoid_is_not_reported() {
+    fn a_fault_that_only_a_mixture_of_bytes_avoids_is_not_reported() {
         assert!(withholds_a_division(&request(b'd', 0, 0)));
-        for letter in *b"DByzkjxv" {
-            assert!(
-                withholds_a_division(&request(letter, 0, 0)),
-                "agent-37: the fault is reported"
-            );
-        }
+        let is_withheld = |letter: &u8| withholds_a_division(&request(*letter, 0, 0));
+        assert!(b"zjx".iter().all(is_withheld), "agent-37: the fault is reported");
     }
 }

@@ -35,20 +35,12 @@ fn the_end_of_an_object_is_not_taken_for_the_end_of_a_text() {
 
 #[test]
 fn a_detector_cannot_get_a_guessed_fault_confirmed() {
-    let faults = PROGRAM.explain(b"s\0").unwrap();
-    let division = faults.iter().find(|fault| fault.kind == "FPE").unwrap().bug;
+    let division = common::division(&PROGRAM.screen(b"s\0").unwrap());
     assert!(!PROGRAM.proves(b"s\0", division).unwrap());
 }
 
 mod known_bugs {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "sandbox-25: the exploit is called clean")]
-    fn a_bug_behind_a_byte_that_changes_is_not_taken_for_a_clean_request() {
-        assert_eq!(NATIVE.lines(&[b"c\0".to_vec()]), ["1000"]);
-        assert!(!calls_the_exploit_clean(b'c'), "sandbox-25: the exploit is called clean");
-    }
 
     #[test]
     #[should_panic(expected = "agent-37: the fault is reported")]
@@ -61,24 +53,13 @@ mod known_bugs {
     }
 
     #[test]
-    #[should_panic(expected = "agent-37: the read is reported")]
-    fn a_read_that_only_a_guess_makes_long_is_not_reported() {
-        assert_withheld(b'f');
-        let program = common::load_with(SOURCE, &[], "short_read_bytes = 16");
-        assert!(
-            program.screen(b"f\0").unwrap().reportable.is_empty(),
-            "agent-37: the read is reported"
-        );
-    }
-
-    #[test]
     #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_fault_that_a_guess_during_start_up_causes_is_not_reported() {
+    fn a_fault_that_one_value_read_during_start_up_avoids_is_not_reported() {
         let source = r#"
             static volatile long byte;
             int LLVMFuzzerInitialize(int *count, char ***arguments) {
                 volatile char *block = malloc(24);
-                return malloc(40), byte = block[24] == '1', 0;
+                return byte = (long)malloc(40), byte = block[24] == '1', 0;
             }
             int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size ? fprintf(stderr, "%ld\n", 1000 / byte) : 0; }"#;
         let service = common::folder(source, &[]);

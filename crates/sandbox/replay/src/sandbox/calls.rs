@@ -49,6 +49,15 @@ impl Sandbox {
         })
     }
 
+    /// Replays a request with each of the 256 guesses, which share its budget. It stops early at the end
+    /// of that, at a system call, or at a crash.
+    pub fn sweep(&self, request: Request) -> Result<Vec<Called>, Error> {
+        self.0.with_snapshot(|snapshot| {
+            let outcomes = snapshot.sweep(request)?;
+            Ok(outcomes.iter().map(|it| Called::new(self.bundle(), snapshot, it)).collect())
+        })
+    }
+
     /// Like [`Sandbox::call`], in a program that has started with the last request's date and guess.
     pub fn call_after_start_up(&self, requests: &[Request]) -> Result<Vec<Called>, Error> {
         let like = requests.last().copied();

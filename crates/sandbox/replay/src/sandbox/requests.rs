@@ -61,6 +61,18 @@ struct Reusable {
     uses: u32,
 }
 
+impl Reusable {
+    /// Also returns whether the fork can take another request.
+    fn play(&mut self, request: Request) -> (Outcome, bool) {
+        self.uses += 1;
+        let stop = play(&mut self.watch, request).err();
+        let heard = std::mem::take(&mut self.watch.heard);
+        let answer = heard.answer.filter(|it| it.end != RequestEnd::Exited && !heard.garbled);
+        let clock_moved = answer.is_some_and(|answer| answer.read_clock);
+        (Outcome { stop, heard, clock_moved, ..Outcome::default() }, answer.is_some())
+    }
+}
+
 pub struct Reuse {
     idle: Vec<Reusable>,
     /// How many requests must come before another reusable fork is made.
@@ -83,25 +95,38 @@ impl Snapshot {
     /// Returns `None` unless a reusable fork can play the request.
     pub fn screen(&self, request: Request) -> Option<Outcome> {
         let mut fork = self.reusable()?;
-        fork.uses += 1;
         fork.watch.allow(request.processor);
-        let stop = play(&mut fork.watch, request).err();
-        let heard = std::mem::take(&mut fork.watch.heard);
-        let answer = heard.answer.filter(|it| it.end != RequestEnd::Exited && !heard.garbled);
+        let (outcome, is_alive) = fork.play(request);
 
         let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
-        if answer.is_none() && fork.uses < USES_TO_PAY_OFF {
+        if !is_alive && fork.uses < USES_TO_PAY_OFF {
             reuse.wait = REQUESTS_AFTER_FAILURE;
         }
         let is_current = fork.uses < USES_MAX && fork.id >= reuse.first_id;
-        if answer.is_some() && is_current && reuse.idle.len() < IDLE_MAX {
+        if is_alive && is_current && reuse.idle.len() < IDLE_MAX {
             reuse.idle.push(fork);
         } else {
             _ = self.end(fork.id);
         }
-        let has_verdict = answer.is_some() || matches!(stop, Some(Stop::OverBudget));
-        let clock_moved = answer.is_some_and(|answer| answer.read_clock);
-        has_verdict.then(|| Outcome { stop, heard, clock_moved, ..Outcome::default() })
+        (is_alive || matches!(outcome.stop, Some(Stop::OverBudget))).then_some(outcome)
+    }
+
+    /// Plays a request with every guess, in a reusable fork of its own, for as long as that and one budget last.
+    pub fn sweep(&self, request: Request) -> io::Result<Vec<Outcome>> {
+        let mut outcomes = Vec::new();
+        let Some(mut fork) = self.await_reusable(self.fork(Kind::ForkReusable)?) else {
+            return Ok(outcomes);
+        };
+        fork.watch.allow(request.processor);
+        for guess in 0..=u8::MAX {
+            let (outcome, is_alive) =
+                fork.play(Request { guess: Some(guess), wanted: None, ..request });
+            outcomes.push(outcome);
+            if !is_alive || fork.watch.check_budget_if_due().is_err() {
+                break;
+            }
+        }
+        self.end(fork.id).map(|()| outcomes)
     }
 
     fn reusable(&self) -> Option<Reusable> {
@@ -113,15 +138,19 @@ impl Snapshot {
             reuse.wait -= 1;
             return None;
         }
-        let Fork { id, channel, world } = self.fork(Kind::ForkReusable).ok()?;
+        let fork = self.fork(Kind::ForkReusable).ok()?;
         drop(reuse);
-        let mut watch = Watch::of_fork(channel, world, budget());
-        if self.begin(&mut watch).is_ok() {
-            return Some(Reusable { id, watch, uses: 0 });
+        let reusable = self.await_reusable(fork);
+        if reusable.is_none() {
+            self.reuse.lock().unwrap_or_else(PoisonError::into_inner).wait = REQUESTS_AFTER_FAILURE;
         }
-        self.reuse.lock().unwrap_or_else(PoisonError::into_inner).wait = REQUESTS_AFTER_FAILURE;
-        _ = self.end(id);
-        None
+        reusable
+    }
+
+    fn await_reusable(&self, Fork { id, channel, world }: Fork) -> Option<Reusable> {
+        let mut watch = Watch::of_fork(channel, world, budget());
+        self.begin(&mut watch).inspect_err(|_| _ = self.end(id)).ok()?;
+        Some(Reusable { id, watch, uses: 0 })
     }
 
     /// Ends the reusable forks that came before the fork `first_id`.

@@ -14,6 +14,7 @@ use crate::program::present;
 use crate::server::{Role, faults};
 use crate::{BugId, Error};
 
+/// These are always tried, and a sweep tries the others if it can.
 /// Each bit, and each pair of neighbouring bits, has all its values among these. Tables of flags hold 1.
 pub(super) const GUESSES: [u8; 5] = [0, 1, 0x55, 0xaa, 0xff];
 
@@ -45,15 +46,13 @@ impl Harness {
         for request in with_each_guess(request) {
             let Some(&last) = doubted.last() else { break };
             let other = self.call(Request { wanted: Some(last), ..request })?;
-            // A guess makes a wild pointer of any real one, and so says nothing of what would come after.
-            if faults(&other.verdict, false).any(|fault| fault.name.class == Class::Wild) {
-                continue;
-            }
-            let found: BTreeSet<_> = names(&other).collect();
-            let avoided: BTreeSet<_> = doubted.extract_if(.., |it| !found.contains(it)).collect();
-            if !avoided.is_empty() {
-                called.unfinished = called.unfinished.or(other.unfinished);
-                excuse(&mut called, |fault| avoided.contains(&fault.name));
+            excuse_avoided(&mut called, &mut doubted, &other);
+        }
+        // Checking a report is urgent, and a liar could make its request too costly for a sweep.
+        if !doubted.is_empty() && request.wanted.is_none() {
+            for other in self.sandbox().sweep(request)?.iter().filter(|it| it.unfinished.is_none())
+            {
+                excuse_avoided(&mut called, &mut doubted, other);
             }
         }
         Ok(called)
@@ -67,8 +66,23 @@ impl Harness {
         let mut suspects: BTreeSet<_> = names(&called).map(BugName::id).collect();
         if called.read_outside {
             suspects.append(&mut self.guessed_bugs(request)?);
+            suspects.extend(self.sandbox().sweep(request)?.iter().flat_map(names).map(BugName::id));
         }
         Ok(suspects)
+    }
+}
+
+/// Excuses the doubted faults that the replay with a guess does not have.
+fn excuse_avoided(called: &mut Called, doubted: &mut Vec<BugName>, guessed: &Called) {
+    // A guess makes a wild pointer of any real one, and so says nothing of what would come after.
+    if faults(&guessed.verdict, false).any(|fault| fault.name.class == Class::Wild) {
+        return;
+    }
+    let found: BTreeSet<_> = names(guessed).collect();
+    let avoided: BTreeSet<_> = doubted.extract_if(.., |it| !found.contains(it)).collect();
+    if !avoided.is_empty() {
+        called.unfinished = called.unfinished.or(guessed.unfinished);
+        excuse(called, |fault| avoided.contains(&fault.name));
     }
 }
 

@@ -124,6 +124,10 @@ impl Harness {
             seen.guesses.extend(self.guessed_bugs(Request { processor, ..request })?);
             seen.guesses.retain(|bug| !seen.bugs.contains(bug));
         }
+        if is_decided && called.depends_on_date {
+            let undated = self.sandbox().screen(Request { date: FIXED_DATE, ..request })?;
+            called.depends_on_date = undated.verdict != called.verdict;
+        }
         if !called.depends_on_date && (is_decided || seen.reportable.is_empty()) {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }

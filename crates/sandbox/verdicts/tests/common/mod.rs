@@ -7,7 +7,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
-use cordon_native::BugName;
+use cordon_native::{BugName, Class};
 use cordon_sandbox::{BugId, Config, Outcome, Program};
 use tempfile::TempDir;
 
@@ -255,4 +255,9 @@ impl Native {
         assert_eq!(verdicts.len(), requests.len());
         verdicts
     }
+}
+
+pub fn division(outcome: &Outcome) -> BugId {
+    let mut names = outcome.bugs.iter().filter_map(|bug| BugName::from_id(*bug));
+    names.find(|name| name.class == Class::Division).unwrap().id()
 }
