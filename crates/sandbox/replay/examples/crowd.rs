@@ -15,8 +15,8 @@ use cordon_replay::{Bundle, FIXED_DATE, Mode, Request, Sandbox, build};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-/// Each step ends with a replay that faults.
-const STEPS: [&str; 3] = ["cold", "warm", "armed anew"];
+/// Each step includes a replay that faults.
+const STEPS: [&str; 4] = ["cold", "warm", "armed anew", "armed anew, and six checks"];
 const TICK: Duration = Duration::from_millis(10);
 
 fn main() -> Result<()> {
@@ -29,7 +29,8 @@ fn main() -> Result<()> {
     }
     let folder = tempfile::tempdir()?;
     let built = build(service.as_ref()).map_err(|error| error.to_string())?;
-    fs::write(folder.path().join("bundle"), Bundle::head(built.bundle.clone().into())?)?;
+    fs::write(folder.path().join("bundle"), &built.bundle)?;
+    fs::write(folder.path().join("head"), Bundle::head(built.bundle.clone().into())?)?;
     Sandbox::new(Arc::new(Bundle::open(built.bundle.into())?), folder.path()).unpack()?;
     for step in STEPS {
         let (began, used) = (Instant::now(), time_of_children()?);
@@ -47,18 +48,23 @@ fn main() -> Result<()> {
 }
 
 fn repeat(folder: &str, exploit: &[u8], step: &str, repeats: usize) -> Result<()> {
-    let path = format!("{folder}/bundle");
-    let bundle = Arc::new(Bundle::open_on_disk(fs::read(&path)?.into(), fs::File::open(&path)?)?);
+    let (head, whole) =
+        (fs::read(format!("{folder}/head"))?, fs::File::open(format!("{folder}/bundle"))?);
+    let bundle = Arc::new(Bundle::open_on_disk(head.into(), whole)?);
     let sandbox = Sandbox::new(bundle, folder);
     for turn in 0..repeats {
         let request = Request::new(exploit, FIXED_DATE, Duration::from_secs(1), Mode::Plain);
         let Verdict::Faulted(faults) = sandbox.call(request)?.verdict else {
             return Err("the exploit did not fault".into());
         };
-        match step {
-            "cold" => sandbox.stop(),
-            "armed anew" => sandbox.arm(&vec![faults[0].name; 1 + turn % 2]),
-            _ => {}
+        if step == "cold" {
+            sandbox.stop();
+        }
+        if step.starts_with("armed anew") {
+            sandbox.arm(&vec![faults[0].name; 1 + turn % 2]);
+        }
+        if step.ends_with("six checks") {
+            (0..6).try_for_each(|_| sandbox.screen(request).map(drop))?;
         }
     }
     Ok(())

@@ -148,7 +148,7 @@ impl Sandbox {
         if state.names != names {
             state.names = names.into();
             let broken = state.snapshot.take_if(|snapshot| snapshot.arm(names).is_err());
-            self.0.fork_ahead_if_kept(&state);
+            self.0.fork_ahead(&state);
             drop(state);
             self.0.changed.notify_all();
             drop(broken);
@@ -204,9 +204,13 @@ impl Shared {
         warm || snapshot.start_up_processor.is_some_and(|it| it > COLD_START_MAX)
     }
 
-    /// If this fails, so will the next replay, which then starts the server again.
-    fn fork_ahead_if_kept(&self, state: &State) {
-        _ = state.snapshot.as_ref().filter(|_| self.is_kept(state)).map(|it| it.prepare());
+    /// A fork that waits has descriptors in flight, of which a user may have only 2,048. So the many sandboxes that
+    /// need not be warm make none.
+    fn fork_ahead(&self, state: &State) {
+        if state.warm.is_none() || self.is_kept(state) {
+            // If this fails, so will the next replay, which then starts the server again.
+            _ = state.snapshot.as_ref().map(|it| it.prepare());
+        }
     }
 
     fn start(
@@ -223,7 +227,7 @@ impl Shared {
             return self.complain(&error);
         }
         let mut state = self.state();
-        self.fork_ahead_if_kept(&state);
+        self.fork_ahead(&state);
         let is_kept = self.is_kept(&state);
         let unwanted = state.snapshot.take_if(|it| !is_kept && Arc::strong_count(it) == 1);
         drop(state);
@@ -284,7 +288,7 @@ impl Shared {
             self.state().snapshot.take_if(|current| Arc::ptr_eq(current, &snapshot));
             self.changed.notify_all();
         }
-        self.fork_ahead_if_kept(&self.state());
+        self.fork_ahead(&self.state());
         Ok(outcome?)
     }
 

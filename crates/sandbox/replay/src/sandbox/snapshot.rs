@@ -26,8 +26,6 @@ const START_UP_PROCESSOR: Duration = Duration::from_secs(60);
 const START_UP_MEMORY_BYTES: u64 = 4 << 30;
 /// What a replay may add to the snapshot's memory.
 const REPLAY_MEMORY_BYTES: u64 = 512 << 20;
-/// New names or an idle stop waste a fork that was made in advance, so a few replays must come first.
-const FORKS_BEFORE_SPARE: u64 = 3;
 
 /// How one replay went.
 #[derive(Default)]
@@ -66,8 +64,6 @@ pub struct Snapshot {
     /// The next replay may be forked in advance, so that its caller need not wait for that.
     spare: Mutex<Option<Fork>>,
     forks: AtomicU64,
-    /// The id of the first fork that has the present names.
-    first_armed: AtomicU64,
     /// The lowest niceness that any caller has had.
     niceness: AtomicI32,
     pub(super) reuse: Mutex<Reuse>,
@@ -141,7 +137,6 @@ impl Snapshot {
             reuse: Mutex::default(),
             niceness: AtomicI32::new(getpriority_process(None).map_err(io::Error::from)?),
             forks: AtomicU64::new(0),
-            first_armed: AtomicU64::new(0),
             listening_ns: early.listening_ns,
             left_out,
             start_up_faults: watch.heard.faults,
@@ -168,7 +163,7 @@ impl Snapshot {
         Ok(Fork { id, channel, world })
     }
 
-    /// Makes sure that a replay has been forked in advance.
+    /// Makes sure that a replay has been forked in advance. Each that is taken is replaced, until the names change.
     pub fn prepare(&self) -> io::Result<()> {
         let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
         if spare.is_none() {
@@ -181,9 +176,7 @@ impl Snapshot {
     pub fn arm(&self, names: &[BugName]) -> io::Result<()> {
         let mut spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner);
         self.channel.send(Kind::Arm, 0, &[World::with_names(names)?.0.as_fd()])?;
-        let first_id = self.forks.load(Ordering::Relaxed);
-        self.first_armed.store(first_id, Ordering::Relaxed);
-        self.retire_reusable(first_id)?;
+        self.retire_reusable(self.forks.load(Ordering::Relaxed))?;
         spare.take().map_or(Ok(()), |stale| self.end(stale.id))
     }
 
@@ -234,10 +227,10 @@ impl Snapshot {
         play: impl FnOnce(&mut Watch) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
         let spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner).take();
-        let Fork { id, channel, world } = spare.map_or_else(|| self.fork(Kind::Fork), Ok)?;
-        if id >= self.first_armed.load(Ordering::Relaxed) + FORKS_BEFORE_SPARE {
-            self.prepare()?;
-        }
+        let Fork { id, channel, world } = match spare {
+            Some(spare) => self.prepare().map(|()| spare)?,
+            None => self.fork(Kind::Fork)?,
+        };
         let mut watch = Watch::of_fork(channel, world, budget());
         watch.harness = self.harness.clone();
         let outcome = self.begin(&mut watch).and_then(|()| {
