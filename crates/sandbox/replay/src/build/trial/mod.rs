@@ -38,6 +38,7 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
     let names: Vec<_> = bundle.sites().iter().map(name).collect();
     let jail = Jail::default();
     let mut snapshot = Snapshot::start(bundle, cache.path(), &jail, &names, true, None)?;
+    snapshot.prepare()?;
     let mut lessons = match config.is_harness() {
         true => {
             snapshot.left_out = None;
