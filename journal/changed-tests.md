@@ -716,6 +716,7 @@ Someone who wrote none of these read each diff against the test that it replaced
 | The tests of the proxy and of activation are [ported or deleted](ported-proxy-tests.md). `renamed_bugs.rs` requires the old name to stay enforced, and no longer the new one at once | Both are deleted |
 | `samples.md` and `to_native.md` expect `unchecked` until the upgrade, and a saved detection is confirmed only after it | No host runs a module of 0.1.0 |
 | `two_keys.md` expects one entry for a bug after an upgrade, and `the_signature_of_a_harness_protects_the_server_that_replaces_it` two names | A harness is native, and builds share their signatures |
+| The audit's race `commands` repeats an `explain`, `audit` or `status` that says that the members did not answer, but only if the relay's own buffers overflowed meanwhile | On two shared cores, a relay that was losing thousands of datagrams a second let no host's answer reach `status`. Every other answer is judged as before, and so is the last attempt after two minutes |
 | Every change to the audit and the cases in [this list](ported-cases.md) | The twin and the proxy are gone |
 | The tests of the WebAssembly engine were ported or deleted | [They have a list of their own](ported-tests.md) |
 | In the lab, a variant that a host was too busy to check breaks `deadline`, and not `variants_blocked`. The last sweep sends each host one request at a time | The answer `busy` comes after a second in a queue, which a slow machine can cause. The run still fails, and the variant still counts as allowed |

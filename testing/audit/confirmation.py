@@ -210,6 +210,8 @@ def commands_agree(h):
     for command in h.of["command"]:
         verb, said = command["words"][0], command["said"]
         if verb in ("status", "explain", "audit") and command["bug"]:
+            if any(it["bug"] == command["bug"] and it["began"] <= command["sent"] < it["ended"] for it in h.of["drowned"]):
+                continue
             signatures = [s for s in e.signatures.get(command["bug"], []) if e.was_activated(s, h.longest(command["at"]))]
             expected = []
             if signatures and all(e.ordered(s) > h.longest(command["at"] + 1) for s in signatures):

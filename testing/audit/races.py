@@ -18,6 +18,7 @@ from tap import Drop
 from services import name_of
 
 STALLED_AFTER = 5
+UNANSWERED = "the current log could not be read", "too few members can vote"
 
 SHORT = [
     ("commands", Episode("kill", "f", "empty")),
@@ -82,15 +83,26 @@ class Races(Steps):
                 confirmed = time.time()
                 await self.harm(episode)
                 await self.everywhere(bug)
-                await fleet.command("explain", f"{Patched.NAME}/{name}", operator=SECOND, bug=bug)
-                await fleet.command("explain", Patched.NAME, self.patched.request(bug), operator=SECOND, bug=bug)
-                await fleet.command("audit", operator=SECOND, bug=bug)
+                await self.look(bug, "explain", f"{Patched.NAME}/{name}")
+                await self.look(bug, "explain", Patched.NAME, self.patched.request(bug))
+                await self.look(bug, "audit")
                 await asyncio.sleep(confirmed + STALLED_AFTER - time.time())
                 await self.until("a quorum says that the log has stalled", self.stalled_quorum)
-                await fleet.command("status", operator=SECOND, bug=bug)
+                await self.look(bug, "status")
                 revoking = fleet.spawn(self.revoke(bug, name, SECOND))
                 await asyncio.sleep(1)
             await revoking
+
+    async def look(self, bug, *words):
+        """A command waits only seconds for the members, so it is repeated if a starved relay has lost their answers."""
+        end = time.time() + PATIENCE
+        while True:
+            began, lost = time.time(), self.network.overflowed()
+            done = await self.fleet.run_command(*words, operator=SECOND, bug=bug)
+            is_unanswered = any(it in done.stdout + done.stderr for it in UNANSWERED)
+            if not is_unanswered or self.network.overflowed() == lost or time.time() > end:
+                return
+            self.fleet.note("drowned", bug=bug, began=began, ended=time.time())
 
     def stalled_quorum(self):
         stalled = [host for host, s in self.fleet.status.items() if s["stalled"] and host in s["committee"]]

@@ -54,7 +54,7 @@ class Network:
         return sum(MEMINFO.unpack(info)[-1] for info in infos) + sum(self.unsent)
 
     async def note_overflows(self, fleet):
-        """This is for whoever looks for the cause of a late outbreak. It excuses nothing."""
+        """This is for whoever looks for the cause of a late outbreak. It excuses no delay."""
         noted = 0
         while True:
             await asyncio.sleep(1)
