@@ -69,3 +69,15 @@ Four things in the short audit depended on real time, which native replays made 
 
 **The judge had missed a planted breach of S2,** and that was a true gap. It held a new server to what its host had enforced only if the server was known not to be a detector, or if 2 s had passed with no fault.
 It now also goes by the host's own word, once the host has been well for 1 s after it. There is a plant for each kind of server.
+
+## The first runs with one engine
+
+All were of debug builds, on cores that other work kept full, so they show nothing about deadlines. The judges found all 47 and all 17 of their planted breaches.
+
+| Part of `promises` | Result |
+|---|---|
+| `sandbox`, `guard`, `detectors`, `commands`, `changes`, `sequences`, `deadlines` | Held, once `no_escape` was ported |
+| `faults`, on four cores | Some outbreaks took up to 1.37 s to reach the first log. The other rows held |
+| `servers`, on four cores, with disk stalls of 6.9 s | The fleet was overloaded. S1, S5 to S7, D2, D3 and D31 broke, and 18 first attacks never reached the log |
+
+The likely cause of those 18 is in `servers/reports.rs`. A report keeps its service's turn while it waits up to 4 s for the committee, and those behind it are not saved yet. So they are lost if the server is killed while confirmation is slow. No case shows that yet.
