@@ -87,6 +87,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The tests of the WebAssembly engine](ported-tests.md): each with its port, or the reason why it has none.
 - [Harnesses in the native engine](native-harnesses.md): the gate, at which they and the protected servers let no more variants through than the twin.
 - [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
+- [What an armed server costs, and where](native-speed.md): freed blocks cost more than the checks did, and Redis still misses its target.
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
 - [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.

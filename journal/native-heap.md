@@ -40,7 +40,7 @@ victim, and still gets the fault, in a process of under 32 MB. With a quarantine
 It is not absolute:
 
 - The addresses come round after 16 GB of one size. For blocks of 3 MB that is 4,096 allocations.
-- A long-lived block keeps its chunk. Once those take 12 MB, new blocks get a quarantine of 4 MB instead. Keeping some 400
+- A long-lived block keeps its chunk. Once those take 6 to 10 MB, new blocks get a quarantine of 4 MB and a sweep instead. Keeping some 200
   well-spaced blocks alive does that, and so does an origin that holds much of the server's data.
 - Of blocks that are older than the signature, only 2 MB are given up for good.
 - Blocks from other origins that reach the named site have only the quarantine.
