@@ -63,6 +63,8 @@ All of it together, against d5584f17, in five draws of 1.5 s. Runs of 4 s gave R
 | Most memory, MB | 78 | 71 | 70 | 69 |
 | Arming, ms: median, worst | 5.2, 8.5 | 3.4, 6.6 | 3.8, 5.1 | 3.4, 4.6 |
 
+A second run, of three draws of 3 s with every setup, gave nginx 0.89 dormant and 0.60 armed, and Redis 0.98 and 0.73. Their worst arming took 7.5 and 10 ms. As detectors they had 0.35 and 0.58, in 85 and 68 MB.
+
 Afterwards the trials of nginx and Redis let none of 700 variants through, and blocked none of 1,000 legitimate inputs. Under 12,500 attacks, they lost no worker and none of 625,000 other requests.
 
 ## What failed
