@@ -289,7 +289,7 @@ components:
               detector: { type: boolean, description: Whether all its checks are armed }
               signatures: { type: integer, description: How many signatures are armed in it now }
         overrides: { $ref: "#/components/schemas/Overrides" }
-        leader: { type: integer, description: "Who leads the next round that has a leader. Only members give this field and those below it" }
+        leader: { type: integer, description: "Who leads the next round that goes by turn. Earlier leaders are drawn by lot. Only members give this field and those below it" }
         leaders: { $ref: "#/components/schemas/Hosts", description: That leader and those whose turns follow }
         round: { type: integer, description: The member's current round }
         pending: { type: integer, description: The number of entries that the member has checked and that are not in the log yet }

@@ -712,6 +712,7 @@ Someone who wrote none of these read each diff against the test that it replaced
 | Change | Reason |
 |---|---|
 | `exploit_behind_one_value.py` no longer tries a bug behind the byte 0x21. The expected failures for sandbox-7 and sandbox-25, and for a read that only the copy's bytes make long, are deleted | [`check` describes a fresh copy](native-harnesses.md#bytes-outside-an-object) |
+| The host's `leaders.rs` and `full_batches.rs`, and the simulator's `late_proofs.rs`, `padded_leaders.rs` and `split_rounds.rs`, take the winner of the lot for the leader. Liars show tickets. No limit or seed changed | Leaders are [drawn by lot](bug-split-rounds.md), so traitors in the first ten turns no longer lead ten rounds. A splitting leader now also sends its prevote late, so that it can win again |
 | `a_host_that_has_seen_its_clock_to_be_wrong_renews_no_lease_by_it` is a script with a control, and no longer seed 23000000104. **That seed now breaks `CaughtUp`** | Its upgrades changed, so it plays another run. The fleet's clock gains about 2 s on a host that is cut off and sees no pulse from the future, which then takes an old pulse for 2 s newer. The threat model excludes that, but the simulator's check of leases does not. Seven other pinned seeds have upgrades too, and pass, but may no longer meet their bugs |
 | The tests of the proxy and of activation are [ported or deleted](ported-proxy-tests.md). `renamed_bugs.rs` requires the old name to stay enforced, and no longer the new one at once | Both are deleted |
 | `samples.md` and `to_native.md` expect `unchecked` until the upgrade, and a saved detection is confirmed only after it | No host runs a module of 0.1.0 |

@@ -4,7 +4,7 @@ When the leaderless rounds failed to agree, the committee elected each later rou
 Before that the seats led in turn, so ten traitors in consecutive seats could hold up a block for 21 s.
 The election cut the median delay under that attack to about half a second, but one detection in eight still missed the 1 s deadline.
 
-**Superseded.** The election has been removed, because protection [no longer waits for consensus](confirm-first.md), which is the first option below.
+The election was removed once protection [no longer waited for consensus](confirm-first.md), which is the first option below. It has since [come back](bug-split-rounds.md), for the sake of the log.
 
 **The problem.** [A reviewer](review.md#quicker-rounds-from-a-traitors-side) held up a height for 21 s with ten traitors and no fine timing. The traitors name a fresh, true bug in
 every round, and show their prevotes to only a few members. Any rule that counts prevotes has a threshold, and ten votes that only some members see put members on both sides of it. We call this attack `straddle`.

@@ -121,4 +121,5 @@ class Member:
     def vote(self, peers, height, round, phase, batch, head, cumulative=None):
         seal = self.seal(b"\0" + number(0) + number(height) + number(round) + number(phase) + b"\1" + head)
         vote = number(round) + number(phase) + b"\1\0" + seal + (b"\1" + cumulative if cumulative else b"\0")
-        self.send(peers, BALLOT + number(height) + listed([listed(batch)]) + listed([vote + listed([])]) + number(0))
+        rest = number(0) + listed([])
+        self.send(peers, BALLOT + number(height) + listed([listed(batch)]) + listed([vote + listed([])]) + rest)

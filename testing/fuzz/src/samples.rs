@@ -135,8 +135,13 @@ fn ballot(round: u32, phase: Phase, bug: Option<u8>) -> Message {
         cumulative: None,
         unreplayed: Default::default(),
     }];
-    let ballot =
-        Ballot { height: Height(1), batches: batches.into_iter().collect(), votes, missed: 0 };
+    let ballot = Ballot {
+        height: Height(1),
+        batches: batches.into_iter().collect(),
+        votes,
+        missed: 0,
+        tickets: vec![],
+    };
     Message::Committee(committee::Message::Ballot(ballot))
 }
 
@@ -192,7 +197,6 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         )),
         says(Prove(other.clone(), Proof::Vouched(voucher(2), None))),
         says(committee::Message::WantCandidates(vec![candidate(1).signature])),
-        says(committee::Message::Inherited(vec![candidate(1).signature])),
         says(Prove(other, Proof::Candidate(candidate(2)))),
         step(1, Phase::Precommit, None),
         step(3, phase, Some(2)),
@@ -208,6 +212,7 @@ fn agreement(members: &[HostId]) -> Vec<Conversation> {
         })),
         says(Prove(draw.clone(), Proof::ReconfigurationVote(quorum()))),
         all(Message::Committee(Heartbeat {
+            unlisted: vec![candidate(1).signature],
             height,
             sequence: Sequence::default(),
             reconfiguration_votes: vec![(draw, SEAL)],

@@ -73,7 +73,7 @@ mod wal;
 
 pub use config::{Limits, SMALL_INPUT_BYTES_MAX, timeout};
 pub use custody::{Custody, Recall, most_at_once};
-pub use leaders::leaders;
+pub use leaders::{Ticket, leaders};
 pub use member::{Member, TermSetup};
 pub use message::{Ballot, Equivocation, Holds, Message, Polka, Proof, Vote};
 pub use output::Output;

@@ -6,7 +6,8 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::config::{BALLOT_VOTES_MAX, HOLDS_SIGNATURES_MAX};
+use crate::config::{BALLOT_TICKETS_MAX, BALLOT_VOTES_MAX, HOLDS_SIGNATURES_MAX};
+use crate::leaders::Ticket;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -26,6 +27,9 @@ pub enum Message {
         height: Height,
         sequence: Sequence,
         reconfiguration_votes: Vec<(Entry, Seal)>,
+        /// The signatures for which the sender has only the outgoing committee's voucher. No list can name those, and
+        /// nor can the first prevote of a member that has restarted.
+        unlisted: Vec<Signature>,
     },
     /// Proves that a member has voted twice in one step.
     Accuse(Equivocation),
@@ -48,9 +52,6 @@ pub enum Message {
     Replayed(Epoch, Vec<(Signature, Option<Height>, Seal, u32)>),
     /// Asks for the candidates of signatures that the receiver has named and the sender has not replayed.
     WantCandidates(Vec<Signature>),
-    /// Names signatures for which the sender has only the outgoing committee's voucher. No list can name those, and
-    /// nor can the first prevote of a member that has restarted.
-    Inherited(Vec<Signature>),
 }
 
 /// Says that the sender, a member or a nominee, has the voucher of each of these signatures on its disk.
@@ -75,6 +76,8 @@ pub struct Ballot {
     pub votes: Vec<Vote>,
     /// A bitmap of the seats whose prevote the sender lacks, in any round before its own.
     pub missed: u128,
+    /// The sender's claims to lead the round of its latest vote, and the next.
+    pub tickets: Vec<Ticket>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +142,7 @@ impl Ballot {
         let mut places = self.votes.iter().filter_map(|vote| vote.batch);
         self.votes.len() <= BALLOT_VOTES_MAX
             && self.batches.len() <= BALLOT_VOTES_MAX
+            && self.tickets.len() <= BALLOT_TICKETS_MAX
             && self.batches.iter().all(Batch::is_well_formed)
             && places.all(|place| usize::from(place) < self.batches.len())
             && self.votes.iter().all(|vote| {

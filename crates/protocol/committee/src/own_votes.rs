@@ -7,6 +7,7 @@ use cordon_ledger::{Batch, Context, Phase, Signature, Time};
 use crate::config::{
     BALLOT_BYTES_PER_MS, BALLOT_RESEND_MS, BALLOT_VOTES_MAX, LAGS_PER_REPEAT, ONE_PACKET_BYTES,
 };
+use crate::leaders::Ticket;
 use crate::message::{Ballot, Vote};
 use crate::pool::Pool;
 use crate::wal::UnsealedVote;
@@ -65,7 +66,13 @@ impl OwnVotes {
     }
 
     /// Returns the ballot, which the caller must send, and schedules its next repeat.
-    pub fn ballot_to_send(&mut self, cx: Context, lag: Time, missed: u128) -> Ballot {
+    pub fn ballot_to_send(
+        &mut self,
+        cx: Context,
+        lag: Time,
+        missed: u128,
+        tickets: Vec<Ticket>,
+    ) -> Ballot {
         let (mut batches, mut votes) = (Vec::new(), Vec::new());
         for (vote, batch) in &self.sealed {
             let place = |batch: &Batch| {
@@ -81,7 +88,7 @@ impl OwnVotes {
             + (bulk / BALLOT_BYTES_PER_MS) as u64;
         self.resend = Some(cx.now + Time::from_millis(wait) + lag * LAGS_PER_REPEAT);
         self.sent += 1;
-        Ballot { height: cx.chain.height().next(), batches, votes, missed }
+        Ballot { height: cx.chain.height().next(), batches, votes, missed, tickets }
     }
 
     pub fn stop_resending(&mut self) {

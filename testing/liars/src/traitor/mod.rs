@@ -105,6 +105,7 @@ impl Traitor {
             height,
             sequence,
             reconfiguration_votes: reconfiguration_votes.filter_map(seal).collect(),
+            unlisted: Vec::new(),
         }
     }
 
@@ -127,8 +128,8 @@ impl Traitor {
             Heartbeat { height, .. } if self.traitor_kind == TraitorKind::Fake => {
                 Self::false_heartbeat(cx, height)
             }
-            Heartbeat { height, sequence, .. } => {
-                Heartbeat { height, sequence, reconfiguration_votes: Vec::new() }
+            Heartbeat { height, sequence, unlisted, .. } => {
+                Heartbeat { height, sequence, reconfiguration_votes: Vec::new(), unlisted }
             }
             // Only a slow traitor sends its seals, and they arrive too late to help.
             Confirm { .. } | Countersign { .. } | Holds(_) | committee::Message::Replayed(..)

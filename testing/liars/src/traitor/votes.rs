@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_control_block::{Outbreak, TraitorKind};
 use cordon_host::Message;
-use cordon_host::committee::{self, Ballot, Vote};
+use cordon_host::committee::{self, Ballot, Ticket, Vote};
 use cordon_ledger::{Batch, Entry, HostId, Phase, Round, Time};
 
 use super::tally::{Step, Tally, votes};
@@ -161,7 +161,9 @@ fn equivocate(tally: &Tally, round: Round, correct: &[HostId], own: Option<Batch
 pub(super) fn seal(cx: &Context, (round, phase): Step, batch: Option<Batch>) -> Option<Ballot> {
     let chain = cx.chain();
     let head = batch.as_ref().map(|batch| chain.head(batch));
-    let seal = cx.voting_key()?.seal(chain.fleet().id(), &chain.vote(round, phase, head));
+    let (key, seat) = (cx.voting_key()?, chain.committee().seat_of(cx.me())?);
+    let tickets = [round, round.next()].map(|round| Ticket::draw(chain, &key, seat, round));
+    let seal = key.seal(chain.fleet().id(), &chain.vote(round, phase, head));
     let votes = vec![Vote {
         round,
         phase,
@@ -175,6 +177,7 @@ pub(super) fn seal(cx: &Context, (round, phase): Step, batch: Option<Batch>) -> 
         batches: batch.into_iter().collect(),
         votes,
         missed: 0,
+        tickets: tickets.into_iter().flatten().collect(),
     })
 }
 

@@ -2,7 +2,7 @@
 //! waiting. Then they prove one bug to each leader in turn, which proposes it in good faith.
 
 use cordon_host::committee::{self, Ballot};
-use cordon_ledger::{Batch, Entry, HostId, Phase, Round};
+use cordon_ledger::{Batch, Entry, Phase, Round};
 
 use crate::{World, sandbox};
 
@@ -17,7 +17,8 @@ impl World {
         if spent >= self.adversary.tactics.late_proofs || round != Round(spent) {
             return;
         }
-        let [last, next] = [round, round.next()].map(|it| self.next_leader(it));
+        let correct = Vec::from_iter(self.members().into_iter().filter(|&it| self.is_honest(it)));
+        let [last, next] = [round, round.next()].map(|it| self.leader_among(&correct, it));
         let bug = self.release_bug(&[next]);
         // Round 2 takes what f+1 seats named in round 1. To split it, one member sees that of the first bug.
         let (first, shown) =
@@ -26,14 +27,9 @@ impl World {
             .map(|bug| Entry::Signature(sandbox::signature(bug)))
             .collect();
         for traitor in self.traitors(height) {
-            let prevote =
-                self.ballot(traitor, height, &[(round, Phase::Prevote, Batch::select(&entries))]);
+            let steps = [(round, Phase::Prevote, Batch::select(&entries))];
+            let prevote = self.ballot_with(Vec::new(), traitor, height, &steps);
             self.say(traitor, &shown, &prevote);
         }
-    }
-
-    /// Who leads the first round from `round` on that has a leader.
-    fn next_leader(&self, round: Round) -> HostId {
-        self.chain().committee().host_of(committee::leaders(self.chain(), round)[0])
     }
 }

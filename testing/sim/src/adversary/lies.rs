@@ -244,8 +244,12 @@ impl World {
             quorum.seals.push(seal);
             let (sequence, reconfiguration_votes) =
                 (Default::default(), vec![(entry.clone(), seal)]);
-            let heartbeat =
-                committee::Message::Heartbeat { height, sequence, reconfiguration_votes };
+            let heartbeat = committee::Message::Heartbeat {
+                height,
+                sequence,
+                reconfiguration_votes,
+                unlisted: Vec::new(),
+            };
             self.say(traitor, &self.members(), &Message::Committee(heartbeat));
         }
         (entry, Proof::ReconfigurationVote(quorum))

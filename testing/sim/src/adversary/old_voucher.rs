@@ -5,26 +5,32 @@ use cordon_ledger::{Epoch, Height, HostId, Time, Voucher};
 use crate::adversary::padded_leaders::show_candidate;
 use crate::{Broken, NetworkConditions, Plan, Tactics, Verdict, World, ms, sandbox};
 
-/// A fleet in its second term, and the first committee's voucher for bug 1, which no correct host has seen.
-fn with_secret_voucher(seed: u64) -> Result<(World, Voucher), Broken> {
+/// A fleet in its second term, and the first committee's vouchers for the bugs from 1 on, which no correct host has seen.
+fn with_secret_vouchers<const BUGS: usize>(seed: u64) -> Result<(World, [Voucher; BUGS]), Broken> {
     let mut world = World::new(Plan { is_native: true, eligible: 60, ..Plan::new(4, seed) });
     world.start_all()?;
     world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
-    let (members, racy) = (world.members(), sandbox::input(1, 0));
+    let (members, bugs) = (world.members(), std::array::from_fn(|nth| nth as u32 + 1));
     world.corrupt(members[0]);
-    for machine in world.machines.iter_mut().filter(|it| !members[2..].contains(&it.host)) {
-        machine.programs.unseen_inputs.insert(racy.clone());
+    for bug in bugs {
+        let racy = sandbox::input(bug, 0);
+        for machine in world.machines.iter_mut().filter(|it| !members[2..].contains(&it.host)) {
+            machine.programs.unseen_inputs.insert(racy.clone());
+        }
+        members
+            .iter()
+            .for_each(|&it| show_candidate(&mut world, it, Time::ZERO, bug, racy.to_vec()));
     }
-    members.iter().for_each(|&it| show_candidate(&mut world, it, Time::ZERO, 1, racy.to_vec()));
     world.run_for(ms(11_000))?;
-    let voucher = world.secret_voucher(sandbox::signature(1)).expect("two members have sealed");
+    let vouchers = bugs
+        .map(|bug| world.secret_voucher(sandbox::signature(bug)).expect("two members have sealed"));
     world.command_rotation();
     world.expect("a handover", ms(5000), |world| world.chain().committee().epoch() == Epoch(1))?;
     world.run_for(ms(1000))?;
     if world.members().into_iter().all(|it| world.is_honest(it)) {
         world.corrupt(world.members()[0]);
     }
-    Ok((world, voucher))
+    Ok((world, vouchers))
 }
 
 /// Starts the second handover, and returns its nominees.
@@ -39,7 +45,7 @@ fn draw(world: &mut World) -> Result<Vec<HostId>, Broken> {
 #[test]
 fn an_old_voucher_does_not_pass_for_a_copy_of_a_new_one() -> Verdict {
     for seed in 0..8 {
-        let (mut world, voucher) = with_secret_voucher(seed)?;
+        let (mut world, [voucher]) = with_secret_vouchers(seed)?;
         let nominees = draw(&mut world)?;
         let stuck = NetworkConditions { loses_precommits: true, ..NetworkConditions::default() };
         world.set_network_conditions(stuck);
@@ -68,7 +74,7 @@ fn an_old_voucher_does_not_pass_for_a_copy_of_a_new_one() -> Verdict {
 #[test]
 fn an_old_voucher_does_not_make_confirmation_wait_for_the_log() -> Verdict {
     for seed in 0..4 {
-        let (mut world, voucher) = with_secret_voucher(seed)?;
+        let (mut world, [voucher]) = with_secret_vouchers(seed)?;
         let member = world.members().into_iter().find(|&it| world.is_honest(it)).unwrap();
         let next = world.chain().height().next();
         world.cut(&[member], &world.hosts());
@@ -82,6 +88,26 @@ fn an_old_voucher_does_not_make_confirmation_wait_for_the_log() -> Verdict {
         world.detect(detector, 2);
         world.expect(&format!("seed {seed}: enforced"), ms(1000), |world| world.all_enforce(2))?;
         assert_eq!(world.chain().height(), next, "the set-up");
+    }
+    Ok(())
+}
+
+/// One member gets another every 50 ms, so it always has one that the others' batch lacks.
+#[test]
+fn a_trickle_of_old_vouchers_does_not_put_off_a_handover() -> Verdict {
+    for seed in 0..4 {
+        let (mut world, vouchers) = with_secret_vouchers::<30>(seed)?;
+        let member = world.members().into_iter().find(|&it| world.is_honest(it)).unwrap();
+        world.set_tactics(Tactics { silence: 1.0, ..Tactics::default() });
+        draw(&mut world)?;
+        let has_handed_over = |world: &World| world.chain().committee().epoch() == Epoch(2);
+        for voucher in vouchers {
+            if !has_handed_over(&world) {
+                world.show_voucher(member, voucher);
+                world.run_for(ms(50))?;
+            }
+        }
+        assert!(has_handed_over(&world), "seed {seed}");
     }
     Ok(())
 }

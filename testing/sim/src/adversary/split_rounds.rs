@@ -2,8 +2,9 @@
 //! Whatever count of prevotes a rule asks for, some members then have it and others do not. That
 //! splits every round which no correct member leads, until the other members say whose prevotes they miss.
 
-use cordon_host::committee::{Ballot, leaders};
-use cordon_ledger::{Batch, Entry, Height, Phase, Round};
+use cordon_host::Message;
+use cordon_host::committee::Ballot;
+use cordon_ledger::{Batch, Entry, Height, HostId, Phase, Round};
 use rand::seq::IndexedRandom;
 
 use crate::{World, sandbox};
@@ -14,6 +15,8 @@ pub(super) struct SplitRounds {
     through: (Height, Round),
     /// The bugs that they have spent on that height.
     spent: Vec<Entry>,
+    /// The last leader's prevote. All get it once it is too late, so that its sender is not suspected, and can win again.
+    withheld: Option<(HostId, Message)>,
 }
 
 impl World {
@@ -38,24 +41,29 @@ impl World {
             [(); 2].map(|()| Entry::Signature(sandbox::signature(self.release_bug(&traitors))));
         let split_rounds = &mut self.adversary.split_rounds;
         if through.0 != height {
-            split_rounds.spent.clear();
+            *split_rounds = SplitRounds::default();
         }
         let theirs = ballot.batches.iter().flat_map(Batch::entries);
         let cover: Vec<_> = theirs.chain(&split_rounds.spent).cloned().collect();
         split_rounds.through = (height, round);
         split_rounds.spent.extend(fresh.clone());
+        if let Some((traitor, prevote)) = split_rounds.withheld.take() {
+            self.say(traitor, &self.members(), &prevote);
+        }
+        let leader = (round >= Round(3)).then(|| self.leader_among(&self.members(), round));
         for (traitor, bug) in traitors.into_iter().zip(fresh.iter().cycle()) {
             let batch = Batch::select(cover.iter().chain([bug]));
             let prevote = self.ballot(traitor, height, &[(round, Phase::Prevote, batch)]);
             self.say(traitor, &few, &prevote);
-            let leader = self.chain().committee().host_of(leaders(self.chain(), round)[0]);
-            if self.adversary.tactics.hides_splits && (round < Round(3) || traitor != leader) {
+            if self.adversary.tactics.hides_splits && Some(traitor) != leader {
                 let harmless = self.ballot(
                     traitor,
                     height,
                     &[(round, Phase::Prevote, Batch::select(cover.first()))],
                 );
                 self.say(traitor, &correct, &harmless);
+            } else if self.adversary.tactics.hides_splits {
+                self.adversary.split_rounds.withheld = Some((traitor, prevote));
             }
         }
     }
@@ -73,6 +81,18 @@ mod tests {
         (0..16).into_par_iter().for_each(|seed| {
             let run = stream(Traitors::SplittingRounds, Trouble::None, ms(3000), seed).unwrap();
             assert!(run.worst().ordered <= ms(1000), "seed {seed}: {:?}", run.worst());
+        });
+    }
+
+    #[test]
+    fn traitors_cannot_hold_the_log_for_two_seconds_by_their_choice_of_seats() {
+        (0..8).into_par_iter().for_each(|seed| {
+            let run = stream(Traitors::SplittingUnseen, Trouble::None, ms(1), seed).unwrap();
+            assert!(
+                run.worst().ordered <= ms(2000),
+                "committee-14: seed {seed}: {:?}",
+                run.worst()
+            );
         });
     }
 

@@ -1,6 +1,6 @@
 //! What traitors can do with their term keys, and with the seals that they have overheard.
 
-use cordon_host::committee::{self, Ballot, Polka, Vote};
+use cordon_host::committee::{self, Ballot, Polka, Ticket, Vote};
 use cordon_host::{Message, gossip};
 use cordon_ledger::{
     Batch, Block, Digest, Entry, Epoch, Height, HostId, Phase, Quorum, Round, Seal, Seat,
@@ -15,6 +15,7 @@ use crate::{World, sandbox};
 
 type Step = (Round, Phase, Option<Batch>);
 pub(super) type Seals = FxHashMap<(HostId, Digest), Seal>;
+pub(super) type Tickets = FxHashMap<(HostId, Height, Round), Option<Ticket>>;
 
 impl World {
     pub(super) fn traitors(&self, height: Height) -> Vec<HostId> {
@@ -45,8 +46,42 @@ impl World {
         *self.adversary.seals.entry(name).or_insert(seal)
     }
 
+    /// A member's ticket for a round of the next height.
+    fn ticket(&mut self, host: HostId, round: Round) -> Option<Ticket> {
+        let (height, seat) =
+            (self.chain().height().next(), self.chain().committee().seat_of(host)?);
+        let known = self.adversary.tickets.get(&(host, height, round)).copied();
+        let draw = || Ticket::draw(self.chain(), &self.term_key(host, height), seat, round);
+        let ticket = known.unwrap_or_else(draw);
+        *self.adversary.tickets.entry((host, height, round)).or_insert(ticket)
+    }
+
+    /// Who leads the first round from `round` on that has a leader, if `entrants` show their tickets.
+    /// The adversary is lent their keys, so it knows that sooner than a real one could.
+    pub(super) fn leader_among(&mut self, entrants: &[HostId], round: Round) -> HostId {
+        let round = round.max(Round(3));
+        let numbers =
+            entrants.iter().filter_map(|&it| Some((self.ticket(it, round)?.number(), it)));
+        let winner = numbers.min().map(|it| it.1);
+        winner.unwrap_or_else(|| self.members()[committee::leaders(self.chain(), round)[0].index()])
+    }
+
     pub(super) fn ballot(&mut self, host: HostId, height: Height, steps: &[Step]) -> Message {
-        let mut ballot = Ballot { height, batches: Vec::new(), votes: Vec::new(), missed: 0 };
+        let last = steps.last().filter(|_| height == self.chain().height().next());
+        let rounds = last.into_iter().flat_map(|step| [step.0, step.0.next()]);
+        let tickets = rounds.filter_map(|round| self.ticket(host, round)).collect();
+        self.ballot_with(tickets, host, height, steps)
+    }
+
+    pub(super) fn ballot_with(
+        &mut self,
+        tickets: Vec<Ticket>,
+        host: HostId,
+        height: Height,
+        steps: &[Step],
+    ) -> Message {
+        let mut ballot =
+            Ballot { height, batches: Vec::new(), votes: Vec::new(), missed: 0, tickets };
         for step in steps {
             let batch = step.2.as_ref().map(|_| ballot.batches.len() as u8);
             ballot.batches.extend(step.2.clone());

@@ -20,7 +20,7 @@ use self::decision::Decision;
 use crate::batches::Batches;
 use crate::choice::NamedEntries;
 use crate::config::{CONTESTED_SENDS_WITHOUT_POLKA, SENDS_WITHOUT_POLKA};
-use crate::leaders::leader;
+use crate::leaders::Lottery;
 use crate::message::{Ballot, Equivocation, Message, Polka, Vote};
 use crate::output::Output;
 use crate::own_votes::{OwnVotes, Replays};
@@ -39,10 +39,11 @@ pub(crate) struct Agreement {
     named: NamedEntries,
     precedence: Precedence,
     suspects: Suspects,
-    /// The leader of the current round, if that round has one.
+    lottery: Lottery,
+    /// The leader of the current round, if that round has one. It can change until this member has prevoted.
     leader: Option<Seat>,
-    /// The last led round for which this member has fetched proofs, and that round's leader.
-    fetched_for: Option<(Round, Seat)>,
+    /// The leaders of this round for which this member has fetched proofs.
+    fetched_for: Vec<Seat>,
     batches: Batches,
     /// The heads of the batches handed to the driver in this round.
     proposed: Vec<Digest>,
@@ -79,8 +80,9 @@ impl Agreement {
             named: NamedEntries::default(),
             precedence: Precedence::default(),
             suspects: Suspects::default(),
+            lottery: Lottery::default(),
             leader: None,
-            fetched_for: None,
+            fetched_for: Vec::new(),
             batches: Batches::default(),
             proposed: Vec::new(),
             own_votes: OwnVotes::default(),
@@ -167,6 +169,9 @@ impl Agreement {
             return;
         }
         self.suspects.on_missed(cx.chain.committee(), seat, ballot.missed);
+        for &ticket in &ballot.tickets {
+            self.lottery.on_ticket(self.round(), seat, ticket);
+        }
         for vote in &ballot.votes {
             self.pacemaker.on_vote(cx.now, seat, (vote.round, vote.phase));
         }
@@ -314,6 +319,7 @@ impl Agreement {
             key.seal(cx.chain.fleet().id(), &cx.chain.cumulative_precommit(round, head))
         });
         self.pacemaker.observe(self.me, (round, phase));
+        self.lottery.on_voted(cx.chain, key, self.me, round);
         unsealed_vote.batch.iter().for_each(|batch| self.named.add(round, batch, |_| true));
         let vote = Vote { round, phase, batch: None, seal, cumulative, unreplayed };
         self.count(
@@ -338,10 +344,8 @@ impl Agreement {
         }
         let missed = self.missed(cx);
         self.suspects.on_missed(cx.chain.committee(), self.me, missed);
-        out.push(Output::to_others(
-            cx,
-            Message::Ballot(self.own_votes.ballot_to_send(cx, self.lag, missed)),
-        ));
+        let ballot = self.own_votes.ballot_to_send(cx, self.lag, missed, self.lottery.own.clone());
+        out.push(Output::to_others(cx, Message::Ballot(ballot)));
     }
 
     /// See [`Ballot::missed`].
@@ -389,7 +393,8 @@ impl Agreement {
         }
         self.rules.advance_to(self.pacemaker.round_of_weak_quorum(cx));
         if self.pacemaker.enter(cx, self.round()) {
-            self.leader = leader(cx.chain, self.round());
+            self.leader = None;
+            self.fetched_for.clear();
             self.proposed.clear();
             let has_polka = |head| self.rules.polkas().any(|polka| polka.1 == head);
             self.batches.forget_old(self.rules.round(), has_polka);

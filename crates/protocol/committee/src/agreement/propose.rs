@@ -9,6 +9,8 @@ use crate::pool::Pool;
 
 impl Agreement {
     pub(super) fn propose(&mut self, cx: Context, pool: &mut Pool, peers: &Peers) {
+        let is_barred = |seat| self.suspects.include(seat) || peers.lies(seat);
+        self.leader = self.lottery.leader(cx.chain, self.rules.round(), is_barred);
         self.fetch_for_led_round(cx, pool);
         let deadline = self.pacemaker.proposal_deadline(cx);
         let choice = match self.choose(cx, pool, peers) {
@@ -62,20 +64,20 @@ impl Agreement {
 
     /// Fetches the proofs that a led round needs: a leader asks for what f+1 seats prevoted in the last
     /// round, and the others ask for the leader's batch. This restarts the wait for those proofs, so it is
-    /// done only once in a round. Traitors could otherwise keep restarting that wait.
+    /// done only once for each leader. Traitors could otherwise keep restarting that wait.
     fn fetch_for_led_round(&mut self, cx: Context, pool: &mut Pool) {
         let round = self.round();
-        let leader = self.leader.filter(|&leader| self.fetched_for != Some((round, leader)));
+        let leader = self.leader.filter(|leader| !self.fetched_for.contains(leader));
         let Some(leader) = leader else { return };
         if leader == self.me {
-            self.fetched_for = Some((round, leader));
+            self.fetched_for.push(leader);
             let before = self.heeded(cx, Round(round.0 - 1));
             pool.fetcher
                 .ask_everyone(cx, choice::named_by(cx.chain.committee().weak_quorum(), before));
         } else if let Some((Some(head), _)) = self.rules.vote_of(leader, round, Phase::Prevote)
             && let Some(batch) = self.batches.get(head)
         {
-            self.fetched_for = Some((round, leader));
+            self.fetched_for.push(leader);
             pool.fetcher.ask_leader(cx, leader, batch, self.pacemaker.grace(cx));
         }
     }
@@ -90,8 +92,7 @@ impl Agreement {
             Some(batch) => choice::led(cx, pool, batch),
         };
         let has_polka_now = highest_polka.is_some_and(|(polka_round, _)| polka_round == round);
-        let leader = self.leader.filter(|&leader| !self.is_suspect(cx, leader));
-        let deadline = self.pacemaker.leader_deadline(cx);
+        let (leader, deadline) = (self.leader, self.pacemaker.leader_deadline(cx));
         if let Some(leader) = leader.filter(|&leader| leader != self.me && !has_polka_now) {
             match self.rules.vote_of(leader, round, Phase::Prevote) {
                 Some((Some(head), _)) if self.is_censored(cx, head) => {}

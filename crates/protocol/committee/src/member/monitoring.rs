@@ -16,7 +16,6 @@ impl Member {
         self.vouching.expire(cx.now, self.sees_quorum(cx));
         self.pool.forget_senders(|signature| self.vouching.replayed(signature).is_some());
         self.pool.candidates.forget(|_, since| since + STAGED_FOR <= cx.now);
-        self.name_inherited(cx, out);
         if self.syncs.front().is_some_and(|&(asked, _)| cx.now > asked + DISK_STUCK_AFTER) {
             return;
         }
@@ -27,8 +26,8 @@ impl Member {
         let reconfiguration_votes =
             self.reconfiguration_votes.review(cx, &self.peers, &self.pool, &self.key).to_vec();
         self.on_heartbeat(cx, self.seat, reconfiguration_votes.clone());
-        let (height, sequence) = (cx.chain.height(), cx.sequence());
-        let heartbeat = Message::Heartbeat { height, sequence, reconfiguration_votes };
+        let (height, sequence, unlisted) = (cx.chain.height(), cx.sequence(), self.unlisted());
+        let heartbeat = Message::Heartbeat { height, sequence, reconfiguration_votes, unlisted };
         out.push(Output::to_others(cx, heartbeat));
     }
 

@@ -90,10 +90,14 @@ impl Member {
     /// If the voucher is the outgoing committee's, the member vouches again, so that confirmation need not wait for the log.
     pub(super) fn inherit(&mut self, cx: Context, proof: Proof, out: &mut Vec<Output>) {
         if let Proof::Vouched(voucher, candidate) = proof
+            && let is_old = voucher.epoch != cx.chain.committee().epoch()
             && let Ok(voucher) = voucher.verify(cx.chain)
         {
             let signature = voucher.signature();
             self.take_voucher(cx, voucher);
+            if is_old {
+                self.pool.mark_inherited(signature);
+            }
             candidate.iter().for_each(|it| _ = self.pool.attach(it.clone()));
             if self.pool.has_fresh(signature) {
                 self.confirmer.on_restored(signature);
@@ -106,12 +110,10 @@ impl Member {
         }
     }
 
-    pub(super) fn name_inherited(&self, cx: Context, out: &mut Vec<Output>) {
-        let inherited = self.pool.inherited().filter_map(Entry::signature);
-        let old = Vec::from_iter(
-            inherited.filter(|&it| !self.pool.has_fresh(it)).take(BATCH_ENTRIES_MAX),
-        );
-        out.extend((!old.is_empty()).then(|| Output::to_others(cx, Message::Inherited(old))));
+    /// The signatures for which this member has only the outgoing committee's voucher.
+    pub(super) fn unlisted(&self) -> Vec<Signature> {
+        let pooled = self.pool.entries().filter_map(Entry::signature);
+        pooled.filter(|&it| !self.pool.has_fresh(it)).take(BATCH_ENTRIES_MAX).collect()
     }
 
     /// Asks for the vouchers and the candidates that are due.

@@ -38,7 +38,7 @@ struct PoolEntry {
     saved: bool,
     /// Whether this host has replayed the signature, even if it had no room to keep the candidate.
     is_replayed: bool,
-    /// Whether the pool has had the outgoing committee's voucher for the signature.
+    /// See [`Pool::inherited`].
     is_inherited: bool,
     /// See [`cordon_ledger::Chain::expiry`].
     expires: Option<Time>,
@@ -200,7 +200,6 @@ impl Pool {
             (Entry::Signature(signature), self.voucher(signature).map(|it| it.epoch));
         self.insert(cx, entry.clone(), Proof::Vouched(voucher.clone(), None));
         let Some(pooled) = self.checked.get_mut(&entry) else { return false };
-        pooled.is_inherited |= voucher.epoch != cx.chain.committee().epoch();
         let is_new = held < Some(voucher.epoch);
         if is_new {
             (pooled.proof, pooled.saved) =
@@ -257,7 +256,12 @@ impl Pool {
         self.awaited.extract_if(.., |_, until| *until <= now).map(|it| it.0).collect()
     }
 
-    /// The signatures that the outgoing committee may have confirmed.
+    pub fn mark_inherited(&mut self, signature: Signature) {
+        self.checked.entry(Entry::Signature(signature)).and_modify(|it| it.is_inherited = true);
+    }
+
+    /// The signatures for which this member took its seat with the outgoing committee's voucher. One that comes later
+    /// does not count, or traitors could put off a handover for a round with each voucher that they had kept secret.
     pub fn inherited(&self) -> impl Iterator<Item = &Entry> {
         self.checked.iter().filter(|(_, pooled)| pooled.is_inherited).map(|(entry, _)| entry)
     }

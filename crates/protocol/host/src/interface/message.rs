@@ -331,6 +331,7 @@ mod tests {
             batches,
             votes: vec![],
             missed: 0,
+            tickets: vec![],
         });
         assert_eq!(Message::decode(&encode(&Message::Committee(ballot))), None);
     }

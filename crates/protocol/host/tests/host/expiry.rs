@@ -58,8 +58,13 @@ pub fn prevote(from: HostId, round: u32, entry: Option<&Entry>) -> (HostId, Mess
         cumulative: None,
         unreplayed: Default::default(),
     }];
-    let ballot =
-        committee::Ballot { height: Height(1), batches: Vec::from_iter(batch), votes, missed: 0 };
+    let ballot = committee::Ballot {
+        height: Height(1),
+        batches: Vec::from_iter(batch),
+        votes,
+        missed: 0,
+        tickets: vec![],
+    };
     (from, Message::Committee(committee::Message::Ballot(ballot)))
 }
 
@@ -97,6 +102,7 @@ fn a_height_is_ended_once_a_command_that_f_plus_1_prevoted_for_has_expired() {
         (
             from,
             Message::Committee(committee::Message::Heartbeat {
+                unlisted: Vec::new(),
                 height,
                 sequence,
                 reconfiguration_votes,

@@ -92,8 +92,13 @@ fn cost(has_nominees: bool) -> Time {
     let stale = Entry::Replace { epoch: Epoch(9), draw: 0, host: me };
     let batch = |first| Vec::from_iter((first..first + 64).map(join).chain([stale.clone()]));
     let batches = [1, 2, 3, 4].map(|first| Batch::select(&batch(first)).unwrap()).to_vec();
-    let ballot =
-        committee::Message::Ballot(Ballot { height: Height(2), batches, votes: vec![], missed: 0 });
+    let ballot = committee::Message::Ballot(Ballot {
+        height: Height(2),
+        batches,
+        votes: vec![],
+        missed: 0,
+        tickets: vec![],
+    });
     let time = |_| {
         let (began, message) = (Instant::now(), Message::Committee(ballot.clone()));
         step(&mut host, now, Input::Message { from: traitor, message });

@@ -27,7 +27,14 @@ fn candidate(chain: &Chain, bug: u16) -> Input {
 /// place among the leaders, its round and its batch. Returns the member's own prevote in each round.
 fn prevotes(votes: &[(usize, u32, Option<Batch>)]) -> BTreeMap<u32, Option<Batch>> {
     let chain = genesis_chain();
-    let seats = committee::leaders(&chain, Round(0));
+    let ticket = |seat| {
+        let key = term_key(Epoch(0), chain.committee().host_of(seat));
+        committee::Ticket::draw(&chain, &key, seat, Round(3)).unwrap()
+    };
+    let mut seats = committee::leaders(&chain, Round(0));
+    if votes.iter().any(|vote| vote.1 == 3) {
+        seats.sort_by_key(|&seat| ticket(seat).number());
+    }
     let hosts = Vec::from_iter(seats.into_iter().map(|seat| chain.committee().host_of(seat)));
     let prevote = |(place, round, batch): &(usize, u32, Option<Batch>)| {
         let (from, round, phase) = (hosts[*place], Round(*round), Phase::Prevote);
@@ -43,7 +50,13 @@ fn prevotes(votes: &[(usize, u32, Option<Batch>)]) -> BTreeMap<u32, Option<Batch
             unreplayed: Default::default(),
         };
         let batches = Vec::from_iter(batch.clone());
-        let ballot = committee::Ballot { height: Height(1), batches, votes: vec![vote], missed: 0 };
+        let ballot = committee::Ballot {
+            height: Height(1),
+            batches,
+            votes: vec![vote],
+            missed: 0,
+            tickets: vec![ticket(chain.committee().seat_of(from).unwrap())],
+        };
         Input::Message { from, message: Message::Committee(committee::Message::Ballot(ballot)) }
     };
     let (mut host, now) = seated(chain.clone(), hosts[3]);

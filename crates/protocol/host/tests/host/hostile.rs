@@ -72,7 +72,13 @@ fn a_traitor_gets_one_try_at_proving_a_reconfiguration_vote() {
         cumulative: None,
         unreplayed: Default::default(),
     }];
-    let ballot = committee::Ballot { height: Height(1), batches: vec![batch], votes, missed: 0 };
+    let ballot = committee::Ballot {
+        height: Height(1),
+        batches: vec![batch],
+        votes,
+        missed: 0,
+        tickets: vec![],
+    };
     let forged = committee::Proof::ReconfigurationVote(Quorum::new(0b111, vec![seal; 3]));
     let said = [committee::Message::Ballot(ballot), committee::Message::Proof(entry, forged)];
     for message in said.into_iter().cycle().take(200).map(Message::Committee) {
@@ -227,7 +233,8 @@ fn a_traitors_ballots_cost_one_head_for_each_new_vote_and_one_more() {
     };
     let mut cost = |first: u64, votes: &[committee::Vote]| {
         let (batches, votes) = ((first..first + 4).map(batch).collect(), votes.to_vec());
-        let ballot = committee::Ballot { height: Height(2), batches, votes, missed: 0 };
+        let ballot =
+            committee::Ballot { height: Height(2), batches, votes, missed: 0, tickets: vec![] };
         let message = Message::Committee(committee::Message::Ballot(ballot));
         meter.0.store(0, SeqCst);
         step(&mut host, now, Input::Message { from: traitor, message });

@@ -24,7 +24,7 @@ pub struct VrfProof {
 }
 
 impl SecretKey {
-    pub(crate) fn prove(&self, input: &[u8]) -> VrfProof {
+    pub fn prove(&self, input: &[u8]) -> VrfProof {
         let secret = VrfSecret::from_slice(self.0.as_bytes()).expect("a seed has 32 bytes");
         let proof = secret.prove(input).expect("half of all hashes are points");
         decode(&proof.encode_to_pi()).expect("a proof has 80 bytes")
@@ -33,13 +33,13 @@ impl SecretKey {
 
 impl VrfProof {
     /// A key of small order has no valid proof.
-    pub(crate) fn is_valid(&self, key: PublicKey, input: &[u8]) -> bool {
+    pub fn is_valid(&self, key: PublicKey, input: &[u8]) -> bool {
         let key = VrfKey::from_slice(&key.0).ok();
         key.zip(self.parsed()).is_some_and(|(key, proof)| key.verify(input, proof).is_ok())
     }
 
     /// The first half of the RFC's output. It means nothing unless the proof is valid.
-    pub(crate) fn output(&self) -> [u8; 32] {
+    pub fn output(&self) -> [u8; 32] {
         let suite = Ciphersuite::ECVRF_EDWARDS25519_SHA512_TAI;
         let hash = self.parsed().and_then(|proof| proof.proof_to_hash(suite).ok());
         hash.and_then(|hash| hash.first_chunk().copied()).unwrap_or_default()
