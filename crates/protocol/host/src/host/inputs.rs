@@ -108,8 +108,9 @@ impl Host {
                 self.membership.on_copies_synced(cx, synced, &mut out.committee)
             }
             AfterSync::Kept(request_ids) => {
-                // No host listens to one that has been removed meanwhile.
-                let reply = if is_removed(cx) { Reply::Busy } else { Reply::Kept };
+                // No host listens to one that has been removed meanwhile, and a member that is leaving soon will be.
+                let is_going = is_removed(cx) || cx.chain.fleet().is_leaving(cx.me);
+                let reply = if is_going { Reply::Busy } else { Reply::Kept };
                 out.actions.extend(request_ids.into_iter().map(|it| Action::Reply(it, reply)))
             }
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),

@@ -67,6 +67,19 @@ fn a_detection_that_only_this_host_has_is_kept_but_not_called_reported() {
     assert_eq!(reply(&actions), Some(Reply::Reported));
 }
 
+#[test]
+fn a_member_that_is_leaving_does_not_promise_to_keep_a_detection() {
+    let (mut chain, [leaver, other]) = (genesis_chain(), members());
+    let entry = command(&chain, Command::Leave(leaver), Time::MAX);
+    let block = certify(&mut chain, &[entry]);
+    for (member, expected) in [(other, Reply::Kept), (leaver, Reply::Busy)] {
+        let (mut host, mut now) = (start(genesis_chain(), member, Epoch(0)), Time::ZERO);
+        step(&mut host, now, first_blocks(members::<3>()[2], vec![block.clone()]));
+        assert_eq!(reply(&detect(&mut host, &mut now, 1)), Some(expected));
+        assert!(host.is_submitting());
+    }
+}
+
 /// Block 2 was damaged, and its new copy comes after the detection, as do those of the later blocks.
 #[test]
 fn a_detection_outlasts_every_restart_after_damage_to_a_block_before_its_revocation() {
