@@ -349,7 +349,7 @@ impl RecoveryQuery {
         }
         // A forgotten vote can matter only up to the next height, and only if voting there had
         // begun.
-        if !seated || self.quorum_is_idle(cx) {
+        if self.knowledge == Knowledge::Sure && (!seated || self.quorum_is_idle(cx)) {
             self.settle(cx);
         }
         // Answers are enough to vote on, or a committee that restarted all at once could never resume. They
@@ -418,8 +418,8 @@ impl RecoveryQuery {
         }
         let height = cx.chain.height();
         height >= self.past.high_water
-            && self.quorum_says(cx, |it| it.height <= height && it.sequence() <= cx.sequence())
             && self.search.is_wide_enough(cx, &self.answers)
+            && self.quorum_says(cx, |it| it.height <= height && it.sequence() <= cx.sequence())
             // A host that has been sure has heard a quorum, so a liar's claim need not hold up its
             // new committee.
             && (self.has_been_sure() || !self.search.awaits_a_claim(cx, &self.answers))
