@@ -24,7 +24,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [Abstention](abstention.md): a signature needs 2f+1 replays before any member commits to it. The rest seal on that voucher, and hosts check it.
 - [View changes](view-changes.md): the first rounds of consensus have no leader. *Superseded in part.*
 - [Spacing](spacing.md): gaps between blocks keep a stream of true bugs from overloading the fleet. *Superseded in part.*
-- [Electing leaders at random](leaders.md): a secret election against traitors who lead in a row. *Superseded.*
+- [Electing leaders at random](leaders.md): a secret election against traitors who lead in a row.
 
 ## Choosing the committee, and joining the fleet
 
@@ -172,6 +172,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](bug-silent-witnesses.md) |
 | network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](bug-kept-term-keys.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](bug-member-waits-for-ordinary-hosts.md) |
+| network-43 | [Traitors keep an island ready, even after their term](bug-island.md) |
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](bug-lying-aggregators-and-more.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](bug-outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](bug-crowded-catch-up.md) |

@@ -26,7 +26,7 @@ The members that inherited it attest nothing until then. Traitors who [hold up t
 In 100 seeds of `cordon-sim handover` the worst confirmation took 329 ms both before and after.
 
 **What failed.** Lists used to carry an inherited signature to the members that lacked it. In seed 542801133 two members had one, and had restarted, so their first prevotes were for nothing. The committee never became ready.
-Members now name such signatures in `Inherited`. The models have one voucher for each signature, so only the simulator checks these rules.
+Members now name such signatures in their heartbeats. The models have one voucher for each signature, so only the simulator checks these rules.
 
 ## A clock that is known to be wrong
 
@@ -46,7 +46,13 @@ The price is that one traitor can set a storm's detectors to gather reports, if 
 - The fetcher's requests, late answers and peers are each bounded, and a slow liar holds a chunk for 4 s at most.
 - A peer's new address must echo a challenge, and the log's address is always sent to as well.
 
-## A seed that still fails (network-43)
+## A third reading
 
-One of 11,880 fresh seeds failed on 9db91f2b. In seed 20764101341 a traitor and a member that is cut off seal pulses across a handover, and a host's lease is 43 ms too new.
-That looks like the threat model's limit for liars on both sides of a partition, but the checker does not excuse it, and we left the checker as it is.
+Another reader attacked those fixes, the single copy of a large input, the start that skips evidence, the saved lead of the clock, and the greetings. No fork and no false signature was found. Both tests failed before their fixes.
+
+| Attack | Before | Fix | Test |
+|---|---|---|---|
+| Traitors keep many vouchers secret for a term, and show one member another every 50 ms | It refused every handover that lacked the newest, even a correct leader's, for as long as they lasted | Only a voucher with which a member took its seat holds up a handover. The safety argument needs no other | `old_voucher.rs` |
+| None: a member that is leaving detects a bug, and loses its seat before that is confirmed (seed 30613400092) | It answered `kept`, and the detection went with it. `cordon host leave` waits for such detections only before its command | It answers plain busy, and still submits the input | The host's `detections.rs` |
+
+One seed of the earlier sweep [still fails](bug-island.md).

@@ -2,7 +2,7 @@
 
 Ids: network-6. Partly fixed.
 
-**Since [Intake without feedback](intake-without-feedback.md).** While there is junk, each member draws its own order among senders of equal price, and eleven detectors are on time among 1,900 liars. No design can remove the rest: liars' candidates differ from a true one only in their replay, so with k true ones among n, the 21 correct members need about n/(21k) replays each. The rest of this entry describes the earlier design.
+**Since [Intake without feedback](intake-without-feedback.md).** While there is junk, each member draws its own order among senders of equal price, and eleven detectors are on time among 1,900 liars. No design can remove the rest: liars' candidates differ from a true one only in their replay, so with k true ones among n, the 21 correct members need about n/(21k) replays each. For a lone detector among 1,900 that is 90 replays of 100 ms, a few at a time, and its test allows 6 s. The rest of this entry describes the earlier design.
 
 **How it shows.** Two harmless candidates of 4 MiB delayed an outbreak of another service by 2 s. In virtual time, one liar with 66 real bugs delayed one to
 1.32 s, and one false candidate from each of 700 liars delayed it to 10.4 s.
@@ -28,4 +28,4 @@ so no order can keep the deadline against thousands. Taking the newest first wou
 
 **Cost.** A host runs up to six replays for peers at once, and not two, and its queues hold 32 MiB and not 16. Neither depends on the size of the fleet. Liars can have one corroborated replay each run without a pause, before they are banned.
 
-**Test.** The tests in `crates/protocol/host/tests/host/admission/junk.rs`. What remains is in `known_bugs/crowds_of_liars.rs` beside that folder, and is expected to fail.
+**Test.** The tests in `crates/protocol/host/tests/host/admission/junk.rs`. What remains is in `crowds_of_liars.rs` beside it, and is expected to fail.

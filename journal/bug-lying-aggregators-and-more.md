@@ -10,4 +10,7 @@ Ids: network-42. Open.
 **Cause.** Such a detector waits for up to half of the deadline, since it cannot tell that it is not one of thousands. The gap between blocks can take most of the other half.
 Its second claim comes up to 1.5 s later. A shorter pause would let one traitor set a whole storm to work as soon as the committee was slow.
 
-**Tests.** `testing/sim/src/adversary/known_bugs/lying_aggregators.rs`, which is expected to fail. `racy_input.rs` bounds the second case at 3 s.
+**No proof.** Both follow from our own choices: a shorter wait, or a shorter gap, would keep the deadline, at the price of more work in every storm.
+A staged member could also give a few claimants leave once its candidate is stuck. But every candidate looks stuck under overload, and liars could use up those leaves.
+
+**Tests.** `testing/sim/src/adversary/known_bugs/lying_aggregators.rs`, which is expected to fail. It bounds the first case at 1.2 s, and `racy_input.rs` the second at 3 s.

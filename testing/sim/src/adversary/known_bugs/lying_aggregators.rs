@@ -31,5 +31,6 @@ fn a_stream_of_other_bugs_does_not_make_its_entry_late() {
     let worst = |aggregators_lie| (0..8).map(|moment| took(aggregators_lie, moment)).max().unwrap();
     assert!(worst(false) <= ms(1000), "the control, with silent aggregators");
     let took = worst(true);
+    assert!(took <= ms(1200), "the bound, at {took:?}");
     assert!(took <= ms(1000), "network-42: the log is late, at {took:?}");
 }
