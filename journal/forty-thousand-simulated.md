@@ -18,6 +18,6 @@ Time is the network's, the disks' and the protocol's. Checking a seal takes none
 | 90% | 514 | 1,265 | 1,530 | 2,920 | 2,610 |
 | 99% | 454 | 992 | 1,330 | 2,920 | 1,390 |
 
-No run broke a promise of safety, or a deadline for confirming, enforcing or catching up. **The log is late when [traitors split rounds one at a time](bug-split-rounds.md)**, as it is in a small fleet. The command marks those rows, and so exits with 1.
+No run broke a promise of safety, or a deadline for confirming, enforcing or catching up. The log was late when [traitors split rounds one at a time](bug-split-rounds.md). With leaders drawn by lot, those four runs take 520, 770, 1,280 and 1,010.
 
 **What it took.** We expected to need far more memory, or a cheaper model of a host. A run takes about 2 GB and 35 s of one core. The only change was to keep a partition as two sets, since a list of its links would have had 288 million.
