@@ -17,11 +17,14 @@ impl Guard {
         read_lock(&self.table).lifts.clone()
     }
 
-    pub fn follow_lifts(&self, lifts: &Arc<Lifts>) {
-        if !Arc::ptr_eq(&self.lifts(), lifts) {
+    /// Returns whether they have changed.
+    pub fn follow_lifts(&self, lifts: &Arc<Lifts>) -> bool {
+        let have_changed = !Arc::ptr_eq(&self.lifts(), lifts);
+        if have_changed {
             write_lock(&self.table).lifts = lifts.clone();
             self.changed.send_replace(());
         }
+        have_changed
     }
 
     /// Waits until each lift so far is synced or overdue. Later ones do not prolong the wait. The host's

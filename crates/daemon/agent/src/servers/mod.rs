@@ -125,7 +125,7 @@ impl Servers {
         }
     }
 
-    /// Call this when a module is loaded, the host's standing changes, or an election has a new result.
+    /// Call this after a command, a lift or an override, and when a module is loaded, the host's standing changes, or an election has a new result.
     pub fn review(&self) {
         self.changed.send_modify(|_| {});
     }

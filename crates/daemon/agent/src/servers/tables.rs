@@ -52,15 +52,26 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<ProgramHash>
     table.after(&saved)
 }
 
-/// Calls `update` now, and after every change that may concern a table.
-pub(super) async fn follow<F: Future<Output = ()>>(agent: &Agent, mut update: impl FnMut() -> F) {
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Changes {
+    All,
+    /// Until a server has connected, new signatures are left out. A lift always comes with a [review](super::Servers::review).
+    Urgent,
+}
+
+/// Calls `update` now, and after each of these changes that may concern a table.
+pub(super) async fn follow<F: Future<Output = ()>>(
+    agent: &Agent,
+    changes: Changes,
+    mut update: impl FnMut() -> F,
+) {
     let (mut guard, mut others) = (agent.guard.changes(), agent.servers.changed.subscribe());
     loop {
         guard.mark_unchanged();
         others.mark_unchanged();
         update().await;
         tokio::select! {
-            _ = guard.changed() => {}
+            _ = guard.changed(), if changes == Changes::All || agent.servers.has_seen_one.load(SeqCst) => {}
             _ = others.changed() => {}
         }
     }
@@ -70,7 +81,7 @@ pub(super) async fn follow<F: Future<Output = ()>>(agent: &Agent, mut update: im
 pub(crate) async fn keep_publishing(agent: Arc<Agent>) {
     // It lasts until the files are current again, so a disk that hangs costs only one wait.
     let deadline = Mutex::new(None);
-    follow(&agent, || async {
+    follow(&agent, Changes::All, || async {
         let mut saves = agent.servers.saves.subscribe();
         let until = lock_mutex(&deadline).unwrap_or_else(|| Instant::now() + LIFT_WAIT_MAX);
         loop {
@@ -157,7 +168,7 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
         }
         tokio::time::sleep(TABLE_SAVE_PAUSE).await;
     };
-    follow(&agent, || async {
+    follow(&agent, Changes::All, || async {
         if !services_to_save(&agent).is_empty() {
             let delay = agent.servers.save_delay_max.mul_f32(rand::random());
             timeout(delay, until_urgent(&agent)).await.ok();
@@ -174,13 +185,10 @@ async fn until_urgent(agent: &Agent) {
         let table = current(agent, service, None);
         saved.is_none_or(|it| table.lifts_more_than(&it) || (it.provisional && !table.provisional))
     };
-    let (mut guard, mut others) = (agent.guard.changes(), agent.servers.changed.subscribe());
+    let mut reviews = agent.servers.changed.subscribe();
     while !agent.servers.has_seen_one.load(SeqCst) && !services_to_save(agent).iter().any(is_urgent)
     {
-        tokio::select! {
-            _ = guard.changed() => {}
-            _ = others.changed() => {}
-        }
+        reviews.changed().await.ok();
     }
 }
 

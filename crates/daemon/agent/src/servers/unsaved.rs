@@ -36,7 +36,7 @@ pub(super) async fn keep_noting(agent: Arc<Agent>) {
             note_all().await;
         }
     };
-    tokio::join!(follow_saves, tables::follow(&agent, note_all));
+    tokio::join!(follow_saves, tables::follow(&agent, tables::Changes::Urgent, note_all));
 }
 
 fn note(agent: &Agent, service: String) -> io::Result<()> {

@@ -149,6 +149,7 @@ impl Agent {
         if overrides != self.guard.overrides() {
             tracing::warn!(?overrides, "the local override has changed");
             self.guard.set_overrides(overrides.clone());
+            self.servers.review();
             self.post(EngineEvent::Input(Input::Overridden(!overrides.is_empty())));
         }
         Ok(overrides)
