@@ -30,6 +30,12 @@ impl Proven {
         self.1.contains(&signature)
     }
 
+    /// A bug that is revoked and allowed again needs a new submitter.
+    pub fn forget_closed(&mut self, cx: Context) {
+        self.1.retain(|&signature| cx.chain.takes_reports(signature));
+        self.0.retain(|(_, signature)| self.1.contains(signature));
+    }
+
     fn add(&mut self, now: Time, signature: Signature) {
         if self.1.insert(signature) {
             self.0.push_back((now, signature));

@@ -133,6 +133,15 @@ impl Claims {
             .collect()
     }
 
+    /// The claimants of a signature in the log have dropped their inputs.
+    pub fn forget_closed(&mut self, cx: Context) {
+        let mut open = BTreeSet::from_iter(self.claimants.keys().map(|key| key.0));
+        open.retain(|&signature| cx.chain.takes_reports(signature));
+        self.claimants.retain(|key, _| open.contains(&key.0));
+        self.reports.retain(|key, _| open.contains(&key.0));
+        self.arriving.retain(|signature, _| open.contains(signature));
+    }
+
     /// A handover or a change of keys may have made reports invalid. Their hosts will claim again.
     pub fn forget_reports(&mut self) {
         self.reports.clear();

@@ -74,3 +74,21 @@ fn a_certificate_includes_the_earlier_ones_after_a_host_has_left() -> Verdict {
         })
     })
 }
+
+#[test]
+fn a_bug_that_is_allowed_again_does_not_wait_for_its_earlier_submitter() -> Verdict {
+    let mut world = fleet(Plan { others: 40, ..Plan::new(7, 0) })?;
+    outbreak(&mut world, 1)?;
+    for (serial, command) in (1..).zip([Command::Revoke, Command::Allow]) {
+        world.command(command(LogIndex(1)));
+        world.expect("the command", PATIENCE, |world| world.chain().serial() == serial)?;
+    }
+    catch_up(&mut world, PATIENCE)?;
+    let detector = detector(&world);
+    assert!(!world.enforces(detector, 1), "the control");
+    world.detect(detector, 1);
+    let has_it = |world: &World, it| world.host(it).unwrap().status().pending > 0;
+    world
+        .expect("admitted", ms(100), |world| world.members().iter().all(|&it| has_it(world, it)))?;
+    world.expect("enforced again", ms(900), |world| world.enforces(detector, 1))
+}
