@@ -44,6 +44,7 @@ with their numbers, and what we guessed wrong. Entries are history: "now" in an 
 - [The flood](flood.md): sending each block to all near neighbours at once beats announcing it later.
 - [The pulse](pulse.md): f+1 members' sealed progress spreads by gossip, and replaces probes, sweeps and idle polls.
 - [The new protocol under load](load.md): its runs on real cores, and why one burst is the slowest. [The benchmarks before it](benchmarks-before-the-pulse.md) are kept too.
+- [An outbreak's work, whatever the delay](bounded-work.md): where the CPU time goes, and seven ways in which delay made work.
 - [The last few hosts](the-last-host.md): a host raises its priority while it checks the newest block.
 - [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
 - [The size of a datagram](datagram-size.md): 1,200 bytes cross any tunnel, and a certificate is split evenly.

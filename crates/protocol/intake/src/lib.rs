@@ -21,7 +21,7 @@
 //! ```
 //!
 //! **Silence never authorises work.** A submitter asks for replays only when peers have told it to. All that a
-//! timeout can send is a small message, from a fixed budget and ever more seldom. `journal/load.md` has what slow hosts add to the work.
+//! timeout can send is a small message, from a fixed budget and ever more seldom. `journal/bounded-work.md` has what slow hosts add to the work.
 //!
 //! Every host has one [`Intake`], which plays whichever of these four roles a message calls for. It
 //! does no I/O and reads no clock: the host passes it each event, and carries out its [`Output`]s.
