@@ -45,6 +45,9 @@ impl Sandbox {
             let is_expected = |it: &Outcome| it.heard.faults.iter().all(|it| self.is_armed_for(it));
             let outcome = snapshot.screen(request).filter(is_expected);
             let outcome = outcome.map_or_else(|| snapshot.request(request), Ok)?;
+            if !is_expected(&outcome) {
+                snapshot.put_off_reuse();
+            }
             Ok(Called::new(self.bundle(), snapshot, &outcome))
         })
     }

@@ -153,6 +153,12 @@ impl Snapshot {
         Some(Reusable { id, watch, uses: 0 })
     }
 
+    /// A request that needed a fork of its own is no reason to prepare a reusable one.
+    pub fn put_off_reuse(&self) {
+        let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
+        reuse.wait += u32::from(reuse.wait < REQUESTS_BEFORE_REUSE);
+    }
+
     /// Ends the reusable forks that came before the fork `first_id`.
     pub(super) fn retire_reusable(&self, first_id: u64) -> io::Result<()> {
         let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
