@@ -42,6 +42,7 @@ static void mark_surroundings(struct slot slot) {
 static size_t space_for(uint32_t origin) {
     static unsigned named_count;
     bool is_named = cordon_harness & CORDON_SPACES_NAMED && *origin_roles(origin) & NAMED_FOR_BOUNDS;
+    if (is_named) cordon_harness |= CORDON_MET_NAMED;
     return cordon_harness & CORDON_SPACES_BLOCKS || (is_named && named_count++ < SPACED_NAMED_MAX) ? SPACE_BYTES : 0;
 }
 

@@ -55,6 +55,7 @@ enum cordon_harness_mode {
     CORDON_FILLS_BLOCKS = 1,  /* New blocks are not zero, as under AddressSanitizer. */
     CORDON_SPACES_BLOCKS = 2, /* New blocks lie far apart, so that an access which leaves one seldom lands in another. */
     CORDON_SPACES_NAMED = 4,  /* The same, for the first few blocks whose origins a signature names. */
+    CORDON_MET_NAMED = 8,     /* There has been such a block. */
 };
 extern uint8_t cordon_harness;
 /* The second copies a harness's request into an object of its own. The first must have been called. */

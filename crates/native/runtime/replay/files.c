@@ -55,7 +55,7 @@ static long answer_stat(const struct call *call) {
     status->st_uid = status->st_gid = VIRTUAL_USER;
     /* A file in memory would otherwise have the real date, and no name. */
     if (S_ISREG(status->st_mode) && status->st_nlink == 0)
-        status->st_nlink = 1, status->st_mtim = timespec_of(world->started_ns);
+        status->st_nlink = 1, status->st_mtim = timespec_of(started_ns());
     status->st_atim = status->st_ctim = status->st_mtim;
     return 0;
 }

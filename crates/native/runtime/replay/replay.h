@@ -127,6 +127,9 @@ size_t list_numbers(const char *folder, int *numbers, size_t most);
 extern THREAD_LOCAL volatile unsigned wakes;
 
 uint64_t uptime_ns(void);
+uint64_t started_ns(void);
+/* Whether this replay has called `started_ns`. */
+extern bool has_used_date;
 /* Returns the uptime at which a time on `clock`, or a time from now, comes. Null never comes. */
 uint64_t deadline_of(const struct timespec *time, clockid_t clock, bool absolute);
 struct timespec timespec_of(uint64_t ns);

@@ -17,11 +17,18 @@ static void (*handle_request)(const uint8_t *bytes, size_t size);
 static long serving_process;
 static uint64_t request_bytes, first_uptime_ns;
 
+static bool is_alone(void) { return __libc_single_threaded && !world->forks; }
+
+static bool ran_plainly(void) {
+    if (!is_alone() || is_undoable() || has_used_date) return false;
+    return world->mode == MODE_PLAIN || (world->mode == MODE_NAMED_SPACED && !(cordon_harness & CORDON_MET_NAMED));
+}
+
 uint32_t answer_number(enum request_end end) {
     const union {
         struct answer fields;
         uint32_t number;
-    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.is_needed, 0}};
+    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.is_needed, ran_plainly()}};
     return it.number;
 }
 
@@ -96,7 +103,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     take_guess();
     initialize();
     /* Only other threads and processes need the supervisor to see that they are at rest. */
-    if (__libc_single_threaded && !world->forks) RAW(kill, RAW(getpid), WAKE_SIGNAL);
+    if (is_alone()) RAW(kill, RAW(getpid), WAKE_SIGNAL);
     else tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
     while (!replaying) RAW(ppoll, NULL, 0, NULL);
 

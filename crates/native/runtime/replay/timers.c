@@ -12,8 +12,15 @@ enum { READING_NS = 1000, TIMERS_MAX = 256 };
 
 uint64_t uptime_ns(void) { return __atomic_load_n(&world->uptime_ns, __ATOMIC_RELAXED); }
 
+bool has_used_date;
+
+uint64_t started_ns(void) {
+    if (replaying) has_used_date = true;
+    return world->started_ns;
+}
+
 static uint64_t reading_at_start(clockid_t clock) {
-    if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI) return world->started_ns;
+    if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI) return started_ns();
     return clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID ? 0 : BOOTED_BEFORE_NS;
 }
 

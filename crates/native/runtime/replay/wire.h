@@ -46,7 +46,8 @@ enum message_kind {
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 
 struct answer {
-    uint8_t end, read_clock, read_outside, unused;
+    uint8_t end, read_clock, read_outside;
+    uint8_t ran_plainly; /* It had a fresh fork with one thread, and its mode and date made no difference. */
 };
 
 enum request_mode { MODE_PLAIN, MODE_PAST_WRITES, MODE_SPACED, MODE_NAMED_SPACED };

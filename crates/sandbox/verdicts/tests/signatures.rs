@@ -202,3 +202,32 @@ fn running_out_of_budget_is_not_an_exploit_and_does_not_undo_one() {
     assert!(both.reportable == both.bugs);
     assert!(matches!(program.run(&[0; 65_537]), Err(Error::TooLarge { .. })));
 }
+
+#[test]
+fn a_fault_that_only_the_guards_own_replay_trips_is_not_reported() {
+    let source = format!(
+        "#include <sys/stat.h>
+        __attribute__((noinline)) static volatile char *block(void) {{ return malloc(8); }}
+        __attribute__((noinline)) static void boom(int at) {{ volatile char room[4]; room[at] = 1; }}
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{
+            volatile char *first = block(), *second = block(), *third = malloc(8), *fourth = malloc(8);
+            struct stat file;
+            if (size != 1) return 0;
+            if (*data == 'o') first[size + 7] = 1;
+            if (*data == 'a') boom(size + 3);
+            if (*data == 's' && labs(second - first) > 8192 && labs(fourth - third) < 8192) boom(size + 3);
+            if (*data == 'd' && !fstat(fileno(fopen(\"/tmp/new\", \"w\")), &file) && file.st_mtime != {})
+                boom(size + 3);
+            return 0;
+        }}",
+        cordon_replay::FIXED_DATE
+    );
+    let program = common::load(common::folder(&source, &[]).path());
+    let overrun = cordon_native::BugName::from_id(program.run(b"o").unwrap().bugs[0]).unwrap();
+    program.native().unwrap().arm(&[overrun]);
+    // The others need only the named blocks to be spaced out, or a new file to have today's date.
+    for (request, reportable) in [(b"a", 1), (b"s", 0), (b"d", 0)] {
+        let outcome = program.screen(request).unwrap();
+        assert_eq!((outcome.bugs.len(), outcome.reportable.len()), (1, reportable), "{request:?}");
+    }
+}

@@ -25,6 +25,8 @@ pub struct Called {
     pub start_up_read_outside: bool,
     /// The faults that it tripped only after such a read, in their order.
     pub after_read: Vec<BugName>,
+    /// Whether [`Sandbox::call`] with [`Mode::Plain`] would only repeat this replay, on any date.
+    pub ran_plainly: bool,
 }
 
 impl Sandbox {
@@ -123,6 +125,7 @@ impl Called {
                 || heard.faults.iter().any(reads_outside),
             start_up_read_outside,
             after_read,
+            ran_plainly: heard.answer.is_some_and(|answer| answer.ran_plainly),
             depends_on_date: outcome.clock_moved,
             start_up_depends_on_date: snapshot.uptime_ns > 0,
         }

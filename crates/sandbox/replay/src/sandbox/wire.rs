@@ -66,13 +66,19 @@ pub struct Answer {
     pub end: RequestEnd,
     pub read_clock: bool,
     pub read_outside: bool,
+    pub ran_plainly: bool,
 }
 
 impl Answer {
     pub fn decode(number: u32) -> Option<Self> {
-        let [end, read_clock, read_outside, _] = number.to_le_bytes();
+        let [end, read_clock, read_outside, ran_plainly] = number.to_le_bytes();
         let end = RequestEnd::from_repr(end)?;
-        Some(Self { end, read_clock: read_clock != 0, read_outside: read_outside != 0 })
+        Some(Self {
+            end,
+            read_clock: read_clock != 0,
+            read_outside: read_outside != 0,
+            ran_plainly: ran_plainly != 0,
+        })
     }
 }
 

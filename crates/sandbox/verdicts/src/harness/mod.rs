@@ -128,7 +128,8 @@ impl Harness {
             let undated = self.sandbox().screen(Request { date: FIXED_DATE, ..request })?;
             called.depends_on_date = undated.verdict != called.verdict;
         }
-        if !called.depends_on_date && (is_decided || seen.reportable.is_empty()) {
+        let is_evidence = called.ran_plainly && called.after_read.is_empty();
+        if !called.depends_on_date && (is_decided || is_evidence || seen.reportable.is_empty()) {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
         // Other hosts would take this one for a liar, if it reported a fault that they do not find.
