@@ -33,6 +33,18 @@ The table does not show what the first and last changes do for the queues, or wh
 
 The price is about 125 kB of the kernel's memory and five descriptors for each loaded build, where namespaces are allowed.
 
+With the first three changes and the priorities, beside some changes to the protocol, `thirty-bugs` on the idle machine no longer collapsed. It used about 1,050 s, and was still late: the last host took 4.7 to 6.0 s.
+
+## Checks of an exploit that has no signature yet
+
+The lab sends one to eight hosts every 20 ms until they block it, so a late outbreak brings more of them. `cargo run --release -p cordon-fixtures --example costs fresh` times one, on one busy core.
+
+| Change | Three runs, ms |
+|---|---|
+| None | 2.0, 2.3, 2.4 |
+| Such requests do not count towards preparing a reusable fork | 1.7, 1.8, 2.3. This is within the noise. The example never arms anew, which is when the change saves a preparation |
+| The second replay, as evidence, is left out if the first had one thread, spaced no block, used no date and had no fault after a faulting read | 1.0, 1.1, 1.2 |
+
 ## The floor
 
 On the same cores an empty C program forks in 0.16 ms, and starts and forks in 0.87 ms. We aimed for 0.7 ms warm and 3 ms cold, and reached neither.
