@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use rustix::fs::{Mode, OFlags};
-use rustix::mount::{UnmountFlags, mount_bind, mount_bind_recursive, mount_move, unmount};
+use rustix::mount::mount_bind_recursive;
 use rustix::thread::{UnshareFlags, move_into_link_name_space};
 
 use super::cache::Unpacked;
@@ -115,16 +115,12 @@ impl Root {
     }
 
     fn mount(&self) -> io::Result<()> {
-        mount_bind(&self.folder, &self.folder)?;
         for Mount { source, target, .. } in &self.mounts {
             mount_bind_recursive(source, target)?;
         }
-        rustix::process::chdir(&self.folder)?;
-        // The copies of the machine's mounts would keep its disks busy. An initial RAM disk can only be covered.
-        match rustix::process::pivot_root(c".", c".") {
-            Ok(()) => Ok(unmount(c".", UnmountFlags::DETACH)?),
-            Err(_) => Ok(mount_move(c".", c"/")?),
-        }
+        // Whoever enters the namespace gets the topmost root. `pivot_root` would hold up every fork on the machine
+        // while it visited each thread.
+        Ok(mount_bind_recursive(&self.folder, c"/")?)
     }
 }
 
