@@ -51,6 +51,13 @@ On the same cores an empty C program forks in 0.16 ms, and starts and forks in 0
 What is left has no large part. A warm replay spends 0.27 ms in the fork, because the shadow and the heap lie in many page tables, and it must free those again. Its filter takes 0.1 ms, and its supervisor 0.2 ms.
 A start adds the loader, the keeper's fork, two more filters and the survey of its own descriptors.
 
+## What failed
+
+The first version that kept the mount namespace called `pivot_root`, so as to let go of the machine's other mounts. That call visits every thread of the machine under the lock that each fork and exit needs.
+A hundred processes did not show it. Among 2,000 hosts, of which 200 restart after each burst, a quarter of the busy time went on that lock, and the last host took over 20 s.
+The root is now only covered. So where mounts do not propagate, as they do under systemd, a disk that was mounted when a build was loaded stays busy until the agent stops.
+That version also made the namespaces before a host was ready, and now a thread does it in the background.
+
 ## What we did not do
 
 - **Drop the namespaces.** Landlock and seccomp suffice, and the package's unit has none. But they are a second wall, and once kept they cost an outbreak almost nothing.

@@ -15,16 +15,13 @@ pub struct Child(Pid);
 
 impl Child {
     /// Runs `work` in a new process, with every signal blocked. Returns once that has run a program, or
-    /// with the outcome of `work`. `sharing` has any further flags for `clone`.
+    /// with the outcome of `work`.
     ///
     /// # Safety
     ///
     /// The process may be killed at any moment, so `work` must not allocate, take a lock or panic.
     #[expect(unsafe_code)]
-    pub unsafe fn start(
-        sharing: c_int,
-        mut work: impl FnMut() -> io::Result<()>,
-    ) -> io::Result<Self> {
+    pub unsafe fn start(mut work: impl FnMut() -> io::Result<()>) -> io::Result<Self> {
         extern "C" fn enter(work: *mut c_void) -> c_int {
             // SAFETY: This is the pointer that `clone` was given, and its owner is suspended.
             unsafe { (*work.cast::<&mut dyn FnMut()>())() };
@@ -33,7 +30,7 @@ impl Child {
         let mut outcome = Ok(());
         let mut work: &mut dyn FnMut() = &mut || outcome = work();
         let mut stack = [MaybeUninit::<u128>::uninit(); STACK_BYTES / size_of::<u128>()];
-        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD | sharing;
+        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD;
         let mask = replace_signal_mask(u64::MAX);
         // SAFETY: This thread is suspended for as long as the child uses the stack and the closure, and no
         // handler of the agent's can run in the child.

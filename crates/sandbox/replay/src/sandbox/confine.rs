@@ -112,7 +112,7 @@ pub fn spawn(
     };
     // SAFETY: `confine` only makes system calls.
     #[expect(unsafe_code)]
-    unsafe { Child::start(0, confine) }.map_err(|cause| {
+    unsafe { Child::start(confine) }.map_err(|cause| {
         Error::Unconfined(format!(
             "cannot start {} under seccomp and Landlock, with 2,048 descriptors: {cause}",
             inside(&unpacked.root, LOADER).display()

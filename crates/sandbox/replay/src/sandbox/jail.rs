@@ -6,7 +6,7 @@
 use std::ffi::{CStr, CString};
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -17,6 +17,7 @@ use rustix::thread::{UnshareFlags, move_into_link_name_space};
 
 use super::cache::Unpacked;
 use super::child::Child;
+use super::wire::{Channel, Kind};
 
 pub const DEVICES: [&str; 2] = ["/dev/null", "/dev/zero"];
 /// The first gives the right to enter the others.
@@ -28,51 +29,68 @@ const KINDS: [(UnshareFlags, &CStr); 5] = [
     (UnshareFlags::NEWNS, c"/proc/self/ns/mnt"),
 ];
 
-#[derive(Default)]
-pub struct Jail(Mutex<Option<(Root, Arc<Namespaces>)>>);
+#[derive(Clone, Default)]
+pub struct Jail(Arc<Mutex<Option<Arc<Namespaces>>>>);
 
 impl Jail {
-    /// Makes as many of the namespaces as it can. A failure may pass, so only a whole set is kept.
+    /// Makes the namespaces in the background, and touches no file after it has returned.
+    pub(super) fn prepare(&self, unpacked: &Unpacked) -> io::Result<()> {
+        let (jail, root) = (self.clone(), Root::plan(unpacked)?);
+        super::spawn(move || jail.around(root))
+    }
+
     pub(super) fn namespaces(&self, unpacked: &Unpacked) -> io::Result<Arc<Namespaces>> {
-        let root = Root::plan(unpacked)?;
+        self.around(Root::plan(unpacked)?)
+    }
+
+    /// A failure may pass, so only a whole set is used again.
+    fn around(&self, root: Root) -> io::Result<Arc<Namespaces>> {
         let mut kept = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some((_, namespaces)) = kept.as_ref().filter(|(its_root, _)| *its_root == root) {
-            return Ok(namespaces.clone());
+        match kept.as_ref().filter(|it| it.root.as_ref() == Some(&root)) {
+            Some(namespaces) => Ok(namespaces.clone()),
+            None => Ok(kept.insert(Arc::new(Namespaces::new(root)?)).clone()),
         }
-        let mut namespaces = Namespaces::default();
-        let mut is_whole = false;
-        let make = || namespaces.make().and_then(|()| root.mount()).map(|()| is_whole = true);
-        // SAFETY: `make` only makes system calls.
-        #[expect(unsafe_code)]
-        drop(unsafe { Child::start(libc::CLONE_FILES, make) });
-        let namespaces = Arc::new(namespaces);
-        *kept = is_whole.then(|| (root, namespaces.clone()));
-        Ok(namespaces)
     }
 }
 
-#[derive(Default)]
-pub struct Namespaces([Option<OwnedFd>; KINDS.len()]);
+pub struct Namespaces {
+    descriptors: Vec<OwnedFd>,
+    /// It is `None` if the machine refused the namespaces or the mounts.
+    root: Option<Root>,
+}
 
 impl Namespaces {
-    fn make(&mut self) -> io::Result<()> {
-        // SAFETY: No flag for a namespace affects the table of descriptors.
-        #[expect(unsafe_code)]
-        unsafe {
-            rustix::thread::unshare_unsafe(KINDS.iter().map(|(flag, _)| *flag).collect())?
+    #[expect(unsafe_code)]
+    fn new(root: Root) -> io::Result<Self> {
+        let (near, far) = Channel::new()?;
+        let (spared, far, mut is_mounted) = (far.as_raw_fd(), Channel(far), false);
+        let make = || {
+            // SAFETY: No call takes a pointer, and the child has a table of descriptors of its own. It may wait long
+            // in `unshare`, and must not keep the locks and sockets of an agent that is killed meanwhile.
+            unsafe {
+                libc::syscall(libc::SYS_close_range, 0, spared - 1, 0);
+                libc::syscall(libc::SYS_close_range, spared + 1, u32::MAX, 0);
+                rustix::thread::unshare_unsafe(KINDS.iter().map(|(flag, _)| *flag).collect())?;
+            }
+            for (_, path) in KINDS {
+                let namespace = rustix::fs::open(path, OFlags::RDONLY, Mode::empty())?;
+                far.send(Kind::Start, 0, &[namespace.as_fd()])?;
+            }
+            root.mount().map(|()| is_mounted = true)
         };
-        for (namespace, (_, path)) in self.0.iter_mut().zip(KINDS) {
-            *namespace =
-                Some(rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?);
-        }
-        Ok(())
+        // SAFETY: `make` only makes system calls.
+        drop(unsafe { Child::start(make) });
+        let descriptors = Vec::from_iter(std::iter::from_fn(|| near.receive().ok()??.descriptor));
+        Ok(Self {
+            root: (is_mounted && descriptors.len() == KINDS.len()).then_some(root),
+            descriptors,
+        })
     }
 
     pub fn enter(&self) -> io::Result<()> {
         Ok(self
-            .0
+            .descriptors
             .iter()
-            .flatten()
             .try_for_each(|it| move_into_link_name_space(it.as_fd(), None))?)
     }
 }

@@ -101,10 +101,10 @@ impl Sandbox {
         &self.0.bundle
     }
 
-    /// Writes the bundle's files to the cache and makes its namespaces now, so that the first replay need not.
+    /// Writes the bundle's files to the cache now and begins to make its namespaces, so that the first replay need not.
     pub fn unpack(&self) -> Result<(), Error> {
         let unpacked = cache::unpack(&self.0.bundle, &self.0.cache)?;
-        Ok(self.0.jail.namespaces(&unpacked).map(drop)?)
+        Ok(self.0.jail.prepare(&unpacked)?)
     }
 
     /// The bundle's files are then deleted from the cache, unless another sandbox is running them.
