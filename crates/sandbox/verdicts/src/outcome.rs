@@ -18,8 +18,9 @@ pub struct Outcome {
     /// The faults that a signature can block. The guard leaves out one that comes only of the years that
     /// seem to pass after start-up.
     pub faults: Vec<Tripped>,
-    /// The faults that were left out so. Whether they occur depends on how long the server has run. Their
-    /// signatures do not block the request, but it is unchecked unless they are revoked or overridden.
+    /// The faults that were left out so. Whether they occur depends on how long the server has run, or on
+    /// an over-read. Their signatures do not block the request, but it is unchecked unless
+    /// they are revoked or overridden.
     pub depends_on_uptime: Vec<Tripped>,
     /// The further bugs that the request trips if its faulting reads return other bytes. Only
     /// [`Program::screen`](crate::Program::screen) finds these.

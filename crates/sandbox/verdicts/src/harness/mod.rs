@@ -136,11 +136,12 @@ impl Harness {
         let agreed = self.as_evidence(bytes, date)?;
         seen.reportable.retain(|bug| agreed.bugs.contains(bug));
         if called.depends_on_date {
-            // A fault that only the leap brings about may or may not occur on a server.
-            let doubtful = seen.faults.iter().filter(|it| leaps && !agreed.faults.contains(it));
+            // A fault that only the leap, or the bytes beside an object, bring about may not occur on a server.
+            let may_differ = leaps || !called.after_read.is_empty();
+            let doubtful =
+                seen.faults.iter().filter(|it| may_differ && !agreed.faults.contains(it));
             seen.depends_on_uptime = doubtful.copied().collect();
             (seen.bugs, seen.faults) = (agreed.bugs, agreed.faults);
-            seen.depends_on_guess = seen.bugs.is_empty() && !called.after_read.is_empty();
             seen.over_budget |= agreed.over_budget;
         }
         Ok(Outcome { date: agreed.date, ..seen })
