@@ -80,4 +80,4 @@ All were of debug builds, on cores that other work kept full, so they show nothi
 | `faults`, on four cores | Some outbreaks took up to 1.37 s to reach the first log. The other rows held |
 | `servers`, on four cores, with disk stalls of 6.9 s | The fleet was overloaded. S1, S5 to S7, D2, D3 and D31 broke, and 18 first attacks never reached the log |
 
-The likely cause of those 18 is in `servers/reports.rs`. A report keeps its service's turn while it waits up to 4 s for the committee, and those behind it are not saved yet. So they are lost if the server is killed while confirmation is slow. No case shows that yet.
+The likely cause of those 18 is [servers-11](bug-reports-lost-in-a-pause.md).

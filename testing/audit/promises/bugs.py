@@ -29,6 +29,7 @@ ROWS_OF = {
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
+    "servers-11": "S7",
     "sidecar-2": "S1 S5",
 }
 

@@ -41,10 +41,10 @@ def command_server(name, source):
 
 
 class Server:
-    """It is no detector, so only a signature can stop a request."""
+    """By default it is no detector, so only a signature can stop a request."""
 
-    def __init__(self, host, folder):
-        self.process = spawn("run", host.service, "--api", host.api, "--detect", "never", "--", folder / "server", 0)
+    def __init__(self, host, folder, detect="never"):
+        self.process = spawn("run", host.service, "--api", host.api, "--detect", detect, "--", folder / "server", 0)
         self.port = int(wait_for(lambda: re.search(r"listening on (\d+)\n", self.process.said()))[1])
 
     def serves(self, request):
