@@ -56,3 +56,6 @@ Another reader attacked those fixes, the single copy of a large input, the start
 | None: a member that is leaving detects a bug, and loses its seat before that is confirmed (seed 30613400092) | It answered `kept`, and the detection went with it. `cordon host leave` waits for such detections only before its command | It answers plain busy, and still submits the input | The host's `detections.rs` |
 
 One seed of the earlier sweep [still fails](bug-island.md).
+
+**Planted bugs.** All 57 were compiled into one program, with a switch for each, since a build for each was too slow on a busy machine. Random seeds found 43, and scripted tests 13.
+No test that we tried found `latest-wal-records-only`: the script that used to now passes with it. It now has a direct test, in the host's `saved_records.rs`.

@@ -11,6 +11,10 @@ fn sealed_after_restart(wal_records: Vec<WalRecord>) -> Vec<(Round, Phase)> {
     wal_records
         .into_iter()
         .for_each(|wal_record| disk.add(Record::WalRecord(Height(1), wal_record)));
+    sealed_after_restart_from(disk)
+}
+
+fn sealed_after_restart_from(disk: Recovery) -> Vec<(Round, Phase)> {
     let mut now = Time::ZERO;
     let mut host = Host::new(now, setup(members::<1>()[0], Epoch(0)), disk).unwrap();
     step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
@@ -40,6 +44,17 @@ fn wal_records_are_restored_in_the_order_of_their_steps() {
     let steps = [(Round(0), Phase::Precommit), (Round(1), Phase::Prevote)];
     let wal_record = |&(round, phase)| WalRecord::Vote(UnsealedVote { round, phase, batch: None });
     assert_eq!(sealed_after_restart(steps.iter().rev().map(wal_record).collect()), steps);
+}
+
+/// A power cut has torn the first block, and kept a vote on the second.
+#[test]
+fn a_vote_on_a_later_block_does_not_displace_those_on_the_next() {
+    let (mut disk, round, phase) = (Recovery::new(genesis_chain()), Round(1), Phase::Precommit);
+    for height in [1, 2].map(Height) {
+        let vote = WalRecord::Vote(UnsealedVote { round, phase, batch: None });
+        disk.add(Record::WalRecord(height, vote));
+    }
+    assert_eq!(sealed_after_restart_from(disk), [(round, phase)]);
 }
 
 /// A disk that holds one block of the usual fleet, read by a host of a fleet of `hosts`.
