@@ -67,6 +67,9 @@ With native builds the same scenario collapsed on 32 cores. The main cause was a
 | Each log line cost a replay, on every host that had detected or blocked the bug | The bug's name gives its kind and place |
 | A member's engine had a niceness of -15, and its sandboxes 0 | A replay has the priority of the thread that waits for it |
 
+With the first version of the delay, and without the second of these changes, three runs no longer collapsed. Their worst outbreaks were confirmed in 4,764, 3,829 and 3,126 ms, and reached the last host in 5,970, 5,045 and 4,690 ms.
+We did not time these changes apart.
+
 ## Not done
 
 | Option | Why not |
