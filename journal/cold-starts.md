@@ -54,8 +54,8 @@ A start adds the loader, the keeper's fork, two more filters and the survey of i
 ## What failed
 
 The first version that kept the mount namespace called `pivot_root`, so as to let go of the machine's other mounts. That call visits every thread of the machine under the lock that each fork and exit needs.
-A hundred processes did not show it. Among 2,000 hosts, of which 200 restart after each burst, a quarter of the busy time went on that lock, and the last host took over 20 s.
-The root is now only covered. So where mounts do not propagate, as they do under systemd, a disk that was mounted when a build was loaded stays busy until the agent stops.
+Beside 8,000 idle threads it takes 3.5 ms, which a hundred processes did not show. Among 2,000 hosts, of which 200 restart after each burst, a quarter of the busy time went on that lock, and the last host took over 20 s.
+The root is now only covered. So unless mounts propagate, which systemd arranges, a disk that was mounted when a build was loaded stays busy until the agent stops.
 That version also made the namespaces before a host was ready, and now a thread does it in the background.
 
 ## What we did not do
