@@ -75,15 +75,19 @@ impl Outcome {
     }
 
     /// Gives each fault the signature that decides it, and takes it out of
-    /// `reportable`. `known` has the service's signatures, each with whether it blocks on this host.
+    /// `reportable`. `known` has the service's signatures, and `blocks` says whether one blocks on this host.
     ///
     /// A fault's own name decides first, so that revoking it always lifts the block. Next comes a
     /// signature that covers the fault and blocks, and then one that covers it and has been lifted.
-    pub fn match_signatures(&mut self, known: impl FnOnce() -> Vec<(BugId, bool)>) {
+    pub fn match_signatures(
+        &mut self,
+        known: impl FnOnce() -> Vec<BugId>,
+        blocks: impl Fn(BugId) -> bool,
+    ) {
         if self.faults.is_empty() && self.far.is_empty() && self.possible_bugs().next().is_none() {
             return;
         }
-        let named = |(id, blocks)| Some((BugName::from_id(id)?, id, blocks));
+        let named = |id| Some((BugName::from_id(id)?, id));
         let known: Vec<_> = known().into_iter().filter_map(named).collect();
         let is_at_named_site = |far: &&BugName| {
             known.iter().any(|(name, ..)| (name.class, name.site) == (far.class, far.site))
@@ -91,11 +95,11 @@ impl Outcome {
         self.faults.extend(self.far.iter().filter(is_at_named_site).copied().map(Tripped::new));
         let guessed: Vec<_> = self.guesses.iter().filter_map(|id| BugName::from_id(*id)).collect();
         let covering = known.iter().filter(|(name, ..)| guessed.iter().any(|it| name.covers(*it)));
-        self.guesses = covering.map(|(_, id, _)| *id).collect();
+        self.guesses = covering.map(|(_, id)| *id).collect();
         for tripped in self.faults.iter_mut().chain(&mut self.depends_on_uptime) {
             let Some(fault) = BugName::from_id(tripped.bug) else { continue };
             let covering = known.iter().filter(|(name, ..)| name.covers(fault));
-            if let Some(&(_, id, _)) = covering.min_by_key(|it| (it.0 != fault, !it.2)) {
+            if let Some(&(_, id)) = covering.min_by_key(|it| (it.0 != fault, !blocks(it.1))) {
                 tripped.signature = id;
                 self.reportable.retain(|bug| *bug != tripped.bug);
             }
@@ -119,10 +123,10 @@ impl Outcome {
     pub fn match_suspects(
         &self,
         suspects: &mut BTreeSet<BugId>,
-        known: impl FnOnce() -> Vec<(BugId, bool)>,
+        known: impl FnOnce() -> Vec<BugId>,
     ) {
         if !suspects.is_empty() {
-            let known: BTreeSet<_> = known().into_iter().map(|(id, _)| id).collect();
+            let known: BTreeSet<_> = known().into_iter().collect();
             let undecided: Vec<_> =
                 suspects.difference(&known).filter_map(|id| BugName::from_id(*id)).collect();
             let covers_one = |name: BugName| undecided.iter().any(|fault| name.covers(*fault));

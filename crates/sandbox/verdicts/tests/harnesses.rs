@@ -37,7 +37,7 @@ fn functions(program: &Program, request: &[u8]) -> Vec<String> {
 
 fn blocks(program: &Program, signatures: &[BugId], request: &[u8]) -> bool {
     let mut outcome = program.screen(request).unwrap();
-    outcome.match_signatures(|| signatures.iter().map(|bug| (*bug, true)).collect());
+    outcome.match_signatures(|| signatures.into(), |_| true);
     outcome.names(|_| false).any(|name| signatures.contains(&name))
 }
 

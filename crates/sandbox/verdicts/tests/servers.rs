@@ -59,7 +59,10 @@ fn a_signature_decides_the_variants_at_its_site_and_on_its_object_unless_their_o
     let signature = overflow(&program, b'a').1;
     let decided = |routine, known: &[(BugId, bool)]| {
         let (mut outcome, _) = overflow(&program, routine);
-        outcome.match_signatures(|| known.to_vec());
+        outcome.match_signatures(
+            || known.iter().map(|it| it.0).collect(),
+            |bug| known.contains(&(bug, true)),
+        );
         (outcome.covered().next().map(|(_, by)| by), outcome.reportable.len())
     };
     assert_eq!(decided(b'b', &[(signature, true)]), (Some(signature), 0));

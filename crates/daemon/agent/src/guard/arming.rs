@@ -30,7 +30,7 @@ impl Guard {
         let program = Arc::downgrade(program);
         if !armed.programs.iter().any(|(known, its)| *known == build && its.ptr_eq(&program)) {
             let bugs = self.decided_bugs(build).into_iter();
-            sandbox.arm(&bugs.filter_map(|(bug, _)| BugName::from_id(bug)).collect::<Vec<_>>());
+            sandbox.arm(&bugs.filter_map(BugName::from_id).collect::<Vec<_>>());
             armed.programs.push((build, program));
         }
     }

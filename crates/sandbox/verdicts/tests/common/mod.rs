@@ -105,7 +105,7 @@ pub fn guarded(program: &Program, signatures: &[BugId], request: &[u8]) -> Outco
     let names = signatures.iter().map(|bug| BugName::from_id(*bug).unwrap());
     program.native().unwrap().arm(&Vec::from_iter(names));
     let mut outcome = program.screen(request).unwrap();
-    outcome.match_signatures(|| signatures.iter().map(|bug| (*bug, true)).collect());
+    outcome.match_signatures(|| signatures.into(), |_| true);
     outcome
 }
 
@@ -121,7 +121,7 @@ pub fn is_blocked(program: &Program, signatures: &[BugId], request: &[u8]) -> bo
 /// Returns whether these signatures block a request that has this outcome.
 pub fn covers(signatures: &[BugId], outcome: &Outcome) -> bool {
     let mut outcome = outcome.clone();
-    outcome.match_signatures(|| signatures.iter().map(|bug| (*bug, true)).collect());
+    outcome.match_signatures(|| signatures.into(), |_| true);
     outcome.names(|_| false).any(|name| signatures.contains(&name))
 }
 

@@ -95,7 +95,7 @@ pub(crate) fn explain_request(
     let entry = |bug| rulings.get(&bug).map(|it| it.entry);
     let is_in_force = |bug: &_| rulings.get(bug).is_some_and(|it| !it.is_revoked);
     let mut outcome = program.screen(request)?;
-    outcome.match_signatures(|| rulings.iter().map(|(&bug, it)| (bug, !it.is_revoked)).collect());
+    outcome.match_signatures(|| rulings.keys().copied().collect(), |bug| is_in_force(&bug));
     let mut faults = program.explain(outcome.evidence(request).as_deref().unwrap_or(request))?;
     for (bug, signature) in outcome.covered() {
         faults.iter_mut().filter(|it| it.bug == bug).for_each(|it| it.bug = signature);
