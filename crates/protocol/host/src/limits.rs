@@ -162,6 +162,8 @@ pub const EVIDENCE_RETRY_AFTER: Time = Time::from_secs(2);
 pub const EVIDENCE_UNASKED_EVERY: Time = Time::from_millis(10);
 /// How many missing signatures a member names to an operator, who then looks for each.
 pub const EVIDENCE_LISTED_MAX: usize = 16;
+/// A keeper of evidence that cannot be replayed is no longer awaited once it has ignored this many requests.
+pub const HEARSAY_PASSES: u8 = 2;
 
 /// A detection of a known bug is offered to this many members in turn, since some may be down.
 pub const RESTORATION_OFFERS: u8 = 5;

@@ -1,9 +1,7 @@
 //! What stands in for a replay on a build of the retired WebAssembly engine, which no host can run.
 //!
-//! Such a build gets no new signature. But one that 0.1.0 confirmed must still reach the log, and its evidence
-//! must reach each later committee.
+//! Such a build gets no new signature. But one that 0.1.0 confirmed must still reach the log.
 
-use cordon_host::Job;
 use cordon_ledger::{BugId, Context, Digest, Signature};
 
 use crate::locks::lock_mutex;
@@ -13,7 +11,6 @@ use crate::shared::Agent;
 pub(super) fn was_replayed(
     agent: &Agent,
     cx: Context,
-    job: Job,
     (module, bug): (Digest, BugId),
     input: &[u8],
 ) -> bool {
@@ -24,8 +21,5 @@ pub(super) fn was_replayed(
         let stored = lock_mutex(&agent.store).evidence(cx.chain.height().next(), signature);
         stored.is_some_and(|it| it.input == input)
     };
-    // The protocol has checked the reports of evidence that it copies.
-    job == Job::Evidence
-        || (cx.chain.committee().has(cx.me)
-            && signatures.any(|it| cx.is_confirmed(it) || is_own(it)))
+    cx.chain.committee().has(cx.me) && signatures.any(|it| cx.is_confirmed(it) || is_own(it))
 }

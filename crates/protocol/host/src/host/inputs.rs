@@ -30,6 +30,7 @@ impl Host {
             Input::Replayed { job: Job::Evidence, bugs } => {
                 self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
             }
+            Input::Unreplayable => self.storage.evidence.on_unreplayable(cx, &mut out.actions),
             Input::Replayed { job: Job::Upgrade(_), bugs } => {
                 self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out)
             }

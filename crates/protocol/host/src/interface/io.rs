@@ -54,6 +54,8 @@ pub enum Input {
         job: Job,
         bugs: Option<Vec<BugId>>,
     },
+    /// Answers an [`Action::Replay`] for [`Job::Evidence`], if no host can run that module any more.
+    Unreplayable,
     /// Answers [`Action::CheckPage`].
     PageChecked(CheckedPage),
     /// Answers the oldest unanswered [`Action::Sync`].

@@ -18,6 +18,7 @@ use cordon_ledger::{
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
+use super::hearsay::Hearsay;
 use super::modules::Modules;
 use crate::interface::{Action, Candidates, Job, Message, Record};
 use crate::limits::{
@@ -39,6 +40,8 @@ pub(crate) struct EvidenceCopier {
     /// Candidates whose reports are valid, each with its sender and the height for which it was
     /// checked. The first is in the sandbox.
     replaying: VecDeque<(HostId, Height, Candidate)>,
+    /// What has been heard about each of `missing` that cannot be replayed.
+    hearsay: BTreeMap<Signature, Hearsay>,
     due: Time,
     /// The hosts that have just sent a candidate unasked, each with the time at which it may send another.
     /// There are no more than this host can check in that interval.
@@ -70,6 +73,7 @@ impl EvidenceCopier {
             last_asked: None,
             fetcher: Fetcher::new(EVIDENCE_FETCH, cx.chain.fleet().genesis().round_trip),
             replaying: VecDeque::new(),
+            hearsay: BTreeMap::new(),
             due,
             unasked: Vec::new(),
             asked_at: cx.now,
@@ -99,6 +103,7 @@ impl EvidenceCopier {
             record.candidate().filter(|(_, candidate)| self.holds(cx, candidate.signature))
         {
             self.missing.remove(&candidate.signature);
+            self.hearsay.remove(&candidate.signature);
         }
         out.push(Action::Save(record));
     }
@@ -114,6 +119,7 @@ impl EvidenceCopier {
             self.want(cx, cx.chain.services().ever_ordered());
             self.gives_way_until = Time::ZERO;
         }
+        self.hearsay.retain(|signature, _| self.missing.contains_key(signature));
         self.due = cx.now + EVIDENCE_START_AFTER;
     }
 
@@ -224,12 +230,22 @@ impl EvidenceCopier {
         }
         to.sort_by_key(|&host| fetcher.has_failed(host));
         to.truncate(if *asks > 1 { to.len() } else { 1 });
+        let mut hearsay = self.hearsay.get_mut(&signature);
+        if let Some(hearsay) = &mut hearsay {
+            to = hearsay.sources(cx, rng);
+            to.retain(|&host| fetcher.may_ask(cx.now, host));
+            // The first few usually agree.
+            to.truncate(if *asks > 2 { to.len() } else { cx.chain.committee().weak_quorum() });
+        }
         let height = cx.chain.ordered_in(signature);
         to.retain(|&host| {
             let request = Request { signature, height, outgoing: outgoing.clone() };
             fetcher.requests().all(|it| it != (host, &request))
                 && fetcher.ask(cx.now, host, request)
         });
+        if let Some(hearsay) = hearsay {
+            to.iter().for_each(|&host| hearsay.on_asked(host));
+        }
         // A first request that could not be sent is still to come.
         *asks -= u8::from(*asks == 1 && to.is_empty());
         out.push(Action::Send { to, message: Message::WantEvidence(signature) });
@@ -337,6 +353,18 @@ impl EvidenceCopier {
         self.replay_next(cx, out);
     }
 
+    pub fn on_unreplayable(&mut self, cx: Context, out: &mut Vec<Action>) {
+        if let Some((from, height, candidate)) = self.replaying.pop_front()
+            && let signature = candidate.signature
+            && self.missing.contains_key(&signature)
+            && let hearsay = self.hearsay.entry(signature).or_insert(Hearsay::new(signature))
+            && hearsay.on_copy(cx, from, Digest::of_bytes(&candidate.input))
+        {
+            self.save(cx, Record::Candidate(height, candidate), out);
+        }
+        self.replay_next(cx, out);
+    }
+
     /// Whether a candidate that is missing will have to be replayed on this module.
     pub fn needs_module(&self, cx: Context, digest: Digest) -> bool {
         let mut builds = self.missing.keys().filter_map(|it| cx.chain.services().build(it.build));
@@ -359,6 +387,6 @@ pub(crate) fn is_evidence_replica(cx: Context, host: HostId, signature: Signatur
     certifiers(cx, signature).contains(&host) || cx.chain.is_evidence_replica(host, signature)
 }
 
-fn certifiers(cx: Context<'_>, signature: Signature) -> &[HostId] {
+pub(super) fn certifiers(cx: Context<'_>, signature: Signature) -> &[HostId] {
     cx.chain.services().ordered_at(signature).map_or(&[], |index| cx.chain.certifiers(index))
 }

@@ -6,11 +6,13 @@
 //! - A host whose peers have dropped the blocks that it needs starts from a checkpoint ([`transfer`]).
 //! - A host that is below its anchor keeps nothing until it has passed it ([`unmatched`]).
 //! - Members and evidence replicas copy the candidates behind the log's signatures ([`evidence`]).
+//! - One that no host can replay is taken on the word of several keepers ([`hearsay`]).
 //! - If every copy of one is lost, a later detection makes another ([`restoration`]).
 //! - Every host fetches the module of each build that the log names ([`modules`]).
 
 mod backfill;
 mod evidence;
+mod hearsay;
 mod modules;
 mod pruning;
 mod restoration;

@@ -9,17 +9,7 @@ fn time_to_copy(liars: bool) -> Option<Time> {
     let mut host = evidence_replica(&[vec![Entry::Signature(signature(1))]], vec![]);
     let reporters = ordinary::<2>();
     let signer = members::<2>().into_iter().find(|&member| member != host.id()).unwrap();
-    let candidate = |input: &'static [u8]| {
-        let statement =
-            Statement::Report { signature: signature(1), input: Digest::of_bytes(input) };
-        let report = |host| Report {
-            host,
-            seal: identity(host).seal(genesis_chain().fleet().id(), &statement),
-        };
-        let reports = reporters.map(report).into();
-        Message::Evidence(Candidate { signature: signature(1), input: input.into(), reports })
-    };
-    let (genuine, harmless) = (candidate(b"exploit"), candidate(b"harmless"));
+    let (genuine, harmless) = (reported("exploit"), reported("harmless"));
     let mut due = std::collections::BTreeMap::<u64, Vec<Input>>::new();
     for us in (0..60_000_000).step_by(500) {
         let mut inputs = due.remove(&us).unwrap_or_default();
