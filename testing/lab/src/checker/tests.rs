@@ -180,6 +180,27 @@ fn a_clean_history_holds_and_is_timed_from_the_first_detection() {
 }
 
 #[test]
+fn a_real_server_must_drop_every_attack_after_the_deadline_and_serve_every_other_request() {
+    let served = |ms, purpose, reply, broken: &[Promise]| {
+        let call = Call { live: true, ..call(5, purpose, reply) };
+        TestHistory::new().at(ms, Record::Check { call }).breaks(broken);
+    };
+    for attack in [Purpose::Unseen(0), Purpose::Outbreak(0)] {
+        served(2999, attack, Reply::Allow, &[]);
+        served(3000, attack, Reply::Allow, &[Deadline]);
+    }
+    served(4000, Purpose::Legit, Reply::Block { entry: None, held: false }, &[NoFalseBlock]);
+}
+
+#[test]
+fn a_variant_that_a_guard_was_too_busy_to_check_fails_the_run() {
+    let mut history = TestHistory::new();
+    let outcome =
+        history.check(4000, 5, Purpose::Unseen(0), Reply::NotReplayed).breaks(&[Deadline]);
+    assert_eq!(outcome.attacks.allowed, 1);
+}
+
+#[test]
 fn a_history_with_a_machine_missing_is_not_judged() {
     let mut history = TestHistory::new();
     history.0.pop();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
-use cordon_ledger::{BugId, Module, Ruling, Services, Signature};
+use cordon_ledger::{BugId, BuildId, Module, Ruling, Services, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
 use super::retired::RetiredSites;
@@ -201,9 +201,11 @@ impl Findings {
         };
         // The upgrade that left a build of another kind behind has dealt with what it could not map.
         let is_left = export.is_none() && session.chain().services().live_build(build).is_none();
+        let first_native =
+            (is_left && old.is_retired()).then(|| next_native(session, build)).flatten();
         let follow = |bug, input: &Bytes| {
             let (outcome, evidence) = match &retired {
-                Some(sites) => sites.follow(bug, input, &self.new)?,
+                Some(sites) => sites.follow_via(bug, input, first_native.as_ref(), &self.new)?,
                 None => old.follow(bug, input, &self.new)?,
             };
             Ok((
@@ -244,6 +246,13 @@ impl Findings {
         }
         Ok(())
     }
+}
+
+/// The first native build that the service got after `build`, of those that can be loaded.
+fn next_native(session: &mut Session, build: BuildId) -> Option<Program> {
+    let services = session.chain().shared_services();
+    let later = services.history(&services.build(build)?.module.name).filter(|it| it.0 > build);
+    later.filter_map(|it| load_program(session, it.0).ok()).find(|it| !it.is_retired())
 }
 
 /// The service's signatures in the order of their builds, except those that an activation has carried over to a

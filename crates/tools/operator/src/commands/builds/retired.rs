@@ -38,21 +38,38 @@ impl RetiredSites {
         Ok(Self([(0, request)].into_iter().chain(sites).collect()))
     }
 
-    /// Like [`Program::follow`].
-    pub fn follow(
+    /// Like [`Program::follow`]. Each edit takes the sources further from the old table, so the bug is first sought
+    /// on the build that replaced the old one, `via`, if the service has that already.
+    pub fn follow_via(
         &self,
         bug: BugId,
         evidence: &Bytes,
+        via: Option<&Program>,
         new: &Program,
     ) -> Result<(Elsewhere, Bytes)> {
+        if let Some(via) = via
+            && let (Elsewhere::Named(bug), evidence) = self.follow(bug, evidence, via)?
+        {
+            return Ok(via.follow(bug, &evidence, new)?);
+        }
+        self.follow(bug, evidence, new)
+    }
+
+    fn follow(&self, bug: BugId, evidence: &Bytes, new: &Program) -> Result<(Elsewhere, Bytes)> {
         let evidence = new.evidence_from_harness(evidence)?;
         if new.check_size(&evidence).is_err() {
             return Ok((Elsewhere::TooLarge, evidence));
         }
         let (outcome, faults) = (new.run(&evidence)?, new.explain(&evidence)?);
         let find = |is_exact| faults.iter().find(|it| self.names(bug, it, new, is_exact));
-        let is_alone = outcome.bugs.len() == 1 && faults.iter().all(|it| !it.tolerated);
-        let found = match (find(true).or_else(|| find(false).filter(|_| is_alone)), outcome) {
+        // One overrun often faults at several sites.
+        let is_alone = |own: &&Fault| {
+            faults.iter().all(|other| {
+                let names = BugName::from_id(own.bug).zip(BugName::from_id(other.bug));
+                !other.tolerated && names.is_some_and(|(own, other)| own.covers(other))
+            })
+        };
+        let found = match (find(true).or_else(|| find(false).filter(is_alone)), outcome) {
             (Some(fault), _) if fault.tolerated => Elsewhere::Tolerated,
             (Some(fault), _) => Elsewhere::Named(fault.bug),
             (None, it) if !it.reportable.is_empty() => Elsewhere::OtherBug(it.reportable[0]),

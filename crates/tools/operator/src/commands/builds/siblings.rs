@@ -31,6 +31,11 @@ pub(crate) fn still_blocking(
     }
     let Some(evidence) = evidence else { return Ok(entries) };
     let own = load_program(session, signature.build)?;
+    if own.is_retired() {
+        // The upgrade gave the bug a later entry, whose evidence can be replayed.
+        let later = services.lineage(revoked).pop_last().filter(|&it| it > revoked);
+        return later.map_or(Ok(entries), |it| still_blocking(session, it));
+    }
     for build in others {
         let (outcome, _) = own.follow(signature.bug, &evidence, &load_program(session, build)?)?;
         if let Elsewhere::Named(bug) | Elsewhere::OtherBug(bug) = outcome {
