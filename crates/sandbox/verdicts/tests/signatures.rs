@@ -67,8 +67,7 @@ fn variants() -> Vec<Vec<Vec<u8>>> {
     ]
 }
 
-/// The exceptions have variants that are short or wild reads, at another site and of another object,
-/// or that land in valid memory.
+/// `q` has variants that are short reads. The other exceptions are an open bug.
 #[test]
 fn any_detection_stops_every_variant_of_its_bug() {
     let (program, mut missed) = (program(), Vec::new());
@@ -229,5 +228,18 @@ fn a_fault_that_only_the_guards_own_replay_trips_is_not_reported() {
     for (request, reportable) in [(b"a", 1), (b"s", 0), (b"d", 0)] {
         let outcome = program.screen(request).unwrap();
         assert_eq!((outcome.bugs.len(), outcome.reportable.len()), (1, reportable), "{request:?}");
+    }
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sandbox-41: a variant is not stopped")]
+    fn a_detection_stops_variants_that_fault_elsewhere_or_land_in_valid_memory() {
+        let (program, mut bugs) = (program(), variants());
+        bugs.retain(|variants| b"dosHI".contains(&variants[0][0]));
+        let is_stopped = |it: &Vec<_>| common::weakest_verdict(&program, it) <= Verdict::Hold;
+        assert!(bugs.iter().any(is_stopped), "sandbox-41: a variant is not stopped");
     }
 }

@@ -116,6 +116,12 @@ fn a_second_copy_of_a_pulse_does_not_renew_a_lease() {
     RandomRun::new(4, 9_000_002_392).run().unwrap();
 }
 
+/// The members' clocks gain seconds while a host is cut off. The host's `health.rs` has a script of that too.
+#[test]
+fn a_host_that_has_seen_its_clock_to_be_wrong_renews_no_lease_by_it() {
+    RandomRun::new(4, 23_000_000_104).run().unwrap();
+}
+
 /// Half of a new committee inherits a signature for which it cannot vouch again, and then every member restarts.
 #[test]
 fn members_that_have_restarted_still_tell_the_others_what_they_inherited() {

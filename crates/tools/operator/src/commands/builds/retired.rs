@@ -126,7 +126,9 @@ fn is_same(old: &Site, new: &Site, is_exact: bool) -> bool {
         let is_literal = new.variable.as_deref() == Some("a constant");
         return !is_exact && is_literal && old.file.ends_with(&*new.file);
     }
-    old.variable == new.variable
+    // Only the old table numbers a function's variables that share a name.
+    let stem = old.variable.as_deref().map(|it| it.trim_end_matches(|c: char| c.is_ascii_digit()));
+    (old.variable == new.variable || (!is_exact && stem == new.variable.as_deref()))
         && match old.variable.as_deref() {
             Some(REQUEST) => true,
             Some(_) => old.function == new.function,
