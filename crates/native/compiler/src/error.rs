@@ -22,7 +22,7 @@ pub enum Error {
     )]
     Source { file: String, messages: String },
     #[error(
-        "the service does not link. Fix `sources` in service.toml, or write a stub in the harness:\n{0}"
+        "the service does not link. Fix `sources` in service.toml, or write a stub in the harness:\n{0:.4000}"
     )]
     Link(String),
     #[error("a protected program must use the shared C library. Leave out -static")]

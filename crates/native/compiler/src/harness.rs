@@ -1,4 +1,4 @@
-//! Compiles and links the sources of a libFuzzer harness. Objects are cached, so that only what has
+//! Compiles the sources of a libFuzzer harness. Objects are cached, so that only what has
 //! changed is compiled again, in whichever folder it is.
 
 use std::ffi::OsStr;
@@ -10,8 +10,6 @@ use crate::{Error, Language, cache, command, parts};
 
 const OBJECT: &str = "harness.o";
 const MESSAGE_CHARACTERS_MAX: usize = 4000;
-/// The C library calls `runtime/harness/main.c` in place of any `main` that the sources have.
-const LINK: [&str; 3] = ["-s", "-Wl,--wrap=main,-z,now,--as-needed", "-lm"];
 /// Libraries that see AddressSanitizer mark the bounds within their pools, and leave out harmless over-reads.
 const SANITIZED: [&str; 4] = [
     "-D__SANITIZE_ADDRESS__",
@@ -22,8 +20,11 @@ const SANITIZED: [&str; 4] = [
 
 /// One compiled source file.
 pub struct Unit {
-    language: Language,
-    object: PathBuf,
+    pub(crate) language: Language,
+    pub(crate) object: PathBuf,
+    folder: PathBuf,
+    flags: Vec<String>,
+    source: String,
     /// The files that it was compiled from, apart from those that are installed.
     pub inputs: Vec<PathBuf>,
 }
@@ -63,22 +64,19 @@ impl Unit {
         })?;
         let installed = ["/usr".into(), parts::headers()?, own];
         inputs.retain(|path| !installed.iter().any(|folder| path.starts_with(folder)));
-        Ok(Self { language, object, inputs })
+        let flags = flags.iter().map(|&flag| flag.into()).collect();
+        Ok(Self { language, object, inputs, folder: folder.into(), flags, source: source.into() })
     }
-}
 
-/// Links a program that runs only in the sandbox. `output` must be in a folder of its own.
-pub fn link_harness(units: &[Unit], output: &Path) -> Result<(), Error> {
-    let main = Unit::compile(Language::C, &parts::harness()?, &["-O0", "-fPIE"], "main.c")?;
-    let has_cpp = units.iter().any(|unit| unit.language == Language::Cxx);
-    let language = if has_cpp { Language::Cxx } else { Language::C };
-    let objects = units.iter().chain([&main]).map(|unit| unit.object.as_os_str());
-    let words = objects.chain(LINK.map(OsStr::new)).chain(["-o".as_ref(), output.as_os_str()]);
-    let mut clang = command(language, output.parent().unwrap_or(output), &Vec::from_iter(words))?;
-    run(&mut clang, language, "").map(drop).map_err(|error| match error {
-        Error::Source { messages, .. } => Error::Link(messages),
-        other => other,
-    })
+    /// Compiles this C file again without checks, and with a section for each function and variable.
+    pub(crate) fn compile_plainly(&self, object: &Path) -> Result<(), Error> {
+        let object = std::path::absolute(object).map_err(Error::file(object))?;
+        let mut clang = Command::new(self.language.clang());
+        clang.current_dir(&self.folder).args(&self.flags).args(SANITIZED);
+        clang.arg("-isystem").arg(parts::harness()?).arg("-isystem").arg(parts::headers()?);
+        clang.args(["-O0", "-ffunction-sections", "-fdata-sections", "-c", "-o"]).arg(object);
+        run(clang.args(["-xc", "--", &self.source]), self.language, &self.source).map(drop)
+    }
 }
 
 /// Reads a rule for make: a target, and then the files, with their spaces escaped.

@@ -8,10 +8,12 @@ mod cache;
 mod driver;
 mod error;
 mod harness;
+mod link;
 mod parts;
 
 pub use allocators::Allocator;
 pub use driver::{Language, command, exec};
 pub use error::Error;
-pub use harness::{Unit, link_harness};
+pub use harness::Unit;
+pub use link::link_harness;
 pub use parts::{replay_library, sources_digest};

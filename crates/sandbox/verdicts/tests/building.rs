@@ -167,3 +167,30 @@ fn a_module_of_the_first_release_loads_whole_and_never_runs() {
     assert_eq!(blake3::hash(&fs::read(&module).unwrap()), program.digest());
     assert!(program.is_retired() && matches!(program.screen(b"x"), Err(Error::Retired)));
 }
+
+/// Whether a harness finds the over-read of its input, which lies `after` this expression.
+fn finds_its_bug(definitions: &str, after: &str) -> bool {
+    let source = format!("{definitions}\n{HARNESS} {{ return data[{after}]; }}");
+    let program = common::load(common::folder(&source, &[b"ab"]).path());
+    [b"a".as_slice(), b"ab"].map(|request| common::bugs(&program, request).len()) == [1, 0]
+}
+
+#[test]
+fn what_the_harness_never_reaches_need_not_be_defined() {
+    let unused = "extern int absent; int gone(void); int unused(void) { return absent + gone(); }
+                  int main(void) { return unused(); }";
+    assert!(finds_its_bug(unused, "1"));
+}
+
+#[test]
+fn a_harness_may_refer_to_every_part_of_the_c_library() {
+    let calls = "size < 99 || crypt(\"a\", \"bc\") || ns_initparse(data, size, 0)";
+    assert!(finds_its_bug("#include <crypt.h>\n#include <resolv.h>", calls));
+}
+
+#[test]
+fn a_stub_replaces_a_call_only_for_the_service() {
+    let stubs = "long read(int file, void *to, size_t size) { return 1; }
+                 void *mmap(void *at, size_t size, int a, int b, int file, long offset) { return 0; }";
+    assert!(finds_its_bug(stubs, "read(-1, mmap(0, 0, 0, 0, 0, 0), 0)"));
+}

@@ -177,4 +177,52 @@ mod tests {
         assert_eq!(follow(&other), Elsewhere::OtherBug(other_name));
         assert_eq!(follow(&mailgate.legit(0)), Elsewhere::Unmapped);
     }
+
+    /// A native build of this harness, and the old table of its function and one of that function's variables.
+    fn both(body: &str, variable: &str, folder: &Path) -> (RetiredSites, Program) {
+        let function = "LLVMFuzzerTestOneInput";
+        let source = format!("int {function}(const char *data, unsigned long size) {{ {body} }}");
+        let settings = "name = 'x'\nsources = ['harness.c']\nmax_request_bytes = 99";
+        std::fs::create_dir(folder.join("benign")).unwrap();
+        for (name, text) in
+            [("harness.c", &*source), ("service.toml", settings), ("benign/0", "\x01\x01")]
+        {
+            std::fs::write(folder.join(name), text).unwrap();
+        }
+        std::fs::write(folder.join("module"), build_service(folder).unwrap().1).unwrap();
+        let site = |variable: Option<&str>| {
+            let variable = variable.map(Into::into);
+            (1, Site { function: function.into(), file: "harness.c".into(), line: 1, variable })
+        };
+        let sites = RetiredSites([Some(REQUEST), None, Some(variable)].map(site).into());
+        (sites, Program::load(&folder.join("module"), folder).unwrap())
+    }
+
+    #[test]
+    fn a_variable_is_found_without_the_number_that_the_old_table_gave_it() {
+        let body = "{ volatile char slots[4]; slots[data[0]] = 1; } { volatile char slots[4]; slots[data[1]] = 1; } return 0;";
+        let folder = tempfile::tempdir().unwrap();
+        let (sites, new) = both(body, "slots3", folder.path());
+        let (bug, evidence) = (retired_name("bounds", 2, 0), Bytes::from_static(&[0, 4]));
+        let own = new.explain(&evidence).unwrap()[0].bug;
+        assert_eq!(sites.follow(bug, &evidence, &new).unwrap().0, Elsewhere::Named(own));
+    }
+
+    mod known_bugs {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "operator-80: a revocation misses a variant")]
+        fn the_native_name_of_an_old_bug_covers_all_its_variants() {
+            let folder = tempfile::tempdir().unwrap();
+            let (sites, new) = both("return 9 / data[0] + 9 / data[1];", "", folder.path());
+            let [first, second] = [[0, 1], [1, 0]].map(|variant| {
+                match sites.follow(retired_name("division", 1, 0), &variant.to_vec().into(), &new) {
+                    Ok((Elsewhere::Named(bug), _)) => BugName::from_id(bug).unwrap(),
+                    other => panic!("the control: {other:?}"),
+                }
+            });
+            assert!(first.covers(second), "operator-80: a revocation misses a variant");
+        }
+    }
 }
