@@ -166,6 +166,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](bug-guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](bug-unreadable-program.md) |
 | checks-6, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
+| checks-6, checks-8, checks-9, checks-10, checks-20 | [Faults that the checks inside a server miss](bug-native-checks-gaps.md) |
+| committee-8 | [A backlog of signatures kept every other entry out of the log](bug-starved-commands.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](bug-split-rounds.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](bug-quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](bug-liars-candidates-go-first.md) |
@@ -184,6 +186,12 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
 | sandbox-41 | [A distant variant is not blocked](bug-distant-variant.md) |
+| operator-80 | [A revocation of 0.1.0 misses some variants](bug-old-revocation-is-narrowed.md) |
+| replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
+| servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
+| servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
+| servers-9 | [Random numbers hide an exploit from the guard](bug-exploit-behind-chance.md) |
+| servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
 | contain-1 | [A stopped attack ends its worker](bug-stopped-attack-ends-worker.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
 | servers-11 | [A detector's reports can be lost while the committee is paused](bug-reports-lost-in-a-pause.md) |

@@ -2,6 +2,8 @@
 
 Ids: checks-6. Partly fixed.
 
+Ids: checks-20. Open. Its three cases are marked `MISSED` in the sandbox's `faults.c`, and `parity.rs` has the expected failure. The WebAssembly engine found them all.
+
 Ids: checks-8, checks-9, checks-10. Fixed.
 
 [Four others](closing-the-checks-gaps.md) and [checks-3](annexes-and-gaps.md) were fixed earlier. The open part's test is in `known_bugs.rs` of `cordon-compiler`.

@@ -707,27 +707,26 @@ Someone who wrote none of these read each diff against the test that it replaced
 | The expected failure of checks-8 uses `iconv` | As strict. Its control is unchanged, and the old overrun by `sscanf` must now fault in `bugs.c` |
 | Parts of vouchers carry a size, and `large_inputs.rs` takes a rate | As strict. The old cases keep their rate and limits. The simulator's checker does not judge the size |
 
+## The move to one engine
+
+| Change | Verdict |
+|---|---|
+| Seed 23000000104 was removed because it broke `CaughtUp`, and a script was added | **Undone.** The seed is back, and the script stays. It fails at ed03ff6c, and passes now only because a merge changed its run. Members' clocks ran at up to 298%, and gained 2.5 s on a host that was cut off. That host then took a lease 2 s too long. This is real, but outside [the assumption about clocks](../docs/threat-model.md#the-network). The checker is unchanged, and the 1,200 seeds from 23000000000 pass |
+| 305908b4 gave each planted bug of `keystore` and `jsonstore` a site of its own, and the lab's reporters only variants with one name | **Easier, and accepted.** Bugs at one site share a signature, so the lab could not time them apart. It no longer races two names of one bug. The old `keystore` still gets every verdict right, with one of its two bugs at that site revoked |
+| [The tests of the WebAssembly engine](ported-tests.md) | **Looser.** Five bugs were newly excused in `signatures.rs`, two of them with a plain `allow`, and three cases in `parity.rs`. None had an expected failure, and now all do. One deleted test of building still had a trigger, and is back. The names of the deleted tests were compared with the list, but most ports were not read |
+| `exploit_behind_one_value.py` lost its bug behind the byte 0x21, and the expected failures for sandbox-7 and sandbox-25 are gone | **Looser.** The twin left that exploit unchecked, and `check` now allows it. Accepted only because that is [the stated limit of `check`](../docs/signatures.md#asking-the-guard) |
+| [The tests of the proxy and of activation](ported-proxy-tests.md), and `renamed_bugs.rs` | Accepted. The checker of crossings is stricter, since an upgrade no longer excuses a signature. **A new build's name for an unordered bug is no longer enforced at once** |
+| [The audit and the cases](ported-cases.md) | The list has every deleted case, and its reasons are accepted. The audit's checkers are stricter about retirements, and count `busy` as lateness. Its steps and the cases' bodies were not read |
+| In the lab, a busy guard breaks `deadline`, and the last sweep sends a host one request at a time | As strict: the run still fails, and there are as many probes. A real server has at least until the outbreak's deadline. Neither rule had a test, and both have one now |
+| `with_no_quorum_a_bounded_number_wait_…` no longer requires 256 held requests | **Looser, and accepted**, since the clock decided that. The audit's `full_and_paused` still requires 256 |
+| The audit's race `commands` repeats a command if the relay's own buffers overflowed | Accepted. The loss is the rig's, and the last attempt is judged |
+| `samples.md`, `to_native.md`, `two_keys.md` and `the_signature_of_a_harness_…` | Accepted. They follow the product. `to_native.md` now also moves lines and renames a revoked bug |
+| Five tests take the winner of the lot for the leader | Accepted. No limit or seed changed |
+| checks-7 to checks-11, replay-2, replay-4, replay-9, contain-2, contain-3 and sidecar-3 became regression tests | Accepted. checks-9 is narrower, and the guide lists what is left |
+| `a_busy_client_is_not_replayed_…`, `dropping_a_sandbox_…`, `a_killed_snapshot_…`, the sidecar's rig and `unknown_formats.md` await what they had assumed | As strict |
+| `networks.md` moves a witness and then a member | Stricter |
+
 ## Unread
 
 | Change | Reason |
 |---|---|
-| `exploit_behind_one_value.py` no longer tries a bug behind the byte 0x21. The expected failures for sandbox-7 and sandbox-25, and for a read that only the copy's bytes make long, are deleted | [`check` describes a fresh copy](native-harnesses.md#bytes-outside-an-object) |
-| The host's `leaders.rs` and `full_batches.rs`, and the simulator's `late_proofs.rs`, `padded_leaders.rs` and `split_rounds.rs`, take the winner of the lot for the leader. Liars show tickets. No limit or seed changed | Leaders are [drawn by lot](bug-split-rounds.md), so traitors in the first ten turns no longer lead ten rounds. A splitting leader now also sends its prevote late, so that it can win again |
-| `a_host_that_has_seen_its_clock_to_be_wrong_renews_no_lease_by_it` is a script with a control, and no longer seed 23000000104. **That seed now breaks `CaughtUp`** | Its upgrades changed, so it plays another run. The fleet's clock gains about 2 s on a host that is cut off and sees no pulse from the future, which then takes an old pulse for 2 s newer. The threat model excludes that, but the simulator's check of leases does not. Seven other pinned seeds have upgrades too, and pass, but may no longer meet their bugs |
-| The tests of the proxy and of activation are [ported or deleted](ported-proxy-tests.md). `renamed_bugs.rs` requires the old name to stay enforced, and no longer the new one at once | Both are deleted |
-| `samples.md` and `to_native.md` expect `unchecked` until the upgrade, and a saved detection is confirmed only after it | No host runs a module of 0.1.0 |
-| `two_keys.md` expects one entry for a bug after an upgrade, and `the_signature_of_a_harness_protects_the_server_that_replaces_it` two names | A harness is native, and builds share their signatures |
-| The audit's race `commands` repeats an `explain`, `audit` or `status` that says that the members did not answer, but only if the relay's own buffers overflowed meanwhile | On two shared cores, a relay that was losing thousands of datagrams a second let no host's answer reach `status`. Every other answer is judged as before, and so is the last attempt after two minutes |
-| Every change to the audit and the cases in [this list](ported-cases.md) | The twin and the proxy are gone |
-| The tests of the WebAssembly engine were ported or deleted | [They have a list of their own](ported-tests.md) |
-| In the lab, a variant that a host was too busy to check breaks `deadline`, and not `variants_blocked`. The last sweep sends each host one request at a time | The answer `busy` comes after a second in a queue, which a slow machine can cause. The run still fails, and the variant still counts as allowed |
-| `with_no_quorum_a_bounded_number_wait_…` no longer requires that 256 requests are held, and waits for its clean request to be allowed | Both needed 562 faulting replays within a second. The upper bound stays |
-| `a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones` has a deadline of an hour, and not 60 s | The clock could fail it. Its 4,000 events of 1 s each still outlast the deadline |
-| `dropping_a_sandbox_ends_its_processes` keeps its sandbox warm, and waits for the processes to end | On a starved machine the idle stop came before the test had listed them. The thread that warms it may be the last to let go |
-| The expected failures of checks-7 to checks-11, replay-2, replay-4 and replay-9 became regression tests | checks-7 is judged by a real replay. checks-9 calls into compiled functions, and not into assembly. replay-9's missing folder must abstain. replay-4's agent sends the new message. checks-6 has a new expected failure |
-| `a_killed_snapshot_is_replaced` keeps its sandbox warm | A stall of 10 s would have stopped the snapshot before the test could kill it |
-| contain-2 became regression tests, and `a_thread_that_did_not_read_the_request_sends_nothing_of_a_freed_block` is gone | The reply is no longer cut. The tests now require that it has nothing of the block, by six ways of copying |
-| contain-3 and sidecar-3 became regression tests | The second waits for the agent's note before it kills the agent |
-| The sidecar's rig finds its processes by their environment, and looks twice | The standby no longer has the sidecar's command line |
-| `networks.md` moves a witness that the detector needs, and then a member, where it moved host 1 | The draw chose host 1's role, and one role showed [a real bug](real-networks.md) |
-| `unknown_formats.md` waits for its hosts to be ready before `approve` | The command could give up before they had started |

@@ -14,6 +14,7 @@ Three changes apply throughout:
 | File | Was | Is |
 |---|---|---|
 | `building.rs` | `damaged_native_code_is_rebuilt_…` | `a_damaged_copy_is_made_again_…`. The module is cut within its head. `a_damaged_bundle_is_refused` covers the rest |
+| | `what_the_harness_never_reaches_need_not_be_supported` | `…_need_not_be_defined` |
 | `clock.rs` | The expected failures for servers-2 and sandbox-4 | They pass. The half of `the_guard_blocks_a_variant_…` about sessions is gone |
 | `distant_pointers.rs` | `a_detection_at_any_offset_blocks_every_other_offset` | **Weaker.** `a_detection_at_a_small_offset_…`, with every seventh offset. 3 of its 14 cases are an expected failure: [sandbox-41](bug-distant-variant.md) |
 | `evasions.rs` | `a_cursor_that_follows_its_block_…` | It requires a block, and not an equal name |
@@ -66,7 +67,7 @@ Three changes apply throughout:
 
 | Part of the twin | Tests |
 |---|---|
-| Its compiler and format | `strings_and_brackets_hide_what_is_in_them`, `a_function_that_is_too_long_for_inlined_checks_…`, `what_the_harness_never_reaches_…`, `a_large_program_is_built_in_several_units_…`, `a_module_with_impossibly_many_objects_…` |
+| Its compiler and format | `strings_and_brackets_hide_what_is_in_them`, `a_function_that_is_too_long_for_inlined_checks_…`, `a_large_program_is_built_in_several_units_…`, `a_module_with_impossibly_many_objects_…` |
 | Counting steps and failed checks | `a_module_with_a_loop_that_is_not_counted_…`, `costly_operands_use_up_the_budget_…`, `using_up_the_checks_before_the_second_guess_…` |
 | Sessions and their interpreter | All three in `sessions.rs`, both in `growth.rs`, `the_interpreter_takes_the_same_steps_…`, and the benchmark `sessions` |
 | The taint run, and trying every value | `no_value_of_the_unknown_bits_changes_a_known_bit_…`, `a_taint_run_pays_…`, both `…_is_not_replayed_with_every_value`, `a_fault_that_needs_a_guessed_byte_to_change_…` |

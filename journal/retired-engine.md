@@ -20,7 +20,12 @@ With all 18 bugs of the five harness services revoked in a running fleet of 0.1.
 ## What we guessed wrong
 
 - **That only the operator replays old evidence.** A new member replays each candidate that it copies, and a member replays a signature that 0.1.0 confirmed and did not order.
-  A copy now rests on its reports. A member vouches for such a signature if it has the certificate, or stored the candidate itself.
+  A member vouches for such a signature if it has the certificate, or stored the candidate itself.
+- **That a copy could rest on its reports.** Any f+1 liars can seal those. A host now asks the evidence's keepers, and takes an input that f+1 of one committee have.
+  It cannot insist on that, since correct members may hold different variants, and no host can leave while evidence is missing. So after three requests to each keeper it takes the best supported.
+- **That the old table would go on fitting.** One new comment moved an allocation's line, and every later upgrade stopped at a revocation. A bug is now followed through the first native build.
+  Faults that one name covers also count as one, so a moved line no longer stops the first upgrade.
+- **That every harness would link.** The nginx example of 0.1.0 needs libcrypt. Names that only unreached code uses were refused, and a stub for `read` or `mmap` replaced the runtime's own call.
 - **That a saved detection could be replayed as it was.** A real server takes a transcript, so the host makes one from the request.
 
 ## The changelog's steps
@@ -32,4 +37,5 @@ The other three were stopped again 5 s after the proxy had gone.
 ## What is left
 
 - No attack is stopped between the proxy's removal and the upgrade.
-- Lying hosts can give a member that copies old evidence a harmless input with f+1 of their own reports. An upgrade stops at that entry if too few members have the true one.
+- A lying keeper can give a member a harmless copy of old evidence, if no f+1 correct members answer with one input.
+- [A revocation can miss some variants](bug-old-revocation-is-narrowed.md).
