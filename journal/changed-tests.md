@@ -730,3 +730,4 @@ Someone who wrote none of these read each diff against the test that it replaced
 
 | Change | Reason |
 |---|---|
+| `to_native.md` adds a line to the sources before its upgrade, and later renames a revoked bug. `to_server.md` also revokes an old entry | Each showed [a fault of the upgrade](retired-engine.md). No check was removed |
