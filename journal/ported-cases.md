@@ -72,12 +72,13 @@ It now also goes by the host's own word, once the host has been well for 1 s aft
 
 ## The first runs with one engine
 
-All were of debug builds, on cores that other work kept full, so they show nothing about deadlines. The judges found all 47 and all 17 of their planted breaches.
+All were of debug builds, on cores that other work shared, so they show little about deadlines. The judges found all 47 and all 17 of their planted breaches.
 
 | Part of `promises` | Result |
 |---|---|
 | `sandbox`, `guard`, `detectors`, `commands`, `changes`, `sequences`, `deadlines` | Held, once `no_escape` was ported |
 | `faults`, on four cores | Some outbreaks took up to 1.37 s to reach the first log. The other rows held |
+| `upgraded`, on eight quieter cores | It found that the upgrade did not know a variable that 0.1.0 had numbered. After that fix every row held, at ca5d228b, with the servers' rows |
 | `servers`, on four cores, with disk stalls of 6.9 s | The fleet was overloaded. S1, S5 to S7, D2, D3 and D31 broke, and 18 first attacks never reached the log |
 
 The likely cause of those 18 is [servers-11](bug-reports-lost-in-a-pause.md).
