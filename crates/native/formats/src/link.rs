@@ -125,7 +125,7 @@ pub enum ToSidecar {
     WantTranscript,
     /// The agent has dealt with the report, and says whether a signature may follow.
     Answer { submitted: bool },
-    /// This takes the place of `Answer` if the report needs a long search. Others may be sent meanwhile.
+    /// This takes the place of `Answer` if the report needs a long search, or a confirmation. Others may be sent meanwhile.
     Searching,
     /// The answer to such a report.
     Searched { name: BugName, submitted: bool },

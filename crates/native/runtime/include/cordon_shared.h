@@ -10,7 +10,7 @@
 
 #include "cordon_formats.h"
 
-#define CORDON_SHARED_FORMAT "cordon shared 1"
+#define CORDON_SHARED_FORMAT "cordon shared 2"
 #define CORDON_SHARED_SECTION ".cordon.shared"
 
 enum {
@@ -19,7 +19,7 @@ enum {
     CORDON_TABLE_ENTRIES_MAX = 1 << 17,
     CORDON_PIDS = 64,
     CORDON_TALLIES = 2048,
-    CORDON_REPORTS = 4,
+    CORDON_REPORTS = 32,
 };
 
 enum cordon_flag { CORDON_DETECTOR = 1, CORDON_OBSERVE = 2, CORDON_RECORDED = 4 };
@@ -80,7 +80,7 @@ struct cordon_mailbox {
     _Atomic int32_t pids[CORDON_PIDS];
     struct cordon_report reports[CORDON_REPORTS];
     _Atomic uint64_t holds_paid_at_ns;
-    uint8_t unused[3624];
+    uint8_t unused[2280];
     struct cordon_tally tallies[CORDON_TALLIES];
     uint8_t transcripts[CORDON_REPORTS][CORDON_TRANSCRIPT_BYTES_MAX];
 };

@@ -14,7 +14,7 @@ use cordon_native::{FAULT_BYTES, TRANSCRIPT_BYTES_MAX};
 use memmap2::MmapRaw;
 
 /// The version of these layouts. It is in the table, and in the program's [`FORMAT_SECTION`].
-pub const FORMAT: &[u8; 16] = b"cordon shared 1\0";
+pub const FORMAT: &[u8; 16] = b"cordon shared 2\0";
 pub const FORMAT_SECTION: &str = ".cordon.shared";
 /// The server finds its files by their numbers, because nginx, for one, clears the environment.
 pub const TABLE_DESCRIPTOR: RawFd = 220;
@@ -23,7 +23,8 @@ pub const MAILBOX_DESCRIPTOR: RawFd = TABLE_DESCRIPTOR + 1;
 pub const TABLE_ENTRIES_MAX: usize = 1 << 17;
 pub const PIDS: usize = 64;
 pub const TALLIES: usize = 2048;
-pub const REPORTS: usize = 4;
+/// A slot takes only as much memory as the transcript that it holds.
+pub const REPORTS: usize = 32;
 pub const OUTCOMES: usize = 9;
 
 pub const DETECTOR: u32 = 1;
@@ -106,7 +107,7 @@ pub struct MailboxFile {
     pub reports: [Report; REPORTS],
     /// When the server will again have a whole second to spend on holds.
     holds_paid_at_ns: AtomicU64,
-    unused: SharedBytes<3624>,
+    unused: SharedBytes<2280>,
     pub tallies: [Tally; TALLIES],
     pub transcripts: [SharedBytes<TRANSCRIPT_BYTES_MAX>; REPORTS],
 }

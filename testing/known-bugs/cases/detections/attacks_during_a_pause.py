@@ -10,13 +10,13 @@ import time
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import eventually, expect, open_bug, say
+from rig.verdict import eventually, expect, fixed_bug, say
 
 WORDS = "ABCDEF"
 SOURCE = "".join(f"static void do_{it}(char *s) {{ char name[8]; sink = *strcpy(name, s); }}\n" for it in WORDS)
 
 
-@open_bug("servers-11", alone=True)
+@fixed_bug("servers-11", alone=True)
 def case():
     service = command_server("six", SOURCE)
     members, (host, *_) = LabFleet(services=[service]).split()

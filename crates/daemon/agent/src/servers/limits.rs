@@ -23,6 +23,9 @@ pub const SERVER_REPORTS_AT_ONCE: usize = 2;
 /// How many of a group's reports may be put off for a long search. A further one holds up the group's next.
 pub const SEARCHES_QUEUED_MAX: usize = 4;
 
+/// How many of a group's reports may wait for their confirmation. Each keeps only its minimised input.
+pub const CONFIRMATIONS_AWAITED_MAX: usize = 32;
+
 /// The processor time for one replay of a server's recent input.
 pub const SERVER_REPLAY_BUDGET: Duration = Duration::from_secs(2);
 

@@ -18,8 +18,8 @@ use crate::limits::ACCEPT_RETRY;
 use crate::locks::lock_mutex;
 use crate::servers::counts::CountLog;
 use crate::servers::limits::{
-    SEARCHES_QUEUED_MAX, SERVER_FRAME_BURST, SERVER_FRAME_COST, SERVER_FRAME_TIMEOUT, SERVERS_MAX,
-    SERVERS_PER_USER_MAX, SMALL_SERVER_FRAME_BYTES_MAX,
+    CONFIRMATIONS_AWAITED_MAX, SEARCHES_QUEUED_MAX, SERVER_FRAME_BURST, SERVER_FRAME_COST,
+    SERVER_FRAME_TIMEOUT, SERVERS_MAX, SERVERS_PER_USER_MAX, SMALL_SERVER_FRAME_BYTES_MAX,
 };
 use crate::servers::{Group, Server, reports};
 use crate::shared::Agent;
@@ -95,7 +95,7 @@ async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: Uni
     agent.servers.review();
 
     // A sidecar's last messages are read even if it can no longer be written to.
-    let (answer, answers) = mpsc::channel(2 + SEARCHES_QUEUED_MAX);
+    let (answer, answers) = mpsc::channel(2 + SEARCHES_QUEUED_MAX + CONFIRMATIONS_AWAITED_MAX);
     let writing = async {
         write_to_sidecar(writer, tables, answers).await.ok();
         std::future::pending().await

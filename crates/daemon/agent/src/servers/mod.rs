@@ -32,8 +32,8 @@ use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
 use crate::servers::election::Election;
 use crate::servers::limits::{
-    SEARCHES_QUEUED_MAX, SERVER_REPORTS_AT_ONCE, SERVERLESS_SAVE_DELAY_MAX,
-    SERVERLESS_SAVE_DELAY_PER_HOST,
+    CONFIRMATIONS_AWAITED_MAX, SEARCHES_QUEUED_MAX, SERVER_REPORTS_AT_ONCE,
+    SERVERLESS_SAVE_DELAY_MAX, SERVERLESS_SAVE_DELAY_PER_HOST,
 };
 use crate::servers::queue::Queue;
 use crate::shared::Agent;
@@ -59,10 +59,11 @@ struct Server {
 struct Group {
     service: String,
     user: u32,
-    /// The group has one report at a time in the agent's memory, and those that wait for a search.
+    /// The group has one report at a time in the agent's memory, and those that wait for a search or a confirmation.
     reports: Queue,
     searches: Queue,
     room_for_searches: Lane,
+    room_for_confirmations: Lane,
 }
 
 pub(crate) struct Servers {
@@ -147,6 +148,7 @@ impl Servers {
                 reports: Queue::new(),
                 searches: Queue::new(),
                 room_for_searches: Lane::new(SEARCHES_QUEUED_MAX),
+                room_for_confirmations: Lane::new(CONFIRMATIONS_AWAITED_MAX),
             });
             groups.push(group.clone());
             group

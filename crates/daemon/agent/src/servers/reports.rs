@@ -70,14 +70,26 @@ pub(super) async fn take(
     };
 
     let began = Instant::now();
-    if submit(&agent, &group.service, report, &transcript, Clients::Last).await.is_ok() {
-        return answer(true);
-    }
-    group.reports.charge(&agent, began);
-    let _room = group.room_for_searches.turn().await;
+    let found = replay(&agent, &group.service, report, &transcript, Clients::Last).await.ok();
+    let (input, room) = match &found {
+        Some((detection, _)) => {
+            drop(transcript);
+            (detection.input.clone(), &group.room_for_confirmations)
+        }
+        None => {
+            group.reports.charge(&agent, began);
+            (transcript, &group.room_for_searches)
+        }
+    };
+    // A confirmation can take seconds, as a search can, and the group's next report must wait for neither.
+    let _room = room.turn().await;
     to_sidecar.try_send(ToSidecar::Searching).ok();
     drop(turn);
-    let submitted = search(&agent, &group, report, &transcript).await;
+    let is_accepted = match found {
+        Some(found) => submit(&agent, &group.service, found).await.is_ok(),
+        None => false,
+    };
+    let submitted = is_accepted || search(&agent, &group, report, &input).await;
     to_sidecar.try_send(ToSidecar::Searched { name: fault.name, submitted }).ok();
 }
 
@@ -97,7 +109,10 @@ async fn search(
     if is_decided(agent, group, report) {
         return true;
     }
-    let attempt = || submit(agent, &group.service, report, transcript, Clients::Any);
+    let attempt = || async {
+        let found = replay(agent, &group.service, report, transcript, Clients::Any).await?;
+        submit(agent, &group.service, found).await
+    };
     let began = Instant::now();
     let mut outcome = attempt().await;
     for _ in 1..SERVER_REPORT_ATTEMPTS {
@@ -117,20 +132,27 @@ async fn search(
     false
 }
 
-async fn submit(
+async fn replay(
     agent: &Arc<Agent>,
     service: &str,
     report: (ProgramHash, Fault),
     input: &Bytes,
     clients: Clients,
-) -> Result<(), Refusal> {
+) -> Result<(Detection, Duration), Refusal> {
     let (shared, name, input) = (agent.clone(), service.to_owned(), input.clone());
     let turn = match clients {
         Clients::Last => agent.servers.replays.turn().await,
         Clients::Any => agent.servers.searches.turn().await,
     };
     let prepared = turn.run(move || prepare(&shared, &name, report, input, clients)).await;
-    let (detection, took) = prepared.unwrap_or(Err(Refusal::Busy))?;
+    prepared.unwrap_or(Err(Refusal::Busy))
+}
+
+async fn submit(
+    agent: &Arc<Agent>,
+    service: &str,
+    (detection, took): (Detection, Duration),
+) -> Result<(), Refusal> {
     let reply = agent.submit_on_all_builds(service, detection, None, took).await;
     agent.metrics.on_detection(service, DetectionOutcome::HostReply(reply).name());
     if reply == Reply::Busy { Err(Refusal::Busy) } else { Ok(()) }

@@ -13,10 +13,11 @@ use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cordon_native::link::{self, Count, Detect, Hello, Outcome, ToAgent, ToSidecar};
-use cordon_native::{BugName, Class, Fault, Sides, SiteKey, Sites, Table, Transcript};
+use cordon_native::{BugName, Class, Fault, Sides, SiteKey, Sites, Table, Transcript, Verdict};
+use cordon_sandbox::Program;
 use fleet::{Depot, Fleet, eventually, inputs};
 use serde_json::{Value, json};
 
@@ -225,6 +226,28 @@ fn is_submitted(stream: &mut UnixStream, fault: Fault, transcript: Vec<u8>) -> b
             }
         }
     }
+}
+
+#[test]
+fn a_report_gives_up_its_turn_before_it_is_confirmed() {
+    let fleet = Fleet::up();
+    let transcript = Transcript::of_connection(inputs("attack/long-value").remove(0).into());
+    let mut built =
+        fs::read_dir(fleet.lab.dir().join("depot/build")).unwrap().map(|it| it.unwrap().path());
+    let module = built.find(|it| it.extension() == Some("module".as_ref())).unwrap();
+    let program = Program::load(&module, fleet.lab.dir()).unwrap();
+    let verdict = program.native().unwrap().replay(&transcript, Duration::from_secs(60));
+    let Verdict::Faulted(faults) = verdict else { panic!("{verdict:?}") };
+    fleet.wait_until_armed(&fleet.run(0, ORDINARY), 0);
+    let server = impostor(&fleet, 0);
+    let ask = |message| {
+        (&server).write_all(&link::frame(&message)).unwrap();
+        let mut replies = std::iter::repeat_with(|| link::read::<ToSidecar>(&server).unwrap());
+        replies.find(|it| !matches!(it, ToSidecar::Table { .. })).unwrap()
+    };
+    assert_eq!(ask(ToAgent::Report(faults[0])), ToSidecar::WantTranscript);
+    assert_eq!(ask(ToAgent::Transcript(transcript.encode().into())), ToSidecar::Searching);
+    fleet.operate("status --wait 1");
 }
 
 #[test]

@@ -345,6 +345,21 @@ fn a_report_does_not_wait_behind_a_long_search() {
 }
 
 #[test]
+fn thirty_faults_that_come_before_any_answer_are_all_reported() {
+    let (host, table) = (Host::new(), certified([]));
+    let (mut server, mut agent) = host.linked("--detect always", &table);
+    let faults = Vec::from_iter((1..=30).map(|site| write(site, 2)));
+    assert!(faults.iter().all(|&fault| server.stops(fault)));
+    let mut reported = Vec::new();
+    for _ in &faults {
+        reported.push(agent.report().0);
+        agent.send(&ToSidecar::Answer { submitted: true });
+    }
+    reported.sort_by_key(|it| it.name.site.get());
+    assert_eq!(reported, faults);
+}
+
+#[test]
 fn a_detector_leaves_a_crash_to_the_programs_handler_unless_it_is_confirmed() {
     let (host, table) = (Host::new(), certified([name(3, 4)]));
     let (mut server, mut agent) = host.linked("--detect always", &table);
