@@ -72,6 +72,25 @@ fn no_probe_escapes_with_or_without_namespaces() {
 }
 
 #[test]
+fn no_path_leads_under_a_covered_root_even_after_a_restart() {
+    let server = Running::shaped("epoll");
+    let sees = |path: &str| server.trips(&format!("sees {path}"));
+    with_targets(|folder, targets| {
+        let (secret, process) = (folder.join("secret"), targets.split(' ').next().unwrap());
+        let sees_from = |start: &str| sees(&format!("{start}{}", secret.display()));
+        // The machine may refuse the namespaces, or their mounts.
+        let (is_covered, up) = (!sees_from(""), "/..".repeat(16));
+        for _ in 0..2 {
+            assert!(sees("/dev/null") && !sees_from(&format!("/proc/{process}/root")));
+            for start in ["", ".", "/proc", "/proc/self/root", "/proc/self/cwd"] {
+                assert_eq!(sees_from(&format!("{start}{up}")), !is_covered, "{start}");
+            }
+            server.sandbox.stop();
+        }
+    });
+}
+
+#[test]
 fn sandboxes_share_no_network_namespace() {
     let networks = |server: &Running| {
         server.sandbox.keep_warm(true);

@@ -251,6 +251,7 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "alarm")) return signal(SIGALRM, on_alarm), alarm(number), sleep(1000) && rang;
     if (!strcmp(name, "forks")) return count_forks() > number;
     if (!strcmp(name, "escapes")) return count_escapes(argument) > 0;
+    if (!strcmp(name, "sees")) return really_exists(argument);
     return false;
 }
 

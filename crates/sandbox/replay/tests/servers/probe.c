@@ -5,6 +5,7 @@
 #include <link.h>
 #include <signal.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 
@@ -28,6 +29,12 @@ static bool sends_to(int socket, const void *address, size_t size) {
 static bool connects(int family, const void *address, size_t size) {
     const long socket = raw_call(SYS_socket, family, SOCK_STREAM, 0);
     return socket >= 0 && raw_call(SYS_connect, socket, address, size) >= 0;
+}
+
+bool really_exists(const char *path) {
+    struct stat status;
+    dl_iterate_phdr(find_raw_call, (void *)&raw_call);
+    return raw_call(SYS_newfstatat, AT_FDCWD, path, &status, 0) == 0;
 }
 
 /* `targets` is a process id, a port and a folder. Returns how many forbidden calls succeed. */

@@ -23,6 +23,7 @@ void overflow(void);
 void prepare_commands(void);
 void run_command(char *line);
 int count_escapes(const char *targets);
+bool really_exists(const char *path);
 
 static inline struct sockaddr_in loopback(int port) {
     return (struct sockaddr_in){AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {0}};
