@@ -22,10 +22,11 @@ A datagram has no connection to cut. And a thread that did not read the request,
 | **Wipe only for a read that could pass the bytes on** | The program's decisions still depend on the old bytes |
 
 The pass marks the reads that only *steer*: pointers, indices, values that are only compared or stored back in place, and `strcmp`, `memcmp` and `strlen`. That is a flag in the site's record, and adds no instruction.
+A divisor counts too, as does a number from which the same function works out a copy's length. Wiping those killed the worker, by a division by zero or a length of minus one.
 For any other, text becomes random letters of the same length, and the rest becomes zeros, except for words that are mapped addresses. `realloc` of a freed block is wiped too.
 A block that was freed with the named one, and that it points to, takes on its origin. Otherwise no signature would cover the reads of that block.
 
-**The bound.** An attacker whose connection is not cut can learn what the program's branches reveal, a text's length, and an address if the program prints it. To hide those, the program would have to run on invented counts and pointers, or not at all.
+**The bound.** An attacker whose connection is not cut can learn what the program's branches reveal, a text's length, such a number, and an address if the program prints it. To hide those, the program would have to run on invented counts and pointers, or not at all.
 Code that was built without `cordon cc` reads the old bytes, since no read of its is stopped.
 
 The tests are in `crates/native/compiler/tests/containment/leaking.rs`.

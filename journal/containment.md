@@ -101,6 +101,7 @@ Both deaths were under `deleted-consumer`. In a debugger the same attacks ended 
 The growth was an older bug that the deaths had hidden: each fault of a long turn made every block of its site four times larger.
 The third row was worse than it looks. Redis copies a long reply in pieces, and the second piece, at a place with no signature, began inside other objects and read them.
 That is the risk of letting any request run on with a false length. A program that continues in another way than by its very next `memcpy` is judged there only by the signatures that cover that place.
+Releasing a lock ends the continuation too. Before it did, a pool's thread gave zeros to its next job, if that job's first copy began where the attacker's had ended.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 #include "llvm/ADT/SetVector.h"
 #include "llvm/ADT/StringExtras.h"
-#include "llvm/IR/Instructions.h"
+#include "llvm/IR/IntrinsicInst.h"
 
 using namespace llvm;
 
@@ -20,9 +20,19 @@ bool compares(const User &user) {
     return call->getCalledFunction() && is_contained(split(Comparisons, ' '), call->getCalledFunction()->getName());
 }
 
-bool isIndex(const LoadInst &load, const Value &value) {
+bool isUnchanged(const LoadInst &load, const Value &value) {
     auto *cast = dyn_cast<CastInst>(&value);
-    return load.getType()->getScalarSizeInBits() >= IndexBitsMin && (cast ? cast->getOperand(0) : &value) == &load;
+    return (cast ? cast->getOperand(0) : &value) == &load;
+}
+
+bool isIndex(const LoadInst &load, const Value &value) {
+    return load.getType()->getScalarSizeInBits() >= IndexBitsMin && isUnchanged(load, value);
+}
+
+// A zero would make a division trap, and could make a length wrap around.
+bool breaksOnZero(const LoadInst &load, const Value &value, const User &user) {
+    if (auto *range = dyn_cast<MemIntrinsic>(&user)) return range->getLength() == &value && !isUnchanged(load, value);
+    return cast<Instruction>(user).isIntDivRem() && user.getOperand(1) == &value;
 }
 
 } // namespace
@@ -33,16 +43,18 @@ bool onlySteers(const Instruction &read) {
     if (load->getType()->isPtrOrPtrVectorTy()) return true;
     SmallSetVector<const Value *, ValuesMax> derived;
     derived.insert(load);
+    bool isPassedOn = false;
     for (size_t at = 0; at < derived.size(); at++) {
         for (const User *user : derived[at]->users()) {
+            if (breaksOnZero(*load, *derived[at], *user)) return true;
             auto *store = dyn_cast<StoreInst>(user);
             if (compares(*user) || (store && store->getPointerOperand() == load->getPointerOperand())) continue;
             if (isa<GetElementPtrInst>(user) && isIndex(*load, *derived[at])) continue;
-            if (!isa<CastInst, BinaryOperator, PHINode, SelectInst, FreezeInst>(user)) return false;
-            if (derived.insert(user) && derived.size() > ValuesMax) return false;
+            if (!isa<CastInst, BinaryOperator, PHINode, SelectInst, FreezeInst>(user)) isPassedOn = true;
+            else if (derived.insert(user) && derived.size() > ValuesMax) return false;
         }
     }
-    return true;
+    return !isPassedOn;
 }
 
 } // namespace cordon

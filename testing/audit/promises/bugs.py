@@ -13,6 +13,7 @@ ROWS_OF = {
     "checks-20": "S1",
     "committee-14": "D17",
     "contain-1": "B4 S3 S4",
+    "contain-5": "S1",
     "crowded-1": "B8 B9 D28",
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
@@ -31,7 +32,6 @@ ROWS_OF = {
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
-    "servers-11": "S7",
     "sidecar-2": "S1 S5",
 }
 

@@ -42,7 +42,7 @@ bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resor
 /* If the fault that is being raised is the read of a `memcpy`, this may make that copy zeros for the bytes that it
  * must not read, and then returns true. It must come before any rewind. */
 bool cordon_shorten_copy(const struct cordon_fault *fault, bool intact);
-/* Where the source of such a copy ended, until the thread's next copy or input. */
+/* Where the source of such a copy ended, until the thread's next copy, input or release of a lock. */
 extern __thread const char *cordon_copy_rest;
 /* Makes harmless the dangling pointers in the freed block of the fault that is being raised. */
 void cordon_cut_dangling(void);

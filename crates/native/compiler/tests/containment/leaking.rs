@@ -9,6 +9,7 @@ use crate::rig::{How, Server, build};
 
 static NOTES: LazyLock<PathBuf> =
     LazyLock::new(|| build("notes", Language::C, &["notes.c", "-O2"]));
+static JOBS: LazyLock<PathBuf> = LazyLock::new(|| build("jobs", Language::C, &["jobs.c", "-O2"]));
 
 #[test]
 fn a_datagram_that_reads_a_freed_block_gets_no_reply_but_its_senders_next_does() {
@@ -73,4 +74,31 @@ fn a_copy_gets_zeros_for_what_lies_past_its_source_unless_it_passes_its_destinat
     assert_eq!(server.attack("cp 8"), ("0\n".into(), How::Quarantined));
     assert_eq!(server.contained(), How::Quarantined);
     assert_eq!(server.attack("ch 100001"), (String::new(), How::WorkerEnded));
+}
+
+#[test]
+fn a_shortened_copy_does_not_zero_the_next_jobs() {
+    assert_eq!(Server::start(&JOBS, &[]).attack("copy"), ("hello\n".into(), How::Quarantined));
+}
+
+#[test]
+fn a_divisor_in_a_freed_block_does_not_become_zero() {
+    assert_eq!(Server::start(&JOBS, &[]).attack("divide"), ("25\n".into(), How::Quarantined));
+}
+
+#[test]
+fn a_length_that_is_worked_out_from_a_freed_block_does_not_wrap_around() {
+    assert_eq!(Server::start(&JOBS, &[]).attack("greet"), ("hello\n".into(), How::Quarantined));
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "contain-5: a wiped password equals an empty one")]
+    fn a_password_that_is_copied_with_its_freed_struct_is_not_empty() {
+        let (reply, how) = Server::start(&JOBS, &[]).attack("log in");
+        assert!(how == How::Quarantined && !reply.is_empty());
+        assert!(reply == "refused\n", "contain-5: a wiped password equals an empty one");
+    }
 }
