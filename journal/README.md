@@ -183,7 +183,9 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](bug-overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](bug-late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](bug-late-after-committee-is-wiped.md) |
+| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](bug-unnoticed-differences.md) |
+| agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
 | sandbox-41 | [A distant variant is not blocked](bug-distant-variant.md) |
 | operator-80 | [A revocation of 0.1.0 misses some variants](bug-old-revocation-is-narrowed.md) |
@@ -389,8 +391,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | replay-1 | [A raw request that faulted only after a long wait replayed as clean](bug-long-wait.md) |
 | sandbox-5, servers-3 | [Recursion that fits a native stack got a false signature](bug-legal-recursion.md) |
 | sandbox-6 | [Pointers and arguments that work on x86-64 Linux got false signatures](bug-native-pointers.md) |
-| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](bug-exploit-behind-one-value.md) |
-| agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](bug-endless-recursion-missed.md) |
 | sandbox-9 | [The host's arithmetic was outside the budget](bug-uncharged-arithmetic.md) |
 | sandbox-12 | [A request of three bytes could keep the guard busy for 17 seconds](bug-probes-cost-too-much.md) |

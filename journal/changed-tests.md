@@ -714,7 +714,7 @@ Someone who wrote none of these read each diff against the test that it replaced
 | Seed 23000000104 was removed because it broke `CaughtUp`, and a script was added | **Undone.** The seed is back, and the script stays. It fails at ed03ff6c, and passes now only because a merge changed its run. Members' clocks ran at up to 298%, and gained 2.5 s on a host that was cut off. That host then took a lease 2 s too long. This is real, but outside [the assumption about clocks](../docs/threat-model.md#the-network). The checker is unchanged, and the 1,200 seeds from 23000000000 pass |
 | 305908b4 gave each planted bug of `keystore` and `jsonstore` a site of its own, and the lab's reporters only variants with one name | **Easier, and accepted.** Bugs at one site share a signature, so the lab could not time them apart. It no longer races two names of one bug. The old `keystore` still gets every verdict right, with one of its two bugs at that site revoked |
 | [The tests of the WebAssembly engine](ported-tests.md) | **Looser.** Five bugs were newly excused in `signatures.rs`, two of them with a plain `allow`, and three cases in `parity.rs`. None had an expected failure, and now all do. One deleted test of building still had a trigger, and is back. The names of the deleted tests were compared with the list, but most ports were not read |
-| `exploit_behind_one_value.py` lost its bug behind the byte 0x21, and the expected failures for sandbox-7 and sandbox-25 are gone | **Looser.** The twin left that exploit unchecked, and `check` now allows it. Accepted only because that is [the stated limit of `check`](../docs/signatures.md#asking-the-guard) |
+| `exploit_behind_one_value.py` lost its bug behind the byte 0x21, and the expected failures for sandbox-7 and sandbox-25 are gone | **Looser, and undone.** The twin left that exploit unchecked, and `check` does so again. The case and the expected failures are back |
 | [The tests of the proxy and of activation](ported-proxy-tests.md), and `renamed_bugs.rs` | Accepted. The checker of crossings is stricter, since an upgrade no longer excuses a signature. **A new build's name for an unordered bug is no longer enforced at once** |
 | [The audit and the cases](ported-cases.md) | The list has every deleted case, and its reasons are accepted. The audit's checkers are stricter about retirements, and count `busy` as lateness. Its steps and the cases' bodies were not read |
 | In the lab, a busy guard breaks `deadline`, and the last sweep sends a host one request at a time | As strict: the run still fails, and there are as many probes. A real server has at least until the outbreak's deadline. Neither rule had a test, and both have one now |
@@ -731,3 +731,4 @@ Someone who wrote none of these read each diff against the test that it replaced
 | Change | Reason |
 |---|---|
 | `to_native.md` adds a line to the sources before its upgrade, and later renames a revoked bug. `to_server.md` also revokes an old entry | Each showed [a fault of the upgrade](retired-engine.md). No check was removed |
+| `several_unknown_bytes_that_decide_nothing_…` and `a_read_outside_an_object_neither_hides_…` take a fault behind two unknown bytes from a detection | **Looser.** The guard [no longer reports it](native-harnesses.md#bytes-outside-an-object), and the old assertion is an expected failure for sandbox-7. In return, six cases of agent-37's expected failures now pass for the guard |

@@ -80,8 +80,18 @@ A replay reads the bytes that really lie beside an object, but a server may have
 Guards, detectors, witnesses and members now share one rule. A fault that follows a read outside an object, even one during start-up, is signed only if it occurs with the real bytes and with each of five guesses.
 Whoever reports the fault first tries all 256 values too, in one reused fork and within one budget. When witnesses and members did that as well, three held requests of `photos` ran out of their second, so they do not. [Some cases remain](bug-guesses-that-are-signed.md).
 
-**What we gave up.** A request with a tolerated read is `unchecked` only if one of the five guesses leads to a fault. So `check` allows an exploit that needs some other value there, or that reads in a `no_sanitize` function, and the twin did not.
-Trying 256 values would slow every such legitimate request fifty times. `check` says what an input does to a fresh copy, and a protected server checks its own bytes.
+**The guard tries all 256 values.** At first it tried five for a tolerated read, and so allowed an exploit behind the byte 0x21, which the twin had left unchecked.
+These are wall times for the requests of `namecache` that have such a read, from one run each of a debug build on a busy machine. Its other requests take 0.1 ms.
+
+| How the values are tried | A check takes |
+|---|---|
+| An exchange for each, in a reusable fork of their own. This is the fallback | 12 to 32 ms |
+| **A loop inside the fork that `check` reuses** | 1.5 to 2.2 ms |
+
+A request that makes a system call needs a fresh fork for each value. 256 of those took 110 to 160 ms for a tiny harness. A read outside an object by a `no_sanitize` function is treated as a tolerated one.
+
+The guard also reports a fault behind a read only if that was one byte, read once, since only then are the values a proof. Otherwise the request is `unchecked` until a detector reports the bug.
+That prefers a late signature to a false one. **The gate was not run again**, and variants such as the 87 of `photos` may be unchecked once more. [Some cases remain](bug-exploit-behind-one-value.md).
 
 Dated replays stay, because stored evidence has dates.
 
@@ -111,6 +121,7 @@ Each bug's own test or case was run natively. Those that remain describe `check`
 
 Each replay of evidence has a fork of its own. `check` reuses one fork, whose memory is restored after each request. At first it left every faulting request to a fresh fork. Now it does so only if a fault has no signature, since only those are reported.
 An input that took the reused fork over, without tripping any check, could then get later requests blocked as well as allowed. It could take the server over too.
+The top of the stack was not restored at first, so a request that changed the program's arguments or `environ` could get a later, harmless one blocked. It is now.
 
 One client called `check` through the API of an ordinary host, in a debug build on a busy machine. The figures are requests for each second of processor time, of the agent and all its sandbox's processes.
 Each is the range of three runs of 2,000 requests, and of all the service's bugs. The twin had one run, at a time when native legitimate requests were up to three times faster than here.

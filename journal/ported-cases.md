@@ -23,7 +23,6 @@ Commit 392ca686 is the last that has them all as they were.
 
 | Cases | Change |
 |---|---|
-| Two thirds of `exploit_behind_one_value` | An exploit that needs one particular byte beside an object, or reads it in a `no_sanitize` function, does nothing to a fresh copy. That is [a stated limit](native-harnesses.md#bytes-outside-an-object) of `check` |
 | `exploit_behind_server_state`, `exploit_behind_the_clock`, `exploit_behind_chance`, `exploit_behind_budget`, `blocked_for_want_of_state` | They were open bugs. The same requests now go to a server under `cordon run`, which gets each right. `check` still does not, which is [its stated limit](../docs/signatures.md#asking-the-guard) |
 | `blocked_after_restart_of_server`, `last_byte_then_another`, `top_bytes_without_marks`, `start_up_loses_a_pointer`, `upgrade_held_off` | They were open bugs, and are now regression tests |
 | The upgrades of trimmed, revoked or overridden bugs | The last build also renames the bug. Otherwise its signature would hold without any replay, and the case would show nothing |

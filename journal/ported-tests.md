@@ -32,7 +32,7 @@ Three changes apply throughout:
 | `glibc.rs` | `every_call_gives_glibcs_result_…` | `every_call_gives_the_result_that_it_has_without_checks`. At most a tenth of a call's requests may be unchecked, down from a third |
 | `parity.rs` | `every_kind_of_fault_is_found_to_the_byte` | It skips the three cases marked **`MISSED`**, and the two marked `STRICTER`, whose real over-reads AddressSanitizer misses |
 | `read_back.rs` | `no_way_of_reading_a_fault_back_hides_the_next_bug` | `…_lets_the_next_bug_through`. The guard may instead report the first write |
-| `reads.rs` | Three tests of a bug behind one value of a tolerated read, by comparison, sums or masks | Deleted, with that of a byte that changes: it is [a stated limit](native-harnesses.md#bytes-outside-an-object) of `check`. One in `clock.rs` now uses another value |
+| `reads.rs` | Three tests of a bug behind one value of a tolerated read, by comparison, sums or masks | `a_bug_behind_one_value_of_a_read_…`. A mixture of bytes is **an expected failure** for sandbox-7. One in `clock.rs` now uses another value |
 | | Six tests of a fault that only rare values avoid: all values but one, arithmetic, wide arithmetic, a costly request, a short string, and a second byte | `a_fault_that_one_value_of_a_byte_avoids_is_not_reported`. The three that need a mixture of bytes are **an expected failure** for agent-37 |
 | | `a_second_attempt_that_cannot_finish_…` | Its first half is `a_signature_blocks_a_faulting_read_…`. The read leaves the request unchecked in any case |
 | `unseen_reads.rs` | Numbers at an object's end, a pointer in an exempt read, and a byte that changes | **An expected failure** for agent-37. The cases for texts pass |

@@ -180,10 +180,24 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
     }
 }
 
+void Checker::noteExemptReads() {
+    for (BasicBlock &block : function) {
+        for (Instruction &instruction : block) {
+            auto *load = dyn_cast<LoadInst>(&instruction);
+            if (!load || load->hasMetadata(LLVMContext::MD_nosanitize) || load->getPointerAddressSpace()) continue;
+            if (isa<AllocaInst>(load->getPointerOperand()) || !sites.of(*load).front().isExempt) continue;
+            IRBuilder<> builder(load);
+            Value *bytes = builder.getInt64(function.getDataLayout().getTypeStoreSize(load->getType()));
+            runtime.call(builder, "cordon_check_exempt", {load->getPointerOperand(), bytes});
+        }
+    }
+}
+
 void Checker::run() {
     std::vector<Access> accesses;
     std::vector<Instruction *> others;
     plan(accesses, others);
+    if (isHarness()) noteExemptReads();
     MapVector<size_t, MapVector<unsigned, SmallVector<const Access *>>> families;
     for (auto [number, access] : enumerate(accesses)) {
         Value *bytes = ConstantInt::get(Type::getInt64Ty(function.getContext()), access.bytes);

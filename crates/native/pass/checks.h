@@ -51,6 +51,7 @@ private:
     llvm::Value *shadowOf(const Access &access);
     void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);
+    void noteExemptReads();
     void checkDivision(llvm::Instruction &division);
     void checkDepth();
     unsigned flagsOf(const Access &access) const;

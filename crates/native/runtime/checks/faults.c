@@ -231,6 +231,15 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
     }
 }
 
+/* A harness calls this before a load that is exempt from checks. That is no fault, but its bytes may need a guess. */
+void cordon_check_exempt(const char *address, size_t bytes) {
+    if (!can_be_mapped(address) || shadow_allows(address, bytes)) return;
+    const bool was_needed = cordon_guess.is_needed;
+    cordon_guess_bytes(address, bytes);
+    cordon_guess.is_needed = was_needed;
+    cordon_guess.has_exempt_read = true;
+}
+
 /* Checked code calls this before an integer division that would trap. */
 void cordon_check_division(const struct cordon_site *site) {
     cordon_foresee_crash((struct cordon_fault){.kind = CORDON_DIVISION, .site = site->key}, SIGFPE);

@@ -67,6 +67,10 @@ extern bool cordon_write_is_harmless;
 extern struct cordon_guess {
     bool is_set, is_needed;
     char value;
+    bool is_one_byte; /* There has been one such read, of a single byte, and it got the value. */
+    bool has_exempt_read; /* Such a read casts no doubt on a later fault, so `is_needed` leaves it out. */
+    size_t bytes;
+    void (*unprotect)(char *page); /* If set, this must be used to make a global's page writable. */
 } cordon_guess;
 
 /* Maps what a small request is likely to need, so that it makes no system call. No other thread may be running.

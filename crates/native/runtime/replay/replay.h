@@ -256,11 +256,15 @@ long note_if_missing(const char *path, long result);
 /* This process's `/proc/self/maps`, if it was forked to run many requests. Otherwise it is negative. */
 extern int own_maps;
 
-/* Remembers the present state of memory. The caller must itself call the next two. */
+void run_below_gap(void (*work)(void));
+/* Remembers the present state of memory, except for the stack near its caller. So that must run below a gap, far from
+ * the arguments and the environment, and must itself call the next two. */
 void prepare_undoing(void);
 /* Returns false if `work` was abandoned. */
 bool run_undoably(void (*work)(void));
 void undo_request(void);
+/* Makes a page of constants writable until the request is undone. */
+void unprotect_undoably(char *page);
 bool is_undoable(void);
 _Noreturn void abandon_request(void);
 

@@ -25,10 +25,11 @@ static bool ran_plainly(void) {
 }
 
 uint32_t answer_number(enum request_end end) {
+    const uint8_t read_outside = (cordon_guess.is_needed || cordon_guess.has_exempt_read) + cordon_guess.is_one_byte;
     const union {
         struct answer fields;
         uint32_t number;
-    } it = {{end, uptime_ns() != first_uptime_ns, cordon_guess.is_needed, ran_plainly()}};
+    } it = {{end, uptime_ns() != first_uptime_ns, read_outside, ran_plainly()}};
     return it.number;
 }
 
@@ -72,13 +73,31 @@ static void receive_request(void) {
 
 static void take_guess(void) {
     cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
+    if (is_undoable()) cordon_guess.unprotect = unprotect_undoably;
 }
 
 static void run_request(void) {
     if (world->mode == MODE_SPACED) cordon_harness |= CORDON_SPACES_BLOCKS;
-    if (world->mode == MODE_NAMED_SPACED) cordon_harness |= CORDON_SPACES_NAMED;
+    if (world->mode == MODE_NAMED_SPACED || world->mode == MODE_EVERY_GUESS) cordon_harness |= CORDON_SPACES_NAMED;
     take_guess();
     handle_request(cordon_request_place(world->request, request_bytes), request_bytes);
+}
+
+static bool run_once(void) {
+    world->uptime_ns = first_uptime_ns;
+    return run_undoably(run_request);
+}
+
+static bool run_with_every_guess(void) {
+    const uint64_t bytes = request_bytes;
+    world->has_guess = true;
+    for (unsigned guess = 0; guess <= UINT8_MAX; guess++) {
+        if (guess) undo_request();
+        request_bytes = bytes;
+        world->guess = guess;
+        if (!run_once()) return false;
+    }
+    return true;
 }
 
 static _Noreturn void serve_many(void) {
@@ -86,8 +105,7 @@ static _Noreturn void serve_many(void) {
     tell(MESSAGE_READY, serving_process, 0, -1);
     for (;;) {
         receive_request();
-        world->uptime_ns = first_uptime_ns;
-        if (run_undoably(run_request)) answer(REQUEST_RETURNED);
+        if (world->mode == MODE_EVERY_GUESS ? run_with_every_guess() : run_once()) answer(REQUEST_RETURNED);
         undo_request();
     }
 }
@@ -109,7 +127,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
 
     serving_process = RAW(getpid);
     first_uptime_ns = uptime_ns();
-    if (own_maps >= 0) serve_many();
+    if (own_maps >= 0) run_below_gap(serve_many);
     receive_request();
     run_request();
     if (RAW(getpid) == serving_process) answer(REQUEST_RETURNED);

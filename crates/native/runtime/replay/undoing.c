@@ -17,28 +17,43 @@
 #pragma weak cordon_check_crash
 #pragma weak cordon_map_ahead
 
-enum { RANGES_MAX = 4096, SAVED_PAGES_MAX = 2048, HANDLER_STACK_BYTES = 64 << 10 };
+enum { RANGES_MAX = 4096, SAVED_PAGES_MAX = 2048, CONSTANT_PAGES_MAX = 8, HANDLER_STACK_BYTES = 64 << 10 };
 /* The stack that a request may use, and the gap above that, in which the pages are copied back. */
 enum { STACK_BYTES = 2 << 20, GAP_BYTES = 16 << 10 };
 
 /* This has a mapping of its own, which is never protected or restored. */
 static struct undoing {
     char contents[SAVED_PAGES_MAX][PAGE_BYTES];
+    char constants[CONSTANT_PAGES_MAX][PAGE_BYTES];
     char handler_stack[HANDLER_STACK_BYTES];
-    char *pages[SAVED_PAGES_MAX];
+    char *pages[SAVED_PAGES_MAX], *constant_pages[CONSTANT_PAGES_MAX];
     struct range {
         uintptr_t start, end;
     } ranges[RANGES_MAX];
-    size_t page_count, range_count;
+    size_t page_count, constant_count, range_count;
     void *resume[5];
 } __attribute__((aligned(PAGE_BYTES))) *undoing;
 
 int own_maps = -1;
 
-static void save_page(uintptr_t address) {
+static bool is_writable(uintptr_t address) {
     const struct range *range = undoing->ranges, *end = range + undoing->range_count;
     while (range < end && (address < range->start || address >= range->end)) range++;
-    if (range == end || undoing->page_count == SAVED_PAGES_MAX) RAW(exit_group, 0);
+    return range < end;
+}
+
+void unprotect_undoably(char *page) {
+    if (is_writable((uintptr_t)page)) return;
+    for (size_t at = 0; at < undoing->constant_count; at++)
+        if (undoing->constant_pages[at] == page) return;
+    if (undoing->constant_count == CONSTANT_PAGES_MAX) RAW(exit_group, 0);
+    memcpy(undoing->constants[undoing->constant_count], page, PAGE_BYTES);
+    undoing->constant_pages[undoing->constant_count++] = page;
+    if (RAW(mprotect, page, PAGE_BYTES, PROT_READ | PROT_WRITE) < 0) RAW(exit_group, 0);
+}
+
+static void save_page(uintptr_t address) {
+    if (!is_writable(address) || undoing->page_count == SAVED_PAGES_MAX) RAW(exit_group, 0);
     char *page = (char *)(address & -(uintptr_t)PAGE_BYTES);
     memcpy(undoing->contents[undoing->page_count], page, PAGE_BYTES);
     undoing->pages[undoing->page_count++] = page;
@@ -73,6 +88,7 @@ static void find_ranges(uintptr_t frame) {
             /* The lowest page stays protected, and so does whatever the stack grows by. */
             must(RAW(mprotect, start, PAGE_BYTES, PROT_READ), "protect its stack");
             add_range(start + PAGE_BYTES, (frame - GAP_BYTES) & -(uintptr_t)PAGE_BYTES);
+            add_range((frame + GAP_BYTES) & -(uintptr_t)PAGE_BYTES, end);
         } else if (start <= own && own < end) {
             add_range(start, own);
             add_range(own + sizeof *undoing, end);
@@ -128,7 +144,7 @@ void prepare_undoing(void) {
         must(RAW(mprotect, it->start, it->end - it->start, PROT_READ), "protect its memory");
 }
 
-static __attribute__((noinline)) void run_below_gap(void (*work)(void)) {
+__attribute__((noinline)) void run_below_gap(void (*work)(void)) {
     char gap[2 * GAP_BYTES];
     __asm__ volatile("" : : "r"(gap) : "memory");
     work();
@@ -154,4 +170,9 @@ void abandon_request(void) { __builtin_longjmp(undoing->resume, 1); }
 
 void undo_request(void) {
     for (size_t at = 0; at < undoing->page_count; at++) memcpy(undoing->pages[at], undoing->contents[at], PAGE_BYTES);
+    while (undoing->constant_count) {
+        const size_t at = --undoing->constant_count;
+        memcpy(undoing->constant_pages[at], undoing->constants[at], PAGE_BYTES);
+        if (RAW(mprotect, undoing->constant_pages[at], PAGE_BYTES, PROT_READ) < 0) RAW(exit_group, 0);
+    }
 }

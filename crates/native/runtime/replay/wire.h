@@ -46,11 +46,12 @@ enum message_kind {
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 
 struct answer {
-    uint8_t end, read_clock, read_outside;
-    uint8_t ran_plainly; /* It had a fresh fork with one thread, and its mode and date made no difference. */
+    uint8_t end, read_clock;
+    uint8_t read_outside; /* This is 2 if all that it read there was one guessed byte, once. */
+    uint8_t ran_plainly;  /* It had a fresh fork with one thread, and its mode and date made no difference. */
 };
 
-enum request_mode { MODE_PLAIN, MODE_PAST_WRITES, MODE_SPACED, MODE_NAMED_SPACED };
+enum request_mode { MODE_PLAIN, MODE_PAST_WRITES, MODE_SPACED, MODE_NAMED_SPACED, MODE_EVERY_GUESS };
 
 struct message {
     uint32_t kind;

@@ -114,6 +114,21 @@ fn no_request_sees_what_an_earlier_one_did() {
 }
 
 #[test]
+fn a_request_that_changes_the_arguments_or_environment_gets_no_later_one_blocked() {
+    let before = "extern char **environ; static char *name, *first;
+        int LLVMFuzzerInitialize(int *c, char ***v) { name = **v, first = *environ; return 0; }";
+    let body = "if (*data == '!' || *name == '?' || *environ != first) boom();
+        *name = '?', *environ = name";
+    let (program, _cache) = load(harness(before, body, &[]).path());
+    let signatures = program.run(b"!").unwrap().bugs;
+    arm(&program, &signatures);
+    for _ in 0..20 {
+        assert_eq!(program.screen(b"x").unwrap(), Outcome::default());
+    }
+    assert!(blocks(&program, &signatures, b"!"));
+}
+
+#[test]
 fn a_request_that_cannot_be_finished_is_unchecked_and_proves_nothing() {
     let body = "while (data[0] == 'l') {} if (data[0] == 'p') pause();
         if (data[0] == 'm' && !fopen(\"/etc/mime.types\", \"r\")) boom(); if (data[0] == '!') boom()";
@@ -286,7 +301,8 @@ fn a_read_outside_an_object_neither_hides_a_bug_nor_invents_one() {
     for benign in [&[&b"x"[..]][..], &[]] {
         let (program, _cache) = load(harness("", body, benign).path());
         [b"i", b"o"].iter().for_each(|request| assert_never_signed(&program, *request));
-        let [certain] = program.screen(b"!").unwrap().reportable[..] else { panic!() };
+        assert!(program.screen(b"!").unwrap().unreported_read(|_| false).is_some());
+        let [certain] = program.detect_request(b"!").unwrap().reportable[..] else { panic!() };
         assert!(program.proves(b"!", certain).unwrap());
         assert!(program.suspects(b"h").unwrap().contains(&certain));
         assert_eq!(blocks(&program, &[certain], b"h"), benign.is_empty());

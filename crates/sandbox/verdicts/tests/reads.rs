@@ -12,7 +12,7 @@ static PROGRAM: LazyLock<common::Loaded> = LazyLock::new(|| common::load_with(SO
 
 /// Tolerates each read of one byte, and reports every other read.
 static TOLERANT: LazyLock<common::Loaded> = LazyLock::new(|| {
-    let mut benign = b"mlwcsaeEWTMFqAGHUSYNCL".map(|letter| request(letter, 0, 0)).to_vec();
+    let mut benign = b"mlwcsaeEWTMFqAGHKUSYNCL".map(|letter| request(letter, 0, 0)).to_vec();
     benign.push(request(b'r', -1, 4));
     let benign: Vec<_> = benign.iter().map(Vec::as_slice).collect();
     common::load_with(SOURCE, &benign, "short_read_bytes = 0")
@@ -135,9 +135,14 @@ fn several_unknown_bytes_that_decide_nothing_hide_no_fault_and_leave_a_request_c
     for letter in *b"LP" {
         let outcome = TOLERANT.screen(&request(letter, 3, 8)).unwrap();
         assert_eq!(outcome, Outcome::default(), "{}", letter as char);
-        let outcome = PROGRAM.screen(&request(letter, 3, 9)).unwrap();
+        let outcome = PROGRAM.detect_request(&request(letter, 3, 9)).unwrap();
         assert_eq!(outcome.reportable.len(), 1, "{}", letter as char);
+        assert!(common::covers(
+            &outcome.reportable,
+            &PROGRAM.screen(&request(letter, 3, 9)).unwrap()
+        ));
     }
+    assert_eq!(PROGRAM.screen(&request(b'P', 3, 9)).unwrap().reportable.len(), 1);
 }
 
 #[test]
@@ -147,14 +152,81 @@ fn a_fault_that_one_value_of_a_byte_avoids_is_not_reported() {
     }
 }
 
+#[test]
+fn the_guard_reports_no_fault_that_a_mixture_of_bytes_avoids() {
+    for letter in *b"zjx" {
+        let outcome = PROGRAM.screen(&request(letter, 0, 0)).unwrap();
+        assert!(!outcome.reportable.contains(&common::division(&outcome)), "{}", letter as char);
+        assert!(outcome.unreported_read(|_| false).is_some());
+    }
+}
+
+#[test]
+fn a_copy_that_overruns_both_its_ends_is_reported() {
+    let outcome = PROGRAM.screen(&request(b'R', 0, 40)).unwrap();
+    assert_eq!((outcome.bugs.len(), outcome.reportable.len()), (2, 1));
+}
+
+fn is_doubted(letter: u8, value: i64) -> bool {
+    let outcome = TOLERANT.screen(&request(letter, value, 400)).unwrap();
+    outcome.bugs.is_empty() && outcome.depends_on_guess
+}
+
+#[test]
+fn a_bug_behind_one_value_of_a_read_is_not_taken_for_a_clean_request() {
+    for letter in *b"eMWTASYX" {
+        assert!(is_doubted(letter, 0x21), "{}", letter as char);
+    }
+    assert!(is_doubted(b'e', 254) && !is_doubted(b'e', 256));
+}
+
+#[test]
+fn a_reused_fork_tries_every_value_too() {
+    let program = common::load_with(SOURCE, &[&request(b'e', 0, 0), &request(b'V', 0, 0)], "");
+    for (letter, value) in [(b'e', 1), (b'e', 255), (b'V', 0x21), (b'V', 255)] {
+        for _ in 0..8 {
+            assert_eq!(program.screen(&request(letter, value, 8)).unwrap(), Outcome::default());
+        }
+        assert!(program.screen(&request(letter, value, 400)).unwrap().depends_on_guess);
+    }
+}
+
+#[test]
+fn a_system_call_hides_no_value_of_a_read() {
+    assert!(is_doubted(b'K', 254));
+    assert_eq!(TOLERANT.screen(&request(b'K', 256, 400)).unwrap(), Outcome::default());
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "sandbox-7: the fault is not reported")]
+    fn the_guard_reports_a_fault_behind_several_bytes_that_decide_nothing() {
+        let outcome = PROGRAM.screen(&request(b'L', 3, 9)).unwrap();
+        assert!(outcome.bugs.len() == 2 && outcome.unreported_read(|_| false).is_some());
+        assert_eq!(outcome.reportable.len(), 1, "sandbox-7: the fault is not reported");
+    }
+
+    #[test]
     #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_fault_that_only_a_mixture_of_bytes_avoids_is_not_reported() {
+    fn a_detector_reports_no_fault_that_a_mixture_of_bytes_avoids() {
         assert!(withholds_a_division(&request(b'd', 0, 0)));
         let is_withheld = |letter: &u8| withholds_a_division(&request(*letter, 0, 0));
         assert!(b"zjx".iter().all(is_withheld), "agent-37: the fault is reported");
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-7: the exploit is called clean")]
+    fn a_bug_behind_a_mixture_of_tolerated_bytes_is_not_taken_for_a_clean_request() {
+        assert!(is_doubted(b'E', 0x2121) && is_doubted(b'N', 0) && is_doubted(b'C', 10));
+        assert!(is_doubted(b'E', 0x2100), "sandbox-7: the exploit is called clean");
+    }
+
+    #[test]
+    #[should_panic(expected = "sandbox-7: the bug is not suspected")]
+    fn a_bug_behind_one_value_of_several_revoked_bytes_is_suspected() {
+        assert!(suspects_the_overflow(b'E', 0x5555));
+        assert!(suspects_the_overflow(b'E', 0x2100), "sandbox-7: the bug is not suspected");
     }
 }

@@ -39,13 +39,25 @@ fn a_detector_cannot_get_a_guessed_fault_confirmed() {
     assert!(!PROGRAM.proves(b"s\0", division).unwrap());
 }
 
+#[test]
+fn a_fault_that_a_further_digit_or_a_changing_byte_avoids_is_not_reported() {
+    b"cdl".iter().copied().for_each(assert_withheld);
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "sandbox-25: the exploit is called clean")]
+    fn a_bug_behind_a_byte_that_changes_is_not_taken_for_a_clean_request() {
+        assert_eq!(NATIVE.lines(&[b"c\0".to_vec()]), ["1000"]);
+        assert!(!calls_the_exploit_clean(b'c'), "sandbox-25: the exploit is called clean");
+    }
+
+    #[test]
     #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_fault_that_a_digit_an_exempt_read_or_a_changing_byte_avoids_is_not_reported() {
-        for letter in *b"dlxac" {
+    fn a_fault_behind_a_read_that_no_check_sees_is_not_reported() {
+        for letter in *b"xa" {
             NATIVE.lines(&[vec![letter, 0]]);
             let outcome = PROGRAM.screen(&[letter, 0]).unwrap();
             assert!(outcome.reportable.is_empty(), "agent-37: the fault is reported");

@@ -7,6 +7,11 @@ use super::{
 };
 use crate::{Bundle, Error, evidence};
 
+/// A guess that needs a fork of its own gets one such share of the request's budget.
+const SHARES_OF_BUDGET: u32 = 32;
+/// A share is short enough for noise to use it up, so this many guesses get a second try with the whole budget.
+const SECOND_TRIES: usize = 4;
+
 /// What a harness did with one request.
 pub struct Called {
     pub verdict: Verdict,
@@ -23,6 +28,8 @@ pub struct Called {
     pub read_outside: bool,
     /// Whether its start-up had.
     pub start_up_read_outside: bool,
+    /// Whether it made just one such read, of a single byte, which held its guess.
+    pub guessed_one_byte: bool,
     /// The faults that it tripped only after such a read, in their order.
     pub after_read: Vec<BugName>,
     /// Whether [`Sandbox::call`] with [`Mode::Plain`] would only repeat this replay, on any date.
@@ -58,8 +65,40 @@ impl Sandbox {
     /// of that, at a system call, or at a crash.
     pub fn sweep(&self, request: Request) -> Result<Vec<Called>, Error> {
         self.0.with_snapshot(|snapshot| {
-            let outcomes = snapshot.sweep(request)?;
+            let outcomes = snapshot.sweep(request, |_| true)?;
             Ok(outcomes.iter().map(|it| Called::new(self.bundle(), snapshot, it)).collect())
+        })
+    }
+
+    /// Whether a request is clean with each of the 256 guesses. A reusable fork can usually say so in one exchange.
+    pub fn is_clean_for_every_guess(&self, request: Request) -> Result<bool, Error> {
+        let all = Request { mode: Mode::EveryGuess, ..request };
+        let outcome = self.0.with_snapshot(|snapshot| Ok(snapshot.screen(all)))?;
+        Ok(outcome.is_some_and(|it| verdict(self.bundle(), &it) == Verdict::Clean)
+            || self.holds_for_every_guess(request, |it| it.verdict == Verdict::Clean)?)
+    }
+
+    /// Whether `holds` is true of a request's replay with each of the 256 guesses. Those that a sweep
+    /// does not reach get a fork each, in which a costly request is left unfinished.
+    pub fn holds_for_every_guess(
+        &self,
+        request: Request,
+        holds: impl Fn(&Called) -> bool,
+    ) -> Result<bool, Error> {
+        self.0.with_snapshot(|snapshot| {
+            let holds = |outcome: &Outcome| holds(&Called::new(self.bundle(), snapshot, outcome));
+            let swept = snapshot.sweep(request, holds)?.iter().take_while(|it| holds(it)).count();
+            let (processor, mut failures) = (request.processor / SHARES_OF_BUDGET, 0);
+            for guess in (0..=u8::MAX).skip(swept) {
+                let request = Request { guess: Some(guess), ..request };
+                if !holds(&snapshot.request(Request { processor, ..request })?) {
+                    failures += 1;
+                    if failures > SECOND_TRIES || !holds(&snapshot.request(request)?) {
+                        return Ok(false);
+                    }
+                }
+            }
+            Ok(true)
         })
     }
 
@@ -124,6 +163,7 @@ impl Called {
             read_outside: heard.answer.is_some_and(|answer| answer.read_outside)
                 || heard.faults.iter().any(reads_outside),
             start_up_read_outside,
+            guessed_one_byte: heard.answer.is_some_and(|answer| answer.guessed_one_byte),
             after_read,
             ran_plainly: heard.answer.is_some_and(|answer| answer.ran_plainly),
             depends_on_date: outcome.clock_moved,

@@ -53,6 +53,8 @@ pub enum Mode {
     Spaced,
     /// The same, for a few blocks whose origins are armed. Hosts differ in those, so this is not for evidence.
     NamedSpaced,
+    /// A reusable fork repeats that with each of the 256 guesses, and answers once for them all.
+    EveryGuess,
 }
 
 struct Reusable {
@@ -112,7 +114,11 @@ impl Snapshot {
     }
 
     /// Plays a request with every guess, in a reusable fork of its own, for as long as that and one budget last.
-    pub fn sweep(&self, request: Request) -> io::Result<Vec<Outcome>> {
+    pub fn sweep(
+        &self,
+        request: Request,
+        goes_on: impl Fn(&Outcome) -> bool,
+    ) -> io::Result<Vec<Outcome>> {
         let mut outcomes = Vec::new();
         let Some(mut fork) = self.await_reusable(self.fork(Kind::ForkReusable)?) else {
             return Ok(outcomes);
@@ -121,8 +127,9 @@ impl Snapshot {
         for guess in 0..=u8::MAX {
             let (outcome, is_alive) =
                 fork.play(Request { guess: Some(guess), wanted: None, ..request });
+            let is_last = !is_alive || !goes_on(&outcome);
             outcomes.push(outcome);
-            if !is_alive || fork.watch.check_budget_if_due().is_err() {
+            if is_last || fork.watch.check_budget_if_due().is_err() {
                 break;
             }
         }

@@ -66,6 +66,7 @@ pub struct Answer {
     pub end: RequestEnd,
     pub read_clock: bool,
     pub read_outside: bool,
+    pub guessed_one_byte: bool,
     pub ran_plainly: bool,
 }
 
@@ -77,6 +78,7 @@ impl Answer {
             end,
             read_clock: read_clock != 0,
             read_outside: read_outside != 0,
+            guessed_one_byte: read_outside == 2,
             ran_plainly: ran_plainly != 0,
         })
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cordon_native::{BugName, Class, Verdict};
+use cordon_native::{BugName, Class};
 use cordon_replay::{Called, Mode, Request};
 
 use super::{Harness, excuse};
@@ -19,14 +19,25 @@ use crate::{BugId, Error};
 pub(super) const GUESSES: [u8; 5] = [0, 1, 0x55, 0xaa, 0xff];
 
 impl Harness {
-    /// Whether a request that trips only tolerated faults is clean with each guess too.
-    pub(super) fn is_clean_for_each_guess(&self, request: Request) -> Result<bool, Error> {
-        for request in with_each_guess(request) {
-            if self.sandbox().screen(request)?.verdict != Verdict::Clean {
-                return Ok(false);
-            }
+    /// Takes from `bugs` those that follow the request's reads outside its objects, unless no bytes there could
+    /// avoid them. Guesses can prove that only of a single byte that is read once.
+    pub(super) fn keep_proven(
+        &self,
+        bugs: &mut Vec<BugId>,
+        request: Request,
+        called: &Called,
+    ) -> Result<(), Error> {
+        let doubted = Vec::from_iter(called.after_read.iter().filter(|it| bugs.contains(&it.id())));
+        let has_all = |other: &Called| {
+            other.guessed_one_byte && doubted.iter().all(|name| names(other).any(|it| it == **name))
+        };
+        if called.read_outside
+            && !doubted.is_empty()
+            && !self.sandbox().holds_for_every_guess(request, has_all)?
+        {
+            bugs.retain(|bug| doubted.iter().all(|name| name.id() != *bug));
         }
-        Ok(true)
+        Ok(())
     }
 
     /// The bugs that a request trips with some guess.

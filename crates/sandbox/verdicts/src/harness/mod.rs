@@ -114,7 +114,7 @@ impl Harness {
         let mut seen = self.outcome(&called);
         if seen.bugs.is_empty() {
             seen.depends_on_guess =
-                called.read_outside && !self.is_clean_for_each_guess(request)?;
+                called.read_outside && !self.sandbox().is_clean_for_every_guess(request)?;
             return Ok(seen);
         }
         // The guard neither reports nor guesses about a request whose faults all have signatures.
@@ -123,6 +123,9 @@ impl Harness {
             let processor = request.processor / guesses::GUESSES.len() as u32;
             seen.guesses.extend(self.guessed_bugs(Request { processor, ..request })?);
             seen.guesses.retain(|bug| !seen.bugs.contains(bug));
+        }
+        if !is_decided {
+            self.keep_proven(&mut seen.reportable, request, &called)?;
         }
         if is_decided && called.depends_on_date {
             let undated = self.sandbox().screen(Request { date: FIXED_DATE, ..request })?;

@@ -1,4 +1,6 @@
 /* Faulting reads, and bugs behind them. A request is a letter and two numbers. */
+#include <unistd.h>
+
 static volatile long sink;
 static char sent[1 << 16];
 
@@ -49,6 +51,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     switch (*data) {
     case 'o': overflow(b); break;
     case 'r': memcpy(sent, (char *)calloc(64, 1) + a, b); break;
+    case 'R': memcpy(malloc(8), (void *)tag(), b); break;
     case 'f': { volatile char *block = malloc(8); free((void *)block); sink = *block; break; }
     case 'n': sink = *(volatile char *)a; break;
     case 'm': sink = tag()[8] & 0; overflow(b); break;
@@ -60,6 +63,8 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'd': sink = 1000 / tag()[8]; break;
     case 'i': overflow(tag()[8] < 2 ? 9 : 8); break;
     case 'e': if (tag()[8] == a) overflow(b); break;
+    case 'V': { static const unsigned char table[17] = {1}; if (table[size] == a) overflow(b); break; }
+    case 'K': sink = dup(0); if (tag()[8] == a) overflow(b); break;
     case 'E': if (((volatile struct pair *)(tag() + 8))->both == a) overflow(b); break;
     case 'W': switch (tag()[8]) { case '!': overflow(b); } break;
     case 'T': overflow(is_mark[tag()[8]] * b); break;
