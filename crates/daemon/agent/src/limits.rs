@@ -24,7 +24,7 @@ pub const TURNS_BEFORE_TICK_MAX: usize = 32;
 pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 
 /// Each level of urgency lowers the engine's niceness by this much, which triples its share of a contested core.
-/// A member's is lowered by 15.
+/// The agent lowers its own by as much at its start, so a member's is lowered by 20 in all.
 pub const NICENESS_PER_URGENCY: i32 = 5;
 
 /// The engine's lag is reported in whole steps, so that of a machine with cores to spare is zero. It counts as this

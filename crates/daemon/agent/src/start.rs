@@ -23,7 +23,7 @@ use tracing_subscriber::prelude::*;
 use crate::api::{self, scrape, threads};
 use crate::clock::{boot, wall_clock};
 use crate::engine::renewal::Renewal;
-use crate::engine::{Engine, EngineState};
+use crate::engine::{Engine, EngineState, priority};
 use crate::files::config::Config;
 use crate::files::disk::FileDisk;
 use crate::files::key_folder::KeyFolder;
@@ -54,6 +54,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     crate::allocator::keep_freed_memory();
     // A write beyond `ulimit -f`, even to a file in memory, then fails and does not kill the agent.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
+    priority::raise_above_checks();
     let engine = assemble(config, hooks, None)?;
     let agent = engine.agent.clone();
     let outcome = engine.run(|_| false);
