@@ -66,9 +66,18 @@ With native builds the same scenario collapsed on 32 cores. The main cause was a
 | Each certificate and block still woke two threads, which built every table twice | Only what can lift a signature does so, until a server connects |
 | Each log line cost a replay, on every host that had detected or blocked the bug | The bug's name gives its kind and place |
 | A member's engine had a niceness of -15, and its sandboxes 0 | A replay has the priority of the thread that waits for it |
+| The lab repeats 240 checks until the certificate arrives, and those had the same priority as its relays | The agent lowers its niceness by 5, except for checks |
 
-With the first version of the delay, and without the second of these changes, three runs no longer collapsed. Their worst outbreaks were confirmed in 4,764, 3,829 and 3,126 ms, and reached the last host in 5,970, 5,045 and 4,690 ms.
-We did not time these changes apart.
+These are runs of `thirty-bugs` with 2,000 hosts on 32 cores. Times are the median and the worst outbreak, in ms. The last two rows ran in turn, on a virtual machine whose host grew quieter with each pair.
+
+| | Confirmed | Last host | Agents' CPU, s |
+|---|---|---|---|
+| Tables delayed by 3 to 6 s, no replay for log lines, sandboxes at their caller's priority | 932/4,764, 781/3,829, 694/3,126 | 2,598/5,970, 1,973/5,045, 1,774/4,690 | 474, 457, 404 |
+| 3892fb43, whose sandboxes met another lock in the kernel | 1,334/6,709, 1,416/5,655, 1,376/5,294 | Worst: never, 20,379, 31,685 | 615 to 674 |
+| Cheaper sandboxes, and no thread woken for a certificate | 853/10,865, 750/2,958, 465/2,292 | 2,040/11,777, 1,915/4,208, 965/3,472 | 547, 385, 313 |
+| ... and checks outranked (chosen) | 818/4,746, 471/4,021, 403/1,981 | 2,300/6,493, 908/5,120, 711/2,149 | 463, 360, 288 |
+
+Every run missed deadlines. The slowest outbreaks had inputs of 50 KB, and waited 1.1 to 4.4 s for their witnesses. We did not find out why.
 
 ## Not done
 

@@ -1,6 +1,6 @@
 # Thirty bugs at once overload a crowded fleet, and it does not recover
 
-Ids: outside-23. Partly fixed. [Later changes](bounded-work.md) removed most of the work that delay made. The rest of this entry is from before them.
+Ids: outside-23. Partly fixed. [Later changes](bounded-work.md) removed most of the work that delay made, and that entry has the runs with native builds. Those recover after each burst, but miss their deadlines. The rest of this entry is from before them.
 
 **How it shows.** `thirty-bugs` at 2,000 hosts on one machine held in nearly every run at b254e36, and now mostly does not. The fixes after the review brought that in.
 Each cell has the worst time to confirm, and to immunity, in ms. Safety held in every run that finished. The runs were on two virtual machines of one type, and those on the busier one have a star.
