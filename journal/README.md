@@ -188,7 +188,8 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](bug-byte-that-changes.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](bug-exploit-for-an-older-server.md) |
 | sandbox-41 | [A distant variant is not blocked](bug-distant-variant.md) |
-| operator-80 | [A revocation of 0.1.0 misses some variants](bug-old-revocation-is-narrowed.md) |
+| operator-81 | [The log does not link every entry through an upgrade of 0.1.0](bug-entry-before-old-upgrade.md) |
+| network-44 | [A host can copy a liar's evidence of 0.1.0](bug-liars-old-evidence.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](bug-late-live-detections.md) |
 | servers-2 | [The sandbox's clock hides an exploit from the guard](bug-exploit-behind-the-clock.md) |
 | servers-4 | [State on the server hides an exploit from the guard](bug-exploit-behind-server-state.md) |
@@ -317,6 +318,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | operator-6 | [A power cut while keys were being renewed ended the fleet](bug-renewed-keys-lost.md) |
 | operator-7 | [With a cached log that the fleet had given up, `revoke` lifted the wrong signature](bug-stale-operator-cache.md) |
 | operator-8, operator-13, operator-26 | [An operator approved more than `approve --show` showed](bug-approval-hides-fields.md) |
+| operator-80 | [A revocation of 0.1.0 was narrowed unasked](bug-old-revocation-is-narrowed.md) |
 | operator-9 | [A command that had failed took effect later](bug-late-command.md) |
 | operator-10 | [Whoever drafted `cordon rotate` chose the committee](bug-rotate-entropy.md) |
 | operator-11, operator-14, operator-22 | [A rollback, an interrupted upgrade and an import lost or reversed decisions](bug-rollback-and-import.md) |

@@ -37,5 +37,5 @@ The other three were stopped again 5 s after the proxy had gone.
 ## What is left
 
 - No attack is stopped between the proxy's removal and the upgrade.
-- A lying keeper can give a member a harmless copy of old evidence, if no f+1 correct members answer with one input.
-- [A revocation can miss some variants](bug-old-revocation-is-narrowed.md).
+- [A lying keeper can give a member a harmless copy of old evidence](bug-liars-old-evidence.md), if no f+1 correct members answer with one input.
+- [A revocation that is forced through can miss some variants](bug-old-revocation-is-narrowed.md).

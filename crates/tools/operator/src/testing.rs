@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use cordon_agent::setup::{HostPublicKeys, Secret, sign_roster, write_toml};
 use cordon_ledger::{
-    Batch, Block, Chain, Digest, Entry, Genesis, HostId, Module, Phase, Roster, Round, SecretKey,
-    Time,
+    Batch, Block, BuildId, Chain, Command, Digest, Entry, Genesis, HostId, LogIndex, Module, Phase,
+    Roster, Round, SecretKey, Services, Signature, Time,
 };
 
 use crate::client::config::Config;
@@ -66,4 +66,41 @@ pub fn session_with(history: &History) -> Session {
     write_toml(&path, &Config { fleet, roster: "roster".into(), key, ..Config::default() })
         .unwrap();
     Session::open(&path).unwrap()
+}
+
+pub fn toy(version: u8) -> Module {
+    Module { name: "toy".into(), digest: Digest([version; 32]), bytes: 1 }
+}
+
+pub fn on(build: u32, bug: u8) -> Signature {
+    Signature { build: BuildId(build), bug: [bug; 16] }
+}
+
+/// The log of a fleet whose only service is [`toy`].
+pub struct ToyLog(History);
+
+impl ToyLog {
+    pub fn new() -> Self {
+        Self(History::new(roster(toy(0))))
+    }
+
+    pub fn services(&self) -> &Services {
+        self.0.chain.services()
+    }
+
+    pub fn order(&mut self, signature: Signature) -> LogIndex {
+        self.append(Entry::Signature(signature))
+    }
+
+    pub fn give(&mut self, command: Command) -> LogIndex {
+        let mut signed = self.0.chain.draft(command);
+        signed.approve(self.0.chain.fleet().id(), 0, &OPERATOR.signing(), Time::MAX);
+        self.append(Entry::Command(Box::new(signed)))
+    }
+
+    fn append(&mut self, entry: Entry) -> LogIndex {
+        self.0.extend(&[certified(&self.0.chain, entry)]).unwrap();
+        assert!(self.0.void.is_empty(), "the entry had no effect");
+        self.0.chain.last().0
+    }
 }

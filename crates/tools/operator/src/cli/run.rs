@@ -14,8 +14,9 @@ use crate::cli::arguments::{
     CliCommand, FleetOptions, Host, Keygen, Operator, ReadSubcommand, Roster, Token,
     WithFleetOptions, WriteSubcommand,
 };
-use crate::client::lookup::{await_entry, latest_entry};
+use crate::client::lookup::await_entry;
 use crate::client::session::Session;
+use crate::commands::builds::heirs::latest_entry;
 use crate::commands::builds::siblings::still_blocking;
 use crate::commands::builds::{NativeBuild, ensure_unused, retire};
 use crate::commands::drill::drill;
@@ -182,7 +183,7 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             options.print(&imported)?;
             ensure!(
                 imported.doubtful == 0,
-                "{} of the entries above were not imported",
+                "{} of the entries above were not imported whole",
                 imported.doubtful
             );
             Ok(())
@@ -338,7 +339,7 @@ impl FleetOptions {
     ) -> Result<(Session, LogIndex)> {
         let mut session = self.connect()?;
         let index = await_entry(&mut session, signature)?;
-        let index = latest_entry(&session, index)?;
+        let index = latest_entry(&mut session, index)?;
         let saved = submit_command(&mut session, make(index))?;
         self.print_entry(&session, saved).map(|()| (session, index))
     }

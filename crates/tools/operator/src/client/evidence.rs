@@ -118,6 +118,19 @@ fn holders_of(
     holders.into()
 }
 
+/// The input that each holder of a signature's evidence has. Nothing vouches for any of them.
+pub(crate) fn fetch_every_copy(session: &mut Session, signature: Signature) -> Vec<Bytes> {
+    let Some(index) = session.chain().services().ordered_at(signature) else { return Vec::new() };
+    let mut holders = BTreeSet::from_iter(holders_of(session, signature, index, &BTreeSet::new()));
+    holders.retain(|&host| session.chain().fleet().get(host).is_some());
+    let read = |_, message| match message {
+        Message::Evidence(it) if it.signature == signature => Some(it.input),
+        _ => None,
+    };
+    let (holders, request) = (Vec::from_iter(holders), Message::WantEvidence(signature));
+    session.survey(&holders, &request, limits::THOROUGH_PASSES, read).into_values().collect()
+}
+
 /// Whether `input` may be evidence for `bug`. On a build of the retired engine, only its reports can be checked.
 pub(crate) fn may_prove(program: &Program, input: &[u8], bug: BugId) -> bool {
     program.is_retired() || program.confirms(input, bug).unwrap_or(false)

@@ -84,17 +84,3 @@ pub(crate) fn await_entry(session: &mut Session, name: &str) -> Result<LogIndex>
         }
     }
 }
-
-/// Follows the signature at `index` through upgrades, to the entry that stands for it now.
-pub(crate) fn latest_entry(session: &Session, index: LogIndex) -> Result<LogIndex> {
-    let heirs = Vec::from_iter(session.chain().services().heirs(index));
-    match heirs[..] {
-        [only] => Ok(only),
-        _ => {
-            let entries = Vec::from_iter(heirs.iter().map(LogIndex::to_string)).join(", ");
-            bail!(
-                "an upgrade has split entry {index} into the entries {entries}; name each of those"
-            )
-        }
-    }
-}

@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use cordon_ledger::{Command, Fleet, LogIndex, Observers};
 
-use crate::client::lookup::{await_entry, latest_entry};
+use crate::client::lookup::await_entry;
 use crate::client::session::Session;
+use crate::commands::builds::heirs::latest_entry;
 use crate::commands::hosts::find_host;
 use crate::commands::submit::submit_command;
 

@@ -68,3 +68,18 @@ fn the_last_copy_is_kept_even_if_a_traitor_shows_its_own_only_once() {
     });
     assert_eq!(kept.unwrap(), "exploit");
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "network-44: a traitor's copy is kept")]
+    fn a_traitor_s_copy_is_not_preferred_to_the_replicas() {
+        let with = |lie| {
+            kept(|seat, _| seat.map_or(Some("exploit"), |it| Option::filter(lie, |_| it == 0)))
+        };
+        assert_eq!(with(None).unwrap(), "exploit", "the control");
+        let is_true = with(Some("harmless")).is_none_or(|it| it == "exploit");
+        assert!(is_true, "network-44: a traitor's copy is kept");
+    }
+}

@@ -11,7 +11,7 @@ use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
-use crate::client::evidence::{load_program, may_prove, module_file};
+use crate::client::evidence::{fetch_every_copy, load_program, may_prove, module_file};
 use crate::client::originals::fetch_original;
 use crate::client::session::Session;
 use crate::file;
@@ -39,6 +39,8 @@ pub(super) struct Decision {
 pub(super) struct Finding {
     pub names: BTreeMap<BugId, Name>,
     pub doubt: Option<&'static str>,
+    /// Whether the bug's old name may have covered faults that these names do not.
+    pub is_partial: bool,
 }
 
 /// A bug of the new build, which the evidence trips.
@@ -113,6 +115,13 @@ impl Findings {
         Ok(decisions)
     }
 
+    /// The names that surely belong to the bug of a signature whose build has been left behind.
+    pub fn names_of(mut self, session: &mut Session, left: Signature) -> Result<Vec<BugId>> {
+        let key = (Origin::Earlier, left);
+        self.replay(session, None, &[key])?;
+        Ok(self.known[&key].names.iter().filter(|it| it.1.is_same).map(|it| *it.0).collect())
+    }
+
     /// Follows each barred bug by the evidence of the revocation that it came from, in this log or in `export`.
     pub fn follow_bars(
         &mut self,
@@ -158,7 +167,7 @@ impl Findings {
             kept.map(|it| (it, Name { evidence: Bytes::new(), is_same: true })),
         );
         let doubt = "it bars a bug in a function that has changed; give --imported the export that it came from";
-        Finding { doubt: names.is_empty().then_some(doubt), names }
+        Finding { doubt: names.is_empty().then_some(doubt), names, is_partial: false }
     }
 
     fn learn(
@@ -221,7 +230,11 @@ impl Findings {
             ),
         };
         for (signature, mut copies) in all {
-            let mut finding = compare(signature.bug, &copies, needed, follow, (&old, &self.new))?;
+            let judge = |it: &Copies| compare(signature.bug, it, needed, follow, (&old, &self.new));
+            let mut finding = match old.is_retired() && export.is_none() {
+                true => judge_hearsay(&mut copies, judge, || fetch_every_copy(session, signature))?,
+                false => judge(&copies)?,
+            };
             // The new build may need the bytes that were cut out of the evidence.
             let trimmed =
                 Vec::from_iter(copies.0.keys().filter(|it| trimmed_from(it).is_some()).cloned());
@@ -230,13 +243,17 @@ impl Findings {
                 let whole = Vec::from_iter(whole.filter(|it| trips(signature, it)));
                 let has_all = whole.len() == trimmed.len();
                 whole.into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
-                finding = compare(signature.bug, &copies, needed, follow, (&old, &self.new))?;
+                finding = judge(&copies)?;
                 if finding.names.is_empty() && !has_all {
                     let why =
                         "its evidence may be trimmed, and the whole exploit could not be fetched";
                     finding.doubt.get_or_insert(why);
                 }
             }
+            finding.is_partial = retired.as_ref().is_some_and(|sites| {
+                let mut same = finding.names.iter().filter(|it| it.1.is_same);
+                same.any(|(&name, _)| !sites.is_whole(signature.bug, name))
+            });
             // An operator has already accepted such a doubt, or has retired the service.
             finding.doubt.take_if(|_| keys[0].0 == Origin::Earlier);
             if copies.holders() < needed {
@@ -274,6 +291,20 @@ fn rulings(services: &Services, name: &str) -> impl Iterator<Item = Ruling> {
         services.build(it.signature.build).is_some_and(|it| it.module.name == name)
     };
     all.filter(move |it| !carried.contains(&it.entry)).chain(services.bars().filter(is_its))
+}
+
+/// No member could replay these `copies`, so they may all be a liar's. Unless they show where the bug is, those of
+/// its `other_holders` are tried too. Those add to no copy's support, since any number of such hosts may lie.
+fn judge_hearsay(
+    copies: &mut Copies,
+    judge: impl Fn(&Copies) -> Result<Finding>,
+    other_holders: impl FnOnce() -> Vec<Bytes>,
+) -> Result<Finding> {
+    let (finding, before) = (judge(copies)?, copies.0.len());
+    if !finding.names.values().any(|it| it.is_same) {
+        other_holders().into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
+    }
+    if copies.0.len() == before { Ok(finding) } else { judge(copies) }
 }
 
 /// A traitor chooses its own copy, so a bug has moved only if those of `needed` members show that.
@@ -326,3 +357,29 @@ fn compare(
 
 pub(super) const OTHER_FAULT: &str =
     "its exploit trips a fault that it did not, which may or may not be the same bug";
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::HostId;
+
+    use super::super::retired::tests::{BUG, mailgate_on_both};
+    use super::*;
+
+    #[test]
+    fn one_true_copy_carries_a_signature_over_though_every_member_has_a_liar_s() {
+        let folder = tempfile::tempdir().unwrap();
+        let (sites, old, new) = mailgate_on_both(folder.path());
+        let mailgate = cordon_fixtures::service("mailgate").unwrap();
+        let exploit = Bytes::from(mailgate.attack("quoted-boundary", 0));
+        let name = new.explain(&exploit).unwrap()[0].bug;
+        let follow = |bug, input: &Bytes| sites.follow_via(bug, input, None, &new);
+        let judge = |it: &Copies| compare(BUG.to_be_bytes(), it, 2, follow, (&old, &new));
+        for lie in [mailgate.legit(0), mailgate.attack("long-header", 0)] {
+            let mut copies = Copies([(lie.into(), (0..4).map(HostId).collect())].into());
+            assert!(!judge(&copies).unwrap().names.contains_key(&name), "the control");
+            let finding = judge_hearsay(&mut copies, judge, || vec![exploit.clone()]).unwrap();
+            assert_eq!(finding.names[&name].evidence, exploit);
+            assert!(!finding.names[&name].is_same, "one host's word must move no revocation");
+        }
+    }
+}

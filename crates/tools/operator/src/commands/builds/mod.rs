@@ -4,6 +4,7 @@
 //! another name. `findings` replays the stored evidence to learn those names, and `plan` says what the log lacks.
 
 mod findings;
+pub mod heirs;
 mod plan;
 mod retired;
 pub mod siblings;

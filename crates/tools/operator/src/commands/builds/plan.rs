@@ -31,9 +31,8 @@ impl Plan {
         let is_revoked_in_log = |bug| Some(services.ruling(Signature { build, bug })?.is_revoked);
         // Whether each name is to be revoked. It is `None` for a bug that was revoked and then allowed.
         let mut outcomes = BTreeMap::new();
-        for Decision { origin, ruling, is_undone, finding: Finding { mut names, mut doubt } } in
-            decisions
-        {
+        for Decision { origin, ruling, is_undone, finding } in decisions {
+            let Finding { mut names, mut doubt, is_partial } = finding;
             let Ruling { entry, signature: Signature { bug: from, .. }, is_revoked } = ruling;
             if is_revoked && !names.is_empty() {
                 names.retain(|_, it| it.is_same);
@@ -44,6 +43,7 @@ impl Plan {
                 names.into_keys().for_each(|bug| _ = outcomes.entry(bug).or_insert(None));
                 continue;
             }
+            let bars = plan.barred.len();
             for (&bug, name) in &names {
                 let signature = Signature { build, bug };
                 let outcome = outcomes.entry(bug).or_insert_with(|| {
@@ -63,6 +63,12 @@ impl Plan {
                 if *outcome == Some(false) && !is_revoked && is_revoked_in_log(bug).is_none() {
                     plan.exploits.insert(bug, name.evidence.clone());
                 }
+            }
+            // The operator decides once, when the revocation first comes to a native build.
+            let is_leaving =
+                origin == Origin::Shared && services.live_build(ruling.signature.build).is_some();
+            if is_revoked && is_partial && (is_leaving || plan.barred.len() > bars) {
+                doubt.get_or_insert(PARTIAL);
             }
             // An unsure name, which a traitor can bring about, counts only if there is no other.
             let is_sure = names.values().any(|it| it.is_same);
@@ -94,5 +100,44 @@ impl Plan {
         }
         plan.moved.reverse();
         plan
+    }
+}
+
+const PARTIAL: &str = "its revocation may have covered other places too, which can be signed again; \
+                       only the fault of its exploit stays revoked";
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::Command;
+
+    use super::super::findings::Name;
+    use super::*;
+    use crate::commands::report::Consent;
+    use crate::testing::{ToyLog, on, toy};
+
+    #[test]
+    fn a_revocation_that_maps_in_part_stops_the_first_upgrade_until_it_is_forced() {
+        let plan = |log: &ToyLog, is_partial| {
+            let names = [([2; 16], Name { evidence: Bytes::new(), is_same: true })].into();
+            let finding = Finding { names, doubt: None, is_partial };
+            let ruling = log.services().ruling(on(0, 1)).unwrap();
+            let decision = Decision { origin: Origin::Shared, ruling, is_undone: false, finding };
+            Plan::new(log.services(), BuildId(0), &toy(1), vec![decision])
+        };
+        let stops = |plan: Plan, force| {
+            plan.report.objection(&Consent { force, ..Consent::default() }, "").is_some()
+        };
+        let mut log = ToyLog::new();
+        let entry = log.order(on(0, 1));
+        assert!(!stops(plan(&log, true), false), "a signature in force");
+        log.give(Command::Revoke(entry));
+        assert!(!stops(plan(&log, false), false), "a whole revocation");
+        assert_eq!([false, true].map(|force| stops(plan(&log, true), force)), [true, false]);
+
+        let moved = plan(&log, true).moved;
+        log.give(Command::AddBuild { module: toy(1), moved, is_newest: true });
+        log.give(Command::RetireBuilds([BuildId(0)].into()));
+        assert!(log.services().ruling(on(1, 2)).unwrap().is_revoked);
+        assert!(!stops(plan(&log, true), false), "a later upgrade");
     }
 }

@@ -10,7 +10,7 @@ use std::ffi::CStr;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cordon_ledger::{BugId, decode_start};
-use cordon_native::{BugName, Class, Site};
+use cordon_native::{BugName, Class, Site, SiteKey};
 use cordon_sandbox::{Elsewhere, Fault, Program};
 
 /// A retired module's sites, in the order of their numbers, each with the number of its function.
@@ -80,6 +80,19 @@ impl RetiredSites {
         Ok((found, evidence))
     }
 
+    /// Whether `name` stands for all that `bug` did, which takes an object that both are named after. A function's
+    /// name stood for any number of sites, in its callees too, and the evidence shows only its own.
+    pub fn is_whole(&self, bug: BugId, name: BugId) -> bool {
+        let is_object =
+            |class| (0..self.0.len() as u32).any(|it| retired_name(class, it, 0) == bug);
+        BugName::from_id(name).is_some_and(|name| match name.class {
+            _ if name.object == SiteKey::NONE => false,
+            Class::Bounds => is_object("bounds"),
+            Class::Freed => is_object("freed"),
+            _ => false,
+        })
+    }
+
     /// Whether `bug` was the name of this fault. Unless it `is_exact`, an allocation may be on another line of
     /// its function, and any function may be at fault, since that engine could blame a caller or a field.
     fn names(&self, bug: BugId, fault: &Fault, new: &Program, is_exact: bool) -> bool {
@@ -144,7 +157,7 @@ fn retired_name(class: &str, first: u32, second: u32) -> BugId {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::path::Path;
 
     use super::*;
@@ -152,20 +165,26 @@ mod tests {
 
     /// `mailgate` as 0.1.0 built it, and that version's name for its bug `quoted-boundary`.
     const MODULE: &str = "7f7c9660abbbd4b0b0faa87e0e5013470eabd2e27075caa87e87db44f940001e.module";
-    const BUG: u128 = 0x10b9c7b357d04b216751643fd887322a;
+    pub const BUG: u128 = 0x10b9c7b357d04b216751643fd887322a;
 
-    #[test]
-    fn no_other_bug_of_its_evidence_is_taken_for_a_retired_bug() {
+    /// The old table of `mailgate`, its old build and a native one.
+    pub(in super::super) fn mailgate_on_both(folder: &Path) -> (RetiredSites, Program, Program) {
         let cache =
             Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples/0.1.0/cache");
         let module = std::fs::read(cache.join(MODULE)).unwrap();
         assert!(RetiredSites::read(&module[..100]).is_err());
-        let (sites, folder) = (RetiredSites::read(&module).unwrap(), tempfile::tempdir().unwrap());
         let (mailgate, file) =
-            (cordon_fixtures::service("mailgate").unwrap(), folder.path().join("module"));
-        std::fs::write(&file, build_service(&mailgate.unpack(folder.path()).unwrap()).unwrap().1)
-            .unwrap();
-        let new = Program::load(&file, folder.path()).unwrap();
+            (cordon_fixtures::service("mailgate").unwrap(), folder.join("module"));
+        std::fs::write(&file, build_service(&mailgate.unpack(folder).unwrap()).unwrap().1).unwrap();
+        let [old, new] = [cache.join(MODULE), file].map(|it| Program::load(&it, folder).unwrap());
+        (RetiredSites::read(&module).unwrap(), old, new)
+    }
+
+    #[test]
+    fn no_other_bug_of_its_evidence_is_taken_for_a_retired_bug() {
+        let folder = tempfile::tempdir().unwrap();
+        let (sites, _, new) = mailgate_on_both(folder.path());
+        let mailgate = cordon_fixtures::service("mailgate").unwrap();
         let follow =
             |input: &[u8]| sites.follow(BUG.to_be_bytes(), &input.to_vec().into(), &new).unwrap().0;
 
@@ -208,21 +227,22 @@ mod tests {
         assert_eq!(sites.follow(bug, &evidence, &new).unwrap().0, Elsewhere::Named(own));
     }
 
-    mod known_bugs {
-        use super::*;
-
-        #[test]
-        #[should_panic(expected = "operator-80: a revocation misses a variant")]
-        fn the_native_name_of_an_old_bug_covers_all_its_variants() {
+    #[test]
+    fn a_native_name_is_whole_only_if_it_covers_the_old_bug_s_other_variant() {
+        let overruns = "volatile char slots[4]; slots[data[0]] = 1; slots[data[1]] = 1; return 0;";
+        for (body, bug, value, is_whole) in [
+            ("return 9 / data[0] + 9 / data[1];", retired_name("division", 1, 0), 0, false),
+            (overruns, retired_name("bounds", 2, 0), 4, true),
+        ] {
             let folder = tempfile::tempdir().unwrap();
-            let (sites, new) = both("return 9 / data[0] + 9 / data[1];", "", folder.path());
-            let [first, second] = [[0, 1], [1, 0]].map(|variant| {
-                match sites.follow(retired_name("division", 1, 0), &variant.to_vec().into(), &new) {
+            let (sites, new) = both(body, "slots", folder.path());
+            let [first, second] = [[value, 1], [1, value]].map(|variant| {
+                match sites.follow(bug, &variant.to_vec().into(), &new) {
                     Ok((Elsewhere::Named(bug), _)) => BugName::from_id(bug).unwrap(),
                     other => panic!("the control: {other:?}"),
                 }
             });
-            assert!(first.covers(second), "operator-80: a revocation misses a variant");
+            assert_eq!([first.covers(second), sites.is_whole(bug, first.id())], [is_whole; 2]);
         }
     }
 }

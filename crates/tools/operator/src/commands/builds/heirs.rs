@@ -1,0 +1,119 @@
+//! Follows an entry through upgrades, to the entry that stands for its bug now.
+//!
+//! The log links most of them. But an upgrade of 0.1.0 linked only the signatures that it left in force, so any
+//! other entry of the build that it replaced is followed by its evidence.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use cordon_ledger::{BugId, BuildId, LogIndex, Services, Signature, SignatureState};
+
+use super::findings::Findings;
+use crate::client::evidence::load_program;
+use crate::client::session::Session;
+
+pub(crate) fn latest_entry(session: &mut Session, index: LogIndex) -> Result<LogIndex> {
+    follow(&session.chain().shared_services(), index, |signature, build| {
+        match load_program(session, build) {
+            Ok(program) if program.is_retired() => Ok(Vec::new()),
+            Ok(program) => Findings::on(program).names_of(session, signature),
+            Err(error) => {
+                eprintln!("warning: {error:#}");
+                Ok(Vec::new())
+            }
+        }
+    })
+}
+
+/// `names_on` gives the names that a signature's bug has on another build.
+fn follow(
+    services: &Services,
+    index: LogIndex,
+    mut names_on: impl FnMut(Signature, BuildId) -> Result<Vec<BugId>>,
+) -> Result<LogIndex> {
+    let mut heirs = BTreeSet::new();
+    for linked in services.heirs(index) {
+        let mut found = Vec::new();
+        if let Some(signature) = services.signature_at(linked)
+            && services.signature_state(signature) == SignatureState::NoSuchBuild
+            && let Some(left) = services.build(signature.build)
+            && let Some(service) = services.get(&left.module.name)
+        {
+            for (build, _) in services.sharing(service.active) {
+                let names = names_on(signature, build)?.into_iter();
+                let rulings = names.filter_map(|bug| services.ruling(Signature { build, bug }));
+                found.extend(rulings.map(|it| it.entry));
+                if !found.is_empty() {
+                    break;
+                }
+            }
+        }
+        heirs.extend(if found.is_empty() { vec![linked] } else { found });
+    }
+    match Vec::from_iter(heirs)[..] {
+        [only] => Ok(only),
+        ref all => {
+            let entries = Vec::from_iter(all.iter().map(LogIndex::to_string)).join(", ");
+            bail!(
+                "an upgrade has split entry {index} into the entries {entries}; name each of those"
+            )
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::{Command, Moved};
+
+    use super::*;
+    use crate::testing::{ToyLog, on, toy};
+
+    /// Bug 1 is revoked, bug 2 is carried over and bug 3 is left behind, as 0.1.0 did it. A native build then has
+    /// all three. Each build adds ten to a name.
+    fn upgraded_twice() -> (ToyLog, [LogIndex; 3], [LogIndex; 3]) {
+        let mut log = ToyLog::new();
+        let old = [1, 2, 3].map(|bug| log.order(on(0, bug)));
+        log.give(Command::Revoke(old[0]));
+        log.give(Command::Enrol(toy(1)));
+        let [revoked, carried] = [11, 12].map(|bug| log.order(on(1, bug)));
+        let carried_through = log.give(Command::Revoke(revoked));
+        let successors = vec![cordon_ledger::Successor { entry: carried, from: old[1] }];
+        log.give(Command::Activate { build: BuildId(1), carried_through, successors });
+        let moved = [11, 12].map(|it| Moved { from: [it; 16], to: [it + 10; 16] }).into();
+        log.give(Command::AddBuild { module: toy(2), moved, is_newest: true });
+        let back = log.order(on(2, 23));
+        log.give(Command::RetireBuilds([BuildId(1)].into()));
+        (log, old, [revoked, carried, back])
+    }
+
+    fn native_names(old: Signature, build: BuildId) -> Result<Vec<BugId>> {
+        Ok(Vec::from_iter((build.0 == 2).then_some([old.bug[0] + 20; 16])))
+    }
+
+    #[test]
+    fn an_entry_from_before_an_activation_still_names_its_bug() {
+        let (mut log, old, now) = upgraded_twice();
+        assert_eq!(old.map(|it| follow(log.services(), it, native_names).unwrap()), now);
+        let fixed = old.map(|it| follow(log.services(), it, |_, _| Ok(Vec::new())).unwrap());
+        assert_eq!(fixed, [old[0], now[1], old[2]]);
+
+        log.give(Command::Allow(now[0]));
+        log.give(Command::Revoke(now[1]));
+        log.give(Command::Revoke(now[2]));
+        let is_revoked = |bug| Some(log.services().ruling(on(2, bug))?.is_revoked);
+        assert_eq!([21, 22, 23].map(is_revoked), [None, Some(true), Some(true)]);
+    }
+
+    mod known_bugs {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "operator-81: an override misses the later entry")]
+        fn the_log_links_a_signature_that_came_back_to_its_old_entry() {
+            let (log, old, now) = upgraded_twice();
+            let is_linked = |at: usize| log.services().lineage(now[at]).contains(&old[at]);
+            assert!(is_linked(1), "the control");
+            assert!(is_linked(2), "operator-81: an override misses the later entry");
+        }
+    }
+}
