@@ -23,6 +23,9 @@ pub const TURNS_BEFORE_TICK_MAX: usize = 32;
 /// or scheduling delay, and do not matter to the expiry of tokens.
 pub const CLOCK_JUMP_MIN: Duration = Duration::from_millis(250);
 
+/// How often the engine shows systemd that it is alive, in each `WatchdogSec`. All but one may be late.
+pub const SIGNS_OF_LIFE_PER_WATCHDOG_PERIOD: u32 = 4;
+
 /// Each level of urgency lowers the engine's niceness by this much, which triples its share of a contested core.
 /// The agent lowers its own by as much at its start, so a member's is lowered by 20 in all.
 pub const NICENESS_PER_URGENCY: i32 = 5;

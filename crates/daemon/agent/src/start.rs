@@ -39,6 +39,7 @@ use crate::monitoring::event_log::EventLog;
 use crate::monitoring::log_writer::LogWriter;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
+use crate::monitoring::systemd::{self, Watchdog};
 use crate::net::Net;
 use crate::net::discovery::Discovery;
 use crate::net::links::Links;
@@ -57,7 +58,11 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     priority::raise_above_checks();
     let engine = assemble(config, hooks, None)?;
     let agent = engine.agent.clone();
-    let outcome = engine.run(|_| false);
+    let mut watchdog = systemd::announce_start(engine.workers.clone());
+    let outcome = engine.run(|_| {
+        watchdog.iter_mut().for_each(Watchdog::on_turn);
+        false
+    });
     if let Err(error) = servers::tables::save(&agent) {
         tracing::warn!(%error, "cannot save the tables before stopping");
     }

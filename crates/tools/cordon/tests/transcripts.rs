@@ -181,6 +181,11 @@ fn the_package_installs_by_hand_by_ansible_and_by_cloud_init() {
 }
 
 #[test]
+fn an_agent_tells_systemd_that_it_has_started_and_is_alive() {
+    run("crates/tools/cordon/tests/transcripts/systemd.md");
+}
+
+#[test]
 fn a_name_that_two_services_share_revokes_neither() {
     run("crates/tools/cordon/tests/transcripts/same_name.md");
 }

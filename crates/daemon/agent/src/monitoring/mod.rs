@@ -4,3 +4,4 @@ pub mod event_log;
 pub mod log_writer;
 pub mod metrics;
 pub mod stage_times;
+pub mod systemd;
