@@ -274,7 +274,8 @@ impl fmt::Display for Event {
             Kind::Detection => "exploit detected".into(),
             Kind::Confirmation => "signature confirmed".into(),
             Kind::Block => format!("{count} blocked"),
-            Kind::Observed => format!("{count} observed, and not blocked"),
+            Kind::Observed if *count == 1 => "1 access observed, and not blocked".into(),
+            Kind::Observed => format!("{count} accesses observed, and not blocked"),
             Kind::Revocation => "signature revoked".into(),
             Kind::Unreproduced => "a server's fault could not be reproduced".into(),
         };

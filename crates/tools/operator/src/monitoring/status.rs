@@ -265,6 +265,9 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
 fn all_gaps(services: &[Service], strays: &[HostId], uncounted: usize) -> Vec<String> {
     let of_service = |it: &Service| gaps(&it.name, it.observe_only, it.servers.as_ref());
     let mut gaps = Vec::from_iter(services.iter().flat_map(of_service));
+    if services.is_empty() {
+        gaps.push("no service is enrolled".into());
+    }
     gaps.extend(services.iter().filter(|it| it.retired_engine).map(|it| {
         format!(
             "{} is built for a retired engine, and not protected until `cordon upgrade` finishes",
