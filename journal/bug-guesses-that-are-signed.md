@@ -7,7 +7,7 @@ Ids: agent-37. Partly fixed.
 **Fix.** The twin's guard [needed a proof](bug-signature-from-a-guess.md), but its detectors and members needed none, and nothing noticed a read during start-up.
 Now all of them apply [one rule](native-harnesses.md#bytes-outside-an-object): the fault must occur with the copy's real bytes, and with each guess.
 
-The guard needs a proof as well: the request read one unknown byte, once, and all 256 values lead to the fault.
+The guard needs a proof as well: the request read one unknown byte, once, and all 256 values lead to the fault. It needs none for a further overrun of an object that the request has over-read.
 
 **Still open.** Detections need no proof, and the guard's covers only the request's own reads that a check sees. In each of these cases a fresh copy really has the fault, and it is signed.
 

@@ -91,7 +91,7 @@ These are wall times for the requests of `namecache` that have such a read, from
 A request that makes a system call needs a fresh fork for each value. 256 of those took 110 to 160 ms for a tiny harness. A read outside an object by a `no_sanitize` function is treated as a tolerated one.
 
 The guard also reports a fault behind a read only if that was one byte, read once, since only then are the values a proof. Otherwise the request is `unchecked` until a detector reports the bug.
-That prefers a late signature to a false one. **The gate was not run again**, and variants such as the 87 of `photos` may be unchecked once more. [Some cases remain](bug-exploit-behind-one-value.md).
+That prefers a late signature to a false one. By itself it cost the 87 of `photos` again, which read four bytes past a block and write them back. So a further overrun of the same object needs no proof. Only set `d` was run again, with seed 1: 88 variants were let through alone without that exception, and none with it. One of the 88 was of `sheets`, for a reason that we did not find. [Some cases remain](bug-exploit-behind-one-value.md).
 
 Dated replays stay, because stored evidence has dates.
 

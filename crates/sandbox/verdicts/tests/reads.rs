@@ -167,6 +167,12 @@ fn a_copy_that_overruns_both_its_ends_is_reported() {
     assert_eq!((outcome.bugs.len(), outcome.reportable.len()), (2, 1));
 }
 
+#[test]
+fn a_write_to_the_bytes_that_were_over_read_is_reported_unless_a_guess_avoids_it() {
+    let reported = |always| PROGRAM.screen(&request(b'u', always, 0)).unwrap().reportable.len();
+    assert_eq!([reported(1), reported(0)], [1, 0]);
+}
+
 fn is_doubted(letter: u8, value: i64) -> bool {
     let outcome = TOLERANT.screen(&request(letter, value, 400)).unwrap();
     outcome.bugs.is_empty() && outcome.depends_on_guess

@@ -21,13 +21,20 @@ pub(super) const GUESSES: [u8; 5] = [0, 1, 0x55, 0xaa, 0xff];
 impl Harness {
     /// Takes from `bugs` those that follow the request's reads outside its objects, unless no bytes there could
     /// avoid them. Guesses can prove that only of a single byte that is read once.
+    ///
+    /// A further overrun of an object that the request has certainly over-read is the same bug, and needs no proof.
     pub(super) fn keep_proven(
         &self,
         bugs: &mut Vec<BugId>,
         request: Request,
         called: &Called,
     ) -> Result<(), Error> {
-        let doubted = Vec::from_iter(called.after_read.iter().filter(|it| bugs.contains(&it.id())));
+        let certain_reads = faults(&called.verdict, false)
+            .filter(|it| it.is_read() && !called.after_read.contains(&it.name));
+        let needs_proof = |name: &&BugName| {
+            bugs.contains(&name.id()) && !certain_reads.clone().any(|it| it.name.covers(**name))
+        };
+        let doubted = Vec::from_iter(called.after_read.iter().filter(needs_proof));
         let has_all = |other: &Called| {
             other.guessed_one_byte && doubted.iter().all(|name| names(other).any(|it| it == **name))
         };

@@ -64,6 +64,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     case 'i': overflow(tag()[8] < 2 ? 9 : 8); break;
     case 'e': if (tag()[8] == a) overflow(b); break;
     case 'V': { static const unsigned char table[17] = {1}; if (table[size] == a) overflow(b); break; }
+    case 'u': { volatile unsigned char *t = tag(); sink = t[8] + t[9]; if (a || sink != 0x42) t[8] = sink; break; }
     case 'K': sink = dup(0); if (tag()[8] == a) overflow(b); break;
     case 'E': if (((volatile struct pair *)(tag() + 8))->both == a) overflow(b); break;
     case 'W': switch (tag()[8]) { case '!': overflow(b); } break;
