@@ -39,7 +39,7 @@ A detector now gives way as a held check does: while the API is full it is answe
 - **Any host can ask any other to witness an input for a known bug.** The queue holds one request for each sender and signature, and runs one replay at a time, but has no rate limit. One liar that sent 200 small datagrams a second used 2.7 s of a member's processor time in 5 s. No deadline was measured under that load.
 - **`cordon host leave` no longer waits for what a host has kept.** A detector sends its input again, but nobody repeats what the guard reported by itself.
   A host that is removed during the 4 s wait still says `kept`. That failed 9 of the simulator's 1,200 seeds from 7000000000, whose checker had excused leavers before that answer came. In the three that were traced, the removal was commanded within 15 ms of the detection. [The wait has been put back since](bug-leave-takes-detection.md).
-- **`cordon allow` cannot follow a revoked entry through an upgrade that 0.1.0 made**, since that logged no link. It refuses, and the later entry's number works.
+- **`cordon allow` could not follow a revoked entry through an upgrade that 0.1.0 made**, since that logged no link. It now [goes by the evidence](bug-entry-before-old-upgrade.md).
 
 ## What held
 
