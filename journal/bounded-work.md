@@ -86,6 +86,7 @@ Every run missed deadlines. The slowest outbreaks had inputs of 50 KB, and waite
 | Flood certificates to 8 neighbours and not 16 | We estimate 3 datagrams and 0.25 ms less for a host. With 30% of 40,000 hosts bad, about every second outbreak would leave a host to wait for a pulse |
 | Flood no block of signatures | In a stream a host gets about six copies of each block, since most hold a signature that no certificate has had. The same tail would grow, for an estimated 5% of the CPU time |
 | Hash chains in place of a pulse's seals | They help only while nothing changes, which is when there is time to spare |
+| Keep idle workers for 10 s and not 150 ms | With 150 hosts in a debug build on a busy machine, a lone signature cost a host 6.7 and 5.4 ms, against 6.8 and 6.5, and the whole run no less |
 | Let a silent submitter probe one member | That saves little when each host has one or two submissions, and the pulse tells as much for nothing |
 
 **A wrong guess.** We expected a bug that is revoked and allowed again to be enforced within 300 ms. If the newest certificate still lists it, only its block brings it back, so that test times its admission instead.
