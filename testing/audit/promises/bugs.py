@@ -44,7 +44,7 @@ def still_open():
     found = {}
     for file in sorted((SERVICES.parent / "journal").glob("bug-*.md")):
         lines = " ".join(re.findall(r"^Ids: (.*)", file.read_text(), re.MULTILINE))
-        if not (groups := re.findall(r"([a-z][^.]*)\. ([A-Z][^.]*)\.", lines)):
+        if not (groups := re.findall(r"(none|(?:[a-z]+-\d+(?:, )?)+)\. ([A-Z][^.]*)\.", lines)):
             raise SystemExit(f"{file} needs a line such as `Ids: agent-1. Open.`")
         for ids, state in groups:
             if not state.startswith("Fixed"):

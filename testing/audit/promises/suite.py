@@ -29,7 +29,7 @@ TIMED = [part("faults", 3), part("rapid", 3), part("liars", 6), part("31-seats",
 TIMED += [part("deadlines", 4), part("disks", 2), part("crossed", 3), part("upkeep", 3)]
 TIMED += [part("servers", 6), part("upgraded", 6)]
 UNTIMED = [part("changes", 1), part("guard", 0.5), part("commands", 0.5), part("detectors", 0.5), part("sandbox", 1)]
-UNTIMED += [part("sequences", 1), suites.aimed("stalls")]
+UNTIMED += [part("sequences", 1), part("rollout", 1), suites.aimed("stalls")]
 UNTIMED += [each._replace(name=each.name.replace("faults", "relayed"), cores=0.5) for each in suites.SHORT]
 SLOW = [part("documents", 6), part("examples", 6)]
 PARTS = TIMED + UNTIMED + SLOW

@@ -1,0 +1,110 @@
+"""What operators' commands do to running servers. A request goes ahead if it is answered."""
+
+import asyncio
+import shutil
+
+from promises.servers import tally
+from promises.servers.process import PATIENCE
+from promises.servers.users import Users
+
+
+async def is_answered(t, server, number, index=tally.SLOTS):
+    request = tally.Request(tally.BEFORE, 0, number, tally.STORE, index)
+    reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+    try:
+        writer.write(str(request).encode())
+        reply = await asyncio.wait_for(reader.readline(), PATIENCE)
+    except ConnectionError:
+        reply = b""
+    writer.close()
+    t.fleet.note("request", host=server.host, request=request, reply=reply.decode())
+    return bool(reply)
+
+
+async def until_answered_by(t, row, users, number, hosts):
+    """Just these hosts' servers must come to let the attack go ahead, and all must still serve other requests."""
+    seen = []
+
+    async def is_so():
+        seen[:] = [host for host, server in users.servers.items() if await is_answered(t, server, number)]
+        return seen == hosts
+
+    t.expect(row, await t.comes(is_so), f"hosts {seen} answered an attack on bug {number}, and not {hosts}")
+    for server in users.servers.values():
+        t.expect("S3", await is_answered(t, server, number, 0), f"host {server.host} dropped a legitimate request")
+
+
+async def outbreak(t, users, detector, number):
+    """No other server sees the bug before it has the signature. Bugs are used in order, from 0."""
+
+    async def all_have(key, value, hosts):
+        lists = [(await t.status(host)).get("servers") for host in hosts]
+        return all(listed and all(server[key] == value for server in listed) for listed in lists)
+
+    t.expect("S7", await t.comes(lambda: all_have("detector", True, [detector])), "the server is no detector")
+    await is_answered(t, users.servers[detector], number)
+    t.expect("S7", await t.comes(lambda: all_have("signatures", number + 1, users.servers)), "no signature came")
+    await t.must("status", "--wait")
+
+
+async def with_one_signature(t, users):
+    _, hosts = await t.up(7, 4)
+    await users.start(dict(zip(hosts, ["always", "never", "never"], strict=True)))
+    await outbreak(t, users, hosts[0], 0)
+    await until_answered_by(t, "S1", users, 0, [])
+    return hosts
+
+
+async def one_signature_on_one_host(t):
+    users = Users(t.fleet, t.rng.random())
+    try:
+        first, second, third = await with_one_signature(t, users)
+        attack = str(tally.Request(tally.BEFORE, 0, 0, *tally.DETECTED)).encode()
+        entry = ["--entry", await t.certify(first, attack, tally.NAME)]
+        host = ["--host", (await t.status(second))["name"]]
+        for where, observing in (host, [second]), (["--except", *host], [first, third]):
+            await t.must("observe", tally.NAME, "on", *entry, *where)
+            await until_answered_by(t, "S8", users, 0, observing)
+            await t.must("observe", tally.NAME, "off", *entry)
+            await until_answered_by(t, "S8", users, 0, [])
+        config = t.fleet.out / f"lab/hosts/{third}/agent.toml"
+        for words, lifted in (entry, [third]), (["--clear"], []):
+            await t.fleet.run("override", "--config", config, *words, must=True)
+            await until_answered_by(t, "S8", users, 0, lifted)
+    finally:
+        await users.stop()
+
+
+async def two_builds(t):
+    users = Users(t.fleet, t.rng.random())
+    try:
+        detector, renewed, _ = await with_one_signature(t, users)
+        await t.must("upgrade", build := await tally.build(t.fleet, "tally-next", "-O1"))
+        await users.servers[renewed].kill()
+        await users.servers[renewed].start(build)
+        t.expect("S9", not await is_answered(t, users.servers[renewed], 0), "a new build let an old exploit through")
+        await outbreak(t, users, detector, 1)
+        for number in 0, 1:
+            await until_answered_by(t, "S9", users, number, [])
+        refusal = await t.command("retire", tally.NAME, "--older")
+        t.expect("S9", refusal.returncode and "--force" in refusal.stderr, f"retire of a running build: {refusal}")
+        await t.must("retire", tally.NAME, "--older", "--force")
+        await t.command("status", "--wait")
+        for number in 0, 1:
+            is_lifted = await is_answered(t, users.servers[renewed], number)
+            t.expect("S9", not is_lifted, "a signature went with its retired build")
+    finally:
+        await users.stop()
+
+
+async def private_keys(t):
+    folder = await tally.build(t.fleet, tally.NAME, "-O1")
+    shutil.rmtree(folder / "build")
+    # An Ed25519 key in PKCS #8.
+    (folder / "notes.bin").write_bytes(bytes.fromhex("302e020100300506032b657004220420") + t.rng.randbytes(32))
+    done = await t.fleet.run("service", "build", folder)
+    is_refused = done.returncode and "notes.bin" in done.stderr and not list(folder.glob("build/*.module"))
+    t.expect("S10", is_refused, f"a build with a private key: {done}")
+
+
+STEPS = [one_signature_on_one_host, two_builds, private_keys]
