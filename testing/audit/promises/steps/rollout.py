@@ -93,6 +93,9 @@ async def two_builds(t):
         for number in 0, 1:
             is_lifted = await is_answered(t, users.servers[renewed], number)
             t.expect("S9", not is_lifted, "a signature went with its retired build")
+        await t.must("revoke", users.names[tally.label(0)])
+        is_lifted = await t.comes(lambda: is_answered(t, users.servers[renewed], 0))
+        t.expect("S5", is_lifted, "a revocation did not lift a retired build's signature")
     finally:
         await users.stop()
 
