@@ -2,7 +2,9 @@
 
 Ids: checks-6. Partly fixed.
 
-Ids: checks-20. Open. Its three cases are marked `MISSED` in the sandbox's `faults.c`, and `parity.rs` has the expected failure. The WebAssembly engine found them all.
+Ids: checks-20. Partly fixed. The WebAssembly engine found all three of its cases. A variable of 5 to 8 bytes is now padded to 32, as AddressSanitizer does,
+and a harness looks for poison when it uses a global by name. The third is no gap in a check: the replay abstains in `iconv_open`.
+It is marked `MISSED` in the sandbox's `faults.c`, and `parity.rs` has the expected failure.
 
 Ids: checks-8, checks-9, checks-10. Fixed.
 

@@ -16,7 +16,7 @@ Three changes apply throughout:
 | `building.rs` | `damaged_native_code_is_rebuilt_…` | `a_damaged_copy_is_made_again_…`. The module is cut within its head. `a_damaged_bundle_is_refused` covers the rest |
 | | `what_the_harness_never_reaches_need_not_be_supported` | `…_need_not_be_defined` |
 | `clock.rs` | The expected failures for servers-2 and sandbox-4 | They pass. The half of `the_guard_blocks_a_variant_…` about sessions is gone |
-| `distant_pointers.rs` | `a_detection_at_any_offset_blocks_every_other_offset` | **Weaker.** `a_detection_at_a_small_offset_…`, with every seventh offset. 3 of its 14 cases are an expected failure: [sandbox-41](bug-distant-variant.md) |
+| `distant_pointers.rs` | `a_detection_at_any_offset_blocks_every_other_offset` | **Weaker.** `a_detection_at_a_small_offset_…`, with every seventh offset |
 | `evasions.rs` | `a_cursor_that_follows_its_block_…` | It requires a block, and not an equal name |
 | | `a_long_loop_runs_its_course_…` | `a_long_overflow_before_a_known_bug_is_reported`. A replay ends at such a write |
 | | `a_small_number_in_a_function_pointer_…` | **Weaker.** A detector confirms it, but the guard takes the call for a read. A half-overwritten pointer is left out, since its address is random |

@@ -292,6 +292,8 @@ bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *b
                        (intrinsic && intrinsic->getIntrinsicID() == Intrinsic::threadlocal_address);
         return isNamed && fixedBytes && offsets.isSingleElement();
     }
+    auto *global = dyn_cast<GlobalVariable>(storage);
+    if (isHarness() && global && !global->isConstant() && variable->escapes) checkPoison(access, address, bytes, flags);
     if (fixedBytes && fixedBytes->getZExtValue() <= variable->bytes) {
         uint64_t last = variable->offset + variable->bytes - fixedBytes->getZExtValue();
         if (ConstantRange(APInt(64, variable->offset), APInt(64, last + 1)).contains(offsets)) return true;
@@ -309,6 +311,15 @@ bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *b
     runtime.call(builder, "cordon_check_variable",
                  {siteOf(access, 0, flags | CORDON_SITE_STATIC), address, bytes, record, start, size});
     return true;
+}
+
+// A harness may put part of a global out of bounds, which no comparison of offsets would show.
+void Checker::checkPoison(Instruction &access, Value *address, Value *bytes, unsigned flags) {
+    IRBuilder<> builder(&access);
+    Value *hasPoison = function.getParent()->getOrInsertGlobal("cordon_has_poison", builder.getInt8Ty());
+    hasPoison = bookkeeping(builder.CreateLoad(builder.getInt8Ty(), hasPoison));
+    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(hasPoison), &access));
+    runtime.call(builder, "cordon_check_in_global", {siteOf(access, 0, flags | CORDON_SITE_STATIC), address, bytes});
 }
 
 void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool writes) {

@@ -48,6 +48,7 @@ private:
     void plan(std::vector<Access> &accesses, std::vector<llvm::Instruction *> &others) const;
     const Variable *variableAt(llvm::Value *storage) const;
     bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
+    void checkPoison(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
     llvm::Value *shadowOf(const Access &access);
     void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);

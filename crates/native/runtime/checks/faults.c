@@ -132,7 +132,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     if (inside && (!(roles & SITE_OF_BOUNDS) || contains(&touched, base, 0))) return;
 
     bool has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
-    if (!has_base && !known && cordon_harness && !in_heap(address) && can_be_mapped(address)) {
+    if (!has_base && !known && cordon_harness && can_be_mapped(address)) {
         base = earlier_base(base);
         has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
     }
@@ -229,6 +229,14 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
     if (!far || roles_of(site->key) & SITE_OF_BOUNDS) {
         cordon_raise_bounds(site, &meant, address, bytes, site->flags & CORDON_SITE_WRITES, far ? BLAME_FAR : BLAME_OWN);
     }
+}
+
+/* Once it has poisoned anything, a harness calls this before each access to a global by its name. */
+void cordon_check_in_global(const struct cordon_site *site, const char *address, size_t bytes) {
+    struct object global;
+    if (!cordon_find_global(address, &global) || !contains(&global, address, bytes)) return;
+    site = named_site(site);
+    cordon_check_poison(site, address, judged_bytes(site, address, bytes), site->flags & CORDON_SITE_WRITES);
 }
 
 /* A harness calls this before a load that is exempt from checks. That is no fault, but its bytes may need a guess. */

@@ -20,7 +20,8 @@ enum { CORDON_ORIGIN_SHIFT = 12, CORDON_UNIT_ORIGINS_MAX = 1 << 16 };
 /* Variables are followed, and stack variables also preceded, by bytes that belong to no object. */
 enum { CORDON_PAD_BEFORE = 16 };
 static inline uint64_t cordon_padded_bytes(uint64_t bytes) {
-    uint64_t pad = bytes <= 16 ? 16 : bytes < 1792 ? 32 + bytes / 8 : 256;
+    if (bytes > 4 && bytes <= 16) return 32; /* As far as AddressSanitizer looks. */
+    uint64_t pad = bytes <= 4 ? 16 : bytes < 1792 ? 32 + bytes / 8 : 256;
     return (bytes + pad + CORDON_GRANULE - 1) / CORDON_GRANULE * CORDON_GRANULE;
 }
 

@@ -107,10 +107,10 @@ impl Outcome {
     }
 
     /// Takes out each bug that another covers, so that one bug gets one signature, which one revocation lifts.
-    pub(crate) fn drop_redundant_bugs(&mut self) {
+    /// `tripped` has the bugs in order. The earliest stays, since a variant that crashes there reaches no other.
+    pub(crate) fn drop_redundant_bugs(&mut self, tripped: impl Iterator<Item = BugName>) {
         let mut kept: Vec<BugName> = Vec::new();
-        for name in self.reportable.iter().chain(&self.bugs).filter_map(|id| BugName::from_id(*id))
-        {
+        for name in self.reportable.iter().filter_map(|id| BugName::from_id(*id)).chain(tripped) {
             if !kept.iter().any(|earlier| earlier.covers(name)) {
                 kept.push(name);
             }

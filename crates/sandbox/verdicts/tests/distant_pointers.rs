@@ -73,14 +73,3 @@ fn a_pointer_may_go_anywhere_if_it_comes_back_or_the_program_knew_the_way() {
         assert_eq!(outcome(&program, &padded), Outcome::default(), "line {line}");
     }
 }
-
-mod known_bugs {
-    #[test]
-    #[should_panic(expected = "sandbox-41: a distant variant is not blocked")]
-    fn a_detection_blocks_a_distant_offset_that_was_added_elsewhere() {
-        assert!(
-            super::first_miss("LOST(").is_none(),
-            "sandbox-41: a distant variant is not blocked"
-        );
-    }
-}

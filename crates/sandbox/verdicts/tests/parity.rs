@@ -67,7 +67,7 @@ mod known_bugs {
         let source = include_str!("cases/faults.c");
         let requests = Vec::from_iter(common::lines_with(source, "MISSED(").map(|it| vec![it, 24]));
         let (missed, truth) = compare(common::folder(source, &[]).path(), &requests);
-        assert_eq!(truth, [true; 3]);
-        assert!(missed.len() < 3, "checks-20: a fault that AddressSanitizer finds is missed");
+        assert_eq!(truth, [true]);
+        assert!(missed.is_empty(), "checks-20: a fault that AddressSanitizer finds is missed");
     }
 }

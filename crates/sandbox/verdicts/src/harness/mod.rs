@@ -73,8 +73,8 @@ impl Harness {
 
     pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
         fits(request.len(), self.max_request_bytes())?;
-        let mut outcome = self.as_evidence(request, present())?;
-        outcome.drop_redundant_bugs();
+        let (mut outcome, verdict) = self.as_evidence(request, present())?;
+        outcome.drop_redundant_bugs(faults(&verdict, false).map(|fault| fault.name));
         Ok(outcome)
     }
 
@@ -88,16 +88,17 @@ impl Harness {
     }
 
     /// What other hosts would find in a request that came at `date`. It is dated only if it needs to be.
-    fn as_evidence(&self, request: &[u8], date: u64) -> Result<Outcome, Error> {
+    fn as_evidence(&self, request: &[u8], date: u64) -> Result<(Outcome, Verdict), Error> {
         let called = self.replay(&evidence::dated(request, FIXED_DATE), Role::Witness)?;
         let fixed = Outcome { date: evidence::escaping_date(request), ..self.outcome(&called) };
         if !called.depends_on_date
             || !(fixed.bugs.is_empty() || evidence::has_room_for_date(request))
         {
-            return Ok(fixed);
+            return Ok((fixed, called.verdict));
         }
-        let dated = self.outcome(&self.replay(&evidence::dated(request, date), Role::Witness)?);
-        Ok(if fixed.covers(&dated) { fixed } else { Outcome { date: Some(date), ..dated } })
+        let again = self.replay(&evidence::dated(request, date), Role::Witness)?;
+        let dated = Outcome { date: Some(date), ..self.outcome(&again) };
+        Ok(if fixed.covers(&dated) { (fixed, called.verdict) } else { (dated, again.verdict) })
     }
 
     pub fn screen(&self, bytes: &[u8]) -> Result<Outcome, Error> {
@@ -136,7 +137,7 @@ impl Harness {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
         // Other hosts would take this one for a liar, if it reported a fault that they do not find.
-        let agreed = self.as_evidence(bytes, date)?;
+        let (agreed, _) = self.as_evidence(bytes, date)?;
         seen.reportable.retain(|bug| agreed.bugs.contains(bug));
         if called.depends_on_date {
             // A fault that only the leap, or the bytes beside an object, bring about may not occur on a server.

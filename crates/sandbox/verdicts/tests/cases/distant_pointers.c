@@ -20,8 +20,6 @@ KEEP long fill(size_t n) { char unseen[32] = ""; return within(unseen, unseen + 
 #define CASE(...) case __LINE__: { __VA_ARGS__; } break;
 /* Marks a case that is one bug, however large the offset is. */
 #define BUG CASE
-/* The same, but the access cannot tell which object its pointer came from. */
-#define LOST CASE
 /* Marks a bounds check that a large offset can wrap around. */
 #define WRAPS CASE
 /* Marks a case that has no fault, whatever the offset is. */
@@ -39,11 +37,11 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     BUG(char *p = block + n; *p = 1)
     BUG(sink = *same(local + n))
     BUG(sink = strlen(table + n))
-    LOST(set((struct pair *)(block + n)))
+    BUG(set((struct pair *)(block + n)))
     BUG(char *p = block; for (int i = 0; i < 4; i++) p += n / 4; sink = p[n % 4])
     BUG(char *p = block + n / 2; sink = p[n - n / 2])
-    LOST(sink = *(char *)((uintptr_t)block + n))
-    LOST(uintptr_t at = (uintptr_t)same(local); at += n; sink = *same((char *)at))
+    BUG(sink = *(char *)((uintptr_t)block + n))
+    BUG(uintptr_t at = (uintptr_t)same(local); at += n; sink = *same((char *)at))
     BUG(sink = sum(data + n, 4))
     BUG(sink = until(data + n, data + n + 4))
     BUG(struct reader reader = {data, data + size}; skip(&reader, n); sink = next(&reader))
