@@ -49,10 +49,17 @@ impl Services {
     pub fn observers(&self, build: BuildId, bug: Option<BugId>) -> Option<&Observers> {
         let Observations { bugs, new } = self.observations(build)?;
         let first_name = bug.map(|bug| self.first_name(Signature { build, bug }));
-        let ruling = first_name.and_then(|bug| self.ruling(Signature { build, bug }));
-        let as_new = new.as_ref().filter(|(since, _)| ruling.is_none_or(|it| it.entry > *since));
+        let is_new = |since| bug.is_none_or(|bug| !self.predates(Signature { build, bug }, since));
+        let as_new = new.as_ref().filter(|it| is_new(it.0));
         let observers = first_name.and_then(|bug| bugs.get(&bug)).or(as_new.map(|it| &it.1));
         observers.filter(|it| !it.is_nobody())
+    }
+
+    /// Whether any entry before `index` is in force for this bug, under any name and on any build that shares it.
+    fn predates(&self, signature: Signature, index: LogIndex) -> bool {
+        self.kin(signature).into_iter().any(|(Signature { build, bug }, entry)| {
+            entry < index && self.build(build).is_some_and(|it| it.ordered.get(&bug).is_some())
+        })
     }
 
     pub(super) fn check_observation(&self, command: &Command) -> Result<(), Rejection> {

@@ -161,3 +161,31 @@ fn observers_follow_a_bug_until_it_is_revoked_and_a_default_covers_only_later_bu
     log.order(on(1, 11));
     assert_eq!((observed_in(&log, 0), observed_in(&log, 1)), (vec![], vec![11]));
 }
+
+#[test]
+fn a_bug_that_is_in_force_under_a_later_name_alone_is_not_new() {
+    let mut log = Log::with(&[1]);
+    assert!(log.takes(add(1, &[(1, 11)])));
+    assert!(log.takes(Command::Revoke(LogIndex(1))) && log.takes(Command::Allow(LogIndex(1))));
+    log.order(on(1, 11));
+    let observers = Observers::everyone();
+    assert!(log.takes(Command::ObserveNew { service: "toy".into(), observers }));
+    for next in [on(1, 2), on(0, 1)] {
+        log.order(next);
+        let mut observed = log.names().0;
+        observed.retain(|&bug| log.0.services().observers(BuildId(1), Some([bug; 16])).is_some());
+        assert_eq!(observed, [2]);
+    }
+}
+
+/// Any host with the exploit could otherwise switch its signature off.
+#[test]
+fn a_second_entry_on_an_older_build_does_not_make_a_bug_new() {
+    let mut log = Log::with(&[]);
+    assert!(log.takes(add(1, &[])));
+    log.order(on(1, 1));
+    let observers = Observers::everyone();
+    assert!(log.takes(Command::ObserveNew { service: "toy".into(), observers }));
+    log.order(on(0, 1));
+    assert_eq!(log.0.services().observers(BuildId(1), Some([1; 16])), None);
+}
