@@ -83,6 +83,16 @@ impl Table {
                 .any(|name| earlier.certified.contains(name))
     }
 
+    /// Whether `earlier` lacks nothing but new signatures. If so, it blocks nothing that this table allows.
+    pub fn only_adds_to(mut self, earlier: &Self) -> bool {
+        for name in &self.certified - &earlier.certified {
+            self.certified.remove(&name);
+            self.observed_names.remove(&name);
+        }
+        self.provisional &= earlier.provisional;
+        self == *earlier
+    }
+
     /// Lets through all that `later` does.
     pub fn lift_as(&mut self, later: &Self) {
         self.certified.retain(|name| !later.revoked.contains(name));

@@ -149,3 +149,21 @@ fn the_c_header_declares_the_same_layouts() {
     expected.extend(every_event().encode());
     assert_eq!(Command::new(program).output().unwrap().stdout, expected);
 }
+
+#[test]
+fn only_new_signatures_may_wait_to_be_saved() {
+    let [old, new] = [1, 2].map(|site| name(Class::iter().next().unwrap(), site, 0));
+    let saved = Table { certified: [old].into(), tolerated: Some([].into()), ..Table::default() };
+    let grown =
+        Table { certified: [old, new].into(), observed_names: [new].into(), ..saved.clone() };
+    let provisional = Table { provisional: true, ..grown.clone() };
+    assert!(grown.clone().only_adds_to(&saved) && provisional.clone().only_adds_to(&saved));
+    assert!(!grown.only_adds_to(&provisional));
+
+    let revoked_and_allowed = Table { certified: [new].into(), ..saved.clone() };
+    assert!(!revoked_and_allowed.only_adds_to(&saved));
+    assert!(!Table::default().only_adds_to(&saved), "the service is retired");
+    let overridden = Table { overridden: Some([old].into()), ..saved };
+    let revoked = Table { certified: [].into(), revoked: [old].into(), ..overridden.clone() };
+    assert!(!revoked.only_adds_to(&overridden));
+}

@@ -178,12 +178,11 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
     .await
 }
 
-/// Returns once a server has been linked, or some table has no file or a provisional one, or lifts more than its file does.
+/// Returns once a server has been linked, or some table's file lacks anything but new signatures.
 async fn until_urgent(agent: &Agent) {
     let is_urgent = |service: &String| {
         let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
-        let table = current(agent, service, None);
-        saved.is_none_or(|it| table.lifts_more_than(&it) || (it.provisional && !table.provisional))
+        saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved))
     };
     let mut reviews = agent.servers.changed.subscribe();
     while !agent.servers.has_seen_one.load(SeqCst) && !services_to_save(agent).iter().any(is_urgent)
