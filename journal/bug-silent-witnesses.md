@@ -43,3 +43,19 @@ An attacker who watches one search learns the order until the host restarts. Lia
 A slow exploit needs far fewer. The waits for the aggregators and for the first two waves grow with the replay, and those hosts are public. With the aggregators and the first 64 witnesses silent, confirmation took 985 ms with a replay of 50 ms,
 1,175 ms with 70 ms, and 1,375 ms with 100 ms, which it also took before the second fix. The first 34 are enough for 1,360 ms. No fix has been tried for that.
 The tests in `crates/protocol/host/tests/host/known_bugs/lone_detector.rs` are expected to fail.
+
+**Liars who volunteer first.** A leave's inputs went to the first hosts that said `Willing`, so quick liars took them all. With a large input the same liars took every leave, and the bug was not confirmed.
+A submitter now draws from its earlier volunteers by a secret lot, and sets an input aside for each. Liars could still shrink each leave by seeming to be at work, so that is not believed once another witness has reported promptly.
+In each cell the aggregators and the first 64 witnesses lie. It has three detectors among 2,000 hosts, in virtual seconds, and runs end at 60.
+
+| Other hosts that lie | Input | First come | By lot | And the whole leave |
+|---|---|---|---|---|
+| None | 1 KB | 1.4 to 1.6 | 1.6 to 1.7 | 1.6 to 1.7 |
+| None | 100 KB | over 60 | 2.6 to 3.2 | 1.9 to 2.1 |
+| 50% | 1 KB | 1.6 to 2.6 | 3.0 to 3.5 | 2.0 to 2.3 |
+| 50% | 100 KB | over 60 | 3.5 to 5.0 | 2.5 to 3.2 |
+| 80% | 1 KB | 9.3 to over 60 | 5.7 to over 60 | 2.6 to 4.8 |
+| 80% | 100 KB | over 60 | 7.4 to over 60 | 3.5 to 17 |
+| 95% | 1 KB | over 60 | over 60 | 34 to over 60 |
+
+Each leave that brings no report doubles the pause before the next. Without that backoff, first come took 21 to 27 s at 95%. We kept it, since it bounds [the work of a slow fleet](load.md).

@@ -6,7 +6,7 @@ mod junk;
 mod late_reports;
 mod lying_aggregators;
 mod overload;
-mod silence;
+pub mod silence;
 mod storms;
 
 use bytes::Bytes;

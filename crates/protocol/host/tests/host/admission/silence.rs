@@ -168,3 +168,28 @@ fn liars_who_volunteer_draw_a_large_input_only_a_batch_at_a_time() {
     world.run(ms(200));
     assert!((20..50).contains(&copies.get()), "network-28: {} copies at once", copies.get());
 }
+
+/// A lone detector's aggregators, its first 64 witnesses and `percent` of the other hosts lie. They are the first to
+/// volunteer, and never report.
+pub fn among_false_volunteers(percent: u64, bytes: usize) -> Time {
+    let chain = genesis(2000, HOUR);
+    let detector = ordinary(&chain).find(|&host| !lies(&chain, host, percent)).unwrap();
+    let mut near = aggregators(&chain, detector, signature(1));
+    near.extend(witnesses(&chain, detector).take(64));
+    let mut world = World::start(&chain, |it| !lies(&chain, it, percent) && !near.contains(&it));
+    world.liars = Some(Box::new(|world, liar, from, message| match message {
+        Intake(Offer(it)) => world.send(liar, from, Time::ZERO, Intake(Adopted(it))),
+        Intake(Ask(it)) => world.send(liar, from, Time::ZERO, Intake(Willing(it))),
+        _ => {}
+    }));
+    world.detect(detector, input(1, 5, bytes));
+    world.wait_until_confirmed(1, ms(6000))
+}
+
+#[test]
+fn liars_who_volunteer_first_do_not_take_every_input() {
+    for (percent, bytes) in [(0, 100_000), (50, 100_000), (80, 1000)] {
+        let took = among_false_volunteers(percent, bytes);
+        assert!(took <= ms(5000), "{percent}% lie, {bytes} bytes: {took:?}");
+    }
+}

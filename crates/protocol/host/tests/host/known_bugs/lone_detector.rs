@@ -5,6 +5,7 @@ use cordon_ledger::Time;
 
 use super::world::*;
 use crate::admission::DEADLINE;
+use crate::admission::silence::among_false_volunteers;
 
 /// Besides the members and the detector, only this many of 8,000 hosts are correct.
 fn with_correct_witnesses(count: usize) -> Time {
@@ -44,4 +45,12 @@ fn silent_first_waves_do_not_make_a_lone_detector_of_a_costly_exploit_late() {
     let took = with_silent_first_waves(100);
     assert!(took < ms(3000), "the control, which is that it is confirmed at all");
     assert!(took <= DEADLINE, "network-7: a lone detector of a costly exploit is late: {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "network-7: late among false volunteers")]
+fn liars_who_volunteer_first_do_not_make_a_lone_detector_late() {
+    let took = among_false_volunteers(0, 1000);
+    assert!(took < ms(3000), "the control, which is that it is confirmed at all");
+    assert!(took <= DEADLINE, "network-7: late among false volunteers, at {took:?}");
 }
