@@ -127,3 +127,9 @@ fn a_host_that_has_seen_its_clock_to_be_wrong_renews_no_lease_by_it() {
 fn members_that_have_restarted_still_tell_the_others_what_they_inherited() {
     RandomRun::new(4, 542_801_133).run().unwrap();
 }
+
+/// A host loses its blocks just after a checkpoint, and the members that attest its freshness are one block short of that.
+#[test]
+fn blocks_that_are_held_back_below_the_anchor_earn_no_lease() {
+    RandomRun::new(4, 23_077_000_352).run().unwrap();
+}

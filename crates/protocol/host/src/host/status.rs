@@ -1,6 +1,7 @@
 //! Gathers what a host says of itself from all its parts.
 
 use cordon_committee::Member;
+use cordon_ledger::Time;
 
 use super::Host;
 use crate::health::is_removed;
@@ -111,10 +112,12 @@ impl Host {
         } else {
             None
         };
+        // The committee's word may be about blocks that the shell has not been given.
+        let holds_back = !self.startup.is_ready() && self.storage.is_below_anchor(&self.chain);
         Lease {
             lack,
             may_block: !self.lifts.suspends_all(),
-            current_until: self.gossip.current_until(),
+            current_until: if holds_back { Time::ZERO } else { self.gossip.current_until() },
         }
     }
 }
