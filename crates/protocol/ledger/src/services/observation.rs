@@ -55,6 +55,29 @@ impl Services {
         observers.filter(|it| !it.is_nobody())
     }
 
+    /// Whether a host only observes a bug. `covers` says whether one signature stops another's faults.
+    ///
+    /// A variant that the host already stops is not new, or a liar could let it through by getting it a signature.
+    pub fn is_observed(
+        &self,
+        build: BuildId,
+        bug: Option<BugId>,
+        (host, datacenter): (HostId, u8),
+        covers: impl Fn(BugId, BugId) -> bool,
+    ) -> bool {
+        let is_listed =
+            |bug| self.observers(build, bug).is_some_and(|it| it.include(host, datacenter));
+        let is_named = |bug| {
+            let first_name = self.first_name(Signature { build, bug });
+            self.observations(build).is_some_and(|it| it.bugs.contains_key(&first_name))
+        };
+        let is_stopped = |bug| {
+            let mut in_force = self.sharing(build).flat_map(|it| it.1.ordered.keys());
+            in_force.any(|&other| covers(other, bug) && !is_listed(Some(other)))
+        };
+        is_listed(bug) && bug.is_none_or(|bug| is_named(bug) || !is_stopped(bug))
+    }
+
     /// Whether any entry before `index` is in force for this bug, under any name and on any build that shares it.
     fn predates(&self, signature: Signature, index: LogIndex) -> bool {
         self.kin(signature).into_iter().any(|(Signature { build, bug }, entry)| {

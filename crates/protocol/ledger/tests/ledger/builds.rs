@@ -189,3 +189,19 @@ fn a_second_entry_on_an_older_build_does_not_make_a_bug_new() {
     log.order(on(0, 1));
     assert_eq!(log.0.services().observers(BuildId(1), Some([1; 16])), None);
 }
+
+#[test]
+fn a_variant_that_an_enforced_signature_covers_is_observed_only_if_an_operator_names_it() {
+    let observed = |log: &Log| {
+        let covers = |signature: BugId, fault: BugId| signature[0] % 10 == fault[0] % 10;
+        let (services, mut bugs) = (log.0.services(), log.names().0);
+        bugs.retain(|&it| services.is_observed(BuildId(0), Some([it; 16]), (HostId(0), 0), covers));
+        bugs
+    };
+    let (mut log, observers) = (Log::with(&[1]), Observers::everyone);
+    assert!(log.takes(Command::ObserveNew { service: "toy".into(), observers: observers() }));
+    let [entry, ..] = [11, 2, 12].map(|bug| log.order(on(0, bug)));
+    assert_eq!(observed(&log), [2, 12]);
+    assert!(log.takes(Command::ObserveEntry { entry, observers: observers() }));
+    assert_eq!(observed(&log), [2, 11, 12]);
+}
