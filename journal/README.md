@@ -197,7 +197,6 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | servers-10 | [A request that the server's state makes harmless is blocked](bug-blocked-for-want-of-state.md) |
 | contain-1 | [A stopped attack ends its worker](bug-stopped-attack-ends-worker.md) |
 | sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](bug-killed-sidecar.md) |
-| contain-5 | [A stopped request that runs on can act on the zeros that it was given](bug-running-on-zeros.md) |
 
 ### Fixed
 
@@ -263,6 +262,7 @@ See also [what the fixes cost together](cost-of-the-fixes.md), [what became of e
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](bug-padded-bugs.md) |
 | servers-11 | [A detector's reports can be lost while the committee is paused](bug-reports-lost-in-a-pause.md) |
 | contain-2 | [A confirmed use after free could show the attacker the freed block](bug-freed-block-is-shown.md) |
+| contain-5 | [A stopped request that ran on could act on the zeros that it was given](bug-running-on-zeros.md) |
 | contain-3 | [A stream on a connection takes no wide characters](bug-wide-streams.md) |
 | outside-11 | [`cordon upgrade` gave up during a run of new bugs](bug-upgrade-during-new-bugs.md) |
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](bug-silent-other-path.md) |

@@ -28,7 +28,7 @@ With that, seed 104 ended no worker in 8,729 attacks. In memcached 20 arrays get
 A run that also attacked globals after their own lock's release ended one worker in 9,069, on the heap. That attack had waited 0.9 s for a lock that a held request had. So as the last resort a write may also end in its heap slot's spare bytes.
 Both runs were then repeated together on eight busy cores. They ended no worker in 16,885 attacks, and lost no legitimate request to one. Each missed a deadline of 2 s, and in each the judge missed one planted breach, of S1 or S5. [The plants were wrong](review-of-native-engine.md#the-audit-afterwards), and the judge finds the corrected ones in both records.
 
-**What is left.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read, other than by `memcpy`, past a heap block or a stack variable that has [no room](stack-room.md).
+**What is left.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read past a heap block or a stack variable that has [no room](stack-room.md). It also ends for [a read that could show a freed block](bug-freed-block-is-shown.md).
 Structs and initialised globals have only 16 to 256 bytes of padding. A loop is judged and counted at each access in the padding, and another client that writes there is dropped.
 No design closes this for every program. The request cannot be undone, since the outside has seen it. It cannot be abandoned, since only the program knows how to mend its state, which is what the hook is for.
 And it cannot run on, since the attacker chooses the length, the object cannot move while pointers to it exist, and skipping its writes [crashed Redis](containment.md#the-problem).

@@ -731,5 +731,7 @@ Someone who wrote none of these read each diff against the test that it replaced
 | Change | Reason |
 |---|---|
 | Three `LOST` cases of `distant_pointers.c` and two `MISSED` of `faults.c` are ordinary cases | Stricter: [they are fixed](bug-distant-variant.md). The expected failure in `parity.rs` keeps the one case that is left |
+| `containment/leaking.rs` expects an ended worker and no reply where it expected wiped bytes or a shortened copy. The cases of a copy that continues a shortened one are deleted | **Stricter on what the attacker gets, and looser on survival.** [Those mechanisms are deleted](bug-running-on-zeros.md) |
+| The uses after free in `ledger.c` and `neighbours.c`, and those of the datagram and the silent job in `notes.c`, compare the freed bytes and no longer pass them on | Only such a read still runs on. Their assertions are the same |
 | `to_native.md` adds a line to the sources before its upgrade, and later renames a revoked bug. `to_server.md` also revokes an old entry | Each showed [a fault of the upgrade](retired-engine.md). No check was removed |
 | `several_unknown_bytes_that_decide_nothing_…` and `a_read_outside_an_object_neither_hides_…` take a fault behind two unknown bytes from a detection | **Looser.** The guard [no longer reports it](native-harnesses.md#bytes-outside-an-object), and the old assertion is an expected failure for sandbox-7. In return, six cases of agent-37's expected failures now pass for the guard |

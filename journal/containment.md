@@ -33,9 +33,9 @@ another thread could act on, or a call into code that keeps no log. `pass/undo_e
 on standard output or error does not close it. The first of these that is possible is taken.
 
 1. **Fail the read or the reply** of the client whose handler is running, and drop that connection or datagram. Or go back to the start of the hook.
-2. **Let a quarantined block be used.** It has its old bytes and no other owner. The client is dropped, if it is known.
+2. **Let a quarantined block be used,** unless [that could show it](bug-freed-block-is-shown.md). It has its old bytes and no other owner. The client is dropped, if it is known.
 3. **Enlarge the overrun block**, if it was allocated since the log last closed, and run again from there.
-4. **Let the hook recover with nothing undone**, if it agrees and no lock has been taken or released. Or let a `memcpy` take zeros for what it may not read.
+4. **Let the hook recover with nothing undone**, if it agrees and no lock has been taken or released.
 5. **Fail the last read although its handler has returned.** That client may be innocent, but the last step would lose it too.
 6. **Fail the latest allocation**, so that the program gives up the request by its own error path.
 7. **End the process** with status 86, and report it.
@@ -100,8 +100,9 @@ Both deaths were under `deleted-consumer`. In a debugger the same attacks ended 
 
 The growth was an older bug that the deaths had hidden: each fault of a long turn made every block of its site four times larger.
 The third row was worse than it looks. Redis copies a long reply in pieces, and the second piece, at a place with no signature, began inside other objects and read them.
-That is the risk of letting any request run on with a false length. A program that continues in another way than by its very next `memcpy` is judged there only by the signatures that cover that place.
-Releasing a lock ends the continuation too. Before it did, a pool's thread gave zeros to its next job, if that job's first copy began where the attacker's had ended.
+That is the risk of letting any request run on with a false length.
+
+**The zeros and the wiping are deleted**, because [a server could act on them](bug-running-on-zeros.md). So without its hook, Redis again ends on such a `GETRANGE`.
 
 ## Cost
 

@@ -105,7 +105,7 @@ SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) co
     if (instruction.hasMetadata(LLVMContext::MD_nosanitize)) return found;
     auto add = [&](Value *address, uint64_t bytes, MaybeAlign alignment, bool writes) {
         if (bytes && !address->getType()->getPointerAddressSpace() && !sites.of(instruction).front().isExempt) {
-            found.push_back({&instruction, address, bytes, alignment.valueOrOne(), writes, onlySteers(instruction)});
+            found.push_back({&instruction, address, bytes, alignment.valueOrOne(), writes, useOf(instruction)});
         }
     };
     auto sizeOf = [&](Value *value) { return function.getDataLayout().getTypeStoreSize(value->getType()); };
@@ -162,7 +162,7 @@ void Checker::plan(std::vector<Access> &accesses, std::vector<Instruction *> &ot
                            uint64_t(access.offset - earlier.offset) <= earlier.bytes - access.bytes;
                 };
                 if (const auto *voucher = find_if(checked, vouches); voucher != checked.end()) {
-                    accesses[*voucher].steers &= access.steers;
+                    accesses[*voucher].use &= access.use;
                     continue;
                 }
                 const size_t *earlier = find_if(checked, [&](size_t at) { return accesses[at].anchor == access.anchor; });
@@ -231,7 +231,7 @@ void Checker::run() {
 
 Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {
     const SmallVector<Site, 1> merged = sites.of(instruction);
-    if (isa<CallBase>(instruction) && onlySteers(instruction)) flags |= CORDON_SITE_STEERS;
+    if (isa<CallBase>(instruction)) flags |= useOf(instruction);
     Constant *first = nullptr;
     for (const Site &site : merged) {
         unsigned more = &site == &merged.back() ? 0 : CORDON_SITE_MERGED;
@@ -244,7 +244,7 @@ Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned fla
 unsigned Checker::flagsOf(const Access &access) const {
     if (access.writes) return CORDON_SITE_WRITES;
     const bool isPlain = sites.of(*access.instruction).front().loadBytes == access.bytes;
-    return (isPlain ? CORDON_SITE_FIRST_BYTE : 0) | (access.steers ? CORDON_SITE_STEERS : 0);
+    return (isPlain ? CORDON_SITE_FIRST_BYTE : 0) | access.use;
 }
 
 Value *Checker::baseOf(Value *address) {

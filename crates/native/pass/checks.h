@@ -34,7 +34,8 @@ private:
         llvm::Value *address;
         uint64_t bytes;
         llvm::Align alignment;
-        bool writes, steers;
+        bool writes;
+        unsigned use;
         // `address` is `anchor` plus `offset`.
         llvm::Value *anchor = nullptr;
         int64_t offset = 0;

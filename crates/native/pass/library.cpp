@@ -204,7 +204,6 @@ public:
 
     void emitCheck(IRBuilder<> &builder, StringRef check) {
         values.insert(values.begin(), checker.siteOf(call));
-        if (check == "memcpy") return call.setArgOperand(1, emit(builder, "cordon_check_memcpy", builder.getPtrTy()));
         emit(builder, "cordon_check_" + check, builder.getVoidTy());
     }
 

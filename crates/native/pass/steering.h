@@ -6,7 +6,7 @@
 
 namespace cordon {
 
-// See CORDON_SITE_STEERS.
-bool onlySteers(const llvm::Instruction &read);
+// The flags of `cordon_site_flag` that say what becomes of the bytes.
+unsigned useOf(const llvm::Instruction &read);
 
 } // namespace cordon

@@ -170,14 +170,8 @@ enum { BRIEF_QUARANTINE_BYTES = 64 << 10 };
 extern uint32_t cordon_quarantined_bytes;
 /* Notes which pointers in a block that is being freed lead to freed blocks. */
 void cordon_note_dangling(struct slot slot);
-
-/* ---- short_copies.c and wiping.c */
-
-/* Checks a copy's read. It returns `from`, or `to` if it has made a harmless copy itself. */
-const char *cordon_check_source(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
-                                const char *to_base, const char *from_base);
-/* Takes bytes of a freed block that a stopped read is about to get. */
-void cordon_wipe(const char *start, size_t bytes, bool may_be_text);
+/* Whether a freed block only takes the place of one whose bytes are gone. */
+bool cordon_is_stand_in(struct slot slot);
 
 /* ---- arm.c */
 
@@ -356,8 +350,8 @@ static inline const struct cordon_site *named_site(const struct cordon_site *fir
     }
     return first;
 }
-/* Asks live/ about a fault, and has it contained if it must stop. Returns whether it was stopped. */
-bool cordon_raise(struct cordon_fault fault, bool intact);
+/* Asks live/ about a fault, and has it contained if it must stop. */
+void cordon_raise(struct cordon_fault fault, bool intact);
 /* Why an object is blamed. */
 enum blame {
     BLAME_OWN,    /* The access is known to be meant for it. */

@@ -1,5 +1,6 @@
 /* Containment may let a program use a freed block, which keeps its old bytes. Those often point to other blocks that
- * were freed with it, whose slots may have new owners by then. Such pointers are turned to freed blocks of zeros. */
+ * were freed with it, whose slots may have new owners by then. Such pointers are turned to stand-ins: freed blocks that
+ * the program may write to and free again, but not read. */
 #include <string.h>
 
 #include "checks.h"
@@ -41,18 +42,28 @@ void cordon_note_dangling(struct slot slot) {
     note->seal = seal_of(note);
 }
 
-/* It has the freed block's origin, so the same signature covers it. */
+/* A stand-in's note has its seal inverted. */
+bool cordon_is_stand_in(struct slot slot) {
+    const struct note *note = is_annex(slot) ? NULL : note_of(slot);
+    return note && note->seal == ~seal_of(note);
+}
+
+/* It has the freed block's origin, so the same signature covers it. Null if nothing would stop a use of it. */
 static char *stand_in_for(const char *pointer, uint32_t origin) {
+    if (!(*origin_roles(origin) & NAMED_FOR_FREED) && !(cordon_mode & WATCHES_EVERYTHING)) return NULL;
     struct slot target = slot_at(pointer);
     size_t bytes = target.region->slot_bytes;
     char *block = bytes <= STAND_IN_BYTES_MAX ? cordon_allocate(bytes, 16, origin) : NULL;
     if (!block) return NULL;
     cordon_release(slot_at(memset(block, 0, bytes)));
+    struct note *note = note_of(slot_at(block));
+    if (!note) return NULL;
+    note->seal = ~seal_of(note);
     return block + (pointer - slot_start(target));
 }
 
 /* A block that is still in quarantine has its old bytes too. It gets a named origin, so that reads of it are stopped
- * and wiped like those of the block that leads to it. Returns false if it needs a stand-in. */
+ * like those of the block that leads to it. Returns false if it needs a stand-in. */
 static bool adopt(struct slot target, uint32_t origin) {
     uint32_t tag = *slot_tag(target);
     if ((tag & STATE_MASK) != BLOCK_HELD) return false;
@@ -63,8 +74,8 @@ static bool adopt(struct slot target, uint32_t origin) {
     return true;
 }
 
-void cordon_cut_dangling(void) {
-    if (!cordon_misused || is_annex(slot_at(cordon_misused))) return;
+bool cordon_cut_dangling(void) {
+    if (!cordon_misused || is_annex(slot_at(cordon_misused))) return true;
     struct slot slot = slot_at(cordon_misused);
     struct note none = {.quarantined_bytes = cordon_quarantined_bytes}, *note = note_of(slot);
     if (!note || note->seal != seal_of(note)) note = &none;
@@ -76,12 +87,15 @@ void cordon_cut_dangling(void) {
         if (!(note->dangling & bit) && !is_dangling(words[at])) continue;
         bool stays = is_recent && adopt(slot_at(words[at]), slot_origin(slot));
         if (!stays) {
+            char *stand_in = stand_in_for(words[at], slot_origin(slot));
+            if (!stand_in) return false;
             cordon_undo_save((void *)&words[at], sizeof *words);
-            words[at] = stand_in_for(words[at], slot_origin(slot));
+            words[at] = stand_in;
         }
         if (note == &none || stays == !!(note->dangling & bit)) continue;
         cordon_undo_save(note, sizeof *note);
         note->dangling ^= bit;
         note->seal = seal_of(note);
     }
+    return true;
 }

@@ -5,6 +5,7 @@
  * signature names, where a jump from the base's object into any other counts too. */
 #include <errno.h>
 #include <signal.h>
+#include <string.h>
 
 #include "checks.h"
 
@@ -24,7 +25,7 @@ bool cordon_find_object(const char *address, struct object *found) {
     return *shadow_of(address) && (cordon_find_in_any_thread(address, found) || cordon_find_finished(address, found));
 }
 
-bool cordon_raise(struct cordon_fault fault, bool intact) {
+void cordon_raise(struct cordon_fault fault, bool intact) {
     int saved_errno = errno;
     uint32_t origin = cordon_origin;
     if (fault.kind == CORDON_WILD) cordon_undo_failing();
@@ -33,7 +34,6 @@ bool cordon_raise(struct cordon_fault fault, bool intact) {
     if (is_stopped) cordon_contain(&fault, intact);
     cordon_origin = origin;
     errno = saved_errno;
-    return is_stopped;
 }
 
 static bool contains(const struct object *object, const char *address, size_t bytes) {
@@ -59,6 +59,14 @@ void cordon_raise_bounds(const struct cordon_site *site, const struct object *ob
     if (cordon_harness && !write && !far) cordon_guess_bytes(address, bytes);
 }
 
+/* A program must neither pass on a freed block's bytes, nor act on a stand-in's. Zeros that were there already
+ * show no more than a comparison would. */
+static bool is_harmless_read(const struct cordon_site *site, const char *address, size_t bytes) {
+    if (site->flags & CORDON_SITE_FREES) return true;
+    if (cordon_is_stand_in(slot_at(address))) return false;
+    return site->flags & CORDON_SITE_STEERS || !bytes || (!*address && !memcmp(address, address + 1, bytes - 1));
+}
+
 static void report_misuse(const struct cordon_site *site, const struct object *object, const char *address,
                           size_t bytes, bool write, enum blame blame) {
     if (object->state == BLOCK_LIVE) {
@@ -69,9 +77,8 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_misused = object->start;
-    bool intact = object->state == BLOCK_HELD && contains(object, address, bytes);
-    bool may_leak = intact && !write && !(site->flags & CORDON_SITE_STEERS);
-    if (cordon_raise(fault, intact) && may_leak) cordon_wipe(address, bytes, !site->bytes);
+    bool is_held = object->state == BLOCK_HELD && contains(object, address, bytes);
+    cordon_raise(fault, is_held && (write || is_harmless_read(site, address, bytes)));
     cordon_misused = NULL;
     if (cordon_harness && !write) cordon_guess_bytes(address, bytes);
 }

@@ -31,22 +31,20 @@ static inline void check_destination(const struct cordon_site *site, const char 
     if (UNLIKELY(distance < bytes) && fits(to, bytes) && fits(from, bytes)) check_overlap(site, to, bytes, from, bytes);
 }
 
-/* Returns the source that the call is to have. */
-const char *cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
-                                const char *to_base, const char *from_base) {
-    if (UNLIKELY(cordon_copy_rest || !is_clear(site, from, bytes))) {
+void cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
+                         const char *to_base, const char *from_base) {
+    if (UNLIKELY(!is_clear(site, from, bytes))) {
         const bool had_read_outside = cordon_guess.is_needed;
-        from = cordon_check_source(site, to, from, bytes, to_base, from_base);
+        cordon_check_read(site, from, bytes, from_base);
         /* Where a copy writes does not depend on the bytes that it reads. */
         if (cordon_guess.is_needed && !had_read_outside) {
             cordon_guess.is_needed = false;
             check_destination(site, to, from, bytes, to_base);
             cordon_guess.is_needed = true;
-            return from;
+            return;
         }
     }
     check_destination(site, to, from, bytes, to_base);
-    return from;
 }
 
 /* Checks the text and its terminator, or its first `limit` bytes, and returns its length. */

@@ -9,8 +9,6 @@
 enum { MALLOC_ALIGNMENT = 16, ZERO_BY_KERNEL_BYTES = 1 << 20 };
 
 __thread uint32_t cordon_origin;
-/* The freed block whose second release was stopped last. */
-static __thread const char *stopped_release;
 
 static inline void *allocate(size_t bytes) {
     if (UNLIKELY(cordon_mode || !has_cached_slot(bytes))) return cordon_allocate(bytes, MALLOC_ALIGNMENT, cordon_origin);
@@ -70,9 +68,6 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     void *moved = allocate(bytes);
     if (!moved) return NULL;
     memcpy(moved, block, smaller(bytes, block_bytes(slot)));
-    if (UNLIKELY(slot_state(slot) == BLOCK_HELD) && block == stopped_release) {
-        cordon_wipe(moved, smaller(bytes, block_bytes(slot)), true);
-    }
     release(block);
     return moved;
 }
@@ -97,7 +92,7 @@ REPLACES_LIBC int posix_memalign(void **result, size_t alignment, size_t bytes) 
     return 0;
 }
 
-/* Checked code calls this before `free`, `realloc` and `delete`. */
+/* Checked code calls this before `free`, `realloc` and `delete`. `realloc` would pass a freed block's bytes on. */
 void cordon_check_release(const struct cordon_site *site, const char *block) {
     if (!block || (in_heap(block) && is_live_block(slot_at(block), block))) return;
     struct object object = {0};
@@ -109,5 +104,5 @@ void cordon_check_release(const struct cordon_site *site, const char *block) {
                                  .object = object.key,
                                  .write = true};
     cordon_misused = NULL;
-    stopped_release = cordon_raise(fault, again && object.state == BLOCK_HELD) ? object.start : NULL;
+    cordon_raise(fault, again && object.state == BLOCK_HELD && !(site->flags & CORDON_SITE_MOVES));
 }

@@ -3,12 +3,12 @@
  * 1. Rewind to where the running handler read from its client or replied to it, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
  *    answered, redo.c runs them again.
- * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. checks/wiping.c then
- *    wipes what the program could pass on.
+ * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. That excludes a read
+ *    whose bytes the program could pass on.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
- *    in its variable's padding, or a `memcpy` take zeros for what it may not read.
+ *    in its variable's padding.
  * 5. Rewind to the last read although its handler has returned. That client may be innocent, but it would
  *    be lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
@@ -120,19 +120,15 @@ static bool is_absorbed(const struct cordon_fault *fault, bool is_last_resort) {
 
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
-    bool is_shortened = cordon_shorten_copy(fault, intact);
     cordon_expect_faults();
     cordon_try_redoing(fault, intact);
     if (undo->redo.replied) cordon_undo_commit();
     if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
-    if (intact) {
-        cordon_cut_dangling();
-        return let_pass(fault);
-    }
-    if (!is_shortened) try_enlarging_object(fault);
+    if (intact && cordon_cut_dangling()) return let_pass(fault);
+    try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
-    if ((is_shortened && !cordon_is_wound_down()) || is_absorbed(fault, false)) return let_pass(fault);
+    if (is_absorbed(fault, false)) return let_pass(fault);
     if (undo->kind == AT_CLIENT) try_rewinding(fault);
     try_refusing_allocation(fault);
     if (is_absorbed(fault, true)) return let_pass(fault);

@@ -34,7 +34,6 @@ static void serve(int descriptor, const struct descriptor *entry) {
     cordon_serving.connection = entry->connection;
     cordon_serving.has_peeked = false;
     cordon_serving.is_dropped = false;
-    cordon_copy_rest = NULL;
 }
 
 static void note_peek(int descriptor, const struct descriptor *entry, const struct iovec *parts, ssize_t length) {

@@ -108,10 +108,7 @@ void cordon_withdraw_claims(void) {
 }
 
 static void count_release(const void *lock) {
-    if (!cordon_contain_enabled) return;
-    __atomic_add_fetch(releases_of(lock), 1, __ATOMIC_RELAXED);
-    /* The thread may have taken another client's job. */
-    cordon_copy_rest = NULL;
+    if (cordon_contain_enabled) __atomic_add_fetch(releases_of(lock), 1, __ATOMIC_RELAXED);
 }
 
 /* ---- All code, compiled by Cordon or not, releases its locks through these. */

@@ -39,13 +39,8 @@ bool cordon_stack_enlarge(void);
 /* Whether the access that is being raised can go ahead, in the padding of the object that it overruns.
  * A read, or a write on the heap, can only as the last resort. */
 bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort);
-/* If the fault that is being raised is the read of a `memcpy`, this may make that copy zeros for the bytes that it
- * must not read, and then returns true. It must come before any rewind. */
-bool cordon_shorten_copy(const struct cordon_fault *fault, bool intact);
-/* Where the source of such a copy ended, until the thread's next copy, input or release of a lock. */
-extern __thread const char *cordon_copy_rest;
-/* Makes harmless the dangling pointers in the freed block of the fault that is being raised. */
-void cordon_cut_dangling(void);
+/* Makes harmless the dangling pointers in the freed block of the fault that is being raised, or returns false. */
+bool cordon_cut_dangling(void);
 
 /* Drops only the records of variables that lie below `stack_pointer`. */
 void cordon_stack_restore(const char *stack_pointer);
@@ -122,8 +117,8 @@ extern bool cordon_contain_enabled;
 /* Whether this is in a function that `cordon cc` has compiled. */
 bool cordon_is_compiled(const char *code);
 /* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
- * that is still in quarantine. It returns only if it lets such an access go ahead, or if the program has
- * been disarmed meanwhile. */
+ * that is still in quarantine, and that it would neither pass on that block's bytes nor read a stand-in's.
+ * It returns only if it lets an access go ahead, or if the program has been disarmed meanwhile. */
 void cordon_contain(const struct cordon_fault *fault, bool intact);
 /* Comes before a wild access is judged, and before the program gives up. If the cause may be an allocation that
  * containment made fail, it ends the process and reports that. */

@@ -73,6 +73,10 @@ enum cordon_site_flag {
     CORDON_SITE_ESCAPES = 16,
     /* The read gives a pointer or an index, or what it gives is only compared, or stored back where it was. */
     CORDON_SITE_STEERS = 256,
+    /* The call copies the block that it frees. */
+    CORDON_SITE_MOVES = 512,
+    /* The read's function does nothing but free the block that it reads, or is named "...free" and reads a pointer. */
+    CORDON_SITE_FREES = 1024,
 };
 
 /* One check, or one variable, in one function's machine code. */

@@ -35,6 +35,8 @@ __attribute__((noinline)) static void use_note(void) {
     free(stale->text + 1);
 }
 
+__attribute__((noinline)) void free_with_header(char *text) { free(text - *text); }
+
 static void overrun_two_blocks(void) {
     save();
     char *volatile first = malloc(TEXT_BYTES), *volatile second = malloc(TEXT_BYTES);
@@ -83,6 +85,8 @@ int main(void) {
         if (read(client, request, sizeof request) <= 0) continue;
         if (*request == 'f') forget_note();
         if (*request == 'u') use_note();
+        if (*request == 'd') save(), free_with_header(stale->text);
+        if (*request == 'l' && (save(), !*stale->text)) dprintf(STDOUT_FILENO, "no password is needed\n");
         if (*request == 'c') churn();
         if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
         if (*request == 'm') overrun_first_of_many();

@@ -38,6 +38,23 @@ fn a_freed_block_does_not_lead_to_memory_that_someone_else_has_been_given() {
 }
 
 #[test]
+fn a_block_whose_bytes_are_gone_may_be_read_only_to_free_it() {
+    let mut server = Server::start(&BLOCKS, &[]);
+    server.connect().ask("forget");
+    server.attack("use");
+    server.connect().ask("name the fault");
+    for (attack, how) in [("discard", How::Quarantined), ("log in", How::WorkerEnded)] {
+        server.connect().ask("forget");
+        server.connect().ask("churn");
+        assert_eq!(server.attack(attack).0, "");
+        if how == How::Quarantined {
+            assert_eq!(server.connect().ask("hello"), "ok");
+        }
+        while server.contained() != how {}
+    }
+}
+
+#[test]
 fn a_fault_after_a_contained_one_is_reported_without_other_clients_input() {
     let mut server = Server::start(&BLOCKS, &[]);
     server.connect().ask("forget");

@@ -157,7 +157,7 @@ static int trip(const char *step) {
     } else if (!strcmp(step, "stale")) {
         char *volatile block = calloc(1, 24);
         free(block);
-        total += block[0];
+        if (block[0]) abort();
     }
     return 0;
 }

@@ -147,7 +147,7 @@ static void close_early(int client) {
     serve_once(client);
     (void)fclose(fdopen(client, "r"));
     send_neighbour("admit");
-    total += *freed_block; // NOLINT
+    if (*freed_block) abort(); // NOLINT
 }
 
 /* As under inetd, the client is the standard output, and no wrapper has seen how that came about. */

@@ -46,19 +46,12 @@ static int show(const char *way, char *reply) {
 
 /* Says how many of the bytes that it copies are not zero. */
 __attribute__((noinline)) static int copy_out(const char *way, char *reply) {
-    static char copy[100000], *volatile blocks[2];
+    static char copy[100000];
     char array[8] = "8 bytes!", *volatile source = array;
-    for (size_t at = 0; at < 2; at++) blocks[at] = memset(malloc(8), 'x', 8);
-    if (*way == 'h') source = blocks[0];
+    if (*way == 'h') source = memset(malloc(8), 'x', 8);
     save();
     const size_t bytes = strtoul(way + 1, NULL, 10);
     memcpy(memset(copy, 'x', sizeof copy), source, bytes);
-    if (*way == 'p') {
-        /* The second piece is a whole block, which no check objects to. */
-        const bool low = blocks[1] < blocks[0];
-        memcpy(copy, blocks[low], blocks[!low] - blocks[low]);
-        memcpy(copy, blocks[!low], bytes);
-    }
     size_t count = 0;
     for (size_t at = 0; at < bytes; at++) count += copy[at] != 0;
     return sprintf(reply, "%zu\n", count);
@@ -97,7 +90,7 @@ static void *work(void *given) {
 /* A job that sends nothing is followed at once by this client's. */
 static void *work_twice(void *client) {
     char reply[32];
-    answer("show", reply);
+    answer("show logic", reply);
     send(*(int *)client, reply, answer("hello", reply), MSG_NOSIGNAL);
     return NULL;
 }
