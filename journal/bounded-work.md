@@ -79,6 +79,15 @@ These are runs of `thirty-bugs` with 2,000 hosts on 32 cores. Times are the medi
 
 Every run missed deadlines. The slowest outbreaks had inputs of 50 KB, and waited 1.1 to 4.4 s for their witnesses. We did not find out why.
 
+The result then ran in turn with 388460d0. Its worst outbreak is about as late, and its median one takes about twice as long. The agents use less processor time, but the machine uses 18% more.
+
+| Commit | Confirmed | Last host | Breaches of `deadline` | Agents' CPU, s | A lone bug's worst last host |
+|---|---|---|---|---|---|
+| 388460d0 | 233/2,722, 249/1,666, 266/2,839 | 414/4,223, 464/2,378, 479/4,742 | 14, 10, 20 | 511, 478, 543 | 142, 146, 147 |
+| a3e54867 | 417/1,692, 563/5,249, 386/2,662 | 792/2,676, 1,203/5,501, 714/3,060 | 20, 31, 16 | 305, 390, 311 | 205, 202, 194 |
+
+In all six runs the slowest outbreaks were in the burst at 28 s. In the worst, a detector's own replay took 5.1 s to end.
+
 ## Not done
 
 | Option | Why not |

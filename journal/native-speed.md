@@ -67,6 +67,16 @@ A second run, of three draws of 3 s with every setup, gave nginx 0.89 dormant an
 
 Afterwards the trials of nginx and Redis let none of 700 variants through, and blocked none of 1,000 legitimate inputs. Under 12,500 attacks, they lost no worker and none of 625,000 other requests.
 
+## On an idle machine
+
+These are shares of the plain build's requests a second, for three runs of three rounds. The earlier ranges are from before the servers took short turns, and the two commits did not run in turn.
+
+| | nginx, 4e21cf79 | e2c5e111 | Redis, 4e21cf79 | e2c5e111 |
+|---|---|---|---|---|
+| No signature | 0.88 to 0.90 | 0.93, 0.89, 0.93 | 0.92 to 1.07 | 0.95, 0.96, 0.99 |
+| 32 signatures | 0.44 to 0.47 | 0.56, 0.54, 0.54 | 0.68 to 0.75 | 0.74, 0.74, 0.75 |
+| ... peak MB | 78 | 72 | 68 | 66 |
+
 ## What failed
 
 | Tried | Result |
