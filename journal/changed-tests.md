@@ -726,12 +726,29 @@ Someone who wrote none of these read each diff against the test that it replaced
 | `a_busy_client_is_not_replayed_…`, `dropping_a_sandbox_…`, `a_killed_snapshot_…`, the sidecar's rig and `unknown_formats.md` await what they had assumed | As strict |
 | `networks.md` moves a witness and then a member | Stricter |
 
+## Freed blocks, unknown bytes and old revocations
+
+The diffs were read, and these tests were not run for the reading.
+
+| Change | Verdict |
+|---|---|
+| Three `LOST` cases of `distant_pointers.c` and two `MISSED` of `faults.c` are ordinary cases | Stricter: [they are fixed](bug-distant-variant.md). sandbox-41 keeps its expected failure in `signatures.rs`, and checks-20 its last case in `parity.rs` |
+| `containment/leaking.rs` expects an ended worker and no reply where it expected wiped bytes or a shortened copy. The cases of a copy that continues a shortened one are deleted | Stricter on what the attacker gets, but **looser on survival**: attacks that a worker used to survive now end it. Accepted, because [made-up bytes let an empty password in](bug-running-on-zeros.md), and contain-1's known issue names the new trigger. The deleted cases went with their mechanism |
+| The uses after free in `ledger.c` and `neighbours.c`, and those of the datagram and the silent job in `notes.c`, compare the freed bytes and no longer pass them on | **An easier workload**, with the same assertions. Accepted for the same reason. The datagram keeps its old request too, and now expects status 86 |
+| `to_native.md` adds a line to the sources before its upgrade, and later renames a revoked bug. `to_server.md` also revokes an old entry | Stricter: steps were added, and none was removed. Each showed [a fault of the upgrade](retired-engine.md) |
+| `several_unknown_bytes_that_decide_nothing_…` and `a_read_outside_an_object_neither_hides_…` take a fault behind two unknown bytes from a detection | **Looser**: the guard [no longer reports it](native-harnesses.md#bytes-outside-an-object). Accepted, because such a report could sign a legitimate request. The request must still be unchecked, and the old assertion is an expected failure for sandbox-7. Six cases of agent-37 now pass for the guard |
+| 3fa848c2 replaced operator-80's expected failure with tests that a partial revocation is recognised, and stops the upgrade | **Not as strict.** The old test asked that the native name cover every variant, and the new one asserts that, for a division, it does not. Accepted, because [the narrowing](bug-old-revocation-is-narrowed.md) is no longer silent. But the upgrade then needs `--force`, after which such a variant can be signed again, so [promise D52](../docs/promises.md) now says so |
+
+## The audit at 3eb978a5
+
+The last two changes followed [a run that failed](promise-history.md#the-check-of-every-row-at-3eb978a5).
+
+| Change | Verdict |
+|---|---|
+| `upgraded` repeats an upgrade from 0.1.0 with `--force`, if it stopped at a partial revocation | Accepted: it forces for that one doubt alone |
+| `local` walks a folder again if a file vanishes meanwhile | As strict |
+| `sequences` requires an upgrade that is repeated after a power cut to succeed. It also revokes a bug's second entry, and later allows it | The first is stricter. The second is **looser**, and accepted because it revokes only what the command names |
+
 ## Unread
 
-| Change | Reason |
-|---|---|
-| Three `LOST` cases of `distant_pointers.c` and two `MISSED` of `faults.c` are ordinary cases | Stricter: [they are fixed](bug-distant-variant.md). The expected failure in `parity.rs` keeps the one case that is left |
-| `containment/leaking.rs` expects an ended worker and no reply where it expected wiped bytes or a shortened copy. The cases of a copy that continues a shortened one are deleted | **Stricter on what the attacker gets, and looser on survival.** [Those mechanisms are deleted](bug-running-on-zeros.md) |
-| The uses after free in `ledger.c` and `neighbours.c`, and those of the datagram and the silent job in `notes.c`, compare the freed bytes and no longer pass them on | Only such a read still runs on. Their assertions are the same |
-| `to_native.md` adds a line to the sources before its upgrade, and later renames a revoked bug. `to_server.md` also revokes an old entry | Each showed [a fault of the upgrade](retired-engine.md). No check was removed |
-| `several_unknown_bytes_that_decide_nothing_…` and `a_read_outside_an_object_neither_hides_…` take a fault behind two unknown bytes from a detection | **Looser.** The guard [no longer reports it](native-harnesses.md#bytes-outside-an-object), and the old assertion is an expected failure for sandbox-7. In return, six cases of agent-37's expected failures now pass for the guard |
+None.

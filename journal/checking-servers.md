@@ -42,7 +42,7 @@ A variant gets one if it meets a server that lacks the first signature. Each mus
 | Run, with seed 4311 | Result |
 |---|---|
 | `full --no-deadlines --cores 7` at 675b475a: 18 minutes on eight shared cores | 74 checks of 76 held. In `31-seats`, at a load of four a core, the hosts were not current within two minutes of the first fault, and then none was ready. That is the symptom of [outside-13](bug-backlog-isolates-hosts.md). In two floods, 33 detections got a broken pipe. The likely cause is that the starved recorder took over 50 ms to write to a full API, which may then hang up |
-| Twelve parts of `promises` near 41331554: 13 minutes on six | `faults` and `rapid` were late around one shared stall of 1.3 s, by up to 3.2 s to the log. `guard` found that a host with a full disk now answers 202, and [that step was replaced](changed-tests.md#unread). All else held |
+| Twelve parts of `promises` near 41331554: 13 minutes on six | `faults` and `rapid` were late around one shared stall of 1.3 s, by up to 3.2 s to the log. `guard` found that a host with a full disk now answers 202, and [that step was replaced](changed-tests.md). All else held |
 
 ## The check of bfabd5dc
 

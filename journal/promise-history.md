@@ -436,6 +436,26 @@ It saw no breach of 85 rows, reported breaches of five (B6, D1, D17, D33 and D50
 
 We then [mended both faults of the check](bug-check-blamed-the-product.md), and ran `commands` and `rapid` once more with the same program, on an idle machine. Every row that they try held. The other parts were not repeated. The fleets' own work may have caused the stalls, so **the doubtful misses should be taken as real**.
 
+## The check of every row at 3eb978a5
+
+`promises --seed 206` ran once, on 32 cores, in nine minutes. **It failed: 89 rows held, six were breached, none was late, and five were not checked.**
+Its fleets had 140,815 legitimate requests and 27,890 attacks on running servers. The judges found all their planted breaches.
+
+| Part | What failed | Cause |
+|---|---|---|
+| `crossed` | D31: one legitimate check got 503 during an upgrade | The product: [outside-33](bug-newest-build-not-loaded.md), which is open. The part was not run again |
+| `sequences` | D3, D14, D52, D54 and D56, by one observation: hosts allowed two bugs that its model held to be blocked | The test, as below |
+| `local` | It stopped in its first step, so D47 was not checked | The test: an agent renamed a temporary file between the listing and the `stat` |
+
+In `sequences`, one bug had an entry under each of two builds' names. The test revoked one, and ignored the command's warning about the other. A later rollback therefore stopped twice, with status 1, and asked for `--lift`.
+The test ignored that too, because it came in a power cut, and expected the old build's verdicts. The fleet was still on the build that fixes those two bugs, so `allow` was right.
+
+Both tests [were replaced](changed-tests.md#the-audit-at-3eb978a5), and the two parts ran once more with the same seed and program. All their 19 rows held, and the page gives those results.
+Timing made that sequence differ from the first, but it met a bug with two entries twice. `local` also passed ten runs of ten on two cores.
+
+No upgrade from 0.1.0 needed `--force`, so that path of the audit has not run. D48, D69 and D82 held at a3e54867.
+There the trial of nginx held too, but that of Redis was stopped to free the cores, so D83 keeps its result from before the native engine.
+
 ## The method and the runs, as the page had them at 388460d0
 
 ### Rows that have changed

@@ -9,6 +9,7 @@ import socket
 import stat
 import subprocess
 import sys
+from contextlib import suppress
 from itertools import product
 
 import inputs
@@ -62,7 +63,17 @@ async def files(t):
     await t.cordon("keygen", "operator", home / "operator.key")
     await t.must("audit", "--export", home / "fleet.export")
     places = [home, t.work / f"{t.members()[0]}", t.work / "cache-0", t.work / "code"]
-    for top, file in ((top, file) for top in places for file in top.rglob("*")):
+    while places:
+        # An agent may rename a temporary file meanwhile. The folder is then walked again, so that no file is missed.
+        with suppress(FileNotFoundError):
+            judge_files(t, places[-1])
+            places.pop()
+
+
+def judge_files(t, top):
+    for file in top.rglob("*"):
+        if file.is_symlink() and not file.exists():
+            raise Stuck(f"{file} leads somewhere")
         secret = file.is_file() and (file.suffix == ".key" or MARK in file.read_bytes())
         t.expect(
             "secrets_are_private", not (secret and open_to_others(top, file, stat.S_IROTH)), f"anyone can read {file}"

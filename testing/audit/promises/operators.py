@@ -4,11 +4,21 @@ import asyncio
 import itertools
 import json
 import random
+import re
 import time
 
 from promises.clients import OBSERVED
 
 COMMANDS = "revoke allow observe rotate upgrade join leave audit status".split()
+
+# The first words of what `cordon upgrade` says of an entry.
+SETTLED = {"the exploit still works", "the captured exploit no longer trips this bug", "stays revoked"}
+SETTLED |= {"a later decision about this bug holds instead"}
+PARTIAL_REVOCATION = "its revocation may have covered other places too"
+
+
+def doubts(refusal):
+    return set(re.findall(r"^ +entry \d+: ([^,\n]*)", refusal, re.MULTILINE)) - SETTLED
 
 
 class Operators:
@@ -17,13 +27,16 @@ class Operators:
         # Two upgrades are followed by a rollback to the first build.
         self.builds, self.moment = itertools.cycle(builds[1:] + builds[:1]), asyncio.Event()
 
-    async def give(self, kind, *words, configured=True, **fields):
+    async def give(self, kind, *words, configured=True, is_from_first_release=False, **fields):
         """Faults aim at `moment`, which is set as a command starts or returns."""
         async with self.fleet.commanding[0]:
             sent, options = time.time(), ["--json", "--config", self.fleet.out / "lab/operator.toml"] * configured
             if self.rng.random() < 0.5:
                 self.moment.set()
             done = await self.fleet.run(*words, *options)
+            if is_from_first_release and done.returncode and doubts(done.stderr) == {PARTIAL_REVOCATION}:
+                self.fleet.note("forced", said=done.stderr)
+                done = await self.fleet.run(*words, "--force", *options)
         self.moment.set()
         out = json.loads(done.stdout) if done.stdout[:1] == "{" else {}
         shown = {key: out[key] for key in ("index", "hash", "ok", "healthy", "behind", "problems") if key in out}

@@ -119,7 +119,7 @@ async def change_program(clients, operators, cordon):
     began = time.time()
     await harms.until_ready(hosts)
     for folder in fleet.out / "services/fresh", fleet.out / "services/mailgate", next(operators.builds):
-        if not (await operators.give("upgrade", "upgrade", folder))[0]:
+        if not (await operators.give("upgrade", "upgrade", folder, is_from_first_release=True))[0]:
             raise RuntimeError(f"{folder.name} could not be moved to a native build")
     await operators.give("wait", "status", "--wait")
     # Until now a guard could answer `unchecked`, but not `allow`.

@@ -5,6 +5,7 @@ just come back is asked from its first moment.
 """
 
 import asyncio
+import re
 import shutil
 import time
 
@@ -25,7 +26,7 @@ class Sequence:
     """An upgrade rightly refuses to guess at new names for an input with two bugs, so a sequence has one or the other."""
 
     def __init__(self, t, renaming):
-        self.renaming = renaming
+        self.renaming, self.other_entries = renaming, {}
         self.t, self.fleet, self.rng, self.history = t, t.fleet, t.rng, []
         # `decided` says of each detected route whether it is in force or revoked.
         self.decided, self.build, self.observing, self.away, self.power_fails = {}, 0, False, [], False
@@ -67,16 +68,18 @@ class Sequence:
             return await self.through_a_power_cut(words)
         if (done := await self.t.command(*words)).returncode:
             raise Stuck(f"cordon {words} succeeds, after {self.history[-4:]}: {done.stderr}{done.stdout}")
+        return done
 
     async def through_a_power_cut(self, words):
-        """If the command fails it is given again. It may then be refused as done already, so only the verdicts count."""
+        """If the command fails it is given again. Any but an upgrade may then be refused as done already."""
         command = asyncio.create_task(self.t.command(*words))
         await asyncio.sleep(self.rng.uniform(0.01, 1.5 if words[0] == "upgrade" else 0.2))
         await self.t.restart(list(self.fleet.processes))
-        if (await command).returncode:
-            await self.t.command(*words)
+        if (done := await command).returncode:
+            done = await (self.must if words[0] == "upgrade" else self.t.command)(*words)
         for host in self.present():
             await self.fleet.ready(host)
+        return done
 
     async def settled(self, hosts):
         """Waits until these hosts give the model's verdicts, and then asks again to see that they keep to them."""
@@ -145,12 +148,17 @@ class Sequence:
 
     async def revoke(self):
         for route in self.rng.sample(routes := self.routes("in force"), len(routes))[:1]:
-            await self.must("revoke", await self.names(route))
+            done = await self.must("revoke", await self.names(route))
+            # A bug that was detected under two names has two entries, and the command names the other.
+            self.other_entries[route] = re.findall(r"`cordon revoke (\d+)`", done.stderr)
+            for entry in self.other_entries[route]:
+                await self.must("revoke", entry)
             self.decided[route] = "revoked"
 
     async def allow(self):
         for route in self.routes("revoked")[:1]:
-            await self.must("allow", await self.names(route))
+            for name in await self.names(route), *self.other_entries.pop(route):
+                await self.must("allow", name)
             del self.decided[route]
             await self.all_current()
             await self.detect()
