@@ -1,4 +1,4 @@
-// The compiler pass that `cordon cc` loads into clang. `journal/native-checks.md` gives the design.
+// The compiler pass that `cordon cc` loads into clang. `journal/decisions/native-checks.md` gives the design.
 //
 // Before the optimiser, it names the places in the source, and marks the calls that allocate. After the optimiser,
 // it gives each function a checked copy, which runs only while the program is armed.

@@ -1,5 +1,5 @@
 // Lets the runtime move a watched array to a part of the stack that has room after it. An overrun that cannot be
-// rewound is then contained by enlarging the array where it is. `journal/stack-room.md` gives the reasons.
+// rewound is then contained by enlarging the array where it is. `journal/decisions/stack-room.md` gives the reasons.
 #pragma once
 
 #include "variables.h"

@@ -1,5 +1,5 @@
 // Tells the reads that only decide what a program does next from those that may pass on what they read.
-// `journal/bug-freed-block-is-shown.md` says why.
+// `journal/bugs/freed-block-is-shown.md` says why.
 #pragma once
 
 #include "llvm/IR/Instruction.h"

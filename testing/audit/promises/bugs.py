@@ -42,12 +42,12 @@ ROWS_OF = {
 def still_open():
     """Gives the journal's file for each bug whose `Ids:` line says anything but `Fixed`."""
     found = {}
-    for file in sorted((SERVICES.parent / "journal").glob("bug-*.md")):
+    for file in sorted((SERVICES.parent / "journal/bugs").glob("[a-z]*.md")):
         lines = " ".join(re.findall(r"^Ids: (.*)", file.read_text(), re.MULTILINE))
         if not (groups := re.findall(r"(none|(?:[a-z]+-\d+(?:, )?)+)\. ([A-Z][^.]*)\.", lines)):
             raise SystemExit(f"{file} needs a line such as `Ids: agent-1. Open.`")
         for ids, state in groups:
             if not state.startswith("Fixed"):
-                names = re.findall(r"[a-z]+-\d+", ids) or [file.stem.removeprefix("bug-")]
+                names = re.findall(r"[a-z]+-\d+", ids) or [file.stem]
                 found |= dict.fromkeys(names, file.name)
     return found

@@ -40,7 +40,7 @@ pub const LAG_FADES_ONE_IN: u32 = 16;
 /// work for the engines of a machine, so this keeps their queue for a core short, and a new certificate
 /// does not wait behind a catch-up. The check still gets a twenty-fourth of a core beside a busy server.
 /// At 7 the engines waited 2.5 s for a core, and at 19 one now and then waited as long for a lock
-/// (`journal/cumulative-certificates.md`).
+/// (`journal/decisions/cumulative-certificates.md`).
 pub const PAGE_NICENESS_INCREASE: i32 = 14;
 
 /// A catch-up waits this long in all for checks at that niceness. The rest of its 5 s is at the usual one.

@@ -3,7 +3,7 @@
 //! A check inside a server finds a [`Fault`], whose [`BugName`] is what a signature holds. The evidence
 //! for it is a [`Transcript`], and a replay of that ends in a [`Verdict`]. The code inside a server
 //! declares the same layouts in `runtime/include/cordon_formats.h`, and a test compares the two.
-//! `journal/native-contract.md` gives the reasons.
+//! `journal/decisions/native-contract.md` gives the reasons.
 
 mod arming;
 mod fault;

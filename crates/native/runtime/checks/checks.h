@@ -1,4 +1,4 @@
-/* The calls between the files of checks/. `journal/native-checks.md` gives the design.
+/* The calls between the files of checks/. `journal/decisions/native-checks.md` gives the design.
  *
  * The shadow is only a filter: an access whose shadow is zero goes ahead, and any other is looked up in the records
  * of heap blocks, stack variables and globals. Only the surroundings of watched objects are marked in it. A stale

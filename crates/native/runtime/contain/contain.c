@@ -15,7 +15,7 @@
  *    Or let a read end in a global's padding, or a write in a heap block's.
  * 7. End the process.
  *
- * journal/containment.md has the reasons. */
+ * journal/decisions/containment.md has the reasons. */
 #include <sys/syscall.h>
 #include <unistd.h>
 

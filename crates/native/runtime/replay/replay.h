@@ -3,7 +3,7 @@
  * It answers the server's system calls for files, sockets, time and identity, so that every host shows
  * the server the same machine. It takes a snapshot when the server first waits for a client, and forks
  * that for each replay. It protects nothing: an input may take it over, and the supervisor's seccomp
- * filters and Landlock rules hold regardless. `journal/native-replay.md` gives the reasons.
+ * filters and Landlock rules hold regardless. `journal/decisions/native-replay.md` gives the reasons.
  *
  * Most of it runs in signal handlers, so it never allocates, and it returns errors as the kernel does. */
 #ifndef CORDON_REPLAY_H

@@ -2,7 +2,7 @@
 //!
 //! They serve two deadlines: every reachable host enforces a signature within 2 s of its detection,
 //! and a host that was cut off catches up within 5 s. The measurements are in
-//! `journal/gossip-overlay.md`, `journal/flood.md` and `journal/catching-up.md`.
+//! `journal/decisions/gossip-overlay.md`, `journal/decisions/flood.md` and `journal/decisions/catching-up.md`.
 
 use std::ops::Range;
 
@@ -47,7 +47,7 @@ pub const GRAFT_WAVES: [(u64, usize); 3] = [(140, 2), (190, 4), (240, 10)];
 /// A neighbour does so for this long. The host then has one late pulse, and asks again if it must.
 pub const GRAFT_FOR: Time = Time::from_secs(5);
 
-// Pulses. `journal/pulse.md` has their measurements.
+// Pulses. `journal/decisions/pulse.md` has their measurements.
 
 /// Each member seals one beat in each slot of the fleet's clock.
 pub const SLOT_MS: u64 = 500;

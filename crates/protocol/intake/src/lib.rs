@@ -21,7 +21,7 @@
 //! ```
 //!
 //! **Silence never authorises work.** A submitter asks for replays only when peers have told it to. All that a
-//! timeout can send is a small message, from a fixed budget and ever more seldom. `journal/bounded-work.md` has what slow hosts add to the work.
+//! timeout can send is a small message, from a fixed budget and ever more seldom. `journal/decisions/bounded-work.md` has what slow hosts add to the work.
 //!
 //! Every host has one [`Intake`], which plays whichever of these four roles a message calls for. It
 //! does no I/O and reads no clock: the host passes it each event, and carries out its [`Output`]s.
@@ -30,7 +30,7 @@
 //! Two kinds of overload shape the design. In an *alert storm*, thousands of hosts detect the same
 //! bug within a second, so aggregators let a few of them go ahead and tell the rest to wait. In a
 //! flood of junk, liars ask for more replays than a host can run, so requests wait in a scheduler
-//! that shares the time fairly. `journal/intake-without-feedback.md` records the alternatives.
+//! that shares the time fairly. `journal/decisions/intake-without-feedback.md` records the alternatives.
 //!
 //! | Module | What it holds |
 //! |---|---|

@@ -6,7 +6,7 @@
 //! and packed in the same way, and is called with each request.
 //!
 //! The other half of the sandbox is the library in `runtime/replay`, which runs inside the server.
-//! `journal/native-replay.md` gives the reasons for the design.
+//! `journal/decisions/native-replay.md` gives the reasons for the design.
 
 mod build;
 mod bundle;

@@ -1,4 +1,4 @@
-//! Tests the ways in which an attacker could try to evade a signature. `journal/review.md` says how
+//! Tests the ways in which an attacker could try to evade a signature. `journal/runs/review.md` says how
 //! they were found.
 
 mod common;

@@ -1,7 +1,7 @@
 //! Cores that all machines share, as they do in the lab. Without them a host's work takes no time.
 //!
 //! Each event waits in its thread's inbox. A free core goes to the thread that has had least for its weight,
-//! for one slice. The costs are rough, and are taken from profiles of the lab (`journal/bounded-work.md`).
+//! for one slice. The costs are rough, and are taken from profiles of the lab (`journal/decisions/bounded-work.md`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -1,5 +1,5 @@
 //! An exploit of 4 MiB that cannot be trimmed: 31 members in 12 datacenters, ten of them dead, and
-//! 1 Gbit/s out of each host. `journal/bug-large-exploit-is-late.md` states these bounds.
+//! 1 Gbit/s out of each host. `journal/bugs/large-exploit-is-late.md` states these bounds.
 
 use cordon_ledger::{Height, Time};
 use cordon_sim::{Broken, Plan, SandboxConditions, Verdict, World, ms};

@@ -7,7 +7,7 @@
 //!
 //! Each enrolled build counts as a service of its own here, since it may have bugs of its own: see [`post`].
 //!
-//! A liar's beacon can silence the volunteers, but not the one in 32. `journal/choosing-detectors.md` has
+//! A liar's beacon can silence the volunteers, but not the one in 32. `journal/decisions/choosing-detectors.md` has
 //! the other options. This file does no I/O and has no clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

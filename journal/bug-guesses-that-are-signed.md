@@ -1,21 +1,0 @@
-# A fault that only the sandbox's guess causes can still get a signature
-
-Ids: agent-37. Partly fixed.
-
-**How it shows.** A program reads outside an object, and divides by what it finds. With glibc's allocator it runs without harm. The sandbox has other bytes there, and the division gets a signature.
-
-**Fix.** The twin's guard [needed a proof](bug-signature-from-a-guess.md), but its detectors and members needed none, and nothing noticed a read during start-up.
-Now all of them apply [one rule](native-harnesses.md#bytes-outside-an-object): the fault must occur with the copy's real bytes, and with each guess.
-
-The guard needs a proof as well: the request read one unknown byte, once, and all 256 values lead to the fault. It needs none for a further overrun of an object that the request has over-read.
-
-**Still open.** Detections need no proof, and the guard's covers only the request's own reads that a check sees. In each of these cases a fresh copy really has the fault, and it is signed.
-
-| The fault is avoided only by | Why no guess finds that |
-|---|---|
-| A mixture of bytes, or a byte that changes between two reads, in a detection | A guess puts one value in every byte |
-| A rare value, if a liar reports the fault, if start-up reads it, or if a detected request is costly or makes a system call | Only five values are tried then |
-| Any value, in a `no_sanitize` function or just after `0x` in `strtol` | No check sees the read |
-| Any value, in a real server's build | Its replays make no guesses |
-
-**Test.** The expected failures in `reads.rs` and `unseen_reads.rs`, in `crates/sandbox/verdicts/tests`. Those of the fix call `assert_never_signed`, in `harnesses.rs`.

@@ -1,19 +1,0 @@
-# A live attack can take seconds to become a signature
-
-Ids: replay-4, replay-3. Fixed.
-
-[The trial of six servers](six-servers.md) found both.
-
-| Id | How it showed | Cause | Fix |
-|---|---|---|---|
-| replay-4 | On a busy OpenSSL, each fault that could not be reproduced held up the next report for 14 to 38 s | A sidecar had one report under way. A search may take 10 s, and the agent then rests to pay for it | The agent tries each report's last connection at once. Only the long searches queue, with an allowance of their own, and the sidecar goes on meanwhile |
-| replay-3 | nginx with 300 TLS sites was armed everywhere after 0.9 and 1.5 s, and confirmed after 3 s on an overloaded machine. The detector's own part took about 0.1 s or less | A witness stopped its snapshot after 10 idle seconds, and this server takes 0.65 s to start | Every host starts a server's build once when it loads it, and keeps the snapshot if that took over 200 ms of processor time |
-
-**Result.** In one trial of a debug build with 300 TLS sites, the seven bugs were armed on all eight hosts after 62 to 254 ms, with a load average of about 100 on 32 cores. OpenSSL was not tried again.
-
-**Costs.** Every host holds a slow server's memory, as each already had to for its turn on the committee. A group of servers may have five transcripts in the agent's memory, and not one.
-A report still waits for one replay of each before it, and for a search if four are queued.
-
-**Rejected.** Telling the sidecar that a signature may follow, and searching afterwards, needs no new message. But every hold of a fault that cannot be reproduced would then run to its end.
-
-**Tests.** `a_report_does_not_wait_behind_a_long_search`, the lying server in `tests/servers`, and `a_server_that_is_slow_to_start_is_kept_warm_on_any_host`.

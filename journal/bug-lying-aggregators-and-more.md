@@ -1,16 +1,0 @@
-# A lone detector whose aggregators lie has no time for a second delay
-
-Ids: network-42. Open.
-
-**How it shows.** Two aggregators tell a lone detector that others are submitting its bug. That alone is confirmed in about 0.6 s, in a simulation with seven seats.
-
-- If liars also keep up a stream of true bugs, it is in the log after up to 1.1 s. One of 21,000 fresh seeds found this, at 1.015 s.
-- If they have also [staged an input for that bug](attacking-the-vouchers.md) which too few members can reproduce, it is confirmed after up to 1.7 s.
-
-**Cause.** Such a detector waits for up to half of the deadline, since it cannot tell that it is not one of thousands. The gap between blocks can take most of the other half.
-Its second claim comes up to 1.5 s later. A shorter pause would let one traitor set a whole storm to work as soon as the committee was slow.
-
-**No proof.** Both follow from our own choices: a shorter wait, or a shorter gap, would keep the deadline, at the price of more work in every storm.
-A staged member could also give a few claimants leave once its candidate is stuck. But every candidate looks stuck under overload, and liars could use up those leaves.
-
-**Tests.** `testing/sim/src/adversary/known_bugs/lying_aggregators.rs`, which is expected to fail. It bounds the first case at 1.2 s, and `racy_input.rs` the second at 3 s.

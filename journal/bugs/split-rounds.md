@@ -1,0 +1,57 @@
+# Traitors who lead in a row hold up the log for seconds
+
+Ids: committee-14. Partly fixed.
+
+**How it shows.** The traitors are the next f leaders, and spend two true bugs on each round. With 31 seats, an entry then waited for up to 8 s in the simulator, and revocations wait with it.
+On a busy machine the lab's `traitors/straddle` took 11 s, and so fails its check `log_deadline`. Confirmation and enforcement are on time. During a handover, a lying nominee's keys would do in place of the bugs.
+
+**Cause.** Any rule that counts prevotes has a threshold, and traitors who show their votes to only some members put members on both sides of it. So only a correct leader ends the height,
+and the order of the leaders was public.
+
+**Fixed for traitors who hide together.** Each ballot names the seats whose prevotes its sender lacks, and members ignore a seat that f+1 name (`committee/src/suspects.rs`). The attack above then ends in round 2 or 3.
+It is easy to adapt, though. Each traitor can show the other members a harmless prevote until its own turn to lead. We added that attack, and made its rounds cheaper: a proof is now [a voucher](../decisions/abstention.md) and needs no replay, so the first f leaders get the short timeout.
+
+These are the times to the log in virtual ms, as median and worst, with the share that took over 1 s. Each has 31 seats, 16 seeds and about 100 detections.
+
+| | Hiding together | One at a time |
+|---|---|---|
+| Before | 3,343 and 4,947; all | 2,343 and 3,756; 91% |
+| With suspects, and no late round among the first f+1 leaders | 436 and 631; none | 2,296 and 3,623; 87% |
+| And the short timeout | 436 and 631; none | 1,160 and 2,484; 53% |
+
+A view change sends no message of its own, and traitors can force at most 3+f rounds, each of a fixed length. Adding up the waits gives about 0.5 s for a round, if they send every vote just in time. We did not build that attack.
+Members could also pass on each other's prevotes, which would convict the adapted traitors. But a traitor can instead send one prevote to all, and its voucher to only a few, so we left that out.
+
+**Leaders by lot.** The first f+1 leaders are now [drawn by a verifiable random function](../decisions/leaders.md), so no choice of seats helps an attacker. Tickets travel in ballots, from round 2 on, and only one that would win is checked.
+We strengthened the attack too: a traitor that has led sends its prevote late, so that it is not suspected and can win again. These are from `cordon-sim deadlines --only "None, SplittingUnseen" --first 1000 --seeds 100`, and `cordon-sim fleet --only SplittingUnseen`.
+
+| | By turn (above) | By lot |
+|---|---|---|
+| To the log, median and worst | 1,160 and 2,484 | 376 and 1,523 |
+| Over 1 s | 53% | 6 of 448 |
+| To the last of 40,000 logs | 2,900 | 1,280 |
+
+Sending each proposal with its ticket would save the wait for the leader. But the proposal would then be made before the last round's locks were known, and traitors could spoil every round by locking one member.
+Traitors know their own tickets for the whole term, and the last to accept a seat can try many keys. So they can choose one height at which their chances are better than a third. Only a threshold coin would prevent that.
+
+**An earlier fix.** Timeouts grew with every round, so each traitor's round lengthened the next. They now grow only after f leaders have failed, since traitors can cause that many failures on any network.
+With three seeds in the simulator, the wait fell from between 6.1 and 7.5 s to 4.7 s. That is still late.
+
+**Cost.** If the network is slower than the fleet's `round_trip` allows for, a height can take f more rounds before its timeouts are long enough.
+
+**What has been tried.** Giving those rounds the short timeout of round 0 brought the wait to 3.2 s, and to 3.1 s if they could also end early. That was left out at first, because it left a correct leader no time to fetch and replay a candidate.
+
+**How far any design could go.** Traitors can give members different true bugs, so members must agree on which comes next, and that is consensus. Fischer and Lynch (1982) showed that f faults can hold any deterministic consensus for f+1 exchanges,
+even on a network with a known delay. Each traitor spends itself on one exchange, in which some members must wait for it in vain. A coin makes such a run unlikely, but does not rule it out.
+
+| With 80 ms between the farthest | f+1 exchanges take |
+|---|---|
+| 31 seats, waiting only for the network's 40 ms | 0.44 s |
+| 31 seats, waiting 80 ms as Cordon does, for a sync and a busy scheduler too | 0.88 s, and 1 s with a trip each for the reports, the voucher and the certificate |
+| 76 seats, waiting only for the network | 1.04 s |
+
+So no design keeps 1 s in every fleet. That is not a proof for 31 seats on a perfect network.
+
+**The bound.** Traitors lead k rounds in a row with a chance under 3⁻ᵏ, and in this attack each costs about 0.2 s. If they win every lot, turns end the height within f+1 more rounds, where it used to end by round 3+f.
+
+**Test.** `testing/sim/src/adversary/known_bugs/split_rounds.rs` is expected to fail at 1 s. `adversary/split_rounds.rs` holds the same attack to 2 s.

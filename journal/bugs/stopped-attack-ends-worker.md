@@ -1,0 +1,35 @@
+# A stopped attack ends its worker
+
+Ids: contain-1. Partly fixed.
+
+**How it showed.** In the audit's first run with real servers, about 990 workers ended with status 86, and 1,904 of 51,567 legitimate requests were lost with them.
+
+| Cause | Fix |
+|---|---|
+| `sscanf` closed the undo log unless it wrote to variables of the same frame. A loop that began dormant has its variables in another frame, so a server that parses there could rewind only if it had started armed | The runtime follows the format, and logs just the bytes that may be stored |
+| Taking a robust or process-shared mutex gave up the checkpoint | A rewind may release such a lock. Only releasing it with stores under it is final |
+| An array aligned to over 16 bytes got no room to grow | It gets room with the same alignment |
+
+With all three, one worker ended in the next run's 4,825 attacks. Each has a test in `containment/resuming.rs`.
+
+**Held attacks.** That one attack had released a lock and was held for its signature, so its call had begun with no room.
+In a later run three workers ended together. Each attack overran a global, came in one packet behind a request that had released a lock, and was held for 0.4 to 0.8 s. A claim on a lock lasts only 50 ms, and each server had other requests meanwhile.
+
+| Option | Verdict |
+|---|---|
+| A claim that lasts through the hold | Not built. It stalls the other threads for up to 1 s, even for a harmless fault, and does nothing for a lock that processes share, or a write to a file |
+| Move the global | Its address is in the code and in other objects |
+| Enlarge the global for good | Later attacks would then be answered |
+| **Let the access end in the variable's padding, and drop the client** | A global array that starts as zeros now has 32 KB of padding, which adds nothing to the file. The bounds stay, so each later attack is stopped too |
+
+An overlong string stays in its global, and other clients' `strlen` would trip the signature for ever. So a read of what a stopped write has left there is no fault.
+
+With that, seed 104 ended no worker in 8,729 attacks. In memcached 20 arrays get the room.
+A run that also attacked globals after their own lock's release ended one worker in 9,069, on the heap. That attack had waited 0.9 s for a lock that a held request had. So as the last resort a write may also end in its heap slot's spare bytes.
+Both runs were then repeated together on eight busy cores. They ended no worker in 16,885 attacks, and lost no legitimate request to one. Each missed a deadline of 2 s, and in each the judge missed one planted breach, of S1 or S5. [The plants were wrong](../runs/review-of-native-engine.md#the-audit-afterwards), and the judge finds the corrected ones in both records.
+
+**What is left.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read past a heap block or a stack variable that has [no room](../decisions/stack-room.md). It also ends for [a read that could show a freed block](freed-block-is-shown.md).
+Structs and initialised globals have only 16 to 256 bytes of padding. A loop is judged and counted at each access in the padding, and another client that writes there is dropped.
+No design closes this for every program. The request cannot be undone, since the outside has seen it. It cannot be abandoned, since only the program knows how to mend its state, which is what the hook is for.
+And it cannot run on, since the attacker chooses the length, the object cannot move while pointers to it exist, and skipping its writes [crashed Redis](../decisions/containment.md#the-problem).
+The tests are in `containment/spilling.rs`, where `a_worker_survives_an_overrun_that_passes_the_room` is expected to fail.

@@ -1,0 +1,116 @@
+# Decisions
+
+Each entry opens with the decision, and then gives the problem, the options with their numbers, and what we guessed wrong.
+
+## Confirming and ordering signatures
+
+- [Confirm first, and order afterwards](confirm-first.md): hosts enforce a signature once 2f+1 members have confirmed it, before the log has it.
+- [Admission](admission.md): aggregators damp a storm of reports, and ranking sends junk to the back of the queue.
+- [Pending reports](pending-reports.md): a backlog of junk does not slow confirmation, but a flood of new junk does.
+- [A host's own work](own-work.md): no queue limit may drop work that a host has already accepted.
+- [Certificates](certificates.md): 21 Ed25519 seals beat one aggregate BLS seal, because they are faster to check.
+- [Half-aggregation](half-aggregation.md): a certificate of confirmation keeps one scalar for all its seals, so that it fits one datagram.
+- [Abstention](abstention.md): a signature needs 2f+1 replays before any member commits to it. The rest seal on that voucher, and hosts check it.
+- [View changes](view-changes.md): the first rounds of consensus have no leader. *Superseded in part.*
+- [Spacing](spacing.md): gaps between blocks keep a stream of true bugs from overloading the fleet. *Superseded in part.*
+- [Electing leaders at random](leaders.md): a secret election against traitors who lead in a row.
+- [Intake without feedback: silence never authorises a replay](intake-without-feedback.md).
+
+## Choosing the committee, and joining the fleet
+
+- [Rotation](rotation.md): each committee is drawn with a hash chain that no host can influence.
+- [Steering a committee](capture.md): a fixed list of substitutes stops an attacker from knocking out nominees until its own hosts sit.
+- [Room for failures](room-for-failures.md): what a small fleet survives. Reports stand across a handover, and no handover seats the last witnesses.
+- [Joining](joining.md): a new host joins with a token, and can find a fleet whose founders are all gone.
+- [Real networks](real-networks.md): a peer is known by its key, and is answered at a new address once that has echoed a challenge.
+- [The recovery key](recovery-key.md): it is an ordinary operator, in a folder of its own.
+
+## Gossip and the network
+
+- [The overlay](gossip-overlay.md): each host computes its neighbours from the roster, pushes to them, and pulls what it missed. *Superseded in part.*
+- [Gossip on crowded machines](crowded-gossip.md): the first tuning of push against repair, with 208 hosts to a core. *Superseded in part.*
+- [The flood](flood.md): sending each block to all near neighbours at once beats announcing it later.
+- [The pulse](pulse.md): f+1 members' sealed progress spreads by gossip, and replaces probes, sweeps and idle polls.
+- [An outbreak's work, whatever the delay](bounded-work.md): where the CPU time goes, and seven ways in which delay made work.
+- [The last few hosts](the-last-host.md): a host raises its priority while it checks the newest block.
+- [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
+- [The size of a datagram](datagram-size.md): 1,200 bytes cross any tunnel, and a certificate is split evenly.
+- [Replayed datagrams](replays.md): rising timestamps refuse a recorded datagram without a handshake.
+
+## Restarts, disks and catching up
+
+- [Lost disks](lost-disks.md): when a member that lost its disk stops counting as faulty.
+- [Restarts](restarts.md): how a restarted host learns that it is current, and why it verifies its own log.
+- [Evidence](evidence.md): which saved input and reports are a signature's evidence, and what can lose the last copy.
+- [Two backlogs](backlogs.md): a host that is 10,000 certificates behind, and a committee with a thousand bugs pending.
+- [Catching up](catching-up.md): a whole datacenter comes back at once. *Superseded in part.*
+- [Catching up at 83 hosts to a core](cumulative-certificates.md): one certificate for thousands of signatures, and enforcing new ones meanwhile.
+- [Tuning the catch-up and the restart](catch-up-tuning.md): a sixth less CPU for one and a tenth for the other, and what gained nothing.
+- [Checkpoints](checkpoints.md): what a new host trusts in an old fleet, and who keeps the old blocks.
+- [Formats](formats.md): everything stored or sent has a number, and samples of each release must keep opening.
+- [One fetcher](one-fetcher.md): a window for each peer and a budget for timeouts, and modules that stream through the fleet.
+
+## The sandbox and its signatures
+
+- [Finding faults](finding-faults.md): each pointer carries the number of its object, and a program goes on after a fault. *Superseded in part.*
+- [The top bytes of a pointer](top-bytes.md): a fault counts only if it also happens with the server's zeros there.
+- [Offsets of 64 bits](far-pointers.md): a huge offset no longer turns a pointer into a pointer to another object.
+- [Overruns that AddressSanitizer misses](far-overruns.md): why the guard blocks them all the same.
+- [Naming a bug](naming-bugs.md): a bug is named after the object that it misuses. *Superseded in part.*
+- [Holding a request](holding.md): the guard reports a new fault and holds the request, which replaced most naming rules.
+- [Runaway recursion](recursion.md): a recursion earns more steps as it goes deeper, so that a stack overflow is found.
+- [Upgrades](upgrades.md): each known bug is proved again on a new build before that build is active.
+- [Several builds at once](several-builds.md): a native service's builds share their signatures, so a rollout needs no activation.
+- [Leaving the WebAssembly engine](retired-engine.md): an upgrade finds each old bug by its module's table of sites, and runs no old module.
+- [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
+- [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
+- [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
+- [Checks that sleep inside the real server](native-checks.md): a shadow that marks only watched objects covers them at every site, and misses the targets for speed.
+- [Crashes, scopes, small variables and older pool blocks](closing-the-checks-gaps.md): four gaps in the checks are closed, by rules that no working program trips.
+- [Older pool blocks, and variables of finished calls](annexes-and-gaps.md): every pool block has bounds even while dormant, and a watched call runs below a gap.
+- [One engine](one-engine.md): the samples are built on demand, and a witness starts its sandbox cold.
+- [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
+- [What an armed server costs, and where](native-speed.md): freed blocks cost more than the checks did, and Redis still misses its target.
+- [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
+- [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
+- [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
+- [Starting thousands of sandboxes at once](cold-starts.md): namespaces that are made once, and no spare fork where none is needed.
+- [Arming a running server](arming.md): a sidecar copies the signatures into sealed memory, so the server needs no thread, descriptor or privilege.
+- [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.
+- [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
+- [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
+- [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
+
+## Real programs
+
+- [Real builds](real-builds.md): large programs, system calls, and calls through cast function pointers.
+- [Memory pools](pools.md): a block from a declared pool allocator is an object of its own.
+
+## Guarding a server, and operating the fleet
+
+- [In front of a server](front.md): the proxy is a separate process that forwards exactly the bytes that were checked. *Superseded in part.*
+- [The check is the last hop](padding.md): the guard runs the whole request, so padding cannot hide an attack.
+- [Sessions in the proxy](session-proxy.md): the proxy keeps a connection's history, and the agent only a cache of it.
+- [The guard's threads](proxy-throughput.md): the agent starts more API threads under load.
+- [A guard that cannot learn new signatures](blind-guards.md) stops reporting that it is ready, and survives a bad disk.
+- [The operator is a peer](operator-as-peer.md): the command line verifies the log itself, and believes no host. *Superseded in part.*
+- [An upgrade lifts no signature by itself](watched-signatures.md): one that looks fixed stays watched, and one in doubt must be named.
+- [Observing one signature](observing-one-signature.md): on some hosts or all, while the rest are enforced.
+- [Monitoring](monitoring.md): where events, descriptions of faults and times come from.
+- [Saying whether servers are protected](servers-in-status.md): gaps beside health, and records of stopped attacks.
+- [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.
+
+## The code and its libraries
+
+- [Making the code easy to inherit](easy-to-inherit.md): the layout and the vocabulary, and why the product grew when it was meant to shrink.
+- [Dependencies](dependencies.md): `cargo-deny`, a maintained erasure code, one curve library, and why two Ed25519 libraries stay.
+
+## Testing, and what it found
+
+- [The simulator](simulator.md): it checks what members seal, over millions of seeds, and must find planted bugs.
+- [Liars](liars.md): test traitors wrap an honest host, and showed that bans do harm.
+- [Fuzzing](fuzzing.md): how fuzzed inputs get past the cryptography.
+- [Timing 40,000 hosts](lab-measuring.md): each host notes its own time, and the lab reads it afterwards.
+- [One scenario on many machines](lab-many-machines.md): how the lab's instances agree on faults and on clocks.
+- [The lab, once hosts enforce before the log](lab-confirm-first.md): timing the two apart, and finding out why a host was late.
+- [The audit](independent-audit.md): a second checker in Python that shares nothing with the code.

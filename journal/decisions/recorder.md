@@ -1,0 +1,30 @@
+# Recording a server's input
+
+An armed server keeps its last 1 to 2 MB of input, and up to 4 MB more for connections that are still open. So a quiet connection keeps its whole input,
+however busy the others are. Nothing here was timed by itself. [Containment](containment.md#cost) has the cost of both together.
+
+## The problem
+
+A detector must turn a fault into a transcript that a fresh copy of the server trips on. The prototype kept two halves of 8 MB, which is too much for every server.
+It also lost a slow attacker's first bytes under load, and had no opening for a connection that was older than the ring.
+
+| Option | For | Against |
+|---|---|---|
+| One ring | Simple | Other traffic pushes out the attacker's earlier input |
+| A buffer for each connection | Nothing is pushed out | Memory grows with clients, and an exploit's closed connections are gone |
+| **A ring, and a second list for what it drops of open connections** | Bounded. Once a busy connection has been forgotten, it costs no second copy | A crowd of lighter connections that fills the list can still push one out |
+
+When the second list is full, the heaviest connections are forgotten. Each read weighs 4,096 bytes more than its length. By bytes alone, one request of 200 KB would go before fifty
+ordinary clients with 80 KB each. The first event of any kind stands for a connection's opening, so one that is older than the recording has an opening too.
+
+## Rules that were not obvious
+
+- **The wrappers are weak, and call the next definition.** A program's own `read` wins, and so does a statically linked OpenSSL, whose connections are then recorded as ciphertext.
+- **A connection is recorded raw until OpenSSL first decrypts some of it**, so a bug in a handshake has its input. The raw part is then left out. So is the plain part before a `STARTTLS`.
+- **A client's descriptor is read with `recv`.** libuv closes descriptors with a bare system call, and the number may then go to a file, whose contents must not be recorded.
+- **`fdopen` on a connection makes a custom stream**, because the C library's own streams read with a call that cannot be wrapped. [A wide stream](../bugs/wide-streams.md) is not recorded.
+- **A peek counts until reads have had all of its bytes**, under TLS and for datagrams too. Until then it stands in for those reads.
+- **A UDP socket that was never bound has no position.** The C library's own such sockets are seen by the sandbox and not by the recorder, so the two would count differently. A replay gives its datagram to every unbound socket, from the loopback address.
+- **Random bytes are recorded only on a thread that has served input, and never inside `SSL_read`**, where they become keys.
+- **Input that was rewound is withdrawn.** A replay ends at its first fault, so a known exploit would hide a new one. A hook drops its client itself, so that input stays.
+- **Connections and senders are numbered afresh in each transcript**, which therefore says nothing of addresses.

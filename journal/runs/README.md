@@ -1,0 +1,51 @@
+# Runs and reviews
+
+These entries record measurements, trials, reviews and changes to tests, including those that failed. [The journal's first page](../README.md#words-in-the-measurements) explains their words.
+
+## The protocol
+
+- [Confirming first, measured](confirm-first-measured.md): that design against ordering first, and delivery against gossipsub.
+- [Sweeping the joined protocol](sweeps-after-the-merge.md): what failed once the pulse, vouchers and the new intake ran together, and three costs that one liar could raise.
+- [Attacking the vouchers](attacking-the-vouchers.md): an old voucher could lose a confirmed signature, and a racy input could keep a true one out.
+- [The new protocol under load](load.md): its runs on real cores, and why one burst is the slowest. [The benchmarks before it](benchmarks-before-the-pulse.md) are kept too.
+
+## The sandbox and real servers
+
+- [The signature trials, run by run](signature-trials.md): each trial on real parsers found a miss when it was first run.
+- [The tests that went with the proxy and with activation](ported-proxy-tests.md): each with its port, or the reason why it has none.
+- [Harnesses in the native engine](native-harnesses.md): the gate, at which they and the protected servers let no more variants through than the twin.
+- [The tests of the WebAssembly engine](ported-tests.md): each with its port, or the reason why it has none.
+- [Blind bugs in whole servers](blind-servers.md): the first run stopped and contained 18 of 19, and blocked no legitimate request.
+- [Six real servers, and four test suites](six-servers.md): what live attacks and fully armed test runs found.
+- [Three real servers](real-servers.md): nginx, Redis and OpenSSL, tested against the native servers and against ModSecurity.
+
+## Testing, and what it found
+
+- [The audit and the cases, without the twin and the proxy](ported-cases.md): each one that was deleted or changed, and why.
+- [40,000 hosts in the simulator](forty-thousand-simulated.md): the deadlines with ten traitors, and up to 99% of the hosts silent.
+- [The first fleets](lab-first-runs.md): the first runs on real processes, and their misses. *Superseded.*
+- [A hundred outbreaks](hundred-outbreaks.md): what broke in long runs at 40,000 hosts. *Superseded in part.*
+- [The final audit](final-audit.md): aiming the audit at limits, races, the network, local users and the proxy, and what that found.
+- [The fixes after the final audit](final-audit-fixes.md): a backlog behind dead witnesses, hosts that never pruned, and a revocation of the wrong entry.
+- [Reviews from the attacker's side](review.md): what six reviews found, and what is still open. *Superseded in part.*
+- [Reading it as a newcomer](read-through.md): three faults that the tests had missed, and the two commands on a bare system. *Superseded in part.*
+- [A trial of the quick start](quickstart-trial.md): where a new user stumbled.
+- [Trials by authors who had not seen the code](trials.md): every run of the blind and independent trials, and the cause of each miss.
+- [The review of cumulative certificates](cumulative-review.md): two defects that a second reader found, and why no test had.
+- [The review of looking ahead](lookahead-review.md): three ways for liars to hinder it, and a failed sync that lost earlier writes.
+- [Trying to break the fixes for wrong answers](review-of-wrong-answers.md): two faults that those fixes brought in, and what held.
+- [Using the native engine from its manual](review-of-native-engine.md): a stall, a leak, a missed attack and a crash, and what held.
+- [Tests that were changed](changed-tests.md): every change to an existing test, with a second reader's verdict.
+- [The last long checks](last-checks.md): the models, fresh seeds, the planted bugs and the fuzzers, with their commits.
+- [The review's first reproductions, run again](first-reproductions.md): which of an outside review's scripts hold since the fixes, and which could not be run.
+- [Attacking the pulse, the aggregates, the vouchers and the claims](attacking-the-new-protocol.md).
+- [Tests that were changed after the outside review](changed-tests-after-review.md).
+- [What the fixes after the review cost](cost-of-the-fixes.md).
+- [Suspicions](suspicions.md).
+
+## Earlier results
+
+- [The history of the benchmarks](benchmark-history.md): every measurement that a newer one has replaced.
+- [Checking running servers from outside](checking-servers.md): replies that show undone work, and what the first runs found.
+- [The history of the audit's runs](promise-history.md): every earlier check of the promises, with the runs that failed.
+- [The benchmarks before the pulse](benchmarks-before-the-pulse.md).

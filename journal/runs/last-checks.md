@@ -1,0 +1,47 @@
+# The last long checks
+
+These are the checks that take too long for CI. [The promises](../../docs/promises.md) have the audit's results.
+The last change to the product is in 9fe8e970. It differs from cfe21155 by one line in the sandbox, and one condition in `cordon upgrade`.
+
+## Models, seeds, planted bugs and fuzzers
+
+None of these found a bug. They shared a busy machine, so the runs of the simulator and of the fuzzers were far shorter than [the earlier ones](../decisions/simulator.md#the-long-run), and show less.
+
+**The models.** `testing/models/check.sh` ran in full at 538dfd1a, in 21 minutes of CPU. All 80 searches reached the expected verdict, with the numbers of states that [the safety argument](../../docs/safety.md) gives.
+
+**Fresh seeds.** The simulator has twelve ranges of seeds, which begin at 0, 1 billion, and so on to 11 billion. A slice is the first 200 seeds with 4 seats, 20 with 7 and 2 with 31, from one offset into every range.
+The offsets are 1,000 apart, and each run was stopped part of the way through its last slices. None of the 81,900 runs failed.
+
+| Commit | Offsets | 4 seats | 7 seats | 31 seats |
+|---|---|---|---|---|
+| 538dfd1a | 500,000,000 to 500,002,000 | 5,000 | 720 | 72 |
+| 185d7314 | 510,000,000 to 510,003,000 | 7,200 | 960 | 94 |
+| 3f47f2c5 | 520,000,000 to 520,002,000 | 3,600 | 480 | 58 |
+| cfe21155 | 600,000,000 to 600,024,000 | 57,200 | 5,920 | 596 |
+
+**Planted bugs.** All 51 were found: 40 by random seeds, and 11 by a scripted test. They ran at cfe21155, and the seeds and tests that found them pass without the bugs.
+`scripts/plant-bugs` itself was not run. Its patches, seeds and tests were, with incremental builds, and with the likeliest test first. So random seeds might also find some of the 11.
+
+**The fuzzers.** Each of the 12 targets ran for three minutes at cfe21155. There was no panic, hang or excessive allocation in 42 million inputs.
+The two deepest had few: 32,079 for `host`, and 126,643 for `store`.
+
+**The review's reproductions** are in [an entry of their own](first-reproductions.md#the-reproductions-that-are-patches).
+
+## The lab
+
+Eight of the 74 scenarios ran once each at 9fe8e970, with 2,000 hosts on 32 idle cores. Safety held in all of them. The times are the worst, in ms.
+
+| Scenario | Confirmed | Last host | Result |
+|---|---|---|---|
+| `bench` | 66 | 157 | Held |
+| `power-cut-before-ordering` | 60 | 164 | Held |
+| `traitors/mixed` | 345 | 478 | Held |
+| `traitors/fork` | 60 | 202 | Held |
+| `handover` | 472 | 1,286 | Held |
+| `partitions` | 61 | 155 | Held |
+| `disks/committee-wiped` | 1,222 | 1,756 | [Late](../bugs/late-after-committee-is-wiped.md) |
+| `thirty-bugs` | 1,192 | 1,798 | [Late](../bugs/overload-does-not-end.md) |
+
+## A fresh clone
+
+`scripts/check` passed from a fresh clone of cfe21155, in 25 minutes beside the checks above. `scripts/demo` passed in that clone at b1c092b3. The machine already had the Debian packages, and could not reach the database of advisories.

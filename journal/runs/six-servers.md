@@ -1,0 +1,37 @@
+# Six real servers, and four test suites
+
+The native engine had passed only small tests, and trials of nginx and Redis. We attacked six real servers live, and ran four projects' own test suites fully armed.
+That found four bugs, which are fixed, and [two delays](../bugs/late-live-detections.md), which were fixed later. The last results are with the examples and [the trials](../../testing/trials/README.md#real-test-suites).
+
+## What the first runs found
+
+memcached, gearmand, dnsmasq and nginx let nothing through, and the suites of OpenSSL, SQLite and yaml-cpp had no fault. Each rerun below had the same seed.
+
+| First result | Cause | Fix | After |
+|---|---|---|---|
+| Redis's suite had false uses after scope at three sites, over 700 times each | A function with an array was inlined several times, so its copies had one key. Once they had [moved](../decisions/stack-room.md), the end of one ended them all. A detector would have stopped Redis's saves | The scopes of such arrays are not followed. Numbering the moved arrays would keep that check, and we did not build it | 0 |
+| `stale-name`: 19 of 70 variants were stopped, but then raised a second fault, which could stall Redis for a second | The freed name pointed to a stand-in of zeros. Redis read a wrong header size there, and freed the block by its middle | Any release inside a freed block counts as a second free | 0 |
+| `range-past-end`: 1 of 70 got through unnoticed | The wrong length reached another `memcpy`, with a block of another origin. Neither was watched | A named library call has its file's other calls checked exactly. We have not measured the cost | 0 |
+| OpenSSL's `unknown-psk-mode` was submitted after 52 s | The previous attack was contained, and then tripped four more names. Its input had been withdrawn, so each search went through all the bystanders' handshakes in vain | Such a report holds only the offender's input. Dropping it would lose those that can be reproduced | Armed in 571 ms |
+
+A variant that has both another object and a site in another file is still noticed only by a detector.
+
+Two earlier failures left no figures. Pipelined attacks ended a busy memcached, because two threads each wanted a lock that the other had claimed, so threads now take turns after such a fault.
+OpenSSL followed a freed block's pointers into blocks that had new owners, so those pointers now lead to stand-ins.
+
+## Time to immunity
+
+All runs used a debug build, with 8 agents, 8 servers and their clients on 8 cores. In the full trials, compilers and other trials shared those cores, at a load average of 80 to 380.
+The last full trials took 64 to 653 ms, and 4 of the 28 bugs took over 500 ms: `forwarded-separators`, `unknown-psk-mode`, `long-counter`, and `pending-key`, which needs two connections.
+The examples' page has a later run, with three trials at a time and no compiler. No run had an idle machine.
+
+The program `measure` in `cordon-replay` replayed each benign request twice, at a load average of 114. Spaced and back to back, p99 was 7.0 and 13.1 ms for nginx with TLS, and 8.3 and 8.2 ms for Redis.
+
+## Without the hook
+
+Redis lost nothing to its five bugs as generated. After `BLPOP` or a script that logs, four of them ended it: 63 times in all, which lost 29,533 of 250,000 requests. No reply was wrong.
+In those cases 4,167 further faults had no signature and went ahead, all but one under `deleted-consumer`.
+
+## The blind servers again
+
+All 19 [blind bugs](blind-servers.md) were stopped and contained. That run was no longer blind.

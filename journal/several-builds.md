@@ -1,55 +1,0 @@
-# Several builds at once
-
-A native service's builds are enrolled side by side, and share their signatures. The protocol still confirms and orders a signature on the one build that its evidence trips.
-
-## The problem
-
-A service had one active build, so [old servers got no signature](bug-old-servers-after-upgrade.md) for a bug that was found during a rollout. Each upgrade also gave every bug
-a new entry and another copy of its evidence, and had to start again whenever the log gained a signature. A native name does not depend on the build, so none of that is needed.
-
-## Options
-
-| Question | Option | Verdict |
-|---|---|---|
-| Where a signature lives | One table for each service | A confirmed signature could be settled by another build's entry, and never get its own. Custody, evidence and the rule that retires old certificates all assume that it does |
-| | **A table for each build, and a view over them** | Chosen. Agreement and confirmation are unchanged. Liars can log a true bug once for each build |
-| A revoked bug that has moved | Confirm it and then revoke it | It blocks legitimate requests in between, unless the build is staged |
-| | **The enrolment names the move** | Chosen. The revocation holds from the build's first moment. An import has no entry to move, and so uses `Bar` |
-| Two bugs that come to share a name | Merge them | Revoking one would lift the other on the builds where they differ |
-| | **The first keeps the name** | Chosen. If only one is revoked, the upgrade stops |
-| Tolerated faults | The newest build with the site decides | An exploit among the new samples lifts its signature in the old servers |
-| | **The server's own build decides, and then the newest** | Chosen. The second part serves a rebuilt program, and one that has executed its next version |
-| The checkpoint's state | A new field in each service | The hash of every stored checkpoint would change |
-| | **A section at the end, absent while it is empty** | Chosen |
-
-The first option was rejected by reading the code, and was not built.
-
-## What we guessed wrong
-
-- **That sharing the signatures was enough.** A bug that is found after the upgrade may have another name in the old build. So a detector replays its input on every enrolled build.
-- **That a new build could be the newest at once.** `check` would then allow a moved bug until it was confirmed again. If there is one, the build is added first and made the newest afterwards.
-  That second command has no condition, so new signatures cannot hold it up.
-- **That a host should await every build.** Each upgrade would make the whole fleet unready. A host that had them all goes on with those until the new one has a signature.
-- **That a retired build could be closed at once.** The simulator then lost a signature that was confirmed during the retirement's block, in one of 1,600 runs. Such a build now takes no reports, but the log still takes its signatures.
-- **That an `Allow` could open every entry of its bug.** One that the same block had ordered then looked as if it never had been, and the committee stalled on it. That took one of 2,000 runs.
-
-## What it gains
-
-In `crates/tools/cordon/tests/servers/upgrades.rs`, an upgrade with one fixed, one unchanged and one moved bug adds one signature, for the moved bug. With none moved, an upgrade is one entry, and so is a rollback.
-
-`testing/bench/upgrade/measure.py` times one with 10,000 signatures, while a new bug is detected every half second. These runs had 12 hosts, four seats, a debug build,
-and eight cores of a machine whose load average was about 200. An outbreak's time ends when its detector is told that it is confirmed.
-
-| Edit | The upgrade | Its CPU time | Outbreaks before it: median, worst | During it |
-|---|---|---|---|---|
-| No bug moves | 23 s | 27 s | 24 ms, 1,946 ms | 30 ms, 3,916 ms |
-| The same, again | 22 s | 25 s | 23 ms, 48 ms | 30 ms, 407 ms |
-| Every bug moves | 155 s | 55 s | 68 ms, 461 ms | 295 ms, 1,277 ms |
-
-The outbreak of 407 ms came just after the enrolment, and was enforced after 32 ms: only the answer waited, since it needs a replay on the new build too. We did not trace the one of 3,916 ms.
-Bugs that move are a stream of true bugs, so an outbreak among them waits for the pacing of certificates, which is 300 ms.
-
-## What is left
-
-- The two names of a bug that is found during a rollout get separate entries, since only operators can link names. Each needs its own revocation, as `cordon revoke` then says.
-- A barred bug has no evidence, so an upgrade follows it to a new name only by the export that `--imported` names. We rejected putting the evidence in the `Bar`, since every host may read the log.
