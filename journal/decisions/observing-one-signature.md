@@ -15,3 +15,5 @@ Nothing here was timed, and we built only the last option.
 - A server stays armed for an observed name. A fault with exactly that name goes ahead even if another signature covers it, as with an override.
 
 Only servers' faults are counted by signature. A harness's guard answers `would_block`, and counts that by service. The tests are `servers/observing.rs` and the ledger's `builds.rs`.
+
+**Open: operator-82.** A reader found that `cordon status` and `cordon log` still call a covered variant "only observed", and that `check` can allow it between its confirmation and its entry. Nobody has reproduced it.
