@@ -96,7 +96,7 @@ pub(crate) fn plan(seed: u64) -> Plan {
     Plan { datacenters: 12, replace_after: 60 * PATIENCE, ..Plan::new(31, seed) }
 }
 
-fn in_turn(world: &World) -> impl Iterator<Item = HostId> + use<> {
+pub(crate) fn in_turn(world: &World) -> impl Iterator<Item = HostId> + use<> {
     let members = world.members();
     leaders(world.chain(), Round(0)).into_iter().map(move |seat| members[seat.index()])
 }

@@ -18,13 +18,16 @@
 //! | `deadlines` | how long confirmation and ordering take when traitors keep members split |
 //! | `handover` | how long it takes when the committee changes under it |
 //! | `large_fleet` | how long it takes to reach 40,000 hosts, most of which may be silent |
+//! | `crowd`, `globe` | hosts without disks, on many threads, and how long it takes to reach 500,000 of them |
 
 mod adversary;
 mod checker;
+mod crowd;
 mod daemon;
 pub mod deadlines;
 mod disk;
 mod evidence;
+pub mod globe;
 pub mod handover;
 mod joining;
 pub mod large_fleet;

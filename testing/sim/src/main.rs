@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use clap::{Parser, value_parser};
 use cordon_sim::deadlines::{Run, Trouble, all_traitors, stream};
+use cordon_sim::globe::{Conditions, Figure, Globe, Trial};
 use cordon_sim::handover::{Restarts, outbreak_at_handover};
 use cordon_sim::random_run::RandomRun;
 use cordon_sim::sweep::{check, sweep};
@@ -75,6 +76,14 @@ enum CliCommand {
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
+    /// Time outbreaks and recoveries in a fleet that spans the world, on all cores.
+    Globe {
+        #[command(flatten)]
+        conditions: Conditions,
+        /// They run on one fleet, in the order in which they are listed here.
+        #[arg(long, default_value = "one,burst,region,attack,silence", value_delimiter = ',')]
+        trials: Vec<Trial>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -111,6 +120,9 @@ fn main() -> ExitCode {
             handover(&seeds, Restarts::None) & handover(&seeds, Restarts::Nominees)
         }
         CliCommand::Fleet { hosts, silent, only, seed } => fleet(hosts, &silent, &only, seed),
+        CliCommand::Globe { conditions, trials } => {
+            globe(conditions, trials).inspect_err(|broken| println!("{broken:?}")) == Ok(true)
+        }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -202,4 +214,28 @@ fn fleet(hosts: u32, silent: &[u8], only: &str, seed: u64) -> bool {
         is_kept
     };
     rows.par_bridge().map(row).reduce_with(|a, b| a && b).unwrap_or(false)
+}
+
+/// Prints a Markdown table, and the work behind it as a log. Returns whether every target was met.
+fn globe(conditions: Conditions, mut trials: Vec<Trial>) -> Result<bool, Broken> {
+    trials.sort();
+    trials.dedup();
+    let (began, mut is_met) = (std::time::Instant::now(), true);
+    let mut globe = Globe::start(conditions, &trials)?;
+    eprintln!("At rest at {:.1?}, after {:.0?}", globe.now(), began.elapsed());
+    println!("| Trial | Target, ms | Last host | Light | Confirmed | Median host | 99.9% |");
+    for trial in trials {
+        for Figure { what, took, target, outbreak } in globe.run(trial)? {
+            let more = outbreak.map(|it| [it.floor, it.confirmed, it.median, it.nearly_all]);
+            let times = [target, took].into_iter().chain(more.into_iter().flatten());
+            let cells = Vec::from_iter(times.map(|it| it.as_millis().to_string())).join(" | ");
+            println!("| {what} | {cells} |{}", if took <= target { "" } else { " LATE" });
+            is_met &= took <= target;
+        }
+        let (now, work) = (globe.now(), globe.take_work());
+        eprintln!("At {now:.1?}, after {:.0?}. Eligible hosts: {work:.1?}", began.elapsed());
+    }
+    // Freeing every host takes longer than leaving that to the system.
+    std::mem::forget(globe);
+    Ok(is_met)
 }

@@ -10,7 +10,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use crate::{SimRng, sandbox};
 
 /// The delay inside a datacenter.
-const NEAR: Time = Time::from_micros(250);
+pub(crate) const NEAR: Time = Time::from_micros(250);
 /// A link with a limit drops what would have to wait for longer than this.
 const LINK_QUEUE: Time = Time::from_millis(250);
 
@@ -64,6 +64,12 @@ impl Link {
 pub(crate) type End = (usize, u8);
 
 impl Network {
+    /// Datacenters stand in a line, with a whole round trip between its ends.
+    pub fn way(&self, from: u8, to: u8) -> Time {
+        let hops = u32::from(from.abs_diff(to));
+        NEAR + self.round_trip / 2 * hops / u32::from(self.datacenters.max(2) - 1)
+    }
+
     /// Returns the delay of each copy of `message` that arrives.
     pub fn carry(
         &self,
@@ -78,9 +84,7 @@ impl Network {
         {
             return [None; 2];
         }
-        // Datacenters stand in a line, with a whole round trip between its ends.
-        let hops = u32::from(from.1.abs_diff(to.1));
-        let way = NEAR + self.round_trip / 2 * hops / u32::from(self.datacenters.max(2) - 1);
+        let way = self.way(from.1, to.1);
         let twice = duplication > 0.0 && rng.random_bool(duplication);
         let mut delay = || {
             let late = !lag.is_zero() && rng.random_ratio(1, 4);

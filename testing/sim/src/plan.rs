@@ -1,14 +1,17 @@
 //! The fleet that a run starts with.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use cordon_host::{committee, intake};
 use cordon_ledger::{
     BuildId, Digest, Epoch, Genesis, HostId, HostRecord, Module, Operator, Retention, Roster, Time,
 };
+use rayon::prelude::*;
 
-use crate::seals::{KeyName, key};
+use crate::seals::{KeyName, derive, key};
 use crate::{ms, sandbox};
+
+const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -28,6 +31,8 @@ pub struct Plan {
     pub has_module_files: bool,
     /// Whether replays can differ between hosts.
     pub is_native: bool,
+    /// Whether the hosts that may not be drawn are a crowd, which only `globe` can drive.
+    pub has_crowd: bool,
 }
 
 impl Plan {
@@ -47,6 +52,7 @@ impl Plan {
             retention: Retention::default(),
             has_module_files: false,
             is_native: false,
+            has_crowd: false,
         }
     }
 
@@ -81,11 +87,17 @@ impl Plan {
         };
         let hosts = self.eligible + self.others;
         // Both kinds of host are spread evenly over the datacenters.
-        let record = |id| {
+        let record = |id: u32| {
             let eligible = (id + 1) * self.eligible / hosts > id * self.eligible / hosts;
-            record(HostId(id), 0, (id * u32::from(self.datacenters) / hosts) as u8, eligible)
+            let datacenter = (id * u32::from(self.datacenters) / hosts) as u8;
+            if eligible || !self.has_crowd {
+                return record(HostId(id), 0, datacenter, eligible);
+            }
+            let identity = derive(KeyName::Identity(HostId(id), 0)).public();
+            HostRecord::new(identity, [0; 32], identity, ADDRESS, datacenter, false)
         };
-        Roster::draft(genesis, &(0..hosts).map(record).collect::<Vec<_>>()).expect("a sound plan")
+        let records: Vec<_> = (0..hosts).into_par_iter().with_min_len(1000).map(record).collect();
+        Roster::draft(genesis, &records).expect("a sound plan")
     }
 }
 
@@ -93,6 +105,5 @@ impl Plan {
 pub(crate) fn record(host: HostId, changes: u8, datacenter: u8, eligible: bool) -> HostRecord {
     let identity = key(KeyName::Identity(host, changes)).public();
     let first_term = key(KeyName::Term(host, Epoch(0))).public();
-    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
-    HostRecord::new(identity, [changes; 32], first_term, address, datacenter, eligible)
+    HostRecord::new(identity, [changes; 32], first_term, ADDRESS, datacenter, eligible)
 }

@@ -1,11 +1,14 @@
 //! Runs the lab's liars, which play the same roles here as on real processes.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use cordon_host::{Host, Protocol, Setup};
 use cordon_ledger::{BuildId, Chain, Epoch, HostId, SecretKey, Signature};
-use cordon_liars::{Counter, Environment, Outbreak, Role, Sample};
+use cordon_liars::{Counter, Environment, Liar, Outbreak, Role, Sample};
+use rustc_hash::FxHashMap;
 
 use crate::seals::{KeyName, key};
 use crate::{World, sandbox};
@@ -15,24 +18,45 @@ const FIRST_FIXTURE_BUG: u32 = 600_000;
 const TERMS: u64 = 8;
 
 #[derive(Clone, Default)]
-pub(super) struct Roles(Arc<BTreeMap<HostId, Role>>);
+pub(crate) struct Roles {
+    assigned: Arc<FxHashMap<HostId, Role>>,
+    are_held: Arc<AtomicBool>,
+}
+
+impl Roles {
+    pub fn wrap(&self, host: Host, setup: &Setup) -> Box<dyn Protocol> {
+        match self.assigned.get(&setup.me) {
+            None | Some(Role::Honest) => Box::new(host),
+            _ => Box::new(Liar::new(host, setup, Box::new(self.clone()))),
+        }
+    }
+
+    /// While the roles are held, their hosts are correct.
+    pub fn hold(&self, are_held: bool) {
+        self.are_held.store(are_held, Relaxed);
+    }
+
+    pub fn are_held(&self) -> bool {
+        self.are_held.load(Relaxed)
+    }
+}
 
 impl World {
     /// The host plays `role` from its next start. Assign every role before starting any host.
     pub fn assign_role(&mut self, host: HostId, role: Role) {
         self.corrupt(host);
         crate::trace::note!(self, "h{host} plays {role:?}");
-        Arc::make_mut(&mut self.adversary.roles.0).insert(host, role);
+        Arc::make_mut(&mut self.adversary.roles.assigned).insert(host, role);
     }
 }
 
 impl Environment for Roles {
     fn roles_version(&self) -> u64 {
-        0
+        self.are_held().into()
     }
 
     fn role(&self, host: HostId) -> Role {
-        self.0.get(&host).copied().unwrap_or_default()
+        self.assigned.get(&host).copied().filter(|_| !self.are_held()).unwrap_or_default()
     }
 
     fn identity(&self, host: HostId) -> SecretKey {

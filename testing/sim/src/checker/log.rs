@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use cordon_ledger::{
-    CertificateKind, Chain, Command, Entry, Fleet, HostId, Installed, Phase, SeatHolder, Time,
+    Block, CertificateKind, Chain, Command, Entry, Fleet, HostId, Installed, Phase, SeatHolder,
+    Time,
 };
 
 use super::{Checker, Logged, Promise, Tally, Verdict};
@@ -11,6 +12,16 @@ use crate::seals::{KeyName, key};
 use crate::{sandbox, trace};
 
 impl Checker {
+    /// Takes a block from before the run.
+    pub fn add_history(&mut self, block: Block) -> Installed {
+        let certified = self.chain.certify(&[block]).expect("the members have sealed it").remove(0);
+        let installed = self.chain.install(certified);
+        self.log.push(Logged { at: Time::ZERO, installed: installed.clone() });
+        self.tallies.push(Tally::default());
+        self.history += 1;
+        installed
+    }
+
     pub fn on_start(&mut self, host: HostId, chain: &Chain) -> Verdict {
         let (height, saved, open) = (chain.height(), self.saved, self.open_handovers.clone());
         let after = self.log.get(height.0 as usize);

@@ -143,6 +143,8 @@ struct HostState {
 pub(crate) struct Checker {
     pub chain: Chain,
     pub log: Vec<Logged>,
+    /// How many of those blocks are from before the run.
+    history: usize,
     pub certified: BTreeMap<Signature, Time>,
     pub confirmations: Confirmations,
     pub decisions: revocations::Decisions,
@@ -188,6 +190,7 @@ impl Checker {
             redrawn: false,
             chain,
             log: Vec::new(),
+            history: 0,
             certified: BTreeMap::new(),
             confirmations: Confirmations::new(),
             decisions: Default::default(),

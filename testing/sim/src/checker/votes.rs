@@ -201,7 +201,7 @@ impl Checker {
             return Ok(());
         }
         let host_state = &mut self.hosts[host.0 as usize];
-        for block in self.log[..earlier].iter().map(|logged| &logged.installed) {
+        for block in self.log[self.history..earlier].iter().map(|logged| &logged.installed) {
             // A signature that was ordered again needs only its later candidate.
             let is_latest = |&it: &Signature| {
                 self.decisions.orderings(it).all(|at| at <= block.height || at >= height)

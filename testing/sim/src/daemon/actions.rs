@@ -1,12 +1,13 @@
 //! Carries out a host's actions, once the checker has seen them.
 
 use super::{CHECK_TAKES, Event, Machine, Task};
+use crate::crowd::FIRST_MACHINE;
 use crate::network::up_to;
 use crate::trace::{self, note};
 use crate::{Verdict, World};
 use cordon_host::{Action, Input, LoggedBlock, Message, Query, Record, Reply, committee};
 use cordon_ledger::{Context, HostId, Time, encode};
-use std::rc::Rc;
+use std::sync::Arc;
 
 impl World {
     /// Returns the action's answer, if it has one at once.
@@ -127,13 +128,21 @@ impl World {
     }
 
     pub(crate) fn transmit(&mut self, at: usize, to: &[HostId], bytes: &[u8]) {
-        let Some(message) = Message::decode(bytes).map(Rc::new) else { return };
+        let Some(message) = Message::decode(bytes).map(Arc::new) else { return };
         if let Message::Committee(committee::Message::Confirm { list, .. }) = &*message {
             self.checker.on_proposed(list);
         }
         let Machine { host: from, key_changes, datacenter, .. } = self.machines[at];
         for &peer in to {
             let Some(&(home, twin)) = self.homes.get(peer.0 as usize) else { continue };
+            if let Some(crowd) = self.crowd.as_mut().filter(|_| home >= FIRST_MACHINE) {
+                let ends = ((at, datacenter), (home, crowd.datacenter_of(peer)));
+                let copies = self.network.carry(ends, &message, &mut self.rng);
+                for takes in copies.into_iter().flatten() {
+                    crowd.deliver(self.now + takes, from, peer, message.clone());
+                }
+                continue;
+            }
             for to in [home].into_iter().chain(twin) {
                 let (sender, receiver) = (&self.machines[at], &self.machines[to]);
                 if !sender.knows(peer, receiver.key_changes)

@@ -13,14 +13,14 @@ use super::{Event, Task};
 use crate::{Verdict, World, ms};
 
 const SLICE: Time = ms(3);
-const WAKING: Time = Time::from_micros(60);
+pub(crate) const WAKING: Time = Time::from_micros(60);
 /// At each end.
-const DATAGRAM: Time = Time::from_micros(8);
+pub(crate) const DATAGRAM: Time = Time::from_micros(8);
 const DATAGRAM_BYTES: usize = 1150;
 /// For the first message between two hosts, at both ends together.
 const LINK_KEYS: Time = Time::from_micros(100);
-const CERTIFICATE: Time = Time::from_micros(300);
-const REPLAY: Time = ms(3);
+pub(crate) const CERTIFICATE: Time = Time::from_micros(300);
+pub(crate) const REPLAY: Time = ms(3);
 /// The kernel's weights for an ordinary host, one that races a deadline, and a member.
 const WEIGHTS: [u32; 3] = [1, 3, 28];
 /// A socket's buffer holds about this many messages, and drops the rest.
@@ -120,6 +120,11 @@ impl World {
     /// From now on all hosts run on this many cores.
     pub fn share_cores(&mut self, cores: usize) {
         self.cores = Some(Cores { idle: cores, ..Cores::default() });
+    }
+
+    /// Every link's keys must be derived again.
+    pub(crate) fn forget_links(&mut self) {
+        self.cores().linked.clear();
     }
 
     /// The work since the last call.

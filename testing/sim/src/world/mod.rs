@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::adversary::Adversary;
 use crate::checker::Checker;
+use crate::crowd::{Crowd, FIRST_MACHINE};
 use crate::daemon::{Cores, Event, Machine};
 use crate::joining::Joiners;
 use crate::network::Network;
@@ -35,6 +36,7 @@ pub struct World {
     /// Each host's machine, and its twin's.
     pub(crate) homes: Vec<(usize, Option<usize>)>,
     pub(crate) cores: Option<Cores>,
+    pub(crate) crowd: Option<Crowd>,
     pub(crate) network: Network,
     pub(crate) operator: Operator,
     pub(crate) joiners: Joiners,
@@ -63,7 +65,7 @@ impl World {
     /// Builds the fleet of `plan`, with no host running yet.
     pub fn new(plan: Plan) -> Self {
         let roster: Arc<Roster> = Arc::new(plan.roster());
-        let verifier: Arc<dyn Verifier> = Arc::new(CachingVerifier::default());
+        let verifier: Arc<dyn Verifier> = Arc::new(CachingVerifier);
         let genesis_chain = Chain::new(roster.clone(), verifier);
         let mut rng = SimRng::seed_from_u64(plan.seed);
         let mut world = Self {
@@ -71,6 +73,7 @@ impl World {
             machines: Vec::new(),
             homes: Vec::new(),
             cores: None,
+            crowd: None,
             network: Network {
                 network_conditions: NetworkConditions::default(),
                 cuts: Default::default(),
@@ -91,7 +94,17 @@ impl World {
             rng,
             plan,
         };
-        roster.hosts().iter().for_each(|record| world.add_host(record.datacenter()));
+        for (id, record) in roster.hosts().iter().enumerate() {
+            if world.plan.has_crowd && !record.eligible() {
+                world.homes.push((FIRST_MACHINE + id, None));
+                world.checker.add_host();
+            } else {
+                world.add_host(record.datacenter());
+            }
+        }
+        if world.plan.has_crowd {
+            world.gather_crowd();
+        }
         let first = world.plan.module(BuildId(0)).digest;
         world.machines.iter_mut().for_each(|machine| _ = machine.programs.files.insert(first));
         world

@@ -46,9 +46,9 @@ impl World {
         self.chain().fleet().hosts().filter(ordinary).collect()
     }
 
-    /// Returns `None` while the host is down.
+    /// Returns `None` while the host is down, and for one in the crowd.
     pub fn host(&self, host: HostId) -> Option<&Host> {
-        Some(self.machine(host).process.as_ref()?.protocol.host())
+        Some(self.machines.get(self.home(host))?.process.as_ref()?.protocol.host())
     }
 
     pub fn is_ready(&self, host: HostId) -> bool {
