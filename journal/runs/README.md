@@ -23,6 +23,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 
 - [The audit and the cases, without the twin and the proxy](ported-cases.md): each one that was deleted or changed, and why.
 - [40,000 hosts in the simulator](forty-thousand-simulated.md): the deadlines with ten traitors, and up to 99% of the hosts silent.
+- [40,000 real hosts with native replay and the pulse](forty-thousand-native.md): the slowest machine sets the last host.
 - [The first fleets](lab-first-runs.md): the first runs on real processes, and their misses. *Superseded.*
 - [A hundred outbreaks](hundred-outbreaks.md): what broke in long runs at 40,000 hosts. *Superseded in part.*
 - [The final audit](final-audit.md): aiming the audit at limits, races, the network, local users and the proxy, and what that found.

@@ -9,3 +9,24 @@ One machine holds 2,000 hosts at the crowding of a full run, and the simulator h
 3. Does a fleet of that size catch up on 10,000 signatures within 5 s of a power cut?
 
 The earlier figures are from 60 machines of 8 cores, so these runs use the same. Two such machines first show that the build and the commands work there.
+
+## The first run, at 621219d5
+
+Each scenario ran once, with an MTU of 1500. Two times are the median and the worst outbreak, in ms. "Stolen" is the largest share of one machine's time that its hypervisor took during an outbreak.
+
+| Scenario | Confirmed | Half of the hosts | 99% | Last host | Late outbreaks | Catching up | Stolen, % |
+|---|---|---|---|---|---|---|---|
+| `no-faults` | 109, 135 | 155, 183 | 298, 438 | 696, 1,019 | 0 of 20 | | 64 |
+| `storm` | 90, 122 | 142, 169 | 281, 391 | 815, 1,324 | 0 of 20 | | 61 |
+| `thirty-bugs` | 292, 2,043 | 341, 2,083 | 949, 2,300 | 3,295, 7,092 | 136 of 150 | 6,366 | 67 |
+| `power-cut-full-log` | 209 | 255 | 551 | 2,368 | 1 of 1 | 4,941 | 32 |
+
+No run blocked a legitimate request, allowed a variant after immunity, or broke a safety promise.
+In the last, the lab fell up to 12 s behind. Two of its three bugs had a signature before their detectors were handed them, so only one was timed.
+
+- **The slowest machine sets the last host.** The median machine lost 2 to 4% of its time, and two lost 40 to 50% during `thirty-bugs`. Among outbreaks that were confirmed in time, those two had 7,306 of the 7,370 late hosts.
+- **Its hosts wait for a core, and not for a packet.** In `no-faults`, the median slowest host got its packet at 147 ms, read it at 364 ms and enforced at 663 ms. So the lever is a host's processor time for each signature.
+- **Both late confirmations waited for their one detector's own replay,** for 1.3 and 2.0 s.
+- **The fleet's size did not slow the committee.** The same `thirty-bugs`, with 1,334 hosts on two machines, confirmed in 981 and 4,924 ms. There the members, the witnesses and the lab's probes fall on 16 cores.
+
+On one ordinary machine, the agents' engines took half of the busy time of `thirty-bugs`, the sandboxes and the threads that serve them a quarter, and the lab 8%.
