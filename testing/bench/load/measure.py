@@ -35,6 +35,7 @@ TIMES = {"confirmed": "confirm_ms", "last host": "immunity_ms", "ordered": "orde
 class Sample:
     at: float
     datagrams: int
+    bytes: int
     cpu_s: dict[int, float]
 
 
@@ -49,6 +50,10 @@ def datagrams() -> int:
     return sum(int(udp[name]) for name in ("InDatagrams", "NoPorts", "InErrors"))
 
 
+def loopback_bytes() -> int:
+    return int(Path("/proc/net/dev").read_text().partition(" lo:")[2].split()[0])
+
+
 def sample(lab: int) -> Sample:
     cpu_s = {}
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
@@ -56,7 +61,7 @@ def sample(lab: int) -> Sample:
             if parent(pid) == lab:
                 # This is the clock that clock_getcpuclockid(3) names. It includes threads that have ended.
                 cpu_s[pid] = time.clock_gettime(~pid << 3 | 2)
-    return Sample(time.time(), datagrams(), cpu_s)
+    return Sample(time.time(), datagrams(), loopback_bytes(), cpu_s)
 
 
 @dataclass
@@ -65,6 +70,7 @@ class Span:
 
     seconds: float
     datagrams: int
+    bytes: int
     # For each process, least first.
     cpu_s: list[float]
 
@@ -73,7 +79,7 @@ def span(samples: list[Sample]) -> Span:
     first, last = samples[0], samples[-1]
     latest = {pid: used for it in samples for pid, used in it.cpu_s.items()}
     cpu_s = sorted(used - first.cpu_s.get(pid, 0) for pid, used in latest.items())
-    return Span(last.at - first.at, last.datagrams - first.datagrams, cpu_s)
+    return Span(last.at - first.at, last.datagrams - first.datagrams, last.bytes - first.bytes, cpu_s)
 
 
 def times(outbreaks: list[dict[str, Any]], field: str) -> str:
@@ -107,12 +113,13 @@ def summary(result: dict[str, Any], samples: list[Sample]) -> Iterator[str]:
     idle, rest = span(quiet), span([it for it in samples if it.at >= quiet[-1].at])
 
     def figures(it: Span) -> list[float]:
-        return [1e3 * statistics.median(it.cpu_s), 1e3 * statistics.mean(it.cpu_s[-seats:]), it.datagrams / hosts]
+        cpu_s = statistics.median(it.cpu_s), statistics.mean(it.cpu_s[-seats:])
+        return [1e3 * cpu_s[0], 1e3 * cpu_s[1], it.datagrams / hosts, it.bytes / hosts]
 
     rates = [figure / idle.seconds for figure in figures(idle)]
     extra = [(it - rate * rest.seconds) / len(outbreaks) for it, rate in zip(figures(rest), rates, strict=True)]
-    for name, (host, member, datagrams) in [("an idle second", rates), ("each outbreak adds", extra)]:
-        yield f"  {name}: median host {host:.2f} ms, member {member:.1f} ms, {datagrams:.1f} datagrams a host"
+    for name, (host, member, count, size) in [("an idle second", rates), ("each outbreak adds", extra)]:
+        yield f"  {name}: median host {host:.2f} ms, member {member:.1f} ms, {count:.1f} datagrams, {size:.0f} B"
 
 
 def run(scenario: Path, options: argparse.Namespace, out: Path) -> list[str]:
@@ -131,7 +138,7 @@ def run(scenario: Path, options: argparse.Namespace, out: Path) -> list[str]:
     first = next(it for it in marks if "cpu" in it)
     zero = next(it.at for it in samples if sum(it.cpu_s.values()) >= first["cpu"]["hosts_us"] / 1e6) - first["t"] / 1e6
     began, ended = (max(zero + it["t"] / 1e6 for it in marks if name in it) for name in ("began", "cpu"))
-    during = [Sample(it.at - began, it.datagrams, it.cpu_s) for it in samples if began <= it.at <= ended]
+    during = [Sample(it.at - began, it.datagrams, it.bytes, it.cpu_s) for it in samples if began <= it.at <= ended]
     return list(summary(json.loads((out / "result.json").read_text()), during))
 
 

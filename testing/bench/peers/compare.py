@@ -1,18 +1,21 @@
 #!/usr/bin/env python3
 """Runs Cordon and the systems that it is compared with in turn on this machine, and prints each run's median and worst."""
-import argparse, json, os, pathlib, statistics, subprocess, tempfile, time
+import argparse, json, os, pathlib, re, statistics, subprocess, tempfile, time
 
 HERE = pathlib.Path(__file__).resolve().parent
 ROOT = HERE.parents[2]
 FLOOR = HERE / "floor/target/release/floor"
 EVENTS = 10
+SILENT = "30% dead or silent"
+COST = "a host's µs and bytes for a signature"
 
 
-def build():
+def build(systems: list[str]) -> None:
     for folder in (ROOT, HERE / "floor", HERE / "gossipsub"):
-        package = ["-p", "cordon"] if folder == ROOT else []
-        subprocess.run(["cargo", "build", "--release", "--locked", *package], cwd=folder, check=True)
-    for peer in ("serf", "cometbft"):  # Each run.sh builds its program before it reads its arguments.
+        # The others use Cordon's ledger, so their lock files follow its dependencies.
+        package = ["--locked", "-p", "cordon"] if folder == ROOT else []
+        subprocess.run(["cargo", "build", "--release", *package], cwd=folder, check=True)
+    for peer in {"serf", "cometbft"} & set(systems):  # Each run.sh builds its program before it reads its arguments.
         subprocess.run([HERE / peer / "run.sh", "--help"], stdout=subprocess.DEVNULL, check=True)
 
 
@@ -30,13 +33,22 @@ def median_and_worst(ms):
 
 def cordon(hosts):
     with tempfile.TemporaryDirectory() as out:
-        output(ROOT / "target/release/cordon", "lab", "run", HERE / "cordon.toml", "--hosts", hosts, "--out", out)
-        outbreaks = json.load(open(f"{out}/result.json"))["outbreaks"]
-    healthy, leaders_dead, tenth_dead = outbreaks[:10], outbreaks[10:15], outbreaks[15:]
-    for case, some in (("no faults", healthy), ("10% dead", tenth_dead)):
+        command = [ROOT / "target/release/cordon", "lab", "run", HERE / "cordon.toml", "--hosts", str(hosts)]
+        lab = subprocess.run([*command, "--out", out], stdout=subprocess.DEVNULL, check=False)
+        if lab.returncode not in (0, 1):
+            lab.check_returncode()
+        result = json.load(open(f"{out}/result.json"))
+    for name, breach in result["breaches"].items():
+        yield f"breaches of {name}", [breach["count"]]
+    outbreaks = result["outbreaks"]
+    healthy, leaders_dead, tenth_dead, silent = outbreaks[:10], outbreaks[10:15], outbreaks[15:25], outbreaks[25:]
+    for case, some in (("no faults", healthy), ("10% dead", tenth_dead), (SILENT, silent)):
         yield f"delivery, {case}", median_and_worst([o["immunity_ms"]["max"] - o["confirm_ms"] for o in some])
     for case, some in (("no faults", healthy), ("ten dead leaders", leaders_dead)):
         yield f"agreement, {case}", median_and_worst([o["confirm_ms"] for o in some])
+    lone = output(HERE.parent / "load/measure.py", HERE.parent / "load/lone.toml", "--hosts", hosts)
+    for ms, size in re.findall(r"outbreak adds: median host (\S+) ms.* (\S+) B", lone):
+        yield COST, (1e3 * float(ms), float(size))
 
 
 def floor(hosts):
@@ -56,9 +68,10 @@ def floor(hosts):
 
 def gossipsub(hosts):
     result = run_peer("gossipsub", hosts)
-    for case, key in (("no faults", "no_faults"), ("10% dead", "dead")):
+    for case, key in (("no faults", "no_faults"), ("10% dead", "dead"), (SILENT, "dead_and_silent")):
         phase = result[key]
         yield f"delivery, {case}", (phase["last_ms"], None if phase["missed"] else phase["last_worst_ms"])
+    yield COST, (1e3 * result["no_faults"]["cpu_ms_per_entry"], result["no_faults"]["bytes_per_entry"])
 
 
 def serf(hosts):
@@ -82,7 +95,7 @@ def main():
     parser.add_argument("--no-build", action="store_true")
     args = parser.parse_args()
     if not args.no_build:
-        build()
+        build(args.only)
     table = {}
     for _ in range(args.runs):
         for name in args.only:
