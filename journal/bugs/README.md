@@ -22,7 +22,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](lying-aggregators-and-more.md) |
 | network-43 | [Traitors keep an island ready, even after their term](island.md) |
 | network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
-| operator-81 | [The log does not link every entry through an upgrade of 0.1.0](entry-before-old-upgrade.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](crowded-catch-up.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](backlog-isolates-hosts.md) |
@@ -30,7 +29,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
-| outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-28 | [A variant that needs an older server is unchecked, and not blocked](exploit-for-an-older-server.md) |
@@ -194,6 +192,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | operator-60 | [A fleet of the documented size did not survive f failures](../decisions/room-for-failures.md) |
 | operator-70 | [A plain `cordon host leave` used up the committee's tolerance of faults](../runs/review-of-wrong-answers.md) |
 | operator-80 | [A revocation of 0.1.0 was narrowed unasked](old-revocation-is-narrowed.md) |
+| operator-81 | [The log does not link every entry through an upgrade of 0.1.0](entry-before-old-upgrade.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](cut-off-host-allows.md) |
 | outside-5 | [A busy server took far more than 5 s to catch up](busy-server-catches-up-slowly.md) |
 | outside-6 | [With most ordinary hosts down, a running host got signatures late](most-hosts-down.md) |
@@ -208,6 +207,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](stand-in-for-a-capture.md) |
 | outside-29, outside-31, storage-30 | [The agent counted blocks that it was holding back](status-ahead-of-guard.md) |
 | outside-32 | [The check of the promises reported two breaches that were its own faults](check-blamed-the-product.md) |
+| outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](proxy-evicts-the-wrong-client.md) |
 | proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](watch-loses-inputs.md) |

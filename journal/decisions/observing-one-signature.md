@@ -16,4 +16,5 @@ Nothing here was timed, and we built only the last option.
 
 Only servers' faults are counted by signature. A harness's guard answers `would_block`, and counts that by service. The tests are `servers/observing.rs` and the ledger's `builds.rs`.
 
-**Open: operator-82.** A reader found that `cordon status` and `cordon log` still call a covered variant "only observed", and that `check` can allow it between its confirmation and its entry. Nobody has reproduced it.
+**Fixed: operator-82.** `cordon status` and `cordon log` called a covered variant "only observed", and `check` allowed it between its confirmation and its entry, since the guard forgot which bug a certificate was for.
+All now ask `Services::observing_groups`. The tests are the agent's `guard/tests.rs` and the operator's `commands/observe.rs`.

@@ -751,4 +751,6 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 
 ## Unread
 
-None.
+| Test | Change |
+|---|---|
+| `servers/upgrades.rs`, `a_revoked_bug_stays_revoked…` | The log ends with one more `add_build`, which links the old entries. The test then overrides one |

@@ -99,6 +99,12 @@ impl BugName {
         }
     }
 
+    /// Like [`BugName::covers`], by the ids of the names.
+    pub fn id_covers(signature: BugId, fault: BugId) -> bool {
+        let names = Self::from_id(signature).zip(Self::from_id(fault));
+        names.is_some_and(|(signature, fault)| signature.covers(fault))
+    }
+
     pub fn id(self) -> BugId {
         let rest = self.object.0 | (self.class as u64) << SiteKey::BITS;
         (u128::from(rest) << 64 | u128::from(self.site.0 ^ mask(rest))).to_le_bytes()

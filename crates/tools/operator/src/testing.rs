@@ -88,6 +88,10 @@ impl ToyLog {
         self.0.chain.services()
     }
 
+    pub fn session(&self) -> Session {
+        session_with(&self.0)
+    }
+
     pub fn order(&mut self, signature: Signature) -> LogIndex {
         self.append(Entry::Signature(signature))
     }

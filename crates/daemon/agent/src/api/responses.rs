@@ -16,11 +16,11 @@ pub(super) fn checked(service: &str, verdict: Verdict, held: bool) -> Response {
     let mut body = match verdict {
         Verdict::Allow => json!({"verdict": "allow"}),
         Verdict::Block(Basis::Ordered(entry)) => json!({"verdict": "block", "entry": entry}),
-        Verdict::Block(Basis::Confirmed) => json!({"verdict": "block"}),
+        Verdict::Block(Basis::Confirmed(_)) => json!({"verdict": "block"}),
         Verdict::Observed(Basis::Ordered(entry)) => {
             json!({"verdict": "allow", "would_block": entry})
         }
-        Verdict::Observed(Basis::Confirmed) => {
+        Verdict::Observed(Basis::Confirmed(_)) => {
             json!({"verdict": "allow", "would_block": "confirmed"})
         }
         Verdict::Unchecked { block, reason } => {

@@ -278,10 +278,18 @@ pub(crate) fn confirmed(agent: &Agent) -> ConfirmedList {
 pub(crate) fn guarded(agent: &Agent) -> Guarded {
     let services = agent.guard.services();
     let builds = (0..).map_while(|id| services.build(BuildId(id)));
-    let signatures = builds.flat_map(|build| build.ordered.iter().chain(build.revoked.iter()));
+    let entries = |it: &cordon_ledger::Build| {
+        Vec::from_iter(it.ordered.iter().chain(it.revoked.iter()).map(|(_, &entry)| entry))
+    };
+    let enforced = std::collections::BTreeSet::from_iter(
+        services.enforced().flat_map(|it| entries(it.1)).chain(services.bars().map(|it| it.entry)),
+    );
+    let is_guarded = |&entry: &LogIndex| {
+        enforced.contains(&entry) || !services.heirs(entry).is_disjoint(&enforced)
+    };
     Guarded {
         services: services.iter().map(|(name, _)| name.to_owned()).collect(),
-        entries: signatures.map(|(_, &entry)| entry).collect(),
+        entries: builds.flat_map(entries).filter(is_guarded).collect(),
     }
 }
 

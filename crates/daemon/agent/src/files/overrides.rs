@@ -31,7 +31,7 @@ pub struct Overrides {
 #[derive(Serialize, Deserialize)]
 pub struct Guarded {
     pub services: BTreeSet<String>,
-    /// The entries that are signatures, of any build.
+    /// The entries that stand for a signature of an enrolled service.
     pub entries: BTreeSet<LogIndex>,
 }
 

@@ -31,7 +31,7 @@ impl Guard {
             let Some(name) = BugName::from_id(bug) else { continue };
             let list = if basis.is_some() { &mut table.certified } else { &mut table.revoked };
             list.insert(name);
-            if basis.is_some() && signatures.is_observer(build, Some(bug)) {
+            if basis.is_some() && signatures.is_observer(build, bug) {
                 table.observed_names.insert(name);
             }
             if let Some(list) = &mut table.overridden

@@ -16,14 +16,14 @@ pub(crate) enum Basis {
     /// The log has the signature, at this index.
     Ordered(LogIndex),
     /// A certificate of confirmation lists the signature, and the log does not have it yet.
-    Confirmed,
+    Confirmed(BugId),
 }
 
 impl Basis {
     pub fn entry(self) -> Option<LogIndex> {
         match self {
             Self::Ordered(index) => Some(index),
-            Self::Confirmed => None,
+            Self::Confirmed(_) => None,
         }
     }
 }

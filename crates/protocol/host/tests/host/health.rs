@@ -264,6 +264,36 @@ fn a_host_needs_the_module_of_an_active_build_and_not_of_a_staged_one() {
 }
 
 #[test]
+fn a_host_that_lacks_a_new_build_checks_on_the_old_one_until_the_new_one_has_a_bug_of_its_own() {
+    let (mut host, now) = ready();
+    let append = |host: &mut Host, entry| {
+        let mut chain = host.chain().clone();
+        let (first, blocks) = (chain.height().next(), vec![certify(&mut chain, &[entry])]);
+        let message = Message::Gossip(gossip::Message::Blocks { first, blocks, more: false });
+        step(host, now, Input::Message { from: members::<1>()[0], message });
+        assert_eq!(host.chain().height(), first);
+        (host.build_in_use("toy").map(|it| it.0), host.not_ready_because())
+    };
+    let (digest, on_new) =
+        (Digest([1; 32]), |bug| Signature { build: BuildId(1), ..signature(bug) });
+    let add = |host: &Host, is_newest| {
+        let module = Module { name: "toy".into(), digest, bytes: 1 };
+        let moved = vec![cordon_ledger::Moved { from: signature(1).bug, to: on_new(2).bug }];
+        command(host.chain(), Command::AddBuild { module, moved, is_newest }, Time::MAX)
+    };
+    append(&mut host, Entry::Signature(signature(1)));
+    let added = add(&host, false);
+    assert_eq!(append(&mut host, added), (Some(0), None));
+    assert_eq!(append(&mut host, Entry::Signature(on_new(2))), (Some(0), None));
+    let newest = add(&host, true);
+    assert_eq!(append(&mut host, newest), (Some(0), None));
+
+    assert_eq!(append(&mut host, Entry::Signature(on_new(3))), (None, Some(NotReady::NoModule)));
+    step(&mut host, now, Input::Module { digest, loaded: true });
+    assert_eq!((host.build_in_use("toy"), host.not_ready_because()), (Some(BuildId(1)), None));
+}
+
+#[test]
 fn a_fleets_only_ordinary_host_does_not_vouch_for_itself() {
     let usual = genesis_chain();
     let genesis = Genesis { committee: 1, ..usual.fleet().genesis().clone() };

@@ -214,6 +214,7 @@ impl Services {
             && let Some(signature) = self.signature_at(index)
         {
             lineage.extend(self.kin(signature).into_iter().map(|it| it.1));
+            lineage.extend(self.linked_to(signature));
         }
         for Build { successors, .. } in self.builds.iter().rev().filter(|it| it.was_active) {
             for entry in lineage.clone() {
@@ -237,7 +238,7 @@ impl Services {
                 heirs = next;
             }
         }
-        heirs
+        heirs.into_iter().map(|it| self.link_from(it).unwrap_or(it)).collect()
     }
 
     /// The service's entries that an activation has carried over to later ones.

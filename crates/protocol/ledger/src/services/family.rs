@@ -18,6 +18,24 @@ pub struct Moved {
     pub to: BugId,
 }
 
+impl Moved {
+    /// Says that `bug` is the bug of an `entry` whose build shares nothing with it. Names of two such builds can
+    /// collide, so the entry's number stands in for its name.
+    pub fn link(bug: BugId, entry: LogIndex) -> Self {
+        Self { from: bug, to: name_for(entry) }
+    }
+
+    /// The entry, if this is a [`Moved::link`].
+    pub fn linked_entry(&self) -> Option<LogIndex> {
+        (!u128::from_le_bytes(self.to)).try_into().ok().map(LogIndex)
+    }
+}
+
+/// No fault has such a name, since its last eight bytes are all ones.
+fn name_for(entry: LogIndex) -> BugId {
+    (!u128::from(entry.0)).to_le_bytes()
+}
+
 /// The entry that decides what a service's builds do about one name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ruling {
@@ -126,6 +144,31 @@ impl Services {
         let on_each_build =
             |bug| self.sharing(signature.build).map(move |(build, _)| Signature { build, bug });
         names.flat_map(on_each_build).filter_map(|it| Some((it, self.ordered_at(it)?))).collect()
+    }
+
+    /// The entries that a [`Moved::link`] has tied to this bug.
+    pub(super) fn linked_to(&self, signature: Signature) -> impl Iterator<Item = LogIndex> {
+        let first = self.first_name(signature);
+        let later = self.family(signature.build).into_iter().flat_map(|it| it.first_names.iter());
+        let names = later.filter(move |it| *it.1 == first);
+        names.filter_map(|(&to, &from)| Moved { from, to }.linked_entry())
+    }
+
+    /// The entry of the bug to which a [`Moved::link`] has tied `entry`.
+    pub(super) fn link_from(&self, entry: LogIndex) -> Option<LogIndex> {
+        let signature = self.families.values().find_map(|it| {
+            Some(Signature { build: it.builds[0], bug: *it.first_names.get(&name_for(entry))? })
+        })?;
+        let latest = || self.kin(signature).into_iter().map(|it| it.1).max();
+        self.ruling(signature).map(|it| it.entry).or_else(latest)
+    }
+
+    /// Whether the log has a signature on `build` for a bug that it has on no older build.
+    pub fn has_own_bug(&self, build: BuildId) -> bool {
+        self.build(build).into_iter().flat_map(|it| it.ordered.keys()).any(|&bug| {
+            let bug = self.first_name(Signature { build, bug });
+            self.ruling(Signature { build, bug }).is_none_or(|it| it.signature.build >= build)
+        })
     }
 
     /// Notes that `entry` is revoked, or with `None` that its bug is allowed again.

@@ -45,37 +45,27 @@ impl Services {
         self.observations.get(&self.build(build)?.module.name)
     }
 
-    /// Who observes a bug of `build`. `None` stands for a bug that is confirmed, and not yet in the log.
-    pub fn observers(&self, build: BuildId, bug: Option<BugId>) -> Option<&Observers> {
-        let Observations { bugs, new } = self.observations(build)?;
-        let first_name = bug.map(|bug| self.first_name(Signature { build, bug }));
-        let is_new = |since| bug.is_none_or(|bug| !self.predates(Signature { build, bug }, since));
-        let as_new = new.as_ref().filter(|it| is_new(it.0));
-        let observers = first_name.and_then(|bug| bugs.get(&bug)).or(as_new.map(|it| &it.1));
-        observers.filter(|it| !it.is_nobody())
+    /// Whom operators have told to observe a bug, which need not be in the log yet.
+    pub fn observers(&self, signature: Signature) -> Option<&Observers> {
+        let Observations { bugs, new } = self.observations(signature.build)?;
+        let as_new = || new.as_ref().filter(|it| !self.predates(signature, it.0)).map(|it| &it.1);
+        bugs.get(&self.first_name(signature)).or_else(as_new).filter(|it| !it.is_nobody())
     }
 
-    /// Whether a host only observes a bug. `covers` says whether one signature stops another's faults.
+    /// A host only observes a bug if it is in each of these groups. `None` means that no host does. `covers` says
+    /// whether one signature stops another's faults.
     ///
     /// A variant that the host already stops is not new, or a liar could let it through by getting it a signature.
-    pub fn is_observed(
+    pub fn observing_groups(
         &self,
-        build: BuildId,
-        bug: Option<BugId>,
-        (host, datacenter): (HostId, u8),
+        signature @ Signature { build, bug }: Signature,
         covers: impl Fn(BugId, BugId) -> bool,
-    ) -> bool {
-        let is_listed =
-            |bug| self.observers(build, bug).is_some_and(|it| it.include(host, datacenter));
-        let is_named = |bug| {
-            let first_name = self.first_name(Signature { build, bug });
-            self.observations(build).is_some_and(|it| it.bugs.contains_key(&first_name))
-        };
-        let is_stopped = |bug| {
-            let mut in_force = self.sharing(build).flat_map(|it| it.1.ordered.keys());
-            in_force.any(|&other| covers(other, bug) && !is_listed(Some(other)))
-        };
-        is_listed(bug) && bug.is_none_or(|bug| is_named(bug) || !is_stopped(bug))
+    ) -> Option<BTreeSet<&Observers>> {
+        let own = self.observers(signature)?;
+        let is_named = self.observations(build)?.bugs.contains_key(&self.first_name(signature));
+        let in_force = self.sharing(build).filter(|_| !is_named).flat_map(|it| it.1.ordered.keys());
+        let covering = in_force.filter(|&&other| covers(other, bug));
+        covering.map(|&bug| self.observers(Signature { build, bug })).chain([Some(own)]).collect()
     }
 
     /// Whether any entry before `index` is in force for this bug, under any name and on any build that shares it.

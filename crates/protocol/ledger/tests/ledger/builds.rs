@@ -142,7 +142,7 @@ fn observers_follow_a_bug_until_it_is_revoked_and_a_default_covers_only_later_bu
     let abroad = Observers { datacenters: [0].into(), ..Observers::everyone() };
     let observe = |entry, observers| Command::ObserveEntry { entry: LogIndex(entry), observers };
     let observed_in = |log: &Log, datacenter| {
-        let observers = |bug| log.0.services().observers(BuildId(0), Some([bug; 16]));
+        let observers = |bug| log.0.services().observers(on(0, bug));
         let is_observed =
             |&bug: &u8| observers(bug).is_some_and(|it| it.include(HostId(0), datacenter));
         Vec::from_iter(log.names().0.into_iter().filter(is_observed))
@@ -173,7 +173,7 @@ fn a_bug_that_is_in_force_under_a_later_name_alone_is_not_new() {
     for next in [on(1, 2), on(0, 1)] {
         log.order(next);
         let mut observed = log.names().0;
-        observed.retain(|&bug| log.0.services().observers(BuildId(1), Some([bug; 16])).is_some());
+        observed.retain(|&bug| log.0.services().observers(on(1, bug)).is_some());
         assert_eq!(observed, [2]);
     }
 }
@@ -187,7 +187,7 @@ fn a_second_entry_on_an_older_build_does_not_make_a_bug_new() {
     let observers = Observers::everyone();
     assert!(log.takes(Command::ObserveNew { service: "toy".into(), observers }));
     log.order(on(0, 1));
-    assert_eq!(log.0.services().observers(BuildId(1), Some([1; 16])), None);
+    assert_eq!(log.0.services().observers(on(1, 1)), None);
 }
 
 #[test]
@@ -195,7 +195,7 @@ fn a_variant_that_an_enforced_signature_covers_is_observed_only_if_an_operator_n
     let observed = |log: &Log| {
         let covers = |signature: BugId, fault: BugId| signature[0] % 10 == fault[0] % 10;
         let (services, mut bugs) = (log.0.services(), log.names().0);
-        bugs.retain(|&it| services.is_observed(BuildId(0), Some([it; 16]), (HostId(0), 0), covers));
+        bugs.retain(|&it| services.observing_groups(on(0, it), covers).is_some());
         bugs
     };
     let (mut log, observers) = (Log::with(&[1]), Observers::everyone);

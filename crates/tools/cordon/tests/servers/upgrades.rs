@@ -276,7 +276,16 @@ fn a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet() {
 
     // A service that is retired and enrolled again gets its decisions back too.
     ["retire depot --force", "enrol new", "status --wait"].iter().for_each(|it| fleet.operate(it));
-    assert_eq!(kinds(&fleet)[4..], ["retire", "enrol", "bar", "signature"]);
+    assert_eq!(kinds(&fleet)[4..], ["retire", "enrol", "bar", "signature", "add_build"]);
+
+    // Its old entries still name their bugs.
+    let check = || fleet.post(1, "check?report=false", &inputs("attack/long-value")[0]);
+    assert_eq!(check()["entry"], 8);
+    let config = fleet.home(1).join("agent.toml");
+    let lifted = fleet.lab.run(&format!("override --entry 2 --config {}", config.display()));
+    assert!(lifted.status.success(), "{lifted:?}");
+    assert_eq!(check()["would_block"], 8);
+    fleet.saved_table(1, |table| table.overridden.as_ref().is_some_and(|it| it.len() == 1));
 }
 
 #[test]

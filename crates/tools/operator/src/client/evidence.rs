@@ -123,12 +123,19 @@ pub(crate) fn fetch_every_copy(session: &mut Session, signature: Signature) -> V
     let Some(index) = session.chain().services().ordered_at(signature) else { return Vec::new() };
     let mut holders = BTreeSet::from_iter(holders_of(session, signature, index, &BTreeSet::new()));
     holders.retain(|&host| session.chain().fleet().get(host).is_some());
+    fetch_copies_from(session, &Vec::from_iter(holders), signature).into_values().collect()
+}
+
+pub(crate) fn fetch_copies_from(
+    session: &mut Session,
+    holders: &[HostId],
+    signature: Signature,
+) -> BTreeMap<HostId, Bytes> {
     let read = |_, message| match message {
         Message::Evidence(it) if it.signature == signature => Some(it.input),
         _ => None,
     };
-    let (holders, request) = (Vec::from_iter(holders), Message::WantEvidence(signature));
-    session.survey(&holders, &request, limits::THOROUGH_PASSES, read).into_values().collect()
+    session.survey(holders, &Message::WantEvidence(signature), limits::THOROUGH_PASSES, read)
 }
 
 /// Whether `input` may be evidence for `bug`. On a build of the retired engine, only its reports can be checked.

@@ -1,7 +1,10 @@
 //! `cordon observe`, for a whole service, one signature, or each new one.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
-use cordon_ledger::{Command, Fleet, LogIndex, Observers};
+use cordon_ledger::{Command, Fleet, LogIndex, Observers, Signature};
+use cordon_native::BugName;
 
 use crate::client::lookup::await_entry;
 use crate::client::session::Session;
@@ -94,17 +97,51 @@ pub(crate) fn gaps(session: &Session) -> Vec<String> {
     for (name, service) in services.iter() {
         let build = service.active;
         let Some(observations) = services.observations(build) else { continue };
-        let mut add = |what: &str, observers| {
-            gaps.push(format!("{name}: {what} only observed {}", describe(session, observers)))
+        let mut add = |what: &str, groups: BTreeSet<&Observers>| {
+            let limits = groups.into_iter().filter(|it| **it != Observers::everyone());
+            let places =
+                limits.map(|it| describe(session, it)).reduce(|a, b| format!("{a}, if also {b}"));
+            let places = places.unwrap_or_else(|| describe(session, &Observers::everyone()));
+            gaps.push(format!("{name}: {what} only observed {places}"))
         };
-        observations.new.iter().for_each(|it| add("new signatures are", &it.1));
-        for (bug, ruling) in services.rulings(build) {
-            if let Some(observers) = services.observers(build, Some(bug))
-                && !ruling.is_revoked
+        observations.new.iter().for_each(|it| add("new signatures are", [&it.1].into()));
+        for (bug, ruling) in services.rulings(build).into_iter().filter(|it| !it.1.is_revoked) {
+            if let Some(groups) =
+                services.observing_groups(Signature { build, bug }, BugName::id_covers)
             {
-                add(&format!("entry {} is", ruling.entry), observers);
+                add(&format!("entry {} is", ruling.entry), groups);
             }
         }
     }
     gaps
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::{BuildId, HostId};
+    use cordon_native::{Class, SiteKey};
+
+    use super::*;
+    use crate::testing::ToyLog;
+
+    #[test]
+    fn a_covered_variant_is_a_gap_only_where_its_cover_is_one() {
+        let variant = |site| {
+            let [site, object] = [site, 9].map(|it| SiteKey::new(it).unwrap());
+            Signature {
+                build: BuildId(0),
+                bug: BugName { class: Class::Bounds, site, object }.id(),
+            }
+        };
+        let mut log = ToyLog::new();
+        let entry = log.order(variant(1));
+        log.give(Command::ObserveNew { service: "toy".into(), observers: Observers::everyone() });
+        log.order(variant(2));
+        assert_eq!(gaps(&log.session()), ["toy: new signatures are only observed on every host"]);
+
+        let observers = Observers { hosts: [HostId(5)].into(), ..Observers::default() };
+        let place = describe(&log.session(), &observers);
+        log.give(Command::ObserveEntry { entry, observers });
+        assert!(gaps(&log.session()).contains(&format!("toy: entry 3 is only observed {place}")));
+    }
 }

@@ -55,6 +55,7 @@ fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<
         await_whole_members(session, silenced, "the command was not given")?;
     }
     if let (&Command::Leave(host), false) = (command, force) {
+        super::last_copies::ensure_none_at(session, host)?;
         await_detections(session, host)?;
     }
     Ok(())

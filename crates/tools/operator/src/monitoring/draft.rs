@@ -36,8 +36,11 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
     match (command, chain.subject(command)) {
         (Command::Enrol(module), _) => vec![("bytes", module.bytes.to_string())],
         (Command::AddBuild { module, moved, is_newest }, _) => {
-            let one = |it: &Moved| {
-                ("moves", format!("bug {} to {}", hex::encode(it.from), hex::encode(it.to)))
+            let one = |it: &Moved| match it.linked_entry() {
+                Some(entry) => ("links", format!("entry {entry} to bug {}", hex::encode(it.from))),
+                None => {
+                    ("moves", format!("bug {} to {}", hex::encode(it.from), hex::encode(it.to)))
+                }
             };
             let fields = [("bytes", module.bytes.to_string()), ("newest", is_newest.to_string())];
             fields.into_iter().chain(moved.iter().map(one)).collect()

@@ -5,6 +5,7 @@ use std::fmt;
 use cordon_ledger::{
     Applicant, Command, Entry, HostId, LogIndex, Observers, Signature, SignatureState,
 };
+use cordon_native::BugName;
 use serde::Serialize;
 
 use crate::client::session::Session;
@@ -90,12 +91,13 @@ fn service_name(session: &Session, build: cordon_ledger::BuildId) -> &str {
 
 fn signature_state(session: &Session, signature: Signature, index: LogIndex) -> &'static str {
     let service = session.chain().services().get(service_name(session, signature.build));
-    let observers = session.chain().services().observers(signature.build, Some(signature.bug));
+    let groups = session.chain().services().observing_groups(signature, BugName::id_covers);
+    let is_observed = groups.is_some_and(|it| it.into_iter().eq([&Observers::everyone()]));
     match (session.chain().signature_state(signature), service) {
         (SignatureState::NoSuchBuild, _) | (_, None) => "retired",
         (SignatureState::Ordered(at), Some(service)) if at == index => match service {
             _ if service.staged == Some(signature.build) => "staged",
-            _ if service.observe_only || observers == Some(&Observers::everyone()) => "observed",
+            _ if service.observe_only || is_observed => "observed",
             _ => "in_force",
         },
         _ => "revoked",

@@ -231,9 +231,15 @@ impl Findings {
         };
         for (signature, mut copies) in all {
             let judge = |it: &Copies| compare(signature.bug, it, needed, follow, (&old, &self.new));
-            let mut finding = match old.is_retired() && export.is_none() {
-                true => judge_hearsay(&mut copies, judge, || fetch_every_copy(session, signature))?,
-                false => judge(&copies)?,
+            let mut finding = match retired.as_ref().filter(|_| export.is_none()) {
+                Some(sites) => {
+                    let native = first_native.as_ref().unwrap_or(&self.new);
+                    let is_exact = |it: &Bytes| sites.is_exact(signature.bug, it, native);
+                    judge_hearsay(&mut copies, judge, is_exact, || {
+                        fetch_every_copy(session, signature)
+                    })?
+                }
+                None => judge(&copies)?,
             };
             // The new build may need the bytes that were cut out of the evidence.
             let trimmed =
@@ -293,18 +299,29 @@ fn rulings(services: &Services, name: &str) -> impl Iterator<Item = Ruling> {
     all.filter(move |it| !carried.contains(&it.entry)).chain(services.bars().filter(is_its))
 }
 
-/// No member could replay these `copies`, so they may all be a liar's. Unless they show where the bug is, those of
+/// No member could replay these `copies`, so they may all be a liar's. Unless they show exactly where the bug is, those of
 /// its `other_holders` are tried too. Those add to no copy's support, since any number of such hosts may lie.
 fn judge_hearsay(
     copies: &mut Copies,
     judge: impl Fn(&Copies) -> Result<Finding>,
+    is_exact: impl Fn(&Bytes) -> bool,
     other_holders: impl FnOnce() -> Vec<Bytes>,
 ) -> Result<Finding> {
-    let (finding, before) = (judge(copies)?, copies.0.len());
-    if !finding.names.values().any(|it| it.is_same) {
-        other_holders().into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
+    let finding = judge(copies)?;
+    let is_found = finding.names.values().any(|it| it.is_same);
+    if is_found && copies.0.keys().all(&is_exact) {
+        return Ok(finding);
     }
-    if copies.0.len() == before { Ok(finding) } else { judge(copies) }
+    other_holders().into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
+    let mut finding = judge(copies)?;
+    // A like fault elsewhere passes for the bug only while no copy shows the bug itself.
+    let mut exact = copies.clone();
+    exact.0.retain(|input, _| is_exact(input));
+    if !exact.0.is_empty() {
+        let sure = judge(&exact)?.names;
+        finding.names.iter_mut().for_each(|(bug, it)| it.is_same &= sure.contains_key(bug));
+    }
+    Ok(finding)
 }
 
 /// A traitor chooses its own copy, so a bug has moved only if those of `needed` members show that.
@@ -362,7 +379,8 @@ pub(super) const OTHER_FAULT: &str =
 mod tests {
     use cordon_ledger::HostId;
 
-    use super::super::retired::tests::{BUG, mailgate_on_both};
+    use super::super::retired::retired_name;
+    use super::super::retired::tests::{BUG, both, mailgate_on_both};
     use super::*;
 
     #[test]
@@ -377,9 +395,30 @@ mod tests {
         for lie in [mailgate.legit(0), mailgate.attack("long-header", 0)] {
             let mut copies = Copies([(lie.into(), (0..4).map(HostId).collect())].into());
             assert!(!judge(&copies).unwrap().names.contains_key(&name), "the control");
-            let finding = judge_hearsay(&mut copies, judge, || vec![exploit.clone()]).unwrap();
+            let is_exact = |it: &Bytes| sites.is_exact(BUG.to_be_bytes(), it, &new);
+            let finding =
+                judge_hearsay(&mut copies, judge, is_exact, || vec![exploit.clone()]).unwrap();
             assert_eq!(finding.names[&name].evidence, exploit);
             assert!(!finding.names[&name].is_same, "one host's word must move no revocation");
         }
+    }
+
+    #[test]
+    fn a_liar_s_like_fault_in_another_function_takes_no_revocation() {
+        let body = "int other(int); return 9 / data[0] + other(data[1]); }
+            __attribute__((noinline)) int other(int by) { return 9 / by;";
+        let folder = tempfile::tempdir().unwrap();
+        let ((sites, new), bug) =
+            (both(body, "none", folder.path()), retired_name("division", 1, 0));
+        let follow = |bug, input: &Bytes| sites.follow_via(bug, input, None, &new);
+        let judge = |it: &Copies| compare(bug, it, 2, follow, (&new, &new));
+        let is_sure = |others| {
+            let mut copies = Copies([(vec![1, 0].into(), (0..4).map(HostId).collect())].into());
+            let finding =
+                judge_hearsay(&mut copies, judge, |it| sites.is_exact(bug, it, &new), || others);
+            Vec::from_iter(finding.unwrap().names.into_values().map(|it| it.is_same))
+        };
+        assert_eq!(is_sure(Vec::new()), [true], "the control");
+        assert_eq!(is_sure(vec![vec![0, 1].into()]), [false, false]);
     }
 }

@@ -1,7 +1,7 @@
 //! Follows an entry through upgrades, to the entry that stands for its bug now.
 //!
 //! The log links most of them. But an upgrade of 0.1.0 linked only the signatures that it left in force, so any
-//! other entry of the build that it replaced is followed by its evidence.
+//! entry that no later upgrade has linked is followed by its evidence.
 
 use std::collections::BTreeSet;
 
@@ -63,8 +63,10 @@ fn follow(
 
 #[cfg(test)]
 mod tests {
-    use cordon_ledger::{Command, Moved};
+    use cordon_ledger::{Command, Moved, Ruling};
 
+    use super::super::findings::{Decision, Finding, Name, Origin};
+    use super::super::plan::Plan;
     use super::*;
     use crate::testing::{ToyLog, on, toy};
 
@@ -104,16 +106,32 @@ mod tests {
         assert_eq!([21, 22, 23].map(is_revoked), [None, Some(true), Some(true)]);
     }
 
-    mod known_bugs {
-        use super::*;
-
-        #[test]
-        #[should_panic(expected = "operator-81: an override misses the later entry")]
-        fn the_log_links_a_signature_that_came_back_to_its_old_entry() {
-            let (log, old, now) = upgraded_twice();
-            let is_linked = |at: usize| log.services().lineage(now[at]).contains(&old[at]);
-            assert!(is_linked(1), "the control");
-            assert!(is_linked(2), "operator-81: an override misses the later entry");
+    /// An override goes by the log alone.
+    #[test]
+    fn the_log_links_a_signature_that_came_back_to_its_old_entry() {
+        let (mut log, old, now) = upgraded_twice();
+        let links = |log: &ToyLog| {
+            let decisions = [0, 2].map(|at| {
+                let (signature, name) =
+                    (on(0, at + 1), Name { evidence: "".into(), is_same: true });
+                Decision {
+                    origin: Origin::Earlier,
+                    ruling: Ruling { entry: old[usize::from(at)], signature, is_revoked: at == 0 },
+                    is_undone: false,
+                    finding: Finding {
+                        names: [([at + 21; 16], name)].into(),
+                        ..Finding::default()
+                    },
+                }
+            });
+            Plan::new(log.services(), BuildId(2), &toy(2), decisions.into()).moved
+        };
+        log.give(Command::AddBuild { module: toy(2), moved: links(&log), is_newest: false });
+        for (earlier, later) in old.into_iter().zip(now) {
+            let lineage = log.services().lineage(later);
+            assert!(old.iter().all(|it| lineage.contains(it) == (*it == earlier)));
+            assert_eq!(log.services().heirs(earlier), [later].into());
         }
+        assert_eq!(links(&log), []);
     }
 }

@@ -97,7 +97,7 @@ impl NativeBuild {
         export: Option<&OpenExport>,
     ) -> Result<Report> {
         session.poll_log();
-        let (Plan { moved, barred, exploits, report }, build) =
+        let (Plan { moved, barred, exploits, mut links, report }, build) =
             (self.plan(session, export)?, self.id(session)?);
         moved.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
         for bug in barred {
@@ -108,6 +108,8 @@ impl NativeBuild {
             submit(session, exploits.collect())?;
         }
         ensure!(self.id(session)? == build, OVERTAKEN);
+        links.retain(|it| session.chain().services().knows(Signature { build, bug: it.from }));
+        links.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
         Ok(report)
     }
 
@@ -120,11 +122,13 @@ impl NativeBuild {
     ) -> Result<Report> {
         self.follow_bars(session, consent)?;
         let plan = self.plan(session, None)?;
-        let (found, claimed) = (BTreeSet::from_iter(&plan.moved), BTreeSet::from_iter(claimed));
+        let found = BTreeSet::from_iter(plan.moved.iter().chain(&plan.links));
+        let claimed = BTreeSet::from_iter(claimed);
         let build = newest(session, &self.module.name)?;
         let ruling = |bug| session.chain().services().ruling(Signature { build, bug });
-        let revoked =
-            plan.moved.iter().filter(|it| ruling(it.from).is_some_and(|it| it.is_revoked));
+        let revoked = plan.moved.iter().filter(|it| {
+            it.linked_entry().is_none() && ruling(it.from).is_some_and(|it| it.is_revoked)
+        });
         ensure!(
             claimed.is_subset(&found)
                 && revoked.take(MOVED_BUGS_MAX).all(|it| claimed.contains(it)),

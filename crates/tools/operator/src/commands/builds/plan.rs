@@ -15,6 +15,8 @@ pub(super) struct Plan {
     pub barred: Vec<BugId>,
     /// The bugs to confirm, each with its evidence.
     pub exploits: BTreeMap<BugId, Bytes>,
+    /// Ties each entry of a build that was left behind to its bug, once the log has that bug.
+    pub links: Vec<Moved>,
     pub report: Report,
 }
 
@@ -26,8 +28,8 @@ impl Plan {
         module: &Module,
         decisions: Vec<Decision>,
     ) -> Self {
-        let (moved, barred, exploits) = Default::default();
-        let mut plan = Self { moved, barred, exploits, report: Report::new(module) };
+        let (moved, barred, exploits, links) = Default::default();
+        let mut plan = Self { moved, barred, exploits, links, report: Report::new(module) };
         let is_revoked_in_log = |bug| Some(services.ruling(Signature { build, bug })?.is_revoked);
         // Whether each name is to be revoked. It is `None` for a bug that was revoked and then allowed.
         let mut outcomes = BTreeMap::new();
@@ -38,6 +40,9 @@ impl Plan {
                 names.retain(|_, it| it.is_same);
                 doubt = doubt.or(names.is_empty().then_some(OTHER_FAULT));
             }
+            let same = names.iter().find(|it| it.1.is_same && origin == Origin::Earlier);
+            let link = same.map(|(&bug, _)| Moved::link(bug, entry));
+            plan.links.extend(link.filter(|it| !services.knows(Signature { build, bug: it.to })));
             if is_undone {
                 names.retain(|&bug, _| !services.knows(Signature { build, bug }));
                 names.into_keys().for_each(|bug| _ = outcomes.entry(bug).or_insert(None));
@@ -99,6 +104,11 @@ impl Plan {
             plan.report.add(origin == Origin::Export, entry, fate, renamed.collect());
         }
         plan.moved.reverse();
+        // A link to a bug that the log has already goes with the moves, and so needs no approval of its own.
+        let known_as = BTreeMap::from_iter(plan.moved.iter().map(|it| (it.to, it.from)));
+        plan.links.iter_mut().for_each(|it| it.from = *known_as.get(&it.from).unwrap_or(&it.from));
+        let is_known = |it: &mut Moved| services.knows(Signature { build, bug: it.from });
+        plan.moved.extend(plan.links.extract_if(.., is_known));
         plan
     }
 }

@@ -80,6 +80,12 @@ impl RetiredSites {
         Ok((found, evidence))
     }
 
+    /// Whether `evidence` trips a fault that surely had the name `bug`, and not merely a like one.
+    pub fn is_exact(&self, bug: BugId, evidence: &Bytes, new: &Program) -> bool {
+        let faults = new.evidence_from_harness(evidence).ok().and_then(|it| new.explain(&it).ok());
+        faults.into_iter().flatten().any(|fault| self.names(bug, &fault, new, true))
+    }
+
     /// Whether `name` stands for all that `bug` did, which takes an object that both are named after. A function's
     /// name stood for any number of sites, in its callees too, and the evidence shows only its own.
     pub fn is_whole(&self, bug: BugId, name: BugId) -> bool {
@@ -149,7 +155,7 @@ fn is_same(old: &Site, new: &Site, is_exact: bool) -> bool {
         }
 }
 
-fn retired_name(class: &str, first: u32, second: u32) -> BugId {
+pub(super) fn retired_name(class: &str, first: u32, second: u32) -> BugId {
     let (mut hasher, mut bug) = (blake3::Hasher::new(), BugId::default());
     hasher.update(class.as_bytes()).update(&first.to_le_bytes()).update(&second.to_le_bytes());
     hasher.finalize_xof().fill(&mut bug);
@@ -198,7 +204,11 @@ pub(super) mod tests {
     }
 
     /// A native build of this harness, and the old table of its function and one of that function's variables.
-    fn both(body: &str, variable: &str, folder: &Path) -> (RetiredSites, Program) {
+    pub(in super::super) fn both(
+        body: &str,
+        variable: &str,
+        folder: &Path,
+    ) -> (RetiredSites, Program) {
         let function = "LLVMFuzzerTestOneInput";
         let source = format!("int {function}(const char *data, unsigned long size) {{ {body} }}");
         let settings = "name = 'x'\nsources = ['harness.c']\nmax_request_bytes = 99";

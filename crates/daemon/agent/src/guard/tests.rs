@@ -1,0 +1,69 @@
+//! Tests the moment between a signature's confirmation and its entry, which a real fleet passes too quickly.
+
+use cordon_ledger::{
+    Batch, Block, Chain, Command, Digest, Ed25519, Entry, Genesis, Module, Observers, Phase, Round,
+    Time,
+};
+use cordon_native::{Class, SiteKey};
+
+use super::*;
+use crate::files::setup::{HostPublicKeys, Secret, sign_roster};
+
+const OPERATOR: Secret = Secret([9; 32]);
+
+fn genesis_chain() -> Chain {
+    let record = |n: u8| {
+        HostPublicKeys::new(&Secret([n; 32]), [n; 32]).record(([127, 0, 0, n], 1).into(), 0, n == 0)
+    };
+    let second = Time::from_secs(1);
+    let genesis = Genesis {
+        operators: vec![OPERATOR.operator()],
+        operators_needed: 1,
+        names: Default::default(),
+        committee: 1,
+        seed: Digest::default(),
+        round_trip: second,
+        rotate_every: second,
+        replace_after: second,
+        retention: Default::default(),
+        datacenters: vec!["here".into()],
+        services: vec![Module { name: "toy".into(), digest: Digest::default(), bytes: 1 }],
+    };
+    Chain::new(
+        sign_roster(genesis, &[0, 1].map(record), &OPERATOR).unwrap().into(),
+        Arc::new(Ed25519),
+    )
+}
+
+fn append(chain: &mut Chain, entry: Entry) {
+    let batch = Batch([entry].into());
+    let vote = chain.vote(Round(0), Phase::Precommit, Some(chain.head(&batch)));
+    let seal = cordon_ledger::SecretKey::from_seed([0; 32]).seal(chain.fleet().id(), &vote);
+    let block = Block::new(
+        batch,
+        Round(0),
+        chain.committee().gather(chain.committee().seats().zip([seal])).unwrap(),
+    );
+    let certified = chain.certify(&[block]).unwrap().remove(0);
+    chain.install(certified);
+}
+
+#[test]
+fn a_covered_variant_that_is_only_confirmed_is_not_observed_as_new() {
+    let on = |site, object| {
+        let [site, object] = [site, object].map(|it| SiteKey::new(it).unwrap());
+        Signature { build: BuildId(0), bug: BugName { class: Class::Bounds, site, object }.id() }
+    };
+    let (mut chain, observers) = (genesis_chain(), Observers::everyone());
+    append(&mut chain, Entry::Signature(on(1, 9)));
+    let mut command = chain.draft(Command::ObserveNew { service: "toy".into(), observers });
+    command.approve(chain.fleet().id(), 0, &OPERATOR.signing(), Time::MAX);
+    append(&mut chain, Entry::Command(command.into()));
+
+    let (services, place) = (chain.shared_services(), Some((HostId(1), 0)));
+    let mut table = SignatureTable { services, place, ..Default::default() };
+    let (variant, new) = (on(2, 9), on(3, 8));
+    table.confirm([variant, new].into_iter());
+    let guard = Guard { table: table.into(), ..Guard::default() };
+    assert_eq!([variant, new].map(|it| guard.is_lifted(it.build, it.bug)), [false, true]);
+}
