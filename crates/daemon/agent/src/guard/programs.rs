@@ -20,6 +20,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use crate::files::config::Config;
 use crate::files::replace::create;
 use crate::files::setup::module_path;
+use crate::limits::IDLE_SANDBOXES_BYTES_MAX;
 use crate::locks::{lock_mutex, read_lock, write_lock};
 
 pub(crate) struct Programs {
@@ -34,6 +35,7 @@ pub(crate) struct Programs {
     hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
     /// Whether the sandboxes of real servers keep running between replays.
     is_warm: AtomicBool,
+    has_caught_up: AtomicBool,
 }
 
 impl Programs {
@@ -49,6 +51,7 @@ impl Programs {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
+            has_caught_up: AtomicBool::default(),
         };
         let has_signatures = |id| chain.services().sharing(id).any(|it| !it.1.ordered.is_empty());
         for (_, build) in chain.services().live().filter(|it| has_signatures(it.0)) {
@@ -70,9 +73,10 @@ impl Programs {
     }
 
     /// A member replays every exploit, and a detector's host replays it first, so they keep their sandboxes
-    /// warm. Other hosts start theirs on demand.
-    pub fn keep_warm(&self, is_warm: bool) {
-        if self.is_warm.swap(is_warm, SeqCst) != is_warm {
+    /// warm. Any host may be a witness, and keeps the small ones running once it has been ready.
+    pub fn keep_warm(&self, is_warm: bool, is_ready: bool) {
+        let is_newly_ready = is_ready && !self.has_caught_up.swap(true, SeqCst);
+        if self.is_warm.swap(is_warm, SeqCst) != is_warm || is_newly_ready {
             self.apply_warmth();
         }
     }
@@ -80,8 +84,12 @@ impl Programs {
     fn apply_warmth(&self) {
         // The exclusive lock keeps a call that read an older setting from finishing last.
         let loaded = write_lock(&self.loaded);
-        let sandboxes = loaded.values().filter_map(|(program, _)| program.native());
-        sandboxes.for_each(|sandbox| sandbox.keep_warm(self.is_warm.load(SeqCst)));
+        for sandbox in loaded.values().filter_map(|(program, _)| program.native()) {
+            if self.has_caught_up.load(SeqCst) {
+                sandbox.keep_if_within(IDLE_SANDBOXES_BYTES_MAX / loaded.len() as u64);
+            }
+            sandbox.keep_warm(self.is_warm.load(SeqCst));
+        }
     }
 
     /// Loads a module from `fetched`, or else from the disk, and returns whether it was found. It
@@ -267,6 +275,7 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
+            has_caught_up: AtomicBool::default(),
         }
     }
 
@@ -327,6 +336,7 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
+            has_caught_up: AtomicBool::default(),
         };
         fs::write(&folder, "a file is in the folder's place").unwrap();
         assert!(programs.load(&module, Some(bytes.clone()), false).unwrap());
@@ -359,6 +369,7 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             is_warm: AtomicBool::default(),
+            has_caught_up: AtomicBool::default(),
         };
         let [retired, live] = builds.each_ref().map(|(_, module)| {
             assert!(programs.load(module, None, false).unwrap());

@@ -27,7 +27,7 @@ impl Agent {
         let trips_nothing = Cell::new(false);
         let checked = self.check_with(service, &|program| match request {
             Body::Whole(request) => {
-                let outcome = program.screen(request)?;
+                let outcome = self.guard.repeats.screen(program, request)?;
                 trips_nothing.set(outcome.bugs.is_empty());
                 Ok((request.clone(), outcome))
             }

@@ -29,22 +29,13 @@ const KINDS: [(UnshareFlags, &CStr); 5] = [
     (UnshareFlags::NEWNS, c"/proc/self/ns/mnt"),
 ];
 
-#[derive(Clone, Default)]
-pub struct Jail(Arc<Mutex<Option<Arc<Namespaces>>>>);
+#[derive(Default)]
+pub struct Jail(Mutex<Option<Arc<Namespaces>>>);
 
 impl Jail {
-    /// Makes the namespaces in the background, and touches no file after it has returned.
-    pub(super) fn prepare(&self, unpacked: &Unpacked) -> io::Result<()> {
-        let (jail, root) = (self.clone(), Root::plan(unpacked)?);
-        super::spawn(move || jail.around(root))
-    }
-
-    pub(super) fn namespaces(&self, unpacked: &Unpacked) -> io::Result<Arc<Namespaces>> {
-        self.around(Root::plan(unpacked)?)
-    }
-
     /// A failure may pass, so only a whole set is used again.
-    fn around(&self, root: Root) -> io::Result<Arc<Namespaces>> {
+    pub(super) fn namespaces(&self, unpacked: &Unpacked) -> io::Result<Arc<Namespaces>> {
+        let root = Root::plan(unpacked)?;
         let mut kept = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         match kept.as_ref().filter(|it| it.root.as_ref() == Some(&root)) {
             Some(namespaces) => Ok(namespaces.clone()),

@@ -65,8 +65,13 @@ struct Shared {
 struct State {
     snapshot: Option<Arc<Snapshot>>,
     names: Vec<BugName>,
+    arming: u64,
     /// It is `None` until [`Sandbox::keep_warm`] has been called.
     warm: Option<bool>,
+    /// See [`Sandbox::keep_if_within`].
+    idle_bytes_max: u64,
+    /// Whether a thread is waiting to stop the snapshot.
+    is_timed: bool,
     dropped: bool,
     discards_files: bool,
     last_used: Instant,
@@ -87,7 +92,10 @@ impl Sandbox {
         let state = State {
             snapshot: None,
             names: Vec::new(),
+            arming: 0,
             warm: None,
+            idle_bytes_max: 0,
+            is_timed: false,
             dropped: false,
             discards_files: false,
             last_used: Instant::now(),
@@ -101,10 +109,9 @@ impl Sandbox {
         &self.0.bundle
     }
 
-    /// Writes the bundle's files to the cache now and begins to make its namespaces, so that the first replay need not.
+    /// Writes the bundle's files to the cache now, so that the first replay need not.
     pub fn unpack(&self) -> Result<(), Error> {
-        let unpacked = cache::unpack(&self.0.bundle, &self.0.cache)?;
-        Ok(self.0.jail.prepare(&unpacked)?)
+        cache::unpack(&self.0.bundle, &self.0.cache).map(drop)
     }
 
     /// The bundle's files are then deleted from the cache, unless another sandbox is running them.
@@ -128,9 +135,20 @@ impl Sandbox {
     /// is slow to start is kept warm in any case, so the first call tries a start.
     pub fn keep_warm(&self, warm: bool) {
         let was_warm = self.0.state().warm.replace(warm);
-        self.0.changed.notify_all();
+        _ = self.0.time_idleness(&mut self.0.state());
         let is_trial = was_warm.is_none() && self.bundle().harness().is_none();
         if is_trial || (warm && was_warm != Some(true)) {
+            let shared = self.0.clone();
+            _ = spawn(move || shared.warm_up());
+        }
+    }
+
+    /// A harness that has one thread and at most this much memory does not stop when it is idle either, so that an
+    /// outbreak need not wait for its start. The first call tries one, in the background.
+    pub fn keep_if_within(&self, bytes: u64) {
+        let before = std::mem::replace(&mut self.0.state().idle_bytes_max, bytes);
+        _ = self.0.time_idleness(&mut self.0.state());
+        if before == 0 && bytes > 0 && self.bundle().harness().is_some() {
             let shared = self.0.clone();
             _ = spawn(move || shared.warm_up());
         }
@@ -146,13 +164,17 @@ impl Sandbox {
     pub fn arm(&self, names: &[BugName]) {
         let mut state = self.0.state();
         if state.names != names {
-            state.names = names.into();
+            (state.names, state.arming) = (names.into(), state.arming + 1);
             let broken = state.snapshot.take_if(|snapshot| snapshot.arm(names).is_err());
             self.0.fork_ahead(&state);
             drop(state);
-            self.0.changed.notify_all();
             drop(broken);
         }
+    }
+
+    /// How many times the names have changed.
+    pub fn arming(&self) -> u64 {
+        self.0.state().arming
     }
 
     /// `cpu` limits the processor time of all the server's threads and processes together.
@@ -200,6 +222,11 @@ impl Shared {
     }
 
     fn is_kept(&self, state: &State) -> bool {
+        let bytes = state.snapshot.as_ref().and_then(|it| it.lone_bytes);
+        self.must_be_warm(state) || bytes.is_some_and(|it| it < state.idle_bytes_max)
+    }
+
+    fn must_be_warm(&self, state: &State) -> bool {
         let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
         warm || snapshot.start_up_processor.is_some_and(|it| it > COLD_START_MAX)
     }
@@ -207,7 +234,7 @@ impl Shared {
     /// A fork that waits has descriptors in flight, of which a user may have only 2,048. So the many sandboxes that
     /// need not be warm make none.
     fn fork_ahead(&self, state: &State) {
-        if state.warm.is_none() || self.is_kept(state) {
+        if state.warm.is_none() || self.must_be_warm(state) {
             // If this fails, so will the next replay, which then starts the server again.
             _ = state.snapshot.as_ref().map(|it| it.prepare());
         }
@@ -259,9 +286,8 @@ impl Shared {
             snapshot.arm(&state.names)?;
         }
         if !state.dropped {
-            let (shared, address) = (self.clone(), Arc::as_ptr(&snapshot).addr());
-            spawn(move || shared.stop_when_idle(address))?;
             (state.snapshot, state.last_used) = (Some(snapshot.clone()), Instant::now());
+            self.time_idleness(&mut state).inspect_err(|_| state.snapshot = None)?;
         }
         Ok(snapshot)
     }
@@ -292,25 +318,28 @@ impl Shared {
         Ok(outcome?)
     }
 
-    /// Returns when the snapshot at `address` has been stopped or replaced.
-    fn stop_when_idle(&self, address: usize) {
-        let mut state = self.state();
-        while state.snapshot.as_ref().is_some_and(|it| Arc::as_ptr(it).addr() == address) {
-            let left = IDLE_MAX.saturating_sub(state.last_used.elapsed());
-            if self.is_kept(&state) {
-                state = self.changed.wait(state).unwrap_or_else(PoisonError::into_inner);
-            } else if left.is_zero() {
-                let snapshot = state.snapshot.take();
-                drop(state);
-                return drop(snapshot);
-            } else {
-                state = self
-                    .changed
-                    .wait_timeout(state, left)
-                    .unwrap_or_else(PoisonError::into_inner)
-                    .0;
-            }
+    /// Has a thread stop the snapshot once that is idle, unless it is kept.
+    fn time_idleness(self: &Arc<Self>, state: &mut State) -> std::io::Result<()> {
+        if !state.is_timed && state.snapshot.is_some() && !self.is_kept(state) {
+            let shared = self.clone();
+            spawn(move || shared.stop_when_idle())?;
+            state.is_timed = true;
         }
+        Ok(())
+    }
+
+    /// Returns the snapshot, so that it is dropped without the lock.
+    fn stop_when_idle(&self) -> Option<Arc<Snapshot>> {
+        let mut state = self.state();
+        while state.snapshot.is_some()
+            && let Some(left) = IDLE_MAX.checked_sub(state.last_used.elapsed())
+        {
+            state =
+                self.changed.wait_timeout(state, left).unwrap_or_else(PoisonError::into_inner).0;
+        }
+        state.is_timed = false;
+        let is_kept = self.is_kept(&state);
+        state.snapshot.take_if(|_| !is_kept)
     }
 }
 

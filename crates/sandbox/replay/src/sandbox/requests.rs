@@ -12,6 +12,8 @@ use super::wire::{Kind, RequestEnd, Word, World};
 
 /// A reusable fork costs as much to prepare as several plain ones, so this many requests come before the first.
 const REQUESTS_BEFORE_REUSE: u32 = 4;
+/// In an outbreak more names soon follow, and each change ends the reusable forks.
+const REQUESTS_AFTER_ARMING: u32 = 16;
 /// A request that makes a system call ends a reusable fork. If one ends this young, the next is put off.
 const USES_TO_PAY_OFF: u32 = 4;
 const REQUESTS_AFTER_FAILURE: u32 = 32;
@@ -170,7 +172,7 @@ impl Snapshot {
     pub(super) fn retire_reusable(&self, first_id: u64) -> io::Result<()> {
         let mut reuse = self.reuse.lock().unwrap_or_else(PoisonError::into_inner);
         reuse.first_id = first_id;
-        reuse.wait = reuse.wait.max(REQUESTS_BEFORE_REUSE);
+        reuse.wait = reuse.wait.max(REQUESTS_AFTER_ARMING);
         reuse.idle.drain(..).try_for_each(|fork| self.end(fork.id))
     }
 }

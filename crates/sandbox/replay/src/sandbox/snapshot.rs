@@ -74,7 +74,7 @@ pub struct Snapshot {
     /// It is not measured for a harness.
     pub start_up_processor: Option<Duration>,
     /// The memory of a harness that has one thread. Its forks need no look through `/proc` before their input.
-    lone_bytes: Option<u64>,
+    pub lone_bytes: Option<u64>,
     pub start_up_faults: Vec<Fault>,
     pub unknown_paths: BTreeSet<String>,
     pub left_out: Option<LeftOut>,
