@@ -753,4 +753,5 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 
 | Test | Change |
 |---|---|
+| `harnesses.rs`, `a_request_that_changes_the_arguments…` | 32 rounds and not 20, since a fork is now reused only 16 requests after an arming, and not 4 |
 | `servers/upgrades.rs`, `a_revoked_bug_stays_revoked…` | The log ends with one more `add_build`, which links the old entries. The test then overrides one |

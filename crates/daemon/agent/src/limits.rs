@@ -268,7 +268,7 @@ pub const API_THREADS_MAX_DEFAULT: usize = 4;
 pub const WORKERS_MAX: usize = 16;
 
 /// An idle worker ends after this long, so that an idle agent soon has only two threads again.
-pub const WORKER_KEEP_ALIVE: Duration = Duration::from_millis(150);
+pub const WORKER_KEEP_ALIVE: Duration = Duration::from_secs(2);
 
 /// A larger body is replayed in a lane of its own, because it could hold up small ones for seconds.
 pub const SMALL_BODY_BYTES_MAX: usize = 256 << 10;

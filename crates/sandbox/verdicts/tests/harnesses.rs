@@ -122,7 +122,7 @@ fn a_request_that_changes_the_arguments_or_environment_gets_no_later_one_blocked
     let (program, _cache) = load(harness(before, body, &[]).path());
     let signatures = program.run(b"!").unwrap().bugs;
     arm(&program, &signatures);
-    for _ in 0..20 {
+    for _ in 0..32 {
         assert_eq!(program.screen(b"x").unwrap(), Outcome::default());
     }
     assert!(blocks(&program, &signatures, b"!"));
