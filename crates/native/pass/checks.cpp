@@ -7,12 +7,14 @@
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
 #include "llvm/IR/InlineAsm.h"
+#include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Support/KnownBits.h"
 
 #include "harness.h"
 #include "library.h"
 #include "steering.h"
+#include "steps.h"
 
 using namespace llvm;
 
@@ -196,6 +198,7 @@ void Checker::noteExemptReads() {
 void Checker::run() {
     std::vector<Access> accesses;
     std::vector<Instruction *> others;
+    const auto unchecked = to_vector(make_pointer_range(instructions(function)));
     plan(accesses, others);
     if (isHarness()) noteExemptReads();
     MapVector<size_t, MapVector<unsigned, SmallVector<const Access *>>> families;
@@ -225,6 +228,7 @@ void Checker::run() {
             checkDivision(*instruction);
         }
     }
+    checkSteps(unchecked, *this);
     if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return isRealCall(*each); }))
         checkDepth();
 }
@@ -249,6 +253,7 @@ unsigned Checker::flagsOf(const Access &access) const {
 
 Value *Checker::baseOf(Value *address) {
     address = withoutOffsets(address);
+    if (Value *term = baseOfSum(address)) return baseOf(term);
     if (!isa<PHINode, SelectInst>(address)) return address;
     if (Value *known = bases.lookup(address)) return known;
     if (Value *sole = soleBase(address)) return bases[address] = sole;

@@ -4,7 +4,6 @@
 #include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
-#include "llvm/IR/PatternMatch.h"
 
 #include "library.h"
 #include "runtime.h"
@@ -13,22 +12,6 @@ using namespace llvm;
 
 namespace cordon {
 namespace {
-
-bool leavesSight(const Use &pointer) {
-    const User *user = pointer.getUser();
-    if (isa<StoreInst>(user)) return pointer.getOperandNo() == 0;
-    return isa<CallBase, ReturnInst>(user) && !isa<IntrinsicInst>(user);
-}
-
-// The pointer to which `step` adds an offset, if the check of an access could not tell. Otherwise null.
-Value *hiddenBase(Instruction &step) {
-    using namespace PatternMatch;
-    if (auto *sum = dyn_cast<GetElementPtrInst>(&step))
-        return !sum->hasAllConstantIndices() && any_of(sum->uses(), leavesSight) ? sum->getPointerOperand() : nullptr;
-    Value *base = nullptr, *offset = nullptr;
-    if (!match(&step, m_IntToPtr(m_c_Add(m_PtrToInt(m_Value(base)), m_Value(offset))))) return nullptr;
-    return isa<Constant, PtrToIntInst>(offset) || base->getType() != step.getType() ? nullptr : base;
-}
 
 Constant *wordNamed(StringRef name, Function &user) {
     Constant *word = user.getParent()->getOrInsertGlobal(name, Type::getInt64Ty(user.getContext()));
@@ -134,21 +117,6 @@ void keepAccesses(Function &function) {
 } // namespace
 
 bool isHarness() { return getenv("CORDON_HARNESS"); }
-
-void noteSteps(Function &copy) {
-    for (Instruction *step : to_vector(make_pointer_range(instructions(copy)))) {
-        Value *base = hiddenBase(*step);
-        if (!base) continue;
-        IRBuilder<> builder(step->getNextNode());
-        Type *pointer = builder.getPtrTy();
-        if (step->getType() != pointer) continue;
-        Value *address = builder.CreatePtrToInt(step, builder.getInt64Ty());
-        Value *slot = builder.CreateGEP(ArrayType::get(pointer, 2), wordNamed("cordon_steps", copy),
-                                        builder.CreateURem(address, builder.getInt64(CORDON_STEPS)));
-        bookkeeping(builder.CreateStore(step, slot));
-        bookkeeping(builder.CreateStore(base, builder.CreateConstGEP1_64(pointer, slot, 1)));
-    }
-}
 
 void prepareHarness(Module &module, Sites &sites) {
     for (Function &function : module) {

@@ -7,8 +7,6 @@ namespace cordon {
 
 // Whether the module is being compiled for a harness, and not for a server.
 bool isHarness();
-// Keeps `cordon_steps`, which says where the pointers that were last stored or passed on came from.
-void noteSteps(llvm::Function &copy);
 // Comes before the optimiser.
 void prepareHarness(llvm::Module &module, Sites &sites);
 

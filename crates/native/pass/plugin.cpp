@@ -20,6 +20,7 @@
 #include "origins.h"
 #include "resume.h"
 #include "room.h"
+#include "steps.h"
 #include "undo.h"
 
 using namespace llvm;
@@ -92,7 +93,8 @@ private:
     static bool needsCopy(const Function &function) {
         if (function.isDeclarationForLinker() || function.hasFnAttribute(Attribute::Naked)) return false;
         return any_of(instructions(function), [](const Instruction &instruction) {
-            return instruction.mayReadOrWriteMemory() || instruction.isIntDivRem();
+            return instruction.mayReadOrWriteMemory() || instruction.isIntDivRem() ||
+                   any_of(instruction.operands(), isStep);
         });
     }
 
@@ -111,7 +113,6 @@ private:
 
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
-        if (isHarness()) noteSteps(copy);
         cloned.push_back({&original, {&copy}, {}});
         Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
         Function *below = gaps.note(copy, frame, names.sites, unit);

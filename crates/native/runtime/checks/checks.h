@@ -32,6 +32,11 @@ struct object {
     enum block_state state; /* A variable is BLOCK_FREE outside its scope, and no object is BLOCK_MARKED. */
 };
 
+static inline bool contains(const struct object *object, const char *address, size_t bytes) {
+    size_t offset = (uintptr_t)address - (uintptr_t)object->start;
+    return offset <= object->bytes && bytes <= object->bytes - offset;
+}
+
 /* ---- start.c */
 
 _Noreturn void cordon_give_up(const char *message);
@@ -77,6 +82,8 @@ void cordon_threads_start(void);
 /* Room for one check's own use, or null if the thread is ending. */
 enum { THREAD_SCRATCH_BYTES = 16384 };
 void *cordon_thread_scratch(void);
+/* Null if the thread is ending. */
+struct stray *cordon_thread_strays(void);
 /* Visits each thread's variables until `visit` returns true, and returns whether it did. */
 bool cordon_threads_visit(bool (*visit)(struct variables *, void *), void *context);
 
@@ -93,6 +100,10 @@ static inline int8_t *shadow_of(const void *address) {
 /* Only a wild pointer leads there. In a harness, the shadow of such an address cannot be read. */
 static inline bool in_shadow(const char *address) {
     return ((uintptr_t)address & CORDON_ADDRESS_MASK) - CORDON_SHADOW_OFFSET <= CORDON_ADDRESS_MASK / CORDON_GRANULE;
+}
+
+static inline bool can_be_mapped(const char *address) {
+    return (uintptr_t)address >= NULL_BYTES && (uintptr_t)address <= CORDON_ADDRESS_MASK && !in_shadow(address);
 }
 
 /* Whether the shadow shows that the range, which must not be empty, needs no closer look. A positive byte of shadow
@@ -316,6 +327,23 @@ void cordon_note_finished(const struct cordon_variable *layout, const char *stor
 bool cordon_find_finished(const char *address, struct object *found);
 /* Comes before a unit's layouts are unmapped. */
 void cordon_forget_finished(void);
+
+/* ---- strays.c */
+
+enum { STRAYS_MAX = 128 };
+struct stray {
+    const char *to;
+    const char *home, *landing; /* The starts of the object that it left, and of any that it then led into. */
+    uint64_t key, client;
+};
+/* Null until the thread has noted one. They lie by a hash, and a later one replaces an earlier. */
+extern __thread struct stray *cordon_strays;
+
+bool cordon_may_have_strayed(const char *pointer);
+/* Finds the live object that the pointer has strayed from. */
+bool cordon_find_home(const char *pointer, struct object *home);
+/* Comes when calls end without returning. */
+void cordon_forget_lent(void);
 
 /* ---- guesses.c, poison.c and request.c */
 

@@ -10,11 +10,6 @@
 #include "checks.h"
 
 __thread const char *cordon_misused;
-struct cordon_step cordon_steps[CORDON_STEPS];
-
-static bool can_be_mapped(const char *address) {
-    return (uintptr_t)address >= NULL_BYTES && (uintptr_t)address <= CORDON_ADDRESS_MASK && !in_shadow(address);
-}
 
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
@@ -34,11 +29,6 @@ void cordon_raise(struct cordon_fault fault, bool intact) {
     if (is_stopped) cordon_contain(&fault, intact);
     cordon_origin = origin;
     errno = saved_errno;
-}
-
-static bool contains(const struct object *object, const char *address, size_t bytes) {
-    size_t offset = (uintptr_t)address - (uintptr_t)object->start;
-    return offset <= object->bytes && bytes <= object->bytes - offset;
 }
 
 void cordon_raise_bounds(const struct cordon_site *site, const struct object *object, const char *address, size_t bytes,
@@ -114,10 +104,9 @@ static size_t judged_bytes(const struct cordon_site *site, const char *address, 
     return cordon_harness ? smaller(bytes, CORDON_GRANULE - (uintptr_t)address % CORDON_GRANULE) : 1;
 }
 
-/* A pointer that has strayed into memory of no object may have been stored or passed on, and so have lost its base. */
-static const char *earlier_base(const char *base) {
-    const struct cordon_step *step = &cordon_steps[(uintptr_t)base % CORDON_STEPS];
-    return step->to == base ? step->from : base;
+/* The detected variant went as far, but happened to land where nothing was mapped. */
+static void raise_wild_jump(const struct cordon_site *site, bool write) {
+    cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write, .far = true}, false);
 }
 
 static __attribute__((noinline)) void look_closely(const struct cordon_site *site, const char *address, size_t bytes,
@@ -136,13 +125,12 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         uint8_t *origin = origin_roles(allocation_at(slot_at(address), address).origin);
         if (!(*origin & (NAMED_FOR_FREED | HELD_FOR_SITE))) *origin |= HELD_FOR_SITE;
     }
-    if (inside && (!(roles & SITE_OF_BOUNDS) || contains(&touched, base, 0))) return;
+    bool has_strayed = (roles & SITE_OF_BOUNDS || !known) && cordon_find_home(base, &meant) &&
+                       (known ? roles_of(meant.key) & NAMED_FOR_BOUNDS : can_be_mapped(address));
+    bool sees_jumps = roles & (SITE_OF_BOUNDS | SITE_OF_WILD);
+    if (inside && (!sees_jumps || (has_strayed ? touched.start == meant.start : contains(&touched, base, 0)))) return;
 
-    bool has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
-    if (!has_base && !known && cordon_harness && can_be_mapped(address)) {
-        base = earlier_base(base);
-        has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
-    }
+    bool has_base = has_strayed || (cordon_find_object(base, &meant) && contains(&meant, base, 0));
     if (known && !inside) {
         enum blame blame = BLAME_OWN;
         /* A freed block that the base merely strays into is not the one that was meant. */
@@ -158,9 +146,8 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         bool certain = !known && in_heap(address);
         if (certain || roles & SITE_OF_BOUNDS) {
             cordon_raise_bounds(site, &meant, address, bytes, write, certain ? BLAME_OWN : BLAME_FAR);
-        } else if (roles & SITE_OF_WILD && cordon_harness) {
-            /* The detected variant went as far, but happened to land where nothing was mapped. */
-            cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write, .far = true}, false);
+        } else if (roles & SITE_OF_WILD) {
+            raise_wild_jump(site, write);
         }
     } else if (!known && in_heap(address) && cordon_find_block(address + slot_at(address).region->slot_bytes, &meant)) {
         /* The address is in a slot that was never used, just before a block. */
@@ -176,6 +163,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
 /* A named site may run for every request. If it stays in its base's heap block, it is spared from `look_closely`. */
 static inline bool stays_in_block(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
     if (!in_heap(address) || UNLIKELY(cordon_has_poison || !slot_at(address).index)) return false;
+    if (cordon_may_have_strayed(base)) return false;
     struct allocation found = allocation_at(slot_at(address), address);
     struct object block = {found.start, found.bytes, 0, BLOCK_LIVE};
     return LIKELY(is_live(found.state) && contains(&block, address, bytes) && contains(&block, base, 0)) &&
@@ -235,6 +223,8 @@ void cordon_check_variable(const struct cordon_site *site, const char *address, 
     far = far && variable->flags & CORDON_SITE_ESCAPES;
     if (!far || roles_of(site->key) & SITE_OF_BOUNDS) {
         cordon_raise_bounds(site, &meant, address, bytes, site->flags & CORDON_SITE_WRITES, far ? BLAME_FAR : BLAME_OWN);
+    } else if (roles_of(site->key) & SITE_OF_WILD) {
+        raise_wild_jump(site, site->flags & CORDON_SITE_WRITES);
     }
 }
 

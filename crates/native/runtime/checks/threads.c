@@ -9,6 +9,7 @@ struct records {
     struct records *next, *next_spare;
     struct freed freed;
     struct variables variables;
+    struct stray strays[STRAYS_MAX];
     _Alignas(16) char scratch[THREAD_SCRATCH_BYTES];
 };
 
@@ -27,6 +28,7 @@ static void detach(void *own) {
     cordon_bins = NULL;
     cordon_freed = NULL;
     cordon_variables = NULL;
+    cordon_strays = NULL;
     lock(&cordon_threads_lock);
     records->next_spare = spares;
     spares = records;
@@ -56,6 +58,11 @@ void cordon_thread_attach(void) {
 void *cordon_thread_scratch(void) {
     cordon_thread_attach();
     return cordon_bins ? ((struct records *)cordon_bins)->scratch : NULL;
+}
+
+struct stray *cordon_thread_strays(void) {
+    cordon_thread_attach();
+    return cordon_bins ? ((struct records *)cordon_bins)->strays : NULL;
 }
 
 void cordon_threads_start(void) { has_key = pthread_key_create(&detach_key, detach) == 0; }

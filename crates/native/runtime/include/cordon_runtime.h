@@ -130,6 +130,8 @@ bool cordon_contain_wind_down(void);
 size_t cordon_record_copy(void *buffer, size_t capacity);
 /* Gives the address of the client that this thread last read from, or returns false. */
 bool cordon_current_client(struct sockaddr_storage *address);
+/* Tells apart the connections and datagrams whose requests this thread runs, or is 0 if it cannot. A replay has one. */
+uint64_t cordon_client_number(void);
 /* The optional hook, which a program calls. It calls `work(argument)`. If a fault inside is stopped, and
  * rewinding to a read cannot contain it, `work` is abandoned and `recover(argument, undone)` is called.
  *

@@ -25,12 +25,6 @@ static inline uint64_t cordon_padded_bytes(uint64_t bytes) {
     return (bytes + pad + CORDON_GRANULE - 1) / CORDON_GRANULE * CORDON_GRANULE;
 }
 
-/* A harness notes each pointer that it calculates and then stores or passes on, at its remainder by CORDON_STEPS. */
-struct cordon_step {
-    const char *to, *from;
-};
-enum { CORDON_STEPS = 251 };
-
 /* The room for the values that a running function hands to its checked copy. */
 enum { CORDON_RESUME_BYTES = 4096 };
 

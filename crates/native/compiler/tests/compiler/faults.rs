@@ -134,11 +134,23 @@ fn a_named_copy_has_its_files_other_copies_checked_too() {
 
 #[test]
 fn a_far_jump_counts_only_at_a_named_site() {
-    let program = Program::build("-O2 variants.c allocators.c");
-    assert_eq!(program.run("far_jump", Armed::Fully), None);
-    let signature = program.name_of("overrun");
-    let fault = program.run("far_jump", Armed::For(signature)).unwrap();
-    assert!(fault.far && fault.write && fault.name.site == signature.site);
+    for level in ["-O0", "-O2"] {
+        let program = Program::build(&format!("{level} variants.c allocators.c"));
+        let signature = program.name_of("overrun");
+        for case in program.cases() {
+            if case.starts_with("far_jump") {
+                assert_eq!(program.run(&case, Armed::Fully), None, "{case} at {level}");
+                let fault = program.run(&case, Armed::For(signature));
+                let fault = fault.unwrap_or_else(|| panic!("{case} at {level}"));
+                assert!(fault.far && fault.write && fault.name.site == signature.site);
+            } else if case.starts_with("jump") {
+                assert_eq!(program.run(&case, Armed::For(signature)), None, "{case} at {level}");
+            }
+        }
+        let wild = program.name_of("wild_jump");
+        assert_eq!(wild.class, Class::Wild);
+        assert_eq!(program.run("far_jump", Armed::For(wild)).unwrap().name, wild);
+    }
 }
 
 #[test]

@@ -8,3 +8,4 @@ mod rewinding;
 mod rig;
 mod sharing;
 mod spilling;
+mod straying;

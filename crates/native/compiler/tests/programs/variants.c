@@ -96,6 +96,35 @@ CASE(far_jump) {
     char *from = opaque(malloc(16)), *to = opaque(malloc(16));
     poke(from, to - from);
 }
+CASE(wild_jump) { poke(make(16), 1L << 62); }
+
+/* In these, the named site is given only the sum. */
+APART static long distance_from(char *from) { return (char *)opaque(malloc(16)) - from; }
+APART static void advance(char **cursor, long bytes) { *cursor += bytes; }
+APART static char *element(char *array, long at) { return array + at; }
+#define STRAY(name, ...) CASE(far_jump_##name) { char *block = make(16); long far = distance_from(block); __VA_ARGS__; }
+STRAY(in_the_caller, poke(block + far, 0))
+STRAY(in_a_callee, poke(element(block, far), 0))
+STRAY(of_a_cursor, advance(&block, far), poke(block, 0))
+STRAY(in_two_steps, advance(&block, far / 2), advance(&block, far - far / 2), poke(block, 0))
+STRAY(as_integers, poke((char *)((size_t)block + far), 0))
+STRAY(from_an_integer, poke((char *)(number((long)block) + far), 0))
+STRAY(into_a_global, poke(block + number(table - block), 0))
+CASE(jump_and_come_back) {
+    char *block = make(16);
+    long far = distance_from(block);
+    advance(&block, far), poke(block, -far);
+    advance(&block, -far), poke(block, 0);
+}
+CASE(jump_to_where_another_pointer_leads) {
+    char *block = make(16), *other = opaque(malloc(16));
+    opaque(block + number(other + 1 - block));
+    poke(other + number(1), 0);
+}
+CASE(jump_from_an_unnamed_block) {
+    char *block = opaque(malloc(16));
+    poke(block + distance_from(block), 0);
+}
 
 CASE(dangling) {
     char *block = make(4000);

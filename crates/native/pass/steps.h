@@ -1,0 +1,19 @@
+// Tells the runtime of the pointers that lose sight of their bases. See `strays.c` there.
+#pragma once
+
+#include "llvm/IR/Instructions.h"
+
+namespace cordon {
+
+class Checker;
+
+// If `address` is a pointer to which numbers were added as integers, returns that pointer. Otherwise null.
+llvm::Value *baseOfSum(llvm::Value *address);
+
+// Whether this stores, passes on or returns a pointer to which a variable offset has been added.
+bool isStep(const llvm::Use &use);
+
+// `instructions` are those that the function had before it got any check.
+void checkSteps(llvm::ArrayRef<llvm::Instruction *> instructions, Checker &checker);
+
+} // namespace cordon
