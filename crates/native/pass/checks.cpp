@@ -11,6 +11,7 @@
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Support/KnownBits.h"
 
+#include "gaps.h"
 #include "harness.h"
 #include "library.h"
 #include "steering.h"
@@ -224,6 +225,7 @@ void Checker::run() {
         if (auto *call = dyn_cast<CallBase>(instruction)) {
             if (call->isIndirectCall()) checkCallee(*call);
             checkLibraryCall(*call, *this);
+            if (waits(*call)) announceWait(*call);
         } else {
             checkDivision(*instruction);
         }

@@ -63,6 +63,15 @@ static bool canDetour(const Function &copy) {
            !calls(copy, "llvm.returnaddress");
 }
 
+void announceWait(CallBase &call) {
+    if (call.isMustTailCall()) return;
+    const Runtime runtime(*call.getModule());
+    IRBuilder<> builder(&call);
+    runtime.callSparingly(builder, "cordon_stack_rest", {builder.CreateStackSave()});
+    builder.SetInsertPoint(afterCall(call));
+    runtime.callSparingly(builder, "cordon_stack_rest", {ConstantPointerNull::get(builder.getPtrTy())});
+}
+
 Function *Gaps::note(Function &copy, const Variables &frame, Sites &sites, Unit &unit) {
     // An unoptimised frame grows by its spills, and a correct recursion might then exhaust the stack.
     if (copy.hasOptNone() && calls(copy, copy.getName().rsplit('.').first)) return nullptr;

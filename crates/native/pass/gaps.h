@@ -23,4 +23,7 @@ private:
     llvm::SmallVector<Detour, 0> detours;
 };
 
+// Lets other threads know how much of the stack is in use while `call` waits.
+void announceWait(llvm::CallBase &call);
+
 } // namespace cordon

@@ -132,6 +132,10 @@ constexpr StringRef Input =
     "read pread pread64 recv recvfrom readv recvmsg recvmmsg SSL_read SSL_read_ex accept accept4 poll ppoll select "
     "pselect epoll_wait epoll_pwait fread fread_unlocked __fread_chk fgets fgets_unlocked __fgets_chk getline getdelim "
     "__getdelim getc fgetc getchar __uflow fscanf scanf SSL_peek SSL_peek_ex";
+constexpr StringRef OtherWaits =
+    "pthread_join pthread_cond_wait pthread_cond_timedwait pthread_cond_clockwait pthread_barrier_wait sem_wait "
+    "sem_timedwait sleep usleep nanosleep clock_nanosleep pause sigwait waitpid _ZNSt6thread4joinEv "
+    "_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE";
 
 bool lists(StringRef list, StringRef name) { return is_contained(split(list, ' '), name); }
 
@@ -273,6 +277,8 @@ bool isChecked(const CallBase &call) {
 }
 
 bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)); }
+
+bool waits(const CallBase &call) { return takesInput(call) || lists(OtherWaits, calleeOf(call)); }
 
 void requireWrappedLibraries(Module &module) {
     auto isNeeded = [&](StringRef name) {

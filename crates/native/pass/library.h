@@ -14,6 +14,8 @@ bool isChecked(const llvm::CallBase &call);
 
 // Whether the call may wait for input, or return some.
 bool takesInput(const llvm::CallBase &call);
+// Whether it does that, or waits for another thread or for time to pass.
+bool waits(const llvm::CallBase &call);
 
 // The runtime defines `SSL_read`, which would make a configure script believe that a program needs no `-lssl`. This
 // makes a unit that uses it refer to a function that only the real library has.

@@ -21,6 +21,7 @@ void cordon_check_string(const struct cordon_site *site, const char *text, size_
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes);
 COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const char *storage, size_t bytes,
                                  const void *frame, uint64_t mask);
+COLD_ENTRY void cordon_stack_rest(const char *stack_pointer);
 
 #pragma GCC visibility push(hidden)
 
@@ -63,6 +64,10 @@ struct variables {
     uint32_t doubted; /* This many of the oldest are not to be relied on. */
     uint32_t marked;  /* Only this many of the oldest can have marks to clear. */
     uint64_t finished_count;
+    /* The stack pointer while the thread waits in the C library, or else null, and how often that has changed. */
+    const char *volatile resting;
+    volatile uint64_t rests;
+    const char *finished_low, *finished_high;
     struct variable_frame list[THREAD_FRAMES_MAX];
     struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */
 };
@@ -86,6 +91,10 @@ void *cordon_thread_scratch(void);
 struct stray *cordon_thread_strays(void);
 /* Visits each thread's variables until `visit` returns true, and returns whether it did. */
 bool cordon_threads_visit(bool (*visit)(struct variables *, void *), void *context);
+struct search {
+    const char *address;
+    struct object *found;
+};
 
 /* ---- shadow.c */
 

@@ -1,8 +1,11 @@
 /* Variables whose function has returned. A watched call runs below a gap in the stack, and its variables stay marked
- * afterwards. An access to one is a fault only where no frame can be: below the stack pointer, or in another gap. */
+ * afterwards. An access to one is a fault only where no frame can be: below the stack pointer, or in another gap.
+ * Another thread can tell that only while the stack's own thread rests, in a call that waits. */
 #include "checks.h"
 
 enum { GAP_BYTES = 2 << 10, GAP_STEP = 64, GAP_STEPS = 32, NAMED_GAP_BYTES = 32 << 10, NAMED_GAP_STEP = 1 << 10 };
+/* The use of a named variable waits up to 50 ms for its thread to rest. */
+enum { NAP_NS = 100000, NAPS_MAX = 500 };
 
 const struct cordon_variable cordon_gap_layout = {.bytes = CORDON_VARIABLE_SIZE};
 
@@ -47,25 +50,31 @@ void cordon_note_finished(const struct cordon_variable *layout, const char *stor
     struct variables *own = cordon_variables;
     size_t place = (((uintptr_t)storage ^ layout->key) * 0x9e3779b97f4a7c15 >> 32) % FINISHED_FRAMES_MAX;
     own->finished[place] = (struct finished_frame){storage, layout, ++own->finished_count};
-    for (; layout->key; layout++) cordon_shadow_mark(storage + layout->offset, layout->bytes);
+    if (!own->finished_high || storage < own->finished_low) own->finished_low = storage;
+    for (; layout->key; layout++) {
+        const char *end = storage + layout->offset + layout->bytes;
+        if (end > own->finished_high) own->finished_high = end;
+        cordon_shadow_mark(storage + layout->offset, layout->bytes);
+    }
 }
 
-static bool is_vacant(const struct variables *own, const char *address) {
-    if (address < (char *)__builtin_frame_address(0)) return true;
-    for (const struct variable_frame *record = own->list; record < own->list + own->count; record++) {
+/* Checked code calls this before a call that waits, and with null after it. */
+COLD_ENTRY void cordon_stack_rest(const char *stack_pointer) {
+    struct variables *own = cordon_variables;
+    if (LIKELY(!own || !own->finished_high)) return;
+    own->resting = stack_pointer && cordon_stack_can_spare(0, 1) ? stack_pointer : NULL;
+    own->rests++;
+}
+
+static bool is_vacant(const struct variables *owner, const char *address, const char *stack_pointer) {
+    if (address < stack_pointer) return true;
+    for (const struct variable_frame *record = owner->list; record < owner->list + owner->count; record++) {
         if (is_gap(record) && (size_t)(address - record->storage) < record->ended_or_bytes) return true;
     }
     return false;
 }
 
-__attribute__((noinline)) bool cordon_find_finished(const char *address, struct object *found) {
-    const struct variables *own = cordon_variables;
-    if (!own || !own->finished_count || own->doubted) return false;
-    if (!cordon_is_shallow(address, 1) || !cordon_stack_can_spare(0, 1)) return false;
-    if (!is_vacant(own, address)) {
-        cordon_shadow_clear((char *)round_down((uintptr_t)address, CORDON_GRANULE), 1);
-        return false;
-    }
+static bool name_finished(const struct variables *own, const char *address, struct object *found) {
     /* Of the variables that have been there, a named one is blamed, or else the latest. */
     uint64_t best = 0;
     for (const struct finished_frame *frame = own->finished; frame < own->finished + FINISHED_FRAMES_MAX; frame++) {
@@ -79,6 +88,37 @@ __attribute__((noinline)) bool cordon_find_finished(const char *address, struct 
         }
     }
     return best;
+}
+
+/* A correct program keeps a variable until this access is over, so any rest from now on can settle the matter. */
+static bool is_vacant_at_rest(const struct variables *owner, const char *address, unsigned naps) {
+    do {
+        uint64_t rests = __atomic_load_n(&owner->rests, __ATOMIC_ACQUIRE);
+        const char *stack_pointer = __atomic_load_n(&owner->resting, __ATOMIC_ACQUIRE);
+        bool is = stack_pointer && is_vacant(owner, address, stack_pointer);
+        __atomic_thread_fence(__ATOMIC_ACQUIRE);
+        if (stack_pointer && rests == owner->rests) return is;
+        if (naps) nap(NAP_NS);
+    } while (naps--);
+    return false;
+}
+
+static bool search_finished(struct variables *owner, void *context) {
+    const struct search *search = context;
+    const char *address = search->address;
+    if (address < owner->finished_low || address >= owner->finished_high || owner->doubted) return false;
+    if (owner == cordon_variables) {
+        if (!cordon_stack_can_spare(0, 1)) return false;
+        if (is_vacant(owner, address, __builtin_frame_address(0))) return name_finished(owner, address, search->found);
+    } else if (name_finished(owner, address, search->found)) {
+        if (is_vacant_at_rest(owner, address, roles_of(search->found->key) & NAMED_FOR_STALE ? NAPS_MAX : 0)) return true;
+    }
+    cordon_shadow_clear((char *)round_down((uintptr_t)address, CORDON_GRANULE), 1);
+    return false;
+}
+
+__attribute__((noinline)) bool cordon_find_finished(const char *address, struct object *found) {
+    return cordon_threads_visit(search_finished, &(struct search){address, found});
 }
 
 static bool forget_finished(struct variables *variables, void *unused) {

@@ -34,6 +34,11 @@ static inline void *reserve(size_t bytes, int protection) {
     return memory == MAP_FAILED ? NULL : memory;
 }
 
+static inline void nap(long nanoseconds) {
+    long result = SYS_nanosleep, duration[] = {0, nanoseconds};
+    __asm__ volatile("syscall" : "+a"(result) : "D"(duration), "S"(NULL) : "rcx", "r11", "memory");
+}
+
 /* 0 is unlocked, 1 is locked, and 2 is locked with waiters. */
 typedef uint32_t cordon_lock;
 

@@ -176,10 +176,15 @@ void cordon_stack_shrink(const char *stack_pointer) {
     keep_only(own, kept);
 }
 
+static void abandon_calls(void) {
+    cordon_forget_lent();
+    cordon_stack_rest(NULL);
+}
+
 /* The jump may lead back into a scope that has ended since. */
 void cordon_stack_restore(const char *stack_pointer) {
     cordon_stack_shrink(stack_pointer);
-    cordon_forget_lent();
+    abandon_calls();
     for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++) {
         struct variable_frame *record = &cordon_variables->list[at];
         if (!record->storage || record->layout->bytes == CORDON_VARIABLE_SIZE) continue;
@@ -194,12 +199,12 @@ void cordon_stack_arrive(const char *stack_pointer) {
 }
 
 void cordon_stack_forget(void) {
-    cordon_forget_lent();
+    abandon_calls();
     if (cordon_variables) keep_only(cordon_variables, 0);
 }
 
 static void doubt(void) {
-    cordon_forget_lent();
+    abandon_calls();
     struct variables *own = cordon_variables;
     if (!own) return;
     /* Nothing can now say which of the records that were in doubt already are still good. */
@@ -236,16 +241,13 @@ void cordon_watch_variables(void) { cordon_threads_visit(watch_list, NULL); }
 
 static bool forget_if_other(struct variables *variables, void *unused) {
     (void)unused;
-    if (variables != cordon_variables && variables->count) keep_only(variables, 0);
+    if (variables == cordon_variables) return false;
+    if (variables->count) keep_only(variables, 0);
+    if (variables->finished_high) variables->finished_high = NULL;
     return false;
 }
 
 void cordon_forget_other_threads(void) { cordon_threads_visit(forget_if_other, NULL); }
-
-struct search {
-    const char *address;
-    struct object *found;
-};
 
 static bool search_list(struct variables *variables, void *context) {
     const struct search *search = context;

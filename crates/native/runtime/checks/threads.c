@@ -25,6 +25,7 @@ static bool has_key;
 static void detach(void *own) {
     struct records *records = own;
     cordon_stack_forget();
+    records->variables.finished_high = NULL;
     cordon_bins = NULL;
     cordon_freed = NULL;
     cordon_variables = NULL;

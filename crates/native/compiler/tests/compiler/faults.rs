@@ -107,6 +107,18 @@ fn a_use_after_return_is_a_fault_in_any_function() {
 }
 
 #[test]
+fn a_use_after_return_is_found_in_another_thread() {
+    let (program, case) = (Program::build("-O2 gaps.c"), "returned_and_used_by_another_thread");
+    let name = program.name_of(case);
+    assert_eq!(name.class, Class::Stale);
+    let by_object = Armed::For(BugName { site: absent_key(), ..name });
+    assert_eq!(program.run(case, by_object).map(|it| it.name), Some(name));
+    for armed in [Armed::Fully, by_object] {
+        assert_eq!(program.run("lent_to_another_thread_by_a_library", armed), None);
+    }
+}
+
+#[test]
 fn an_under_read_through_a_stored_pointer_has_a_side() {
     let program = Program::build("-O2 gaps.c");
     for case in ["under_read_by_index", "under_read_by_stored_pointer"] {

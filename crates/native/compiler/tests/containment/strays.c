@@ -7,7 +7,7 @@ extern struct cordon_fault rig_first_fault;
 static char *volatile table, *volatile counter, *volatile cursor;
 static volatile long far, near = 16;
 
-__attribute__((noinline)) static void bump(volatile char *byte) { ++*byte; }
+__attribute__((noinline)) static void bump(volatile char *byte) { *byte = (char)(*counter + 1); }
 __attribute__((noinline)) static void seek(char *to) { cursor = to; }
 
 /* A worker does not know whose jobs it runs. */
@@ -25,7 +25,7 @@ static void *attack(void *unused) {
 __attribute__((noinline)) static void serve(int client) {
     pthread_t worker;
     for (char line[2]; read(client, line, sizeof line) > 0; send(client, line, sizeof line, MSG_NOSIGNAL)) {
-        if (*line == 'n') bump(table + near);
+        if (*line == 'n') save(), bump(table + near);
         if (*line == 'f') bump(table + far);
         if (*line == 's') seek(table + far);
         if (*line == 'u') bump(cursor);

@@ -13,10 +13,23 @@ CASE(under_read_by_stored_pointer) { number(*(char *)opaque((char *)opaque(mallo
 APART static char *finished_call(void) { return opaque((char[32]){0}); }
 static void *use(void *bytes) { return opaque((void *)number(*(char *)bytes)); }
 CASE(returned) { use(finished_call()); }
-CASE(returned_and_used_by_another_thread) {
-    pthread_t thread;
-    EXPECT(!pthread_create(&thread, NULL, use, finished_call()) && !pthread_join(thread, NULL));
+/* The thread gets the lock only once this one waits. */
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t done = PTHREAD_COND_INITIALIZER;
+static void *use_later(void *bytes) {
+    pthread_mutex_lock(&lock), use(bytes), pthread_cond_signal(&done), pthread_mutex_unlock(&lock);
+    return NULL;
 }
+static void hand_over(char *bytes) {
+    pthread_t thread;
+    EXPECT(!pthread_mutex_lock(&lock) && !pthread_create(&thread, NULL, use_later, bytes));
+    EXPECT(!pthread_cond_wait(&done, &lock) && !pthread_mutex_unlock(&lock) && !pthread_join(thread, NULL));
+}
+CASE(returned_and_used_by_another_thread) { hand_over(finished_call()); }
+CASE(lent_to_another_thread_by_a_library) { probe_lend(finished_call(), hand_over); }
+APART static char *deep_finished_call(void) { return opaque((char[8192]){0}), opaque(finished_call()); }
+APART static void use_below_a_buffer(char *bytes) { opaque((char[65536]){0}), use(bytes); }
+CASE(returned_and_covered) { use_below_a_buffer(deep_finished_call()); }
 
 /* Fails unless it can look up its caller's name, as a crash report does. */
 APART static void name_caller(void) {

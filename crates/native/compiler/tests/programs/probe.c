@@ -31,6 +31,12 @@ void probe_arm(void) { cordon_arm(names, name_count, everything); }
 void *opaque(const void *pointer) { return (void *)pointer; }
 long number(long value) { return value; }
 
+void probe_lend(char *place, void (*borrow)(char *)) {
+    char array[128 << 10] = "";
+    EXPECT(place >= array && place < array + sizeof array);
+    borrow(place);
+}
+
 void probe_fail(const char *condition, int line) {
     fprintf(stderr, "line %d: expected %s\n", line, condition);
     _exit(1);

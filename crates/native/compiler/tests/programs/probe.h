@@ -16,6 +16,8 @@ void probe_arm(void);
 /* These return their argument, but the optimiser cannot know that. */
 void *opaque(const void *pointer);
 long number(long value);
+/* Covers `place`, which is below the stack pointer, with an unchecked array, and calls `borrow` with it. */
+void probe_lend(char *place, void (*borrow)(char *));
 void probe_fail(const char *condition, int line);
 
 #ifdef __cplusplus
