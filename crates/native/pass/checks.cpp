@@ -256,9 +256,18 @@ unsigned Checker::flagsOf(const Access &access) const {
 Value *Checker::baseOf(Value *address) {
     address = withoutOffsets(address);
     if (Value *term = baseOfSum(address)) return baseOf(term);
-    if (!isa<PHINode, SelectInst>(address)) return address;
     if (Value *known = bases.lookup(address)) return known;
-    if (Value *sole = soleBase(address)) return bases[address] = sole;
+    if (const Variable *variable = variableAt(address); variable && variable->offset) {
+        auto *storage = cast<Instruction>(address);
+        IRBuilder<> builder(isa<AllocaInst>(storage) ? &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca()
+                                                     : storage->getNextNode());
+        return bases[address] = builder.CreateConstGEP1_64(builder.getInt8Ty(), storage, variable->offset);
+    }
+    if (!isa<PHINode, SelectInst>(address)) return address;
+    if (Value *sole = soleBase(address)) {
+        Value *base = baseOf(sole);
+        return bases[address] = base;
+    }
     if (auto *choice = dyn_cast<SelectInst>(address)) {
         auto *base = cast<SelectInst>(choice->clone());
         base->insertBefore(choice);

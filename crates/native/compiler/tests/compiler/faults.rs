@@ -159,6 +159,9 @@ fn a_far_jump_counts_only_at_a_named_site() {
                 assert_eq!(program.run(&case, Armed::For(signature)), None, "{case} at {level}");
             }
         }
+        let variable = program.name_of("short_hop_from_a_variable");
+        let fault = program.run("long_hop_from_a_variable", Armed::For(variable));
+        assert_eq!(fault.map(|it| it.name), Some(variable));
         let wild = program.name_of("wild_jump");
         assert_eq!(wild.class, Class::Wild);
         assert_eq!(program.run("far_jump", Armed::For(wild)).unwrap().name, wild);

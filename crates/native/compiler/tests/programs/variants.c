@@ -110,6 +110,12 @@ STRAY(in_two_steps, advance(&block, far / 2), advance(&block, far - far / 2), po
 STRAY(as_integers, poke((char *)((size_t)block + far), 0))
 STRAY(from_an_integer, poke((char *)(number((long)block) + far), 0))
 STRAY(into_a_global, poke(block + number(table - block), 0))
+APART static void poke_variable(long at) {
+    char name[8];
+    poke(name + at, 0);
+}
+CASE(short_hop_from_a_variable) { poke_variable(number(8)); }
+CASE(long_hop_from_a_variable) { poke_variable(number(-100000)); }
 CASE(jump_and_come_back) {
     char *block = make(16);
     long far = distance_from(block);
