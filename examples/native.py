@@ -15,11 +15,11 @@ def free_port():
         return probe.getsockname()[1]
 
 
-def wait_for(port, process):
+def wait_for(port, process, address="127.0.0.1"):
     deadline = time.monotonic() + TIMEOUT_S
     while time.monotonic() < deadline and process.poll() is None:
         try:
-            return socket.create_connection(("127.0.0.1", port)).close()
+            return socket.create_connection((address, port)).close()
         except ConnectionError:
             time.sleep(0.005)
     raise RuntimeError(f"{process.args[0]} did not start to listen")

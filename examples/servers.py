@@ -46,6 +46,8 @@ class Server:
         self.start()
         try:
             native.wait_for(self.port, self.process)
+            if self.back_end:
+                native.wait_for(self.port, self.back_end, self.recipe.BACK_END_ADDRESS)
         except BaseException:
             self.__exit__()
             raise

@@ -16,6 +16,7 @@ SETTINGS, SANITIZER_FLAGS, PROBE, EVASIONS = plain.SETTINGS, plain.SANITIZER_FLA
 TRANSPORT = "tls"
 PORT = 8443
 BACK_END = [sys.executable, Path(__file__).with_name("back_end.py")]
+BACK_END_ADDRESS = "127.0.0.2"
 UPLOADS = "location /uploads/ { root .; dav_methods PUT; }\n    "
 
 
@@ -33,7 +34,7 @@ def configure(example: prepare.Example, root: Path, port: int) -> None:
         ("nginx.conf", "http {", f"http {{ ssl_certificate {identity.FILE}; ssl_certificate_key {identity.FILE};"),
         ("nginx.conf", "http {", "http { ssl_protocols TLSv1.2 TLSv1.3; ssl_session_cache shared:sessions:1m;"),
         ("sites.conf", f":{port};", f":{port} ssl;"),
-        ("sites.conf", "unix:/nonexistent/app.sock", f"127.0.0.2:{port}"),
+        ("sites.conf", "unix:/nonexistent/app.sock", f"{BACK_END_ADDRESS}:{port}"),
         ("sites.conf", "location /old/", UPLOADS + "location /old/"),
     ]
     for file, old, new in changes:
