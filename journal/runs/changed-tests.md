@@ -755,3 +755,5 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 |---|---|
 | `harnesses.rs`, `a_request_that_changes_the_arguments…` | 32 rounds and not 20, since a fork is now reused only 16 requests after an arming, and not 4 |
 | `servers/upgrades.rs`, `a_revoked_bug_stays_revoked…` | The log ends with one more `add_build`, which links the old entries. The test then overrides one |
+| checks-6's expected failure | It now uses a variable that a later frame covers. The case with another thread passes, but now makes its use only once the first thread waits |
+| The examples' servers | They wait for the back end to listen. On a busy machine, a bystander's second request had got nginx's 502 before any attack |
