@@ -32,6 +32,8 @@ That query is now frozen, an answer names its version, and the old first byte of
 
 Speaking both versions would allow a rolling upgrade, but would keep two shard sizes and two numberings of messages. We chose one restart of the whole fleet.
 
+Later releases [only add kinds of message](../../docs/formats.md#changing-the-wire). A second compilation would cost CI minutes, so the test's own program plays the next version: the agent, with a wrapper on its sockets that sends and reads one more message. It takes 4 s.
+
 ## The version
 
 A table that a test compares with the code is not enough, as one can edit both and keep the version. So the test also requires the minor version to rise by at least the sum of the formats' rises.

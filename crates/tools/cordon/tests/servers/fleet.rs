@@ -55,7 +55,7 @@ pub fn make(folder: &Path) {
 }
 
 /// An agent that the lab did not start, and so will not end.
-pub struct Agent(Child);
+pub struct Agent(pub Child);
 
 impl Drop for Agent {
     fn drop(&mut self) {
@@ -73,9 +73,14 @@ pub struct Fleet {
 impl Fleet {
     /// Builds and enrols the server as its owner would.
     pub fn up() -> Self {
+        Self::with("")
+    }
+
+    /// `options` are further ones for `lab up`.
+    pub fn with(options: &str) -> Self {
         let dir = compile_depot();
         succeeds(&mut cordon(dir.path(), "service build depot"));
-        let lab = LabFleet::up(dir, "--hosts 8 --service depot");
+        let lab = LabFleet::up(dir, &format!("--hosts 8 --service depot {options}"));
         let mut fleet = Self { lab, ordinary: Vec::new() };
         let members = fleet.status(0)["committee"].take();
         let members: Vec<usize> = serde_json::from_value(members).unwrap();

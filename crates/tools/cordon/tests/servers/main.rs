@@ -8,6 +8,7 @@ mod observing;
 mod reboots;
 mod recording;
 mod upgrades;
+mod versions;
 
 use std::fs;
 use std::io::{Read, Write};
