@@ -63,6 +63,15 @@ groups:
         for: 24h
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has had a local override for a day" }
+      - alert: CordonNoSandbox
+        expr: cordon_sandbox_unavailable == 1
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot replay, so it cannot detect, check or vote" }
+      - alert: CordonNoService
+        expr: count(cordon_servers_running) unless count(cordon_service_observed)
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "No service is enrolled, so the fleet protects nothing" }
       - alert: CordonNoServer
         expr: sum by (service) (cordon_servers_running{service!=""}) == 0
         for: 15m
@@ -90,6 +99,11 @@ groups:
         for: 1h
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.service }} is only observed, so no attack on it is stopped" }
+      - alert: CordonSignatureObserved
+        expr: count(cordon_signatures_observed > 0)
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} hosts only observe a signature, so they let its attacks through" }
       - alert: CordonRetiredEngine
         expr: avg by (service) (cordon_service_retired_engine) > 0.5
         for: 15m

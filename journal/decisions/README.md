@@ -60,6 +60,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Holding a request](holding.md): the guard reports a new fault and holds the request, which replaced most naming rules.
 - [Runaway recursion](recursion.md): a recursion earns more steps as it goes deeper, so that a stack overflow is found.
 - [Upgrades](upgrades.md): each known bug is proved again on a new build before that build is active.
+- [Containers](containers.md): one agent on each node, which shares one folder with the servers.
 - [Several builds at once](several-builds.md): a native service's builds share their signatures, so a rollout needs no activation.
 - [Leaving the WebAssembly engine](retired-engine.md): an upgrade finds each old bug by its module's table of sites, and runs no old module.
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.

@@ -58,6 +58,11 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     priority::raise_above_checks();
     let engine = assemble(config, hooks, None)?;
     let agent = engine.agent.clone();
+    // The agent goes on, since its servers still need their signatures.
+    if let Err(error) = cordon_replay::check_machine(&config.code_folder()) {
+        tracing::error!(%error, "this host cannot replay, so it cannot detect, check or vote");
+        agent.metrics.sandbox_unavailable.set(1);
+    }
     let mut watchdog = systemd::announce_start(engine.workers.clone());
     let outcome = engine.run(|_| {
         watchdog.iter_mut().for_each(Watchdog::on_turn);

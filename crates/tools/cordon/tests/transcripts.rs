@@ -181,6 +181,13 @@ fn the_package_installs_by_hand_by_ansible_and_by_cloud_init() {
 }
 
 #[test]
+fn a_server_in_one_container_outlasts_its_agent_in_another() {
+    let mut shell = Command::new("unshare");
+    shell.args(["--net", "bash"]);
+    run_in(shell, "crates/tools/cordon/tests/transcripts/containers.md");
+}
+
+#[test]
 fn an_agent_tells_systemd_that_it_has_started_and_is_alive() {
     run("crates/tools/cordon/tests/transcripts/systemd.md");
 }

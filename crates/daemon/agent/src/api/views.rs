@@ -131,6 +131,7 @@ pub(crate) fn metrics(agent: &Agent) -> String {
             blocks.collect::<Vec<_>>(),
         )
     };
+    agent.metrics.signatures_observed.set(agent.guard.observed_signatures() as i64);
     agent.metrics.render(&status, member, &blocks, (&agent.guard.services(), &census(agent)))
 }
 

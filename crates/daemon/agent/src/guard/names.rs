@@ -9,6 +9,13 @@ use crate::guard::Guard;
 use crate::locks::read_lock;
 
 impl Guard {
+    /// How many single signatures this host only observes.
+    pub fn observed_signatures(&self) -> usize {
+        let services = self.services();
+        let some = services.iter().filter(|it| services.observations(it.1.active).is_some());
+        some.map(|(name, _)| self.arming_table(name).observed_names.len()).sum()
+    }
+
     /// The arming table for every build of the service, without the tolerated faults.
     pub fn arming_table(&self, service: &str) -> Table {
         let (overrides, signatures) = (self.overrides(), read_lock(&self.table).clone());

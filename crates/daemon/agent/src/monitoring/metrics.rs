@@ -61,6 +61,8 @@ pub(crate) struct Metrics {
     pub traffic: Arc<Traffic>,
     pub disk_errors: Counter,
     pub disk_failing: Gauge,
+    pub sandbox_unavailable: Gauge,
+    pub signatures_observed: Gauge,
     checks: ByService,
     check_seconds: Latencies,
     holds: Labelled<&'static str>,
@@ -155,6 +157,20 @@ impl Metrics {
             "Time from reading a request to its verdict",
             self.check_seconds.0.clone(),
         );
+        for (name, help, gauge) in [
+            (
+                "sandbox_unavailable",
+                "Whether this machine lacked something that replays need, at the start",
+                &self.sandbox_unavailable,
+            ),
+            (
+                "signatures_observed",
+                "Single signatures that this host counts, and does not enforce",
+                &self.signatures_observed,
+            ),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
         let by_signature = ByService::default();
         for (service, signature, blocked) in blocks {
             count(&by_signature, service, ("bug", &signature.short_name()), *blocked);

@@ -66,6 +66,52 @@ pub fn landlock_rules(root: &Path, start_up: bool) -> Result<OwnedFd, Error> {
     }
 }
 
+fn check_platform() -> Result<(), Error> {
+    if !cfg!(target_arch = "x86_64") {
+        return Err(Error::Unconfined("only x86-64 is supported".into()));
+    }
+    if !Path::new("/proc/thread-self/children").exists() {
+        let needs = "it needs /proc, and a kernel with CONFIG_CHECKPOINT_RESTORE";
+        return Err(Error::Unconfined(needs.into()));
+    }
+    Ok(())
+}
+
+/// Tries what a replay needs of this machine, with no build. Builds are unpacked into `cache`.
+pub fn check_machine(cache: &Path) -> Result<(), Error> {
+    let lacks = |what: &str| Err(Error::Unconfined(format!("it needs {what}")));
+    check_platform()?;
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    if release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).lt([5, 14]) {
+        return lacks("Linux 5.14 or later");
+    }
+    let mount = cache.ancestors().find_map(|it| rustix::fs::statvfs(it).ok());
+    if mount.is_some_and(|it| it.f_flag.contains(rustix::fs::StatVfsMountFlags::NOEXEC)) {
+        return lacks(&format!("to run programs in {}, which is mounted noexec", cache.display()));
+    }
+    let rules = landlock_rules(Path::new("/"), true)?;
+    let code = (libc::BPF_RET | libc::BPF_K) as u16;
+    let mut allow = libc::sock_filter { code, jt: 0, jf: 0, k: libc::SECCOMP_RET_ALLOW };
+    let filter = libc::sock_fprog { len: 1, filter: &raw mut allow };
+    let mut need = "to start a process";
+    #[expect(unsafe_code)]
+    let confine = || {
+        need = "hard limits of 2,048 descriptors, 8 MiB of stack, 256 MiB for a file and 4,096 signals";
+        drop_privileges(false)?;
+        need = "Landlock, and seccomp's user notification, which a container may filter out or use itself";
+        let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+        // SAFETY: The only pointer is to a filter that outlives the call.
+        let failed = unsafe {
+            libc::syscall(libc::SYS_landlock_restrict_self, rules.as_raw_fd(), 0) != 0
+                || libc::syscall(libc::SYS_seccomp, mode, flags, &filter) < 0
+        };
+        if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+    };
+    // SAFETY: `confine` only makes system calls.
+    #[expect(unsafe_code)]
+    unsafe { Child::start(confine) }.map(drop).or_else(|cause| lacks(&format!("{need} ({cause})")))
+}
+
 /// Starts the program, with `channel` as its input. `output` takes what it prints.
 pub fn spawn(
     launch: &Launch,
@@ -74,13 +120,7 @@ pub fn spawn(
     channel: OwnedFd,
     output: OwnedFd,
 ) -> Result<Child, Error> {
-    if !cfg!(target_arch = "x86_64") {
-        return Err(Error::Unconfined("only x86-64 is supported".into()));
-    }
-    if !Path::new("/proc/thread-self/children").exists() {
-        let needs = "it needs /proc, and a kernel with CONFIG_CHECKPOINT_RESTORE";
-        return Err(Error::Unconfined(needs.into()));
-    }
+    check_platform()?;
     let command = command_line(launch, &unpacked.root)?;
     let root =
         CString::new(unpacked.root.as_os_str().as_encoded_bytes()).map_err(io::Error::from)?;

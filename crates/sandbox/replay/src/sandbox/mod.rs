@@ -32,6 +32,7 @@ use cordon_native::{Abstention, BugName, Fault, SiteKey, Tolerated, Transcript, 
 
 use crate::{Bundle, Error};
 pub use calls::Called;
+pub use confine::check_machine;
 pub(crate) use jail::Jail;
 pub(crate) use player::is_answer;
 pub(crate) use readings::each_reading;
