@@ -1,6 +1,6 @@
 # The guard went on reading a module from `data` after it had checked it
 
-Ids: agent-4. Partly fixed.
+Ids: agent-4. Fixed.
 
 **How it showed.** After 8 KB of `data/modules/DIGEST.module` were zeroed in place, a confirmed attack got a plain `allow`. Writing the same bytes over the module or the roster, as `cp` does, killed the agent with SIGBUS.
 
@@ -19,5 +19,5 @@ Also `a_loaded_program_does_not_change_with_its_module_s_file` in `crates/sandbo
 In a lab of 300 hosts all shared the same copies, and each host's own memory stayed at 1.41 MB.
 Once the agent that made a copy has gone, the next to start makes another. Agents share nothing if they cannot write to the cache, or cannot see each other in `/proc`.
 
-**Still open.** An agent that [may not make the copy](no-copy-in-memory.md) maps the file itself, as before, so a read error can still kill it.
-[`mapped_code_cache_fails.py`](../../testing/known-bugs/cases/disks/mapped_code_cache_fails.py) shows that, and is expected to fail. It does not gate CI. It uses a limit on the size of files.
+**An agent that [may not make the copy](no-copy-in-memory.md)** went on mapping the file itself. It now reads the file into memory of its own.
+[`mapped_code_cache_fails.py`](../../testing/known-bugs/cases/disks/mapped_code_cache_fails.py) shows that, with a limit on the size of files.

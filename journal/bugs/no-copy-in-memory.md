@@ -11,4 +11,4 @@ It had started in both cases before [it mapped copies in memory](mapped-module.m
 
 **Test.** `testing/known-bugs/run agent-40`.
 
-**Cost.** None. Such an agent maps the files on the disk, so a read error there can still kill it.
+**Cost.** Such an agent shares no copy with the others on its machine.

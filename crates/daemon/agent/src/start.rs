@@ -77,16 +77,6 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     outcome
 }
 
-/// Locks the program and its libraries in memory. The kernel could otherwise drop their pages, and would
-/// kill the agent if the disk failed to read one again. Call this before [`run`], since it locks all
-/// that the process has mapped so far.
-pub fn keep_program_in_memory() {
-    start_logging();
-    if let Err(error) = rustix::mm::mlockall(rustix::mm::MlockAllFlags::CURRENT) {
-        tracing::info!(%error, "a read error on the program's disk could kill it; raise `ulimit -l`");
-    }
-}
-
 /// Starts the API, the writer of event lines and the metrics port. Returns the pool of workers.
 fn start_serving(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
     let workers = start_api(agent, listeners)?;

@@ -93,7 +93,7 @@ impl Agent {
         if let Some(dir) = &self.lab {
             return cordon_agent::run(&config, cordon_lab::hooks(&config, dir)?);
         }
-        cordon_agent::keep_program_in_memory();
+        cordon_agent::keep_program_in_memory(std::env::var_os("CORDON_LAB_HOST").is_none());
         cordon_agent::run(&config, cordon_agent::Hooks::default())
     }
 }

@@ -3,7 +3,7 @@
 Trigger: its limit on the size of files is below the size of its roster, and the cache's copies are then cut short.
 That stands in for a read error, as in `unreadable_code_cache.py`.
 Control: it becomes ready under that limit. A host without the limit survives the same loss.
-Expected failure: it dies of SIGBUS.
+Before the fix: it dies of SIGBUS.
 """
 
 import os
@@ -13,10 +13,10 @@ import subprocess
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 
-@open_bug("agent-4")
+@fixed_bug("agent-4")
 def case():
     fleet = FoundedFleet()
     unlimited, limited, *_ = fleet.split()[1]

@@ -3,7 +3,7 @@
 Trigger: two hosts each run their own copy of the program from a loop device, and one may lock nothing. The device fails, and
 the kernel is told to reclaim their mapped files, as in `disk_fails_every_read.py`.
 Control: both block the exploit before that, and reading another file of that disk fails. The host that may lock survives.
-Expected failure: the other dies of SIGBUS, and its service has no guard.
+Before the fix: the other dies of SIGBUS, and its service has no guard.
 """
 
 import ctypes
@@ -16,7 +16,7 @@ from pathlib import Path
 from rig.fleet import FoundedFleet
 from rig.program import CORDON, WORK, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 PROCESS_MADVISE, MADV_PAGEOUT = 440, 21
 NO_LOCKING = ["prlimit", "--memlock=0", "setpriv", "--bounding-set=-ipc_lock", "--inh-caps=-ipc_lock"]
@@ -37,7 +37,7 @@ def survives_reclaim(host, folder):
     return host.is_alive()
 
 
-@open_bug("agent-38", alone=True)
+@fixed_bug("agent-38", alone=True)
 def case():
     fleet, disk, image = FoundedFleet(), WORK / "disk", WORK / "image"
     fleet.confirm(bug(1))

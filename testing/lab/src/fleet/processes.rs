@@ -50,6 +50,8 @@ impl Processes {
             let (argv, log) = command(host)?;
             let mut command = Command::new(&argv[0]);
             command.args(&argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?);
+            // Thousands of hosts cannot each have their own copy of the program in memory.
+            command.env("CORDON_LAB_HOST", "1");
             // In its own process group, a host does not get the terminal's Ctrl-C, and the kernel
             // sends it SIGHUP if it is orphaned while paused.
             let child = command.stderr(log).process_group(0).spawn();

@@ -107,8 +107,7 @@ fn open_shared(path: &Path) -> Option<File> {
     (has_same_size && checked_hash(&shared)? == checked_hash(&saved)?).then_some(shared)
 }
 
-/// Copies an intact file into memory. If a limit or a policy forbids that, the file itself
-/// is used, so that the host still starts.
+/// Copies an intact file into memory. If a limit or a policy forbids that, it returns the file itself.
 fn load(path: &Path) -> Option<File> {
     let saved = File::open(path).ok()?;
     let file = resident::copy(&saved, saved.metadata().ok()?.len()).unwrap_or(saved);
@@ -145,10 +144,14 @@ fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Maps a file that [`open`] has returned. Older kernels allow only a private mapping of a sealed file,
-/// but its pages are shared all the same.
+/// but its pages are shared all the same. Any other file is read into this process's own memory.
 #[expect(unsafe_code)]
 fn map(file: &File) -> io::Result<Mmap> {
-    // SAFETY: such files are sealed, or else are replaced by renaming and never changed in place.
+    if !resident::is_sealed(file) {
+        let mut own = MmapOptions::new().len(file.metadata()?.len() as usize).map_anon()?;
+        return file.read_exact_at(&mut own, 0).and_then(|()| own.make_read_only());
+    }
+    // SAFETY: a sealed file cannot change.
     unsafe { MmapOptions::new().map_copy_read_only(file) }
 }
 

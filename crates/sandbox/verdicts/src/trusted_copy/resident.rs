@@ -53,5 +53,9 @@ pub fn offered(original: &Path) -> Option<File> {
     {
         return None;
     }
-    File::open(path).ok().filter(|file| fcntl_get_seals(file).is_ok_and(|it| it.contains(SEALS)))
+    File::open(path).ok().filter(is_sealed)
+}
+
+pub fn is_sealed(file: &File) -> bool {
+    fcntl_get_seals(file).is_ok_and(|it| it.contains(SEALS))
 }
