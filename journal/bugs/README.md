@@ -7,20 +7,16 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 
 | Ids | Bug |
 |---|---|
-| agent-4 | [The guard went on reading a module from `data` after it had checked it](mapped-module.md) |
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](byte-that-changes.md) |
 | agent-37 | [A fault that only the sandbox's guess causes can still get a signature](guesses-that-are-signed.md) |
-| agent-38 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
 | contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](silent-witnesses.md) |
-| network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](kept-term-keys.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](member-waits-for-ordinary-hosts.md) |
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](lying-aggregators-and-more.md) |
-| network-43 | [Traitors keep an island ready, even after their term](island.md) |
 | network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](crowded-catch-up.md) |
@@ -42,6 +38,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-1 | [Lying ordinary hosts kept correct hosts from getting a module](slow-false-module.md) |
 | agent-2 | [A host that was catching up told a detector to drop an exploit](stale-answer-to-detector.md) |
 | agent-3 | [An upgrade turned a harmless read into a signature](overtaken-harmless-read.md) |
+| agent-4 | [The guard went on reading a module from `data` after it had checked it](mapped-module.md) |
 | agent-5, proxy-2, agent-7, agent-13 | [Costly requests stopped a host from checking and from reporting](costly-checks-stop-a-host.md) |
 | agent-6, agent-14 | [A full log pipe stopped the engine, and a costly log line delayed its exit](full-log-stops-engine.md) |
 | agent-8 | [A host that was told to allow everything refused everything after a restart](override-while-catching-up.md) |
@@ -67,6 +64,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-33 | [While the key folder could not be read, one reload stopped the guard](reload-stops-checks.md) |
 | agent-34 | [Clients that starved some proxies let an exploit pass another in spite of `block_unchecked`](starved-proxies-fail-open.md) |
 | agent-36 | [A taint run did not pay for the ranges that the host copied](taint-run-copies-for-free.md) |
+| agent-38 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](offer-dropped-on-reload.md) |
@@ -120,6 +118,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | network-10 | [Two lying aggregators made an outbreak late if its replay was slow](lying-aggregators.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](old-member-made-ready.md) |
+| network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](kept-term-keys.md) |
 | network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](datagram-from-a-fast-clock.md) |
 | network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](backlog-behind-dead-witnesses.md) |
 | network-19 | [An upgrade replayed a peer's input, and not the host's own](own-input-not-carried-over.md) |
@@ -144,6 +143,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | none | [The audit saw an entry late because it was spoiling disks](audit-stood-still.md) |
 | none | [The audit waited for a detection that was not owed, and could not show its own delays](audit-waited-and-hid-losses.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
+| network-43 | [Traitors keep an island ready, even after their term](island.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](leave-stops-committee.md) |
 | operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](audit-of-short-log.md) |

@@ -1,11 +1,11 @@
 # Traitors keep an island ready, even after their term
 
-Ids: network-43. Open.
+Ids: network-43. Fixed.
 
 **How it shows.** One of 11,880 fresh seeds failed on 9db91f2b (20764101341), with a lease that was 43 ms too new. A member was cut off just before a handover, and made a pulse of its own beat and a traitor's.
 The 43 ms was only how soon the checker stopped the run. A script keeps such a host ready, and without a confirmed signature, for as long as the cut lasts.
 
-**Cause.** Any f+1 beats renew a lease, so that a committee which has lost its quorum leaves the fleet ready.
+**Cause.** Any f+1 beats renewed a lease, so that a committee which had lost its quorum left the fleet ready.
 
 **No design has both.** Take a host that hears from one correct member and f others, and from nobody else.
 In one fleet those f are correct and the rest are down, so nothing is being confirmed. In another they are traitors, who also vote with the 2f members beyond a cut.
@@ -18,6 +18,15 @@ The host and that member get the same messages in both. So a host that stays rea
 | A member stops beating after a whole term without a quorum | A term is far longer than a worm takes |
 | Without a firm pulse, most of a host's random peers must answer | Any number of those may lie. It would also isolate the small side of a split committee, where nothing is confirmed |
 
-**The bound.** A host polls while it has no firm pulse, so it has the signature within 2 s of the end of the cut.
+| Firm pulses alone renew it, counted from their own time | A firm beat repeats what is up to a second old, so the lease would be 6 s. A new committee, or one whose messages take over a second, has no firm beats |
 
-**Tests.** `testing/sim/src/adversary/known_bugs/island.rs` has the expected failure and the bound. The simulator's checker still reports this case, so a rare fresh seed fails by it.
+**Fix.** The first option tied two things together. A wrong `ready` is worse than an honest "not known", but a request that trips nothing needs no log to be allowed.
+So only a quorum's word now renews the lease. A host that hears f+1 members says `no_quorum`, replays every request, even for a service with no signature, and allows those that trip nothing.
+
+A beat says how old its member's word from a quorum is, and the lease counts from then. If too few beats are firm, a member makes a pulse of 2f+1.
+That also replaced the rule that a member's first beats are firm, by which traitors could have given an island a lease with a handover that they had held back.
+
+**Cost.** A lease usually ends 0.5 s sooner, so an agent may stand still for 3.5 s, and not 4. After a start or a handover each host checks 21 seals once, in place of 11.
+Without a quorum, a detection that is no exploit gets 429, and `check` costs a replay.
+
+**Tests.** `testing/sim/src/adversary/island.rs`, `testing/known-bugs/run network-43`, and the model `lease`. The simulator's checker of leases is unchanged.

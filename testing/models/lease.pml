@@ -1,8 +1,8 @@
 /* How long pulses keep a host current (crates/protocol/gossip/src/pulse/).
  *
  * Four members, of whom one is a traitor, so a pulse has two beats and a clock takes two answers. Liars
- * record every beat and answer, and deliver each whenever they like. At some time all the correct members
- * have an entry, which the host never gets.
+ * record every beat and answer, and deliver each whenever they like. At some time two of the correct members
+ * have an entry, which the host never gets. Nor does the third, which goes on beating.
  *
  * Checked: the host's lease ends at most LEASE after that time.
  *
@@ -15,7 +15,7 @@
 #define MIN(a, b) (a < b -> a : b)
 #define MAX(a, b) (a > b -> a : b)
 
-short time_now, spread = NONE, asked = NONE, reading = NONE, correct = NONE, upper = NONE, lease_end;
+short time_now, spread = NONE, asked = NONE, reading = NONE, correct = NONE, upper = NONE, matched, lease_end;
 
 inline take_pulse() {
     select(beat : 0 .. time_now);
@@ -23,7 +23,14 @@ inline take_pulse() {
 #ifdef ONE_BEAT
     beat = lie;
 #elif !defined(UNREACHED_PULSE_COUNTS)
-    beat <= spread;
+    if
+    :: beat <= spread       /* A beat of one of the two. Every full pulse has one. */
+#ifdef LAG_IGNORED
+    :: true                 /* The third member's beat, */
+#else
+    :: beat = MIN(beat, matched)    /* which is dated back to the last such beat that it has reached. */
+#endif
+    fi;
 #endif
 #ifdef LATEST_BEAT_DATES
     beat = MAX(beat, lie);
@@ -44,6 +51,11 @@ active proctype Host() {
     do
     :: d_step { time_now < END; time_now++ }
     :: d_step { spread == NONE; spread = time_now }
+#ifdef UNREACHED_BEAT_COUNTS
+    :: d_step { matched = time_now }
+#else
+    :: d_step { time_now <= spread; matched = time_now }
+#endif
     :: d_step { asked = time_now; reading = NONE }
     :: d_step { asked != NONE && reading == NONE; reading = time_now }
 #ifdef OFFSET_FROM_ANSWER

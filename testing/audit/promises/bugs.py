@@ -6,9 +6,7 @@ from plan import SERVICES
 
 # A bug with no id goes by the name of its file in the journal. A line for a bug that is fixed has no effect.
 ROWS_OF = {
-    "agent-4": "D35",
     "agent-37": "B4",
-    "agent-38": "D35",
     "checks-6": "S1",
     "checks-20": "S1",
     "committee-14": "D17",
@@ -17,7 +15,6 @@ ROWS_OF = {
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
     "network-7": "D1 D45",
-    "network-13": "D3 D26",
     "network-31": "D28 D31",
     "network-42": "D1 D17",
     "network-44": "D66",
@@ -27,7 +24,6 @@ ROWS_OF = {
     "outside-23": "B7 B8 B9 B10 D1 D17 D23",
     "outside-27": "B7 B8 B9 D1 D17 D28 D37",
     "outside-28": "D1 D17",
-    "network-43": "D30",
     "sandbox-7": "D2",
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-25": "D2",

@@ -65,7 +65,7 @@ pub const BEATS_KEPT_FOR: Time = Time::from_secs(2);
 
 /// Another member's beat makes this one's firm for this many slots more. With fewer, one lost datagram would
 /// matter while f members are down. Traitors can use a member that was just cut off for as long.
-pub const FIRM_SLOTS: u64 = 2;
+pub const FIRM_SLOTS: u8 = 2;
 
 /// Correct members' clocks may differ by this much, since they learn them from each other's datagrams. Every
 /// pulse counts as this much older, and one that is further in the future is not accepted.

@@ -35,7 +35,7 @@ fn hosts_that_are_cut_off_together_are_isolated_even_with_f_members_among_them()
         world.isolate(&island);
         world.detect(*world.ordinary().last().unwrap(), 1);
         world.expect("isolated", ms(5100), |it| all_say(it, &island, Some(NotReady::Isolated)))?;
-        none_says(&mut world, &rest, &[NotReady::Isolated])?;
+        none_says(&mut world, &rest, &[NotReady::Isolated, NotReady::NoQuorum])?;
 
         world.heal();
         let is_wrong = |world: &World, &host: &HostId| {
@@ -60,12 +60,15 @@ fn most_of_the_fleet_is_isolated_if_it_is_cut_off_from_the_committee() -> Verdic
 }
 
 #[test]
-fn a_committee_that_has_lost_its_quorum_leaves_every_host_ready() -> Verdict {
+fn a_committee_that_has_lost_its_quorum_isolates_no_host() -> Verdict {
     let mut world = large_fleet(1)?;
     let (members, ordinary) = (world.members(), world.ordinary());
     members[..8].iter().for_each(|&host| world.crash(host));
     let running = [&members[8..], &ordinary].concat();
-    none_says(&mut world, &running, &[NotReady::Isolated])
+    none_says(&mut world, &running, &[NotReady::Isolated])?;
+    assert!(all_say(&world, &running, Some(NotReady::NoQuorum)));
+    world.start_all()?;
+    world.expect("ready again", ms(2000), |world| all_say(world, &running, None))
 }
 
 #[test]
@@ -85,7 +88,7 @@ fn a_rolling_restart_of_the_committee_leaves_every_ordinary_host_ready() -> Verd
     let ordinary = world.ordinary();
     for members in world.members().chunks(4) {
         members.iter().for_each(|&host| world.crash(host));
-        none_says(&mut world, &ordinary, &[NotReady::Isolated])?;
+        none_says(&mut world, &ordinary, &[NotReady::Isolated, NotReady::NoQuorum])?;
         world.start_all()?;
         catch_up(&mut world, PATIENCE)?;
     }

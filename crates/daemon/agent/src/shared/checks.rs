@@ -38,6 +38,11 @@ impl Agent {
         CheckOutcome { sample: is_sampled.then(|| request.clone()), ..checked }
     }
 
+    /// Whether a check of a request to the service will replay it.
+    pub fn replays(&self, service: &str) -> bool {
+        self.guard.replays(service) || self.standing().not_ready == Some(NotReady::NoQuorum)
+    }
+
     /// Gives the verdict on a request that is not replayed, for this reason.
     pub fn skip(&self, service: &str, reason: Reason) -> CheckOutcome {
         self.check_with(service, &|_| Err(NotRun::Skipped(reason)))
@@ -68,7 +73,11 @@ impl Agent {
             // so the request is checked again on the new build.
             return self.check_with(service, run);
         }
-        let verdict = self.limit(service, verdict, standing);
+        // No signature that the host has missed could match a request that trips nothing.
+        let needs_no_log = standing.not_ready == Some(NotReady::NoQuorum)
+            && verdict == Verdict::Allow
+            && self.guard.passes_any_signature(&self.programs, service, replay.as_ref().ok(), run);
+        let verdict = if needs_no_log { verdict } else { self.limit(service, verdict, standing) };
         replay.iter().for_each(|replay| self.record_verdict(replay, verdict));
         let signatures = replay.as_ref().map(Replay::signatures).unwrap_or_default();
         let undecided = replay.ok().filter(|_| must_report);
@@ -85,13 +94,15 @@ impl Agent {
             (Block(_) | Unchecked { block: true, .. }, _) if !standing.may_block => CatchingUp,
             (Block(_) | Unchecked { block: true, .. }, _) => verdict,
             (Allow | Observed(_), _) if is_switched_off => verdict,
-            (Allow | Observed(_), Some(NotReady::Isolated)) => {
+            (Allow | Observed(_), Some(NotReady::Isolated | NotReady::NoQuorum)) => {
                 Unchecked { block: false, reason: Reason::Isolated }
             }
             (_, Some(NotReady::CatchingUp | NotReady::Removed)) => CatchingUp,
             // A host that lacks a module has every signature. The guard itself gives no verdict on a
             // request that needs that module.
-            (_, Some(NotReady::Isolated | NotReady::NoModule) | None) => verdict,
+            (_, Some(NotReady::Isolated | NotReady::NoQuorum | NotReady::NoModule) | None) => {
+                verdict
+            }
         };
         if verdict == CatchingUp && is_switched_off { Allow } else { verdict }
     }

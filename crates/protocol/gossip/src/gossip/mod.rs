@@ -93,6 +93,10 @@ impl Gossip {
             Message::Pulse(pulse) if self.is_source(cx, from) => {
                 self.on_pulse(cx, from, pulse, out)
             }
+            // The sender goes by a later overlay. A retired committee's pulses must not hide that.
+            Message::Pulse(pulse) if pulse.epoch > cx.chain.committee().epoch() => {
+                self.on_heard(cx, from, pulse.highest(), out)
+            }
             Message::Beat(..) | Message::Pulse(_) => {}
             Message::WantPulse { nonce, height, sequence, rank } => {
                 // A host takes a member's certificate unasked, which saves it a round trip.

@@ -9,9 +9,14 @@ use crate::pull::is_long;
 use crate::pulse::Pulse;
 
 impl Gossip {
-    /// Until when the host has recent word from the committee, with nothing in it that the host lacks.
+    /// Until when the host has recent word from a quorum, with nothing in it that the host lacks.
     pub fn current_until(&self) -> Time {
-        self.pulses.current_until()
+        self.pulses.current_until
+    }
+
+    /// Until when it has such word from f+1 members.
+    pub fn in_touch_until(&self) -> Time {
+        self.pulses.in_touch_until
     }
 
     /// When the host last had word from members who were in touch with a quorum.
@@ -124,8 +129,10 @@ impl Gossip {
         if !std::mem::take(&mut self.pulses.is_check_due) || !self.pulses.has_caught_up() {
             return;
         }
-        let first = self.pulses.next_rank();
-        if let Some((arrived, pulse)) = self.pulses.beats.gather(cx, first, &self.pulses.clock) {
+        let (first, firm_at) = (self.pulses.next_rank(), self.pulses.firm_at());
+        if let Some((arrived, pulse)) =
+            self.pulses.beats.gather(cx, first, firm_at, &self.pulses.clock)
+        {
             self.accept(cx, None, arrived, pulse, out);
         }
         while let Some((from, arrived, pulse)) = self.pulses.best_waiting(cx) {

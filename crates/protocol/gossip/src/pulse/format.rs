@@ -5,7 +5,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::config::SLOT_MS;
+use crate::config::{FIRM_SLOTS, SLOT_MS};
 
 /// A member's sealed statement of how far it had come at some time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,27 +15,31 @@ pub struct Beat {
     pub height: Height,
     /// The number of its newest certificate of confirmation.
     pub number: u64,
-    /// Whether the member has all that 2f+1 members had in the last two slots. One that is cut off does not.
-    pub is_firm: bool,
+    /// The member has all that 2f+1 members had this many slots before. It grows while the member is cut off.
+    pub lag: u8,
     pub seal: Seal,
 }
 
 impl Beat {
     /// Seals this host's progress with its term key.
-    pub fn new(cx: Context, key: &SecretKey, clock: u64, is_firm: bool) -> Self {
+    pub fn new(cx: Context, key: &SecretKey, clock: u64, lag: u8) -> Self {
         let (height, number) = (cx.chain.height(), cx.sequence().number);
-        let unsealed = Self { clock, height, number, is_firm, seal: Seal::default() };
+        let unsealed = Self { clock, height, number, lag, seal: Seal::default() };
         let statement = unsealed.statement(cx.chain.committee().epoch());
         Self { seal: key.seal(cx.chain.fleet().id(), &statement), ..unsealed }
     }
 
     pub fn statement(&self, epoch: Epoch) -> Statement<'static> {
-        let Self { clock, height, number, is_firm, .. } = *self;
-        Statement::Beat { clock, height, sequence: Sequence { epoch, number }, is_firm }
+        let Self { clock, height, number, lag, .. } = *self;
+        Statement::Beat { clock, height, sequence: Sequence { epoch, number }, lag }
     }
 
     pub(crate) fn slot(&self) -> u64 {
         self.clock / SLOT_MS
+    }
+
+    pub(crate) fn is_firm(&self) -> bool {
+        self.lag <= FIRM_SLOTS
     }
 
     /// Whether this host has all that the member had. The beat must be of the sitting committee.
@@ -50,11 +54,13 @@ impl Beat {
     }
 }
 
-/// The beats of f+1 members. One of those is correct, and one is in every quorum. They need not agree,
-/// so a pulse waits for no replay and no consensus.
+/// The beats of f+1 members, or of 2f+1 if too few are firm. They need not agree, so a pulse waits for no replay
+/// and no consensus.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
     pub epoch: Epoch,
+    /// Whether it has 2f+1 beats.
+    pub is_full: bool,
     /// Each beat with its member's seat, in ascending order of the seats.
     pub beats: Vec<(u8, Beat)>,
 }
@@ -69,9 +75,16 @@ impl Pulse {
         self.clock() / SLOT_MS
     }
 
-    /// Whether all its beats are firm. Any other pulse may be the word of f traitors and a member that is cut off.
+    /// Whether it speaks for a quorum. Any other pulse may be the word of f traitors and a member that is cut off.
     pub(crate) fn is_firm(&self) -> bool {
-        self.beats.iter().all(|(_, beat)| beat.is_firm)
+        self.is_full || self.beats.iter().all(|(_, beat)| beat.is_firm())
+    }
+
+    /// A time at which f+1 correct members had no more than this pulse shows, if it is firm.
+    pub(crate) fn quorum_clock(&self) -> Option<u64> {
+        let slots = self.beats.iter().map(|(_, it)| it.slot().saturating_sub(it.lag.into()));
+        let clock = if self.is_full { self.clock() } else { slots.min()? * SLOT_MS };
+        self.is_firm().then_some(clock)
     }
 
     /// A pulse replaces any of a lower rank. A firm one outranks the others of its slot, so they cannot hide it.
@@ -91,15 +104,15 @@ impl Pulse {
         self.beats.iter().all(|(_, beat)| beat.is_reached(cx))
     }
 
-    /// Whether it has the beats of exactly f+1 distinct seats. No seal is checked.
+    /// Whether it has the beats of as many distinct seats as it should. No seal is checked.
     pub(crate) fn is_well_formed(&self, cx: Context) -> bool {
         let committee = cx.chain.committee();
-        self.beats.len() == committee.weak_quorum()
+        self.beats.len() == beats_needed(cx, self.is_full)
             && self.beats.is_sorted_by(|(one, _), (next, _)| one < next)
             && self.beats.iter().all(|&(seat, _)| usize::from(seat) < committee.size())
     }
 
-    /// Whether f+1 sitting members sealed it.
+    /// Whether the sitting members sealed it.
     pub(crate) fn verify(&self, cx: Context) -> bool {
         let committee = cx.chain.committee();
         let seat = |number: u8| committee.seats().nth(number.into());
@@ -108,6 +121,10 @@ impl Pulse {
             && self.is_well_formed(cx)
             && cx.chain.verify(&Vec::from_iter(claims))
     }
+}
+
+pub(super) fn beats_needed(cx: Context, is_full: bool) -> usize {
+    if is_full { cx.chain.committee().quorum() } else { cx.chain.committee().weak_quorum() }
 }
 
 pub(crate) fn rank(slot: u64, is_firm: bool) -> u64 {

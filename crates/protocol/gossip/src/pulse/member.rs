@@ -1,12 +1,12 @@
-//! A member's part: it sends the others a beat in each slot, and makes a pulse of any f+1 beats.
+//! A member's part: it sends the others a beat in each slot, and makes a pulse of theirs.
 
 use std::collections::BTreeMap;
 
 use cordon_ledger::{Context, Epoch, HostId, Seat, SecretKey, Time};
 
 use super::clock::FleetClock;
-use super::format::{Beat, Pulse, millis, rank};
-use crate::config::{BEATS_KEPT_FOR, FIRM_SLOTS, SHUN_FOR, SLOT, SLOT_MS};
+use super::format::{Beat, Pulse, beats_needed, millis, rank};
+use crate::config::{BEATS_KEPT_FOR, SHUN_FOR, SLOT, SLOT_MS};
 use crate::message::Message;
 use crate::output::Output;
 
@@ -15,6 +15,17 @@ struct Heard {
     at: Time,
     /// Whether the seal is true. It is checked only when the beat is needed for a pulse.
     is_checked: bool,
+}
+
+/// The beats of which a pulse is made.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// f+1 firm ones.
+    Firm,
+    /// Any 2f+1, which cost each host twice as much. A committee that is new or slow has no firm beats.
+    Full,
+    /// Any f+1, which show only that the host is not cut off from them.
+    Weak,
 }
 
 #[derive(Default)]
@@ -50,26 +61,23 @@ impl Beats {
             && let Some(key) = key()
         {
             let now = clock.read(cx.now);
-            let beat = Beat::new(cx, &key, now, self.is_firm(cx, now / SLOT_MS));
+            let beat = Beat::new(cx, &key, now, self.lag(cx, now / SLOT_MS));
             self.due = Some(cx.now + Time::from_millis(SLOT_MS - beat.clock % SLOT_MS));
             let message = Message::Beat(committee.epoch(), beat);
             out.push(Output::Send(committee.hosts().collect(), message));
         }
     }
 
-    /// Whether this member has kept up with 2f others. Then f+1 correct members had no more than it has, and every
-    /// quorum needs one of those.
-    fn is_firm(&mut self, cx: Context, slot: u64) -> bool {
+    /// How many slots ago 2f others had no more than this member has. Every quorum needs a correct one of those.
+    fn lag(&mut self, cx: Context, slot: u64) -> u8 {
         let committee = cx.chain.committee();
         self.follow_committee(cx);
-        // Before its first beat, a freshness certificate or a handover has shown the same.
-        if committee.seat_of(cx.me).is_some_and(|seat| !self.matched.contains_key(&seat)) {
-            self.matched = committee.seats().map(|seat| (seat, slot.saturating_sub(1))).collect();
-        }
         let reached = self.heard.iter().filter(|(_, it)| it.beat.is_reached(cx));
         self.matched.extend(reached.map(|(&seat, it)| (seat, it.beat.slot())));
         self.matched.extend(committee.seat_of(cx.me).map(|seat| (seat, slot)));
-        self.matched.values().filter(|&&it| it + FIRM_SLOTS >= slot).count() >= committee.quorum()
+        let mut lags = Vec::from_iter(self.matched.values().map(|&it| slot.saturating_sub(it)));
+        lags.sort_unstable();
+        lags.get(committee.quorum() - 1).and_then(|&it| it.try_into().ok()).unwrap_or(u8::MAX)
     }
 
     fn follow_committee(&mut self, cx: Context) {
@@ -103,33 +111,39 @@ impl Beats {
     /// Makes a pulse of a rank from `first` on, if there are enough beats. It uses only progress that this
     /// member has made itself, so a traitor's false height cannot keep hosts waiting. Also returns when
     /// the last of those beats arrived.
-    pub fn gather(&mut self, cx: Context, first: u64, clock: &FleetClock) -> Option<(Time, Pulse)> {
-        // A firm member gives the firm pulse a slot to come about. One slow member would otherwise cost the
-        // fleet two pulses in every slot.
-        let own = cx.chain.committee().seat_of(cx.me).and_then(|seat| self.heard.get(&seat));
-        let waits = own.is_some_and(|it| {
-            it.beat.is_firm && it.beat.slot() <= first.div_ceil(2) && cx.now < it.at + 2 * SLOT
-        });
-        let firm = self.gather_if(cx, true, first, clock);
-        if firm.is_some() || waits { firm } else { self.gather_if(cx, false, first, clock) }
-    }
-
-    fn gather_if(
+    pub fn gather(
         &mut self,
         cx: Context,
-        only_firm: bool,
+        first: u64,
+        firm_at: Time,
+        clock: &FleetClock,
+    ) -> Option<(Time, Pulse)> {
+        // A weak pulse would cost the fleet a second check in its slot, or hide the firm one of the slot before.
+        let is_of_use = |it: &&Heard| cx.now < it.at + BEATS_KEPT_FOR && it.beat.is_reached(cx);
+        let expects_firm = cx.now < firm_at + 2 * SLOT
+            || self.heard.values().filter(is_of_use).count() >= cx.chain.committee().quorum();
+        let kinds = [Kind::Firm, Kind::Full].into_iter();
+        let mut kinds = kinds.chain((!expects_firm).then_some(Kind::Weak));
+        kinds.find_map(|kind| self.gather_as(cx, kind, first, clock))
+    }
+
+    fn gather_as(
+        &mut self,
+        cx: Context,
+        kind: Kind,
         first: u64,
         clock: &FleetClock,
     ) -> Option<(Time, Pulse)> {
-        let committee = cx.chain.committee();
+        let (committee, is_full) = (cx.chain.committee(), kind == Kind::Full);
+        let needed = beats_needed(cx, is_full);
         let is_usable = |(_, it): &(&Seat, &mut Heard)| {
-            rank(it.beat.slot(), only_firm) >= first
-                && (it.beat.is_firm || !only_firm)
+            rank(it.beat.slot(), kind != Kind::Weak) >= first
+                && (it.beat.is_firm() || kind != Kind::Firm)
                 && it.beat.is_reached(cx)
                 && !clock.is_in_future(it.at, it.beat.clock)
         };
         let mut usable = Vec::from_iter(self.heard.iter_mut().filter(is_usable));
-        if self.epoch != committee.epoch() || usable.len() < committee.weak_quorum() {
+        if self.epoch != committee.epoch() || usable.len() < needed {
             return None;
         }
         usable.sort_by_key(|(_, it)| std::cmp::Reverse(it.beat.clock));
@@ -142,14 +156,13 @@ impl Beats {
             }
             beats.push((seat.index() as u8, it.beat));
             arrived = arrived.max(it.at);
-            if beats.len() == committee.weak_quorum() {
+            if beats.len() == needed {
                 break;
             }
         }
         self.heard.retain(|seat, _| self.ignored.get(seat).is_none_or(|&until| until <= cx.now));
         beats.sort_by_key(|&(seat, _)| seat);
-        (beats.len() == committee.weak_quorum())
-            .then_some((arrived, Pulse { epoch: self.epoch, beats }))
+        (beats.len() == needed).then_some((arrived, Pulse { epoch: self.epoch, is_full, beats }))
     }
 
     /// A beat that is overdue waits for the key, which no timer brings.

@@ -1,9 +1,9 @@
 //! The pulse, by which every host knows whether it is current without asking the committee.
 //!
 //! Twice a second each member seals its clock and its progress. Any f+1 such beats are a [`Pulse`], which
-//! spreads like a certificate. A host *accepts* a pulse once it has everything that the pulse shows. It is then
-//! current as of that pulse's time, and passes it on. A pulse that shows more is a claim by its sender, from
-//! whom the host pulls. Liars can therefore keep news from a host only by keeping *firm* pulses from it too, and the
+//! spreads like a certificate. A host *accepts* a pulse once it has everything that the pulse shows. It passes
+//! the pulse on, and is current as of its time if it is *firm*. A pulse that shows more is a claim by its sender, from
+//! whom the host pulls. Liars can therefore keep news from a host only by keeping firm pulses from it too, and the
 //! host then [repairs](crate::repair) that by itself.
 
 mod clock;
@@ -45,14 +45,13 @@ pub(crate) struct Pulses {
     waiting: BTreeMap<HostId, Waiting>,
     /// Whether a waiting pulse may have become acceptable.
     pub is_check_due: bool,
-    current_until: Time,
+    /// When the word of the firm pulses runs out.
+    pub current_until: Time,
+    /// When that of the others does.
+    pub in_touch_until: Time,
 }
 
 impl Pulses {
-    pub fn current_until(&self) -> Time {
-        self.current_until
-    }
-
     pub fn firm_at(&self) -> Time {
         self.firm.1
     }
@@ -163,16 +162,19 @@ impl Pulses {
     }
 
     fn renew(&mut self, now: Time) {
-        let age = self.newest.as_ref().and_then(|pulse| self.clock.age_of(now, pulse.clock()));
-        if let Some((age, arrived)) = age.zip(self.heard_at).filter(|_| !self.clock.is_in_doubt()) {
-            let until = (now + LEASE).saturating_sub(age).min(arrived + LEASE);
-            self.current_until = self.current_until.max(until);
+        let Some((pulse, arrived)) = self.newest.as_ref().zip(self.heard_at) else { return };
+        let (clock, until) = match pulse.quorum_clock() {
+            Some(clock) => (clock, &mut self.current_until),
+            None => (pulse.clock(), &mut self.in_touch_until),
+        };
+        if let Some(age) = self.clock.age_of(now, clock).filter(|_| !self.clock.is_in_doubt()) {
+            *until = (now + LEASE).saturating_sub(age).min(arrived + LEASE).max(*until);
         }
     }
 
     /// The host also takes a step when its lease ends, so that it says so at once.
     pub fn next_tick(&self, now: Time) -> Option<Time> {
-        let (check, end) = (self.is_check_due.then_some(Time::ZERO), Some(self.current_until));
-        [check, self.beats.next_tick(now), end.filter(|&end| end > now)].into_iter().flatten().min()
+        let ends = [self.current_until, self.in_touch_until].into_iter().filter(|&end| end > now);
+        ends.chain(self.is_check_due.then_some(Time::ZERO)).chain(self.beats.next_tick(now)).min()
     }
 }

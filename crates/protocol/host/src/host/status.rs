@@ -114,10 +114,12 @@ impl Host {
         };
         // The committee's word may be about blocks that the shell has not been given.
         let holds_back = !self.startup.is_ready() && self.storage.is_below_anchor(&self.chain);
+        let unless_held_back = |until| if holds_back { Time::ZERO } else { until };
         Lease {
             lack,
             may_block: !self.lifts.suspends_all(),
-            current_until: if holds_back { Time::ZERO } else { self.gossip.current_until() },
+            current_until: unless_held_back(self.gossip.current_until()),
+            in_touch_until: unless_held_back(self.gossip.in_touch_until()),
         }
     }
 }

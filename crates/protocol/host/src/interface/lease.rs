@@ -18,6 +18,9 @@ pub enum NotReady {
     NoModule,
     /// Fewer than f+1 members have shown lately that this host has every signature.
     Isolated,
+    /// f+1 members have shown that, but not 2f+1. Either nothing is being confirmed, or they are traitors and a
+    /// member that is cut off.
+    NoQuorum,
 }
 
 /// Whether a host is ready, and until when that holds unless it hears more.
@@ -29,24 +32,26 @@ pub struct Lease {
     /// A reason for not being ready that does not depend on the time.
     pub(crate) lack: Option<NotReady>,
     pub(crate) may_block: bool,
-    /// The host has recent word from the committee until this time.
+    /// The host has recent word from a quorum until this time.
     pub current_until: Time,
+    /// The same from f+1 members.
+    pub(crate) in_touch_until: Time,
 }
 
 impl Lease {
     pub fn at(self, now: Time) -> Standing {
         let not_ready = match self.lack {
-            None | Some(NotReady::NoModule) if now >= self.current_until => {
-                Some(NotReady::Isolated)
-            }
-            lack => lack,
+            Some(NotReady::Removed | NotReady::CatchingUp) => self.lack,
+            lack if now < self.current_until => lack,
+            _ if now < self.in_touch_until => Some(NotReady::NoQuorum),
+            _ => Some(NotReady::Isolated),
         };
         Standing { not_ready, may_block: self.may_block }
     }
 
     /// The same lease with no time left, for a host that is stopping.
     pub fn ended(self) -> Self {
-        Self { current_until: Time::ZERO, ..self }
+        Self { current_until: Time::ZERO, in_touch_until: Time::ZERO, ..self }
     }
 }
 

@@ -36,12 +36,16 @@ fn fleet_clock(now: Time) -> u64 {
 fn pulse(chain: &Chain, clock: u64, height_of: impl Fn(HostId) -> Option<u64>) -> Pulse {
     let beat = |(seat, host)| {
         let (height, seal) = (Height(height_of(host)?), Seal::default());
-        let statement = Beat { clock, height, number: 0, is_firm: true, seal }.statement(Epoch(0));
+        let statement = Beat { clock, height, number: 0, lag: 0, seal }.statement(Epoch(0));
         let seal = term_key(Epoch(0), host).seal(chain.fleet().id(), &statement);
-        Some((seat, Beat { clock, height, number: 0, is_firm: true, seal }))
+        Some((seat, Beat { clock, height, number: 0, lag: 0, seal }))
     };
     let beats = (0..).zip(chain.committee().hosts()).filter_map(beat);
-    Pulse { epoch: Epoch(0), beats: beats.take(chain.committee().weak_quorum()).collect() }
+    Pulse {
+        epoch: Epoch(0),
+        is_full: false,
+        beats: beats.take(chain.committee().weak_quorum()).collect(),
+    }
 }
 
 fn gossip_from(from: HostId, message: gossip::Message) -> Input {

@@ -94,7 +94,7 @@ fn traitors_cannot_set_back_the_clock_of_a_committee_that_has_restarted() {
     members.iter().for_each(|&member| world.start_host(member));
     for step in 0..100 {
         let (clock, height) = (5000 + 100 * step, Height(0));
-        let beat = Beat { clock, height, number: 0, is_firm: true, seal: Seal::default() };
+        let beat = Beat { clock, height, number: 0, lag: 0, seal: Seal::default() };
         for (&traitor, &member) in traitors.iter().flat_map(|it| [it; 21].into_iter().zip(&members))
         {
             world.send(traitor, member, Time::ZERO, Gossip(gossip::Message::Beat(Epoch(0), beat)));

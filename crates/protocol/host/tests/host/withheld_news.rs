@@ -57,7 +57,11 @@ fn traitors_and_a_member_that_is_cut_off_keep_no_other_host_from_a_signature() {
                 && (liar, from) == (inside, member)
             {
                 // The first ten seats are the traitors', who seal whatever that member has sealed.
-                let pulse = Pulse { epoch, beats: (0..=10).map(|seat| (seat, beat)).collect() };
+                let pulse = Pulse {
+                    epoch,
+                    is_full: false,
+                    beats: (0..=10).map(|seat| (seat, beat)).collect(),
+                };
                 let message = Gossip(gossip::Message::Pulse(pulse));
                 victims.iter().for_each(|&it| world.send(outside, it, Time::ZERO, message.clone()));
             }

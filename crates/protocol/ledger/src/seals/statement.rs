@@ -60,7 +60,7 @@ pub enum Statement<'a> {
     Presence { nonce: u64, epoch: Epoch, height: Height, head: Digest },
     /// A member's statement of its log's height and its newest certificate of confirmation, when the
     /// fleet's clock showed this many milliseconds.
-    Beat { clock: u64, height: Height, sequence: Sequence, is_firm: bool },
+    Beat { clock: u64, height: Height, sequence: Sequence, lag: u8 },
     /// A member's part of a [`crate::Voucher`]: it has checked f+1 reports, replayed the input and synced the candidate.
     Replayed { epoch: Epoch, signature: Signature, last_ordered: Option<Height> },
     /// Stands for the confirmation or the precommit whose digest is `statement`, from a member that has not replayed

@@ -1,6 +1,5 @@
 //! Open bugs. Each test is expected to panic at its last assertion, and so fails if its control does
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
-mod kept_term_keys;
 mod lone_detector;
 pub mod world;

@@ -34,7 +34,6 @@ fn stranded(lies: bool) -> Result<(World, HostId), Broken> {
 }
 
 #[test]
-#[should_panic(expected = "network-43: a ready host lacks the signature")]
 fn a_retired_committee_keeps_no_host_ready() {
     let is_wrong = |lies| {
         let (world, host) = stranded(lies).unwrap();

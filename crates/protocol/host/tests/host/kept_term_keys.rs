@@ -1,0 +1,46 @@
+//! 2f+1 members of a retired committee have kept their term keys. That is beyond f.
+
+use crate::*;
+
+/// The host's disk and keys are from the first term. It sees nothing of the terms that have followed.
+fn told_that_its_log_is_current(kept_keys: usize) -> (Host, Time) {
+    let (old, mut now) = (genesis_chain(), Time::ZERO);
+    let mut host = start(old.clone(), ordinary::<1>()[0], Epoch(0));
+    let (asked, nonce) = let_it_ask(&mut host, &mut now);
+    let statement = freshness::attestation(&old, progress_at(0), freshness::callers(&[nonce]));
+    let key =
+        |(seat, host)| if seat < kept_keys { term_key(Epoch(0), host) } else { identity(host) };
+    let keys = old.committee().hosts().enumerate().map(key);
+    let seals = old.committee().seats().zip(keys.map(|key| key.seal(old.fleet().id(), &statement)));
+    let attestations = old.committee().gather(seals).unwrap();
+    let lie = FreshnessCertificate { attestations, ..freshness_certificate(&old, nonce, [0; 3]) };
+    step(&mut host, now, freshness_message(asked, freshness::Message::FreshnessCertificate(lie)));
+    (host, now)
+}
+
+#[test]
+fn a_retired_committee_that_kept_2f_keys_makes_no_host_ready() {
+    assert!(!told_that_its_log_is_current(2).0.is_ready());
+}
+
+/// The host's parent is that of the new term's tree, which the host does not know.
+#[test]
+fn a_host_that_2f_plus_1_have_deceived_fetches_the_log_from_whoever_first_sends_a_true_pulse() {
+    let mut chain = genesis_chain();
+    let blocks = rotate(&mut chain, |host| term_key(Epoch(1), host).public());
+    let (height, seal) = (chain.height(), Seal::default());
+    let beat = gossip::Beat { clock: 0, height, number: 0, lag: 1, seal };
+    let pulse =
+        gossip::Pulse { epoch: Epoch(1), is_full: false, beats: vec![(0, beat), (1, beat)] };
+    for from in chain.fleet().hosts().filter(|&it| it != ordinary::<1>()[0]) {
+        let (mut host, now) = told_that_its_log_is_current(3);
+        assert!(host.is_ready(), "the control");
+        let message = Message::Gossip(gossip::Message::Pulse(pulse.clone()));
+        let pull = Message::Gossip(gossip::Message::Pull { first: Height(1) });
+        let pulls =
+            |it| matches!(it, Action::Send { to, message } if to == [from] && message == pull);
+        assert!(step(&mut host, now, Input::Message { from, message }).into_iter().any(pulls));
+        step(&mut host, now, first_blocks(from, blocks.clone()));
+        assert_eq!(host.chain().height(), height);
+    }
+}
