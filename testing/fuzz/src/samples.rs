@@ -273,8 +273,7 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
     let (digest, signature) = (Digest([2; 32]), candidate(1).signature);
     let certificate = Certificate { confirmation: confirmation(&[1, 2]), quorum: quorum() };
     let (height, sequence) = (Height(0), Sequence::default());
-    let beat =
-        gossip::Beat { clock: 1000, height, number: 0, lag: 1, seal: Default::default() };
+    let beat = gossip::Beat { clock: 1000, height, number: 0, lag: 1, seal: Default::default() };
     let pulse =
         gossip::Pulse { epoch: Epoch(0), is_full: false, beats: vec![(0, beat), (1, beat)] };
     let answer = gossip::Answer {

@@ -3,6 +3,9 @@
 //! The 16 bytes of a signature hold the whole name, and are not a hash of it. A host can therefore
 //! arm its servers from a certificate alone, whichever build they run.
 
+use std::sync::LazyLock;
+
+use blake3::hazmat::{ContextKey, HasherExt, hash_derive_key_context};
 use serde::{Deserialize, Serialize};
 
 /// A [`BugName`] as the protocol carries it.
@@ -124,6 +127,9 @@ impl BugName {
 
 /// People know a signature by its first six bytes, so those must depend on the whole name.
 fn mask(rest: u64) -> u64 {
-    let hash = blake3::derive_key("cordon bug name 1", &rest.to_le_bytes());
-    u64::from_le_bytes(hash.as_chunks().0[0])
+    static CONTEXT: LazyLock<ContextKey> =
+        LazyLock::new(|| hash_derive_key_context("cordon bug name 1"));
+    let hash =
+        blake3::Hasher::new_from_context_key(&CONTEXT).update(&rest.to_le_bytes()).finalize();
+    u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
 }

@@ -1,12 +1,78 @@
 //! The names that a service's running servers must know, from the guard's table of signatures.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 
-use cordon_ledger::{Service, Signature};
+use cordon_host::Lifts;
+use cordon_ledger::{BugId, BuildId, HostId, Service, Services, Signature};
 use cordon_native::{BugName, Table};
 
-use crate::guard::Guard;
-use crate::locks::read_lock;
+use crate::files::overrides::Overrides;
+use crate::guard::{Guard, SignatureTable};
+use crate::locks::{lock_mutex, read_lock};
+
+/// The log's part of each table, with all that it was made from. It takes milliseconds to make for a long log,
+/// and one start asks for it five times.
+#[derive(Default)]
+pub(super) struct LoggedNames {
+    services: Weak<Services>,
+    lifts: Weak<Lifts>,
+    local: (Overrides, Option<(HostId, u8)>),
+    tables: BTreeMap<BuildId, Table>,
+}
+
+impl LoggedNames {
+    fn table(&mut self, from: &SignatureTable, overrides: &Overrides, build: BuildId) -> Table {
+        let (services, lifts) = (Arc::downgrade(&from.services), Arc::downgrade(&from.lifts));
+        let local = (overrides.clone(), from.place);
+        if !(self.services.ptr_eq(&services) && self.lifts.ptr_eq(&lifts) && self.local == local) {
+            *self = Self { services, lifts, local, tables: BTreeMap::new() };
+        }
+        let make = || {
+            let rulings = from.services.rulings(build).into_iter();
+            let bugs =
+                rulings.map(|(bug, it)| (bug, from.basis_of(build, bug, Some(it)).is_some()));
+            from.names(overrides, build, bugs)
+        };
+        self.tables.entry(build).or_insert_with(make).clone()
+    }
+}
+
+impl SignatureTable {
+    /// A table of only these `bugs`, each of which comes with whether it is enforced.
+    fn names(
+        &self,
+        overrides: &Overrides,
+        build: BuildId,
+        bugs: impl Iterator<Item = (BugId, bool)>,
+    ) -> Table {
+        let services = &self.services;
+        let heirs = overrides.entries.iter().flat_map(|&entry| services.heirs(entry));
+        let is_ours = |it: &Signature| services.sharing(build).any(|(other, _)| other == it.build);
+        let lifted = heirs.filter_map(|entry| services.signature_at(entry)).filter(is_ours);
+        let lifted = BTreeSet::from_iter(lifted.map(|it| services.first_name(it)));
+        let [mut certified, mut revoked, mut observed, mut overridden] = [const { Vec::new() }; 4];
+        for (bug, is_enforced) in bugs {
+            // The bugs of a build for the WebAssembly sandbox have no such names, and are left out.
+            let Some(name) = BugName::from_id(bug) else { continue };
+            if is_enforced { &mut certified } else { &mut revoked }.push(name);
+            if is_enforced && self.is_observer(build, bug) {
+                observed.push(name);
+            }
+            if !lifted.is_empty() && lifted.contains(&services.first_name(Signature { build, bug }))
+            {
+                overridden.push(name);
+            }
+        }
+        Table {
+            certified: BTreeSet::from_iter(certified),
+            revoked: BTreeSet::from_iter(revoked),
+            observed_names: BTreeSet::from_iter(observed),
+            overridden: (!overrides.entries.is_empty()).then(|| BTreeSet::from_iter(overridden)),
+            ..Table::default()
+        }
+    }
+}
 
 impl Guard {
     /// How many single signatures this host only observes.
@@ -19,34 +85,18 @@ impl Guard {
     /// The arming table for every build of the service, without the tolerated faults.
     pub fn arming_table(&self, service: &str) -> Table {
         let (overrides, signatures) = (self.overrides(), read_lock(&self.table).clone());
-        let services = &signatures.services;
-        let Some(&Service { active: build, observe_only, .. }) = services.get(service) else {
+        let Some(&Service { active: build, observe_only, .. }) = signatures.services.get(service)
+        else {
             return Table::default();
         };
-        let heirs = overrides.entries.iter().flat_map(|&entry| services.heirs(entry));
-        let is_ours = |it: &Signature| services.sharing(build).any(|(other, _)| other == it.build);
-        let overridden = heirs.filter_map(|entry| services.signature_at(entry)).filter(is_ours);
-        let overridden = BTreeSet::from_iter(overridden.map(|it| services.first_name(it)));
-        let mut table = Table {
-            overridden: (!overrides.entries.is_empty()).then(BTreeSet::new),
-            observed: observe_only,
-            switched_off: overrides.covers(service),
-            ..Table::default()
-        };
-        for (bug, basis) in signatures.decided(build) {
-            // The bugs of a build for the WebAssembly sandbox have no such names, and are left out.
-            let Some(name) = BugName::from_id(bug) else { continue };
-            let list = if basis.is_some() { &mut table.certified } else { &mut table.revoked };
-            list.insert(name);
-            if basis.is_some() && signatures.is_observer(build, bug) {
-                table.observed_names.insert(name);
-            }
-            if let Some(list) = &mut table.overridden
-                && overridden.contains(&services.first_name(Signature { build, bug }))
-            {
-                list.insert(name);
-            }
-        }
-        table
+        let mut table = lock_mutex(&self.logged_names).table(&signatures, &overrides, build);
+        let confirmed = signatures.confirmed_for(build).flat_map(|it| it.1);
+        let confirmed = confirmed.map(|&bug| (bug, signatures.basis(build, bug).is_some()));
+        let new = signatures.names(&overrides, build, confirmed);
+        table.certified.extend(new.certified);
+        table.revoked.extend(new.revoked);
+        table.observed_names.extend(new.observed_names);
+        table.overridden.iter_mut().zip(new.overridden).for_each(|(all, new)| all.extend(new));
+        Table { observed: observe_only, switched_off: overrides.covers(service), ..table }
     }
 }
