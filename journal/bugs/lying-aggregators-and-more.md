@@ -13,4 +13,7 @@ Its second claim comes up to 1.5 s later. A shorter pause would let one traitor 
 **No proof.** Both follow from our own choices: a shorter wait, or a shorter gap, would keep the deadline, at the price of more work in every storm.
 A staged member could also give a few claimants leave once its candidate is stuck. But every candidate looks stuck under overload, and liars could use up those leaves.
 
+**Narrowed.** A detector whose datacenter has fewer than five aggregators no longer takes the long wait, since no storm comes from there. Seed 1000000268 with four seats had found the first case in such a fleet.
+A gap of 300 ms between blocks, in place of 450, made the first case's test pass. It was not kept, because every host would check half as many blocks again in a stream.
+
 **Tests.** `testing/sim/src/adversary/known_bugs/lying_aggregators.rs`, which is expected to fail. It bounds the first case at 1.2 s, and `racy_input.rs` the second at 3 s.
