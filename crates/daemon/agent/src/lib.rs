@@ -16,7 +16,7 @@
 //! | `shared` | Holds the state that those two share, and the operations that clients ask for. |
 //! | `net`, `guard` | Exchange messages with peers, and run inputs in the sandbox. |
 //! | `files`, `seals`, `monitoring` | Keep keys and the store, check seals, and record events. |
-//! | `limits`, `hooks`, `clock`, `locks` | Hold every timing and limit, the lab's hooks, and helpers. |
+//! | `limits`, `hooks`, `clock`, `locks`, `niceness` | Hold every timing and limit, the lab's hooks, and helpers. |
 //!
 //! A detection enters in `api`, is replayed by `shared::detections`, and reaches the engine as an
 //! event. A certificate enters in `net::receive`, and the engine steps the host with it. Gossip queues
@@ -66,6 +66,7 @@ mod limits;
 mod locks;
 mod monitoring;
 mod net;
+mod niceness;
 mod resident;
 mod seals;
 mod servers;

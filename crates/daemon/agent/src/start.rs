@@ -23,7 +23,7 @@ use tracing_subscriber::prelude::*;
 use crate::api::{self, scrape, threads};
 use crate::clock::{boot, wall_clock};
 use crate::engine::renewal::Renewal;
-use crate::engine::{Engine, EngineState, priority};
+use crate::engine::{Engine, EngineState};
 use crate::files::config::Config;
 use crate::files::disk::FileDisk;
 use crate::files::key_folder::KeyFolder;
@@ -44,6 +44,7 @@ use crate::net::Net;
 use crate::net::discovery::Discovery;
 use crate::net::links::Links;
 use crate::net::sockets::Sockets;
+use crate::niceness::{self, Urgency};
 use crate::seals::member_keys::MemberKeyVerifier;
 use crate::servers::{self, Servers};
 use crate::shared::event_lines;
@@ -55,7 +56,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     crate::allocator::keep_freed_memory();
     // A write beyond `ulimit -f`, even to a file in memory, then fails and does not kill the agent.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
-    priority::raise_above_checks();
+    niceness::raise_above_checks();
     let engine = assemble(config, hooks, None)?;
     let agent = engine.agent.clone();
     // The agent goes on, since its servers still need their signatures.
@@ -169,8 +170,11 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         programs,
         servers,
         held_requests: Semaphore::new(HELD_REQUESTS_MAX),
-        small_checks: Lane::new(config.api_threads.unwrap_or_else(threads::default_count)),
-        large_checks: Lane::new(LARGE_BODIES_MAX),
+        small_checks: Lane::at(
+            Urgency::Check,
+            config.api_threads.unwrap_or_else(threads::default_count),
+        ),
+        large_checks: Lane::at(Urgency::Check, LARGE_BODIES_MAX),
         views: Lane::new(1),
         api_is_full: false.into(),
         stalled_clients: Semaphore::new(STALLED_CLIENTS_MAX),

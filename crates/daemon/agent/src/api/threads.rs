@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::limits::{
     API_THREADS_MAX_DEFAULT, CONNECTIONS_PER_API_THREAD, WORKER_KEEP_ALIVE, WORKERS_MAX,
 };
+use crate::niceness::stay_alert;
 
 pub(crate) struct ApiThreads {
     /// Each connection holds a clone of its thread's handle, so the reference count is the load.
@@ -33,7 +34,11 @@ pub(crate) fn run_on_a_thread(
     runtime: Runtime,
     work: impl Future<Output = ()> + Send + 'static,
 ) -> io::Result<()> {
-    std::thread::Builder::new().name("api".into()).spawn(move || runtime.block_on(work)).map(drop)
+    let serve = move || {
+        stay_alert();
+        runtime.block_on(work)
+    };
+    std::thread::Builder::new().name("api".into()).spawn(serve).map(drop)
 }
 
 /// How many threads serve connections, and how many replay small checks, unless `api_threads` is set.

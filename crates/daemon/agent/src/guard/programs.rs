@@ -1,13 +1,12 @@
 //! The modules on this host's disk, and the programs that have been loaded from them.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock};
 
 use anyhow::{Context, Result, ensure};
@@ -33,9 +32,15 @@ pub(crate) struct Programs {
     unsaved: Mutex<BTreeMap<Digest, Bytes>>,
     /// The hashes of the chunks of each module that a peer has asked about.
     hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
-    /// Whether the sandboxes of real servers keep running between replays.
-    is_warm: AtomicBool,
-    has_caught_up: AtomicBool,
+    warmth: Mutex<Warmth>,
+}
+
+/// What decides which sandboxes keep running between replays.
+#[derive(Default, PartialEq)]
+struct Warmth {
+    is_member: bool,
+    detected: BTreeSet<String>,
+    has_been_ready: bool,
 }
 
 impl Programs {
@@ -50,8 +55,7 @@ impl Programs {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            is_warm: AtomicBool::default(),
-            has_caught_up: AtomicBool::default(),
+            warmth: Mutex::default(),
         };
         let has_signatures = |id| chain.services().sharing(id).any(|it| !it.1.ordered.is_empty());
         for (_, build) in chain.services().live().filter(|it| has_signatures(it.0)) {
@@ -72,23 +76,24 @@ impl Programs {
         builds.any(|it| it.is_retired())
     }
 
-    /// A member replays every exploit, and a detector's host replays it first, so they keep their sandboxes
-    /// warm. Any host may be a witness, and keeps the small ones running once it has been ready.
-    pub fn keep_warm(&self, is_warm: bool, is_ready: bool) {
-        let is_newly_ready = is_ready && !self.has_caught_up.swap(true, SeqCst);
-        if self.is_warm.swap(is_warm, SeqCst) != is_warm || is_newly_ready {
-            self.apply_warmth();
+    /// A member replays every exploit, and a host is the first to replay those of its `detected` services, so
+    /// these sandboxes are kept warm. Any host may be a witness, and keeps the small ones running once it has been ready.
+    pub fn keep_warm(&self, is_member: bool, detected: BTreeSet<String>, is_ready: bool) {
+        let mut warmth = lock_mutex(&self.warmth);
+        let now = Warmth { is_member, detected, has_been_ready: warmth.has_been_ready || is_ready };
+        if std::mem::replace(&mut *warmth, now) != *warmth {
+            self.apply_warmth(&warmth);
         }
     }
 
-    fn apply_warmth(&self) {
-        // The exclusive lock keeps a call that read an older setting from finishing last.
-        let loaded = write_lock(&self.loaded);
+    fn apply_warmth(&self, warmth: &Warmth) {
+        let loaded = read_lock(&self.loaded);
         for sandbox in loaded.values().filter_map(|(program, _)| program.native()) {
-            if self.has_caught_up.load(SeqCst) {
+            if warmth.has_been_ready {
                 sandbox.keep_if_within(IDLE_SANDBOXES_BYTES_MAX / loaded.len() as u64);
             }
-            sandbox.keep_warm(self.is_warm.load(SeqCst));
+            sandbox
+                .keep_warm(warmth.is_member || warmth.detected.contains(sandbox.bundle().name()));
         }
     }
 
@@ -196,7 +201,7 @@ impl Programs {
         let kept = loaded.get(&module.digest).map_or(&program, |(first, _)| first).clone();
         loaded.insert(module.digest, (kept, file));
         drop(loaded);
-        self.apply_warmth();
+        self.apply_warmth(&lock_mutex(&self.warmth));
         Ok(())
     }
 
@@ -274,8 +279,7 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            is_warm: AtomicBool::default(),
-            has_caught_up: AtomicBool::default(),
+            warmth: Mutex::default(),
         }
     }
 
@@ -335,8 +339,7 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            is_warm: AtomicBool::default(),
-            has_caught_up: AtomicBool::default(),
+            warmth: Mutex::default(),
         };
         fs::write(&folder, "a file is in the folder's place").unwrap();
         assert!(programs.load(&module, Some(bytes.clone()), false).unwrap());
@@ -368,8 +371,7 @@ mod tests {
             loaded: RwLock::default(),
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
-            is_warm: AtomicBool::default(),
-            has_caught_up: AtomicBool::default(),
+            warmth: Mutex::default(),
         };
         let [retired, live] = builds.each_ref().map(|(_, module)| {
             assert!(programs.load(module, None, false).unwrap());

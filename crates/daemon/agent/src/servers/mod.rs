@@ -15,7 +15,7 @@ mod stops;
 pub mod tables;
 mod unsaved;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
@@ -30,6 +30,7 @@ use crate::files::config::Config;
 use crate::files::setup::Secret;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
+use crate::niceness::Urgency;
 use crate::servers::election::Election;
 use crate::servers::limits::{
     CONFIRMATIONS_AWAITED_MAX, SEARCHES_QUEUED_MAX, SERVER_REPORTS_AT_ONCE,
@@ -121,7 +122,7 @@ impl Servers {
             saves: watch::Sender::default(),
             election: Mutex::new(Election::new(blake3::derive_key("cordon tickets 1", &secret.0))),
             changed: watch::Sender::default(),
-            replays: Lane::new(SERVER_REPORTS_AT_ONCE),
+            replays: Lane::at(Urgency::Awaited, SERVER_REPORTS_AT_ONCE),
             searches: Lane::new(SERVER_REPORTS_AT_ONCE),
         }
     }
@@ -131,8 +132,11 @@ impl Servers {
         self.changed.send_modify(|_| {});
     }
 
-    pub fn has_detector(&self) -> bool {
-        lock_mutex(&self.linked).values().any(|server| server.armed.is_some_and(|it| it.detector))
+    /// The services that have a detector on this host.
+    pub fn detected(&self) -> BTreeSet<String> {
+        let is_detector = |server: &&Server| server.armed.is_some_and(|it| it.detector);
+        let linked = lock_mutex(&self.linked);
+        linked.values().filter(is_detector).map(|it| it.group.service.clone()).collect()
     }
 
     fn group(&self, now: Time, service: String, user: u32) -> Arc<Group> {

@@ -37,6 +37,7 @@ use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
+use crate::niceness::alert_engine;
 use crate::servers::Servers;
 
 /// What other threads hand to the engine. Only detections need a limit, which
@@ -115,6 +116,7 @@ impl Agent {
         let waiting: usize = lock_mutex(&self.events).iter().map(bytes).sum();
         let (sender, reply) = oneshot::channel();
         if waiting < POSTED_DETECTION_BYTES_MAX {
+            alert_engine();
             self.post(EngineEvent::Detected(detection, trimmed, took, sender));
         }
         reply

@@ -1,0 +1,71 @@
+//! How far ahead of their machine's other work the agent's threads run, if the system permits that.
+//!
+//! Every host relays at once, so relaying must not outrank the few detectors and witnesses on which the next certificate
+//! depends. It does outrank the guard's checks, since attacks multiply for as long as that certificate is on its way.
+//!
+//! A thread cannot raise its priority until it has a core. So those that a detection may wake sleep as
+//! [`Urgency::Awaited`], and lower themselves for other work. A new thread has the priority of its parent.
+
+use std::sync::OnceLock;
+
+use rustix::process::{Pid, getpriority_process, setpriority_process};
+
+use crate::limits::NICENESS_PER_URGENCY;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// The priority with which the agent was started.
+    Check = -1,
+    Usual,
+    /// A detection that can still be confirmed in time is waiting for this work.
+    Awaited = 2,
+    /// Only a certificate ends the submitters' work, so a few members must outweigh hundreds of those.
+    Member,
+}
+
+/// The engine's thread, and its usual niceness. It is set only if the system lets threads raise their priority.
+static ENGINE: OnceLock<(Pid, i32)> = OnceLock::new();
+
+/// Makes the calling thread the engine's, and raises it to [`Urgency::Usual`].
+pub(crate) fn raise_above_checks() {
+    let usual = getpriority_process(None).unwrap_or(0) - NICENESS_PER_URGENCY;
+    if setpriority_process(None, usual).is_ok() {
+        ENGINE.get_or_init(|| (rustix::thread::gettid(), usual));
+    }
+}
+
+/// Gives the calling thread this niceness, or else the nearest that the system permits.
+pub(crate) fn set_niceness(niceness: i32) {
+    _ = (niceness..20).find(|&it| setpriority_process(None, it).is_ok());
+}
+
+impl Urgency {
+    pub fn niceness(self, usual: i32) -> i32 {
+        usual - NICENESS_PER_URGENCY * self as i32
+    }
+
+    /// Runs `work` at this urgency, on a worker that then sleeps.
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        ENGINE.get().inspect(|(_, usual)| set_niceness(self.niceness(*usual)));
+        let outcome = work();
+        stay_alert();
+        outcome
+    }
+}
+
+/// Raises the calling thread to [`Urgency::Awaited`], unless it is higher.
+pub(crate) fn stay_alert() {
+    alert(None);
+}
+
+/// Does the same to the engine's thread.
+pub(crate) fn alert_engine() {
+    alert(ENGINE.get().map(|(thread, _)| *thread));
+}
+
+fn alert(thread: Option<Pid>) {
+    if let Some(((_, usual), now)) = ENGINE.get().zip(getpriority_process(thread).ok()) {
+        _ = (Urgency::Awaited.niceness(*usual)..now)
+            .find(|&it| setpriority_process(thread, it).is_ok());
+    }
+}
