@@ -278,7 +278,9 @@ bool isChecked(const CallBase &call) {
 
 bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)); }
 
-bool waits(const CallBase &call) { return takesInput(call) || lists(OtherWaits, calleeOf(call)); }
+bool waits(const CallBase &call) {
+    return takesInput(call) ? !calleeOf(call).starts_with("SSL_") : lists(OtherWaits, calleeOf(call));
+}
 
 void requireWrappedLibraries(Module &module) {
     auto isNeeded = [&](StringRef name) {

@@ -14,7 +14,7 @@ bool isChecked(const llvm::CallBase &call);
 
 // Whether the call may wait for input, or return some.
 bool takesInput(const llvm::CallBase &call);
-// Whether it does that, or waits for another thread or for time to pass.
+// Whether it waits for input, another thread or the time, and runs none of the program's code meanwhile.
 bool waits(const llvm::CallBase &call);
 
 // The runtime defines `SSL_read`, which would make a configure script believe that a program needs no `-lssl`. This
