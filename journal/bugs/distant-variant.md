@@ -25,7 +25,7 @@ At first only a harness noted steps, and it used no note for an address inside a
 | Pass each argument's base to the callee | Not built. Correct programs keep bases outside their objects, so a named helper would block their requests |
 | Note every step, and judge it at the access | Not built. The stack's objects change meanwhile, so a step that was in bounds can look like a jump |
 | Spoil the pointer's top bits | Not built. Comparisons would change, and a pointer may come back |
-| **Note a step only if it leaves a named object, and use the note only at a named site** | Built. The object's surroundings are marked, so most steps need only a look at the shadow |
+| **Note a step only if it leaves a named object, and use the note only at a named site** | Built. The object's surroundings are marked, so most steps need only a look at the shadow. A constant offset is followed only once the thread has a note |
 
 An attacker could aim a stray pointer at another client's object, whose next request would then match the note. So a note holds only for its own connection or datagram.
 In a thread that does not know its client, it holds only during the call that is given the pointer. A correct step to the same address removes it, and so does a new object there.
@@ -39,5 +39,5 @@ And if the detected variant was a wild access, a server saw no jump at its site.
 
 - A jump into a live object at a site that no signature names. Correct programs make those, as `rebase` in the same test does, and AddressSanitizer reports none.
 - A step from another object than the named one. A wild access names no object.
-- A stray pointer that has a constant added before it is passed on, that another thread or client uses, or that is stored by a thread that does not know its client.
+- A stray pointer that another thread or client uses, or that is stored by a thread that does not know its client.
 - A note that one of the thread's later notes has replaced. There are 128 places.

@@ -77,6 +77,21 @@ void checkStep(const Runtime &runtime, Instruction &user, Value *from, Value *to
     runtime.callSparingly(builder, "cordon_check_returned", {stray});
 }
 
+// The pointer to which a constant has been added, if that could be a stray. Otherwise null.
+Value *baseOfField(Value *address) {
+    Value *base = address;
+    while (auto *step = dyn_cast<GetElementPtrInst>(base)) base = step->getPointerOperand();
+    return base == address || isa<AllocaInst, Constant>(base) ? nullptr : base;
+}
+
+void checkField(const Runtime &runtime, Instruction &user, Value *field) {
+    IRBuilder<> builder(&user);
+    Value *strays = builder.CreateThreadLocalAddress(runtime.threadLocal("cordon_strays", builder.getPtrTy()));
+    strays = bookkeeping(builder.CreateLoad(builder.getPtrTy(), strays));
+    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(strays), &user));
+    runtime.callSparingly(builder, "cordon_check_field", {baseOfField(field), field});
+}
+
 } // namespace
 
 Value *baseOfSum(Value *address) {
@@ -85,13 +100,20 @@ Value *baseOfSum(Value *address) {
     return term && term->getPointerOperandType() == address->getType() ? term->getPointerOperand() : nullptr;
 }
 
-bool isStep(const Use &use) { return isPlainPointer(*use) && leavesSight(use) && hasVariableOffset(use); }
+bool isStep(const Use &use) {
+    return isPlainPointer(*use) && leavesSight(use) && (baseOfField(use) || hasVariableOffset(use));
+}
 
 void checkSteps(ArrayRef<Instruction *> instructions, Checker &checker) {
     for (Instruction *instruction : instructions) {
         if (instruction->hasMetadata(LLVMContext::MD_nosanitize)) continue;
         for (Use &use : instruction->operands()) {
-            if (isStep(use)) checkStep(checker.runtime, *instruction, checker.baseOf(use), use);
+            if (!isStep(use)) continue;
+            if (hasVariableOffset(use)) {
+                checkStep(checker.runtime, *instruction, checker.baseOf(use), use);
+            } else {
+                checkField(checker.runtime, *instruction, use);
+            }
         }
         // Only the runtime can tell which of the integers is an address.
         if (!isPlainPointer(*instruction) || baseOfSum(instruction)) continue;

@@ -22,6 +22,8 @@ size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes);
 COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const char *storage, size_t bytes,
                                  const void *frame, uint64_t mask);
 COLD_ENTRY void cordon_stack_rest(const char *stack_pointer);
+/* Null until the thread has noted a stray. They lie by a hash, and a later one replaces an earlier. */
+extern __thread struct stray *cordon_strays;
 
 #pragma GCC visibility push(hidden)
 
@@ -341,12 +343,10 @@ void cordon_forget_finished(void);
 
 enum { STRAYS_MAX = 128 };
 struct stray {
-    const char *to;
+    const char *to, *first;     /* The pointer, and the stray from which constant offsets led to it. */
     const char *home, *landing; /* The starts of the object that it left, and of any that it then led into. */
     uint64_t key, client;
 };
-/* Null until the thread has noted one. They lie by a hash, and a later one replaces an earlier. */
-extern __thread struct stray *cordon_strays;
 
 bool cordon_may_have_strayed(const char *pointer);
 /* Finds the live object that the pointer has strayed from. */

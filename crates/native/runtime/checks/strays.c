@@ -28,12 +28,7 @@ bool cordon_find_home(const char *pointer, struct object *home) {
            owner_of(stray.home, home) == stray.home && home->key == stray.key;
 }
 
-void cordon_forget_lent(void) {
-    for (size_t at = 0; cordon_strays && at < STRAYS_MAX; at++)
-        if (!cordon_strays[at].client) cordon_strays[at].to = NULL;
-}
-
-static COLD_ENTRY __attribute__((noinline)) struct stray *follow(const char *from, const char *to, bool is_lent) {
+static COLD_ENTRY __attribute__((noinline)) const char *follow(const char *from, const char *to, bool is_lent) {
     struct object home, other;
     bool has_home = cordon_find_home(from, &home) || owner_of(from, &home);
     if (!has_home || contains(&home, to, 0) || !(cordon_harness || roles_of(home.key) & NAMED_FOR_BOUNDS)) {
@@ -42,8 +37,19 @@ static COLD_ENTRY __attribute__((noinline)) struct stray *follow(const char *fro
     }
     uint64_t client = cordon_client_number();
     if (from == to || !(client || is_lent) || !(cordon_strays = cordon_thread_strays())) return NULL;
-    *note_for(to) = (struct stray){to, home.start, owner_of(to, &other), home.key, client};
-    return note_for(to);
+    *note_for(to) = (struct stray){to, to, home.start, owner_of(to, &other), home.key, client};
+    return to;
+}
+
+static COLD_ENTRY __attribute__((noinline)) void follow_field(const char *from, const char *to) {
+    struct object home, other;
+    if (cordon_find_home(from, &home) && !contains(&home, to, 0)) {
+        struct stray field = *note_for(from);
+        field.to = to, field.landing = owner_of(to, &other);
+        *note_for(to) = field;
+    } else if (cordon_may_have_strayed(to)) {
+        note_for(to)->to = NULL;
+    }
 }
 
 /* A named object's surroundings are marked, so a step that crosses no mark has not left one. */
@@ -57,14 +63,24 @@ static inline bool may_stray(const char *from, const char *to) {
 }
 
 /* Checked code calls one of these two before a pointer with a variable offset is stored or returned, or passed on. */
-COLD_ENTRY struct stray *cordon_check_step(const char *from, const char *to) {
+COLD_ENTRY const char *cordon_check_step(const char *from, const char *to) {
     return UNLIKELY(may_stray(from, to)) ? follow(from, to, false) : NULL;
 }
 
-COLD_ENTRY struct stray *cordon_check_lent(const char *from, const char *to) {
+COLD_ENTRY const char *cordon_check_lent(const char *from, const char *to) {
     return UNLIKELY(may_stray(from, to)) ? follow(from, to, true) : NULL;
 }
 
-COLD_ENTRY void cordon_check_returned(struct stray *lent) {
-    if (!lent->client) lent->to = NULL;
+/* It calls this after the call, if `cordon_check_lent` returned the pointer. */
+COLD_ENTRY void cordon_check_returned(const char *lent) {
+    for (struct stray *each = cordon_strays; each && each < cordon_strays + STRAYS_MAX; each++)
+        if (!each->client && (each->first == lent || !lent)) each->to = NULL;
+}
+
+void cordon_forget_lent(void) { cordon_check_returned(NULL); }
+
+/* Once the thread has had a stray, checked code calls this for a pointer with a constant offset too. */
+COLD_ENTRY void cordon_check_field(const char *from, const char *to) {
+    if (LIKELY(!cordon_may_have_strayed(from) && !cordon_may_have_strayed(to))) return;
+    follow_field(from, to);
 }
