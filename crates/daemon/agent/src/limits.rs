@@ -314,10 +314,6 @@ pub const REPORTABLE_BYTES_MAX: usize = cordon_ledger::INPUT_BYTES_MAX;
 const _: () = assert!(REPORTABLE_BYTES_MAX == cordon_sandbox::EVIDENCE_BYTES_MAX);
 const _: () = assert!(cordon_host::Message::BYTES_MAX <= cordon_link::MESSAGE_BYTES_MAX);
 
-/// The loaded builds have equal shares of this memory, in which a harness may stay running while it is idle. A small
-/// one has 3 MB, most of which is files.
-pub const IDLE_SANDBOXES_BYTES_MAX: u64 = 24 << 20;
-
 /// The guard remembers the replays of this many attacks, each until the end of its second.
 pub const REPEATED_ATTACKS_MAX: usize = 8;
 

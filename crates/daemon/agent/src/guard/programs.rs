@@ -19,7 +19,6 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use crate::files::config::Config;
 use crate::files::replace::create;
 use crate::files::setup::module_path;
-use crate::limits::IDLE_SANDBOXES_BYTES_MAX;
 use crate::locks::{lock_mutex, read_lock, write_lock};
 
 pub(crate) struct Programs {
@@ -77,7 +76,7 @@ impl Programs {
     }
 
     /// A member replays every exploit, and a host is the first to replay those of its `detected` services, so
-    /// these sandboxes are kept warm. Any host may be a witness, and keeps the small ones running once it has been ready.
+    /// these sandboxes are kept warm. Others start on demand, and are prepared for that once the host has caught up.
     pub fn keep_warm(&self, is_member: bool, detected: BTreeSet<String>, is_ready: bool) {
         let mut warmth = lock_mutex(&self.warmth);
         let now = Warmth { is_member, detected, has_been_ready: warmth.has_been_ready || is_ready };
@@ -90,7 +89,7 @@ impl Programs {
         let loaded = read_lock(&self.loaded);
         for sandbox in loaded.values().filter_map(|(program, _)| program.native()) {
             if warmth.has_been_ready {
-                sandbox.keep_if_within(IDLE_SANDBOXES_BYTES_MAX / loaded.len() as u64);
+                sandbox.prepare();
             }
             sandbox
                 .keep_warm(warmth.is_member || warmth.detected.contains(sandbox.bundle().name()));

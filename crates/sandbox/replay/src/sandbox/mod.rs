@@ -43,6 +43,10 @@ pub(crate) use wire::TOLERATED_MAX;
 
 /// A sandbox that is not kept warm stops after this long without a replay.
 const IDLE_MAX: Duration = Duration::from_secs(10);
+/// One outbreak is often followed by more, so a harness with one thread and this little memory waits longer. Most of
+/// the smallest one's 3 MB are files.
+const SMALL_BYTES_MAX: u64 = 8 << 20;
+const SMALL_IDLE_MAX: Duration = Duration::from_secs(300);
 /// A server that takes more processor time than this to start is never stopped, or each witness would be late.
 const COLD_START_MAX: Duration = Duration::from_millis(200);
 /// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
@@ -69,8 +73,7 @@ struct State {
     arming: u64,
     /// It is `None` until [`Sandbox::keep_warm`] has been called.
     warm: Option<bool>,
-    /// See [`Sandbox::keep_if_within`].
-    idle_bytes_max: u64,
+    is_prepared: bool,
     /// Whether a thread is waiting to stop the snapshot.
     is_timed: bool,
     dropped: bool,
@@ -95,7 +98,7 @@ impl Sandbox {
             names: Vec::new(),
             arming: 0,
             warm: None,
-            idle_bytes_max: 0,
+            is_prepared: false,
             is_timed: false,
             dropped: false,
             discards_files: false,
@@ -144,14 +147,13 @@ impl Sandbox {
         }
     }
 
-    /// A harness that has one thread and at most this much memory does not stop when it is idle either, so that an
-    /// outbreak need not wait for its start. The first call tries one, in the background.
-    pub fn keep_if_within(&self, bytes: u64) {
-        let before = std::mem::replace(&mut self.0.state().idle_bytes_max, bytes);
-        _ = self.0.time_idleness(&mut self.0.state());
-        if before == 0 && bytes > 0 && self.bundle().harness().is_some() {
+    /// Makes the namespaces in the background, so that the first replay need not.
+    pub fn prepare(&self) {
+        if !std::mem::replace(&mut self.0.state().is_prepared, true) {
             let shared = self.0.clone();
-            _ = spawn(move || shared.warm_up());
+            _ = spawn(move || {
+                cache::unpack(&shared.bundle, &shared.cache).map(|it| shared.jail.namespaces(&it))
+            });
         }
     }
 
@@ -223,11 +225,6 @@ impl Shared {
     }
 
     fn is_kept(&self, state: &State) -> bool {
-        let bytes = state.snapshot.as_ref().and_then(|it| it.lone_bytes);
-        self.must_be_warm(state) || bytes.is_some_and(|it| it < state.idle_bytes_max)
-    }
-
-    fn must_be_warm(&self, state: &State) -> bool {
         let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
         warm || snapshot.start_up_processor.is_some_and(|it| it > COLD_START_MAX)
     }
@@ -235,7 +232,7 @@ impl Shared {
     /// A fork that waits has descriptors in flight, of which a user may have only 2,048. So the many sandboxes that
     /// need not be warm make none.
     fn fork_ahead(&self, state: &State) {
-        if state.warm.is_none() || self.must_be_warm(state) {
+        if state.warm.is_none() || self.is_kept(state) {
             // If this fails, so will the next replay, which then starts the server again.
             _ = state.snapshot.as_ref().map(|it| it.prepare());
         }
@@ -332,8 +329,8 @@ impl Shared {
     /// Returns the snapshot, so that it is dropped without the lock.
     fn stop_when_idle(&self) -> Option<Arc<Snapshot>> {
         let mut state = self.state();
-        while state.snapshot.is_some()
-            && let Some(left) = IDLE_MAX.checked_sub(state.last_used.elapsed())
+        while let Some(idle_max) = state.snapshot.as_deref().map(idle_max)
+            && let Some(left) = idle_max.checked_sub(state.last_used.elapsed())
         {
             state =
                 self.changed.wait_timeout(state, left).unwrap_or_else(PoisonError::into_inner).0;
@@ -342,6 +339,11 @@ impl Shared {
         let is_kept = self.is_kept(&state);
         state.snapshot.take_if(|_| !is_kept)
     }
+}
+
+fn idle_max(snapshot: &Snapshot) -> Duration {
+    let is_small = snapshot.lone_bytes.is_some_and(|bytes| bytes <= SMALL_BYTES_MAX);
+    if is_small { SMALL_IDLE_MAX } else { IDLE_MAX }
 }
 
 fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<()> {
