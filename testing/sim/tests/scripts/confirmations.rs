@@ -1,6 +1,6 @@
 //! Signatures that are confirmed and not yet ordered, across all that can happen before their block.
 
-use cordon_ledger::{BuildId, Command, LogIndex};
+use cordon_ledger::{BuildId, Command, LogIndex, Moved};
 use cordon_sim::{DiskFault, Loss, NetworkConditions, sandbox};
 use rayon::prelude::*;
 
@@ -176,6 +176,42 @@ fn add_a_build(world: &mut World) -> Verdict {
     let module = sandbox::module(BuildId(1));
     world.command(sandbox::addition(module));
     world.expect("it is added", PATIENCE, |world| !world.has_commands())
+}
+
+/// The longest that one of ten outbreaks takes to confirm, while bugs from 100 on come every 20 ms if `has_stream`.
+fn slowest_outbreak(has_stream: bool, have_moved: bool) -> Result<Time, Broken> {
+    let mut world = fleet(Plan::new(7, 0))?;
+    outbreak(&mut world, 99)?;
+    let from = sandbox::signature(99).bug;
+    let moved = (100..450).map(|bug| Moved { from, to: sandbox::signature(bug).bug });
+    let (module, moved) = (sandbox::module(BuildId(1)), moved.filter(|_| have_moved).collect());
+    world.command(Command::AddBuild { module, moved, is_newest: false });
+    world.expect("it is added", PATIENCE, |world| !world.has_commands())?;
+    world.run_for(ms(1000))?;
+    let (hosts, mut began) = (world.ordinary(), Vec::new());
+    for step in 0..350 {
+        if has_stream {
+            world.detect(hosts[1 + step as usize % 3], 100 + step);
+        }
+        if step % 35 == 34 {
+            world.detect(hosts[0], step / 35);
+            began.push((step / 35, world.now()));
+        }
+        world.run_for(ms(20))?;
+    }
+    world.expect("the last", PATIENCE, |world| world.is_certified(9))?;
+    Ok(began.iter().map(|&(bug, at)| world.confirmed_at(bug).unwrap() - at).max().unwrap())
+}
+
+#[test]
+fn the_moved_bugs_of_an_upgrade_use_up_none_of_an_outbreak_s_pacing() -> Verdict {
+    let alone = slowest_outbreak(false, true)?;
+    let [among_new, among_moved] = [slowest_outbreak(true, false)?, slowest_outbreak(true, true)?];
+    println!("{alone:?} alone, {among_new:?} among new bugs, {among_moved:?} among moved ones");
+    assert!(among_new > alone + ms(150), "the control");
+    // It may have to wait for a certificate that is under way.
+    assert!(among_moved <= alone + Plan::new(7, 0).round_trip);
+    Ok(())
 }
 
 #[test]
