@@ -8,9 +8,10 @@ A connected host answered one legitimate check with 503 `catching_up`, and its s
 **Cause.** A host that lacked a new build went on with the old one only until the new one had a signature. An upgrade gives it one for each bug that has moved.
 We did not find why this host was slow to load it. It may have asked one of those that were cut off.
 
-**Fix.** A moved bug is still blocked on the old build, so the host now stays ready, and checks there.
+**Fix.** A moved bug is still blocked on the old build, so the host now checks there. It still says that it is not ready.
+Our first fix kept it ready too, and the simulator refused that: a ready host must be able to replay on every build that has a signature.
 
 It still stops once the new build has a signature for a bug that no older build has one for. Only a run of that build tells such an exploit from a legitimate request, so any verdict could be wrong.
-That is the documented `no_module`, and takes an outbreak during the fetch. The run's record does not show which of the two it was.
+That takes an outbreak during the fetch. The run's record does not show which of the two it was.
 
 **Test.** `tests/host/health.rs` of `cordon-host` holds both sides of that bound. The first sight was in `testing/audit/run promise crossed --seed 206`.

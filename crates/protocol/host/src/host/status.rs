@@ -101,6 +101,11 @@ impl Host {
         self.storage.modules.build_in_use(cx!(self), service)
     }
 
+    /// The same, or else an older build on which a host that is still loading an upgrade can give verdicts.
+    pub fn build_for_checks(&self, service: &str) -> Option<cordon_ledger::BuildId> {
+        self.storage.modules.build_for_checks(cx!(self), service)
+    }
+
     /// All that decides whether this host is ready.
     pub fn lease(&self) -> Lease {
         let lack = if is_removed(cx!(self)) {

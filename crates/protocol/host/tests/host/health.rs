@@ -276,7 +276,7 @@ fn a_host_that_lacks_a_new_build_checks_on_the_old_one_until_the_new_one_has_a_b
         let message = Message::Gossip(gossip::Message::Blocks { first, blocks, more: false });
         step(host, now, Input::Message { from: members::<1>()[0], message });
         assert_eq!(host.chain().height(), first);
-        (host.build_in_use("toy").map(|it| it.0), host.not_ready_because())
+        (host.build_for_checks("toy").map(|it| it.0), host.not_ready_because())
     };
     let (digest, on_new) =
         (Digest([1; 32]), |bug| Signature { build: BuildId(1), ..signature(bug) });
@@ -288,13 +288,13 @@ fn a_host_that_lacks_a_new_build_checks_on_the_old_one_until_the_new_one_has_a_b
     append(&mut host, Entry::Signature(signature(1)));
     let added = add(&host, false);
     assert_eq!(append(&mut host, added), (Some(0), None));
-    assert_eq!(append(&mut host, Entry::Signature(on_new(2))), (Some(0), None));
+    assert_eq!(append(&mut host, Entry::Signature(on_new(2))), (Some(0), Some(NotReady::NoModule)));
     let newest = add(&host, true);
-    assert_eq!(append(&mut host, newest), (Some(0), None));
+    assert_eq!(append(&mut host, newest), (Some(0), Some(NotReady::NoModule)));
 
     assert_eq!(append(&mut host, Entry::Signature(on_new(3))), (None, Some(NotReady::NoModule)));
     step(&mut host, now, Input::Module { digest, loaded: true });
-    assert_eq!((host.build_in_use("toy"), host.not_ready_because()), (Some(BuildId(1)), None));
+    assert_eq!((host.build_for_checks("toy"), host.not_ready_because()), (Some(BuildId(1)), None));
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod relay;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cordon_ledger::{Build, BuildId, Context, Digest, HostId, LogIndex, Module, Time};
+use cordon_ledger::{BuildId, Context, Digest, HostId, Module, Time};
 use rand::rngs::StdRng;
 
 use crate::interface::{Action, Message, Query, transfer};
@@ -45,8 +45,6 @@ pub(crate) struct Modules {
     wanted: BTreeMap<Digest, Wanted>,
     /// Whether the host has had every module at some time since it caught up.
     has_had_all: bool,
-    /// Whether each build that was lacking had a bug of its own, as of its last change. That is slow to work out.
-    has_own_bug: BTreeMap<BuildId, (LogIndex, bool)>,
 }
 
 impl Modules {
@@ -66,27 +64,31 @@ impl Modules {
     /// Call this after every input, once the host has caught up.
     pub fn on_ready(&mut self, cx: Context) {
         self.has_had_all = self.has_had_all || self.has_all(cx);
-        let services = cx.chain.services();
-        for (id, build) in services.live().take_while(|_| !self.wanted.is_empty()) {
-            if !self.loaded.contains_key(&build.module.digest)
-                && self.has_own_bug.get(&id).is_none_or(|it| it.0 != build.changed_at)
-            {
-                self.has_own_bug.insert(id, (build.changed_at, services.has_own_bug(id)));
-            }
-        }
     }
 
     /// The build on which to check the service's requests. There is none until the host has all its builds. One
-    /// that is added later is awaited only once it has a bug of its own. One that has only moved is still blocked
-    /// on the older build.
+    /// that is added later is awaited only once it has a signature, or an upgrade would make the whole fleet unready.
     pub fn build_in_use(&self, cx: Context, service: &str) -> Option<BuildId> {
+        let services = cx.chain.services();
+        self.newest(cx, service, |it| services.build(it).is_some_and(|it| !it.ordered.is_empty()))
+    }
+
+    /// Like [`Self::build_in_use`], but an older build will do while it blocks every bug under an earlier name.
+    /// This is slow for a host that lacks a build.
+    pub fn build_for_checks(&self, cx: Context, service: &str) -> Option<BuildId> {
+        self.newest(cx, service, |it| cx.chain.services().has_own_bug(it))
+    }
+
+    fn newest(
+        &self,
+        cx: Context,
+        service: &str,
+        is_needed: impl Fn(BuildId) -> bool,
+    ) -> Option<BuildId> {
         let builds = || cx.chain.services().enrolled(service);
         let mut lacking = builds().filter(|(_, it)| !self.has(it.module.digest));
         let (newest, _) = builds().find(|(_, it)| self.has(it.module.digest))?;
-        let can_wait = |(id, it): (_, &Build)| {
-            it.ordered.is_empty() || self.has_own_bug.get(&id) == Some(&(it.changed_at, false))
-        };
-        lacking.all(|it| self.has_had_all && can_wait(it)).then_some(newest)
+        lacking.all(|(id, _)| self.has_had_all && !is_needed(id)).then_some(newest)
     }
 
     /// Whether each live module is loaded, or is known not to be on the disk.
