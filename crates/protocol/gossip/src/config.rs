@@ -78,6 +78,12 @@ pub const CLOCK_DRIFT_ONE_IN: i128 = 10_000;
 /// in this range. Drift brings that about after two or three hours.
 pub const CLOCK_SLACK_MS: Range<u64> = 500..1000;
 
+/// After a start the hosts take turns of this length to do so, which gives each member 1,000 polls a second.
+pub(crate) const CLOCK_TURN: Time = Time::from_micros(500);
+
+/// A host does not wait for its turn if its bounds cost its lease more than this.
+pub(crate) const CLOCK_SLACK_MAX: Time = Time::from_millis(2500);
+
 /// After the fleet's clock has been set back, liars have true pulses from the future. Those make a host ask
 /// the members for their clocks only once in this time.
 pub(crate) const FALSE_ALARM_EVERY: Time = Time::from_secs(60);

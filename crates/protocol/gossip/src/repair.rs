@@ -15,8 +15,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::config::{
-    CLOCK_POLL_SPACING, CLOCK_SLACK_MS, HEDGE_AFTER, POLL_BURST, POLL_COST, POLL_PEERS,
-    POLL_SPACING, REDRAW_EVERY, START_POLL_PERIOD,
+    CLOCK_POLL_SPACING, CLOCK_SLACK_MAX, CLOCK_SLACK_MS, CLOCK_TURN, HEDGE_AFTER, POLL_BURST,
+    POLL_COST, POLL_PEERS, POLL_SPACING, REDRAW_EVERY, START_POLL_PERIOD,
 };
 use crate::message::{Answer, Message};
 use crate::output::Output;
@@ -59,12 +59,16 @@ pub(crate) struct Repair {
     order: Digest,
     /// How far the bounds on the fleet's clock may drift apart. It is random, so hosts do not renew them together.
     slack: Time,
+    /// Until this time the host makes do with looser bounds, in case the whole fleet has started with it.
+    tightens_from: Time,
 }
 
 impl Repair {
     pub fn new(cx: Context, rng: &mut StdRng) -> Self {
         let round_trip = cx.chain.fleet().genesis().round_trip;
+        let place = cx.chain.fleet().position(cx.me).unwrap_or_default();
         Self {
+            tightens_from: cx.now + CLOCK_TURN * place,
             budget: RateLimiter::new(POLL_COST * (POLL_BURST - 1)),
             resumes: cx.now + START_POLL_PERIOD.mul_f32(rng.random()),
             usual: 0,
@@ -194,7 +198,13 @@ impl Repair {
     }
 
     pub fn next_tick(&self, now: Time, pulses: &Pulses) -> Time {
-        let needed = pulses.overdue_at().filter(|_| pulses.clock.is_precise(now, self.slack));
+        let clocks_due =
+            match [self.slack, CLOCK_SLACK_MAX].map(|it| pulses.clock.is_precise(now, it)) {
+                [true, _] => Time::MAX,
+                [false, true] => self.tightens_from,
+                [false, false] => Time::ZERO,
+            };
+        let needed = pulses.overdue_at().map(|overdue| overdue.min(clocks_due));
         needed.unwrap_or_default().max(self.resumes).max(self.budget.allowed_from())
     }
 }

@@ -86,9 +86,13 @@ pub const CLAIM_GRACES_MAX: u32 = 8;
 
 /// How many callers share one freshness certificate. Their nonces take 2 KB of it.
 pub const CALLERS_PER_ROUND: usize = 256;
-/// The least time between two rounds of attestations. One member thus serves about 256 / 60 ms =
-/// 4,000 callers a second, and 31 members serve a fleet in well under a second.
+/// The least time between two rounds of attestations, so that a few callers cost the members few seals.
 pub const ATTESTATION_ROUND_EVERY: Time = Time::from_millis(60);
+/// The same before a full round. A member thus serves up to 256 / 30 ms = 8,500 callers a second, which is
+/// about as many as its core can derive keys for.
+pub const FULL_ROUND_EVERY: Time = Time::from_millis(30);
+/// This many rounds may be under way, which keeps up that rate across a round trip of 480 ms.
+pub const ATTESTATION_ROUNDS_MAX: usize = 16;
 /// The margin before members that have not attested are asked again, in case a packet was lost.
 pub const ATTESTATION_MARGIN: Time = Time::from_millis(60);
 

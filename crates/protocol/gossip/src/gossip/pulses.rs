@@ -45,14 +45,28 @@ impl Gossip {
         self.pulses.beats.beat(cx, &self.pulses.clock, key, out);
     }
 
-    /// Answers a poll. Only a member that has caught up tells its clock.
-    pub(super) fn answer(&mut self, cx: Context, from: HostId, nonce: u64, rank: u64) -> Message {
+    /// This host's reading of the fleet's clock. Only a member that has caught up tells it.
+    pub fn clock(&self, cx: Context) -> Option<u64> {
         let has_clock = self.pulses.has_caught_up() && cx.chain.committee().has(cx.me);
+        has_clock.then(|| self.pulses.clock.read(cx.now))
+    }
+
+    /// Takes such readings, which members made after this host had `asked` for them.
+    pub fn on_clocks(&mut self, cx: Context, asked: Time, mut clocks: Vec<(HostId, u64)>) {
+        clocks.sort_by_key(|&(_, clock)| clock);
+        clocks.iter().for_each(|&(member, clock)| self.pulses.on_clock(cx, member, asked, clock));
+        if let Some(&(_, clock)) = clocks.iter().nth_back(cx.chain.committee().weak_quorum() - 1) {
+            self.pulses.clock.take_hint(cx.now, clock);
+            self.pulses.clock.begin_pass();
+        }
+    }
+
+    pub(super) fn answer(&mut self, cx: Context, from: HostId, nonce: u64, rank: u64) -> Message {
         Message::Answer(Answer {
             nonce,
             height: cx.chain.height(),
             sequence: cx.sequence(),
-            clock: has_clock.then(|| self.pulses.clock.read(cx.now)),
+            clock: self.clock(cx),
             pulse: self.pulses.serve(from, rank),
         })
     }

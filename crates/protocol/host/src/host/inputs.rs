@@ -278,8 +278,9 @@ impl Host {
             self.answer_recovery_query(from, nonce);
         }
         let (cx, out) = (cx!(self), &mut self.out);
+        let clock = self.gossip.clock(cx);
         if let Some(needed) =
-            self.startup.on_freshness(cx, from, message, &self.membership, &mut out.actions)
+            self.startup.on_freshness(cx, from, message, &self.membership, clock, &mut out.actions)
         {
             self.gossip.on_answer(cx, from, needed, &mut out.gossip);
         }

@@ -2,7 +2,7 @@
 //! one. The `recovery` module says how they are used.
 
 use cordon_ledger::{
-    Certificate, Chain, Context, Digest, Epoch, Height, Quorum, Seal, Sequence, Signature,
+    Certificate, Chain, Context, Digest, Epoch, Height, HostId, Quorum, Seal, Sequence, Signature,
     Statement,
 };
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,8 @@ pub struct Progress {
     /// The hash of the signatures in that certificate which its log lacks, if there are any. The number
     /// alone is not enough, because rival certificates with one number can have different signatures.
     pub unordered: Option<Digest>,
+    /// Its reading of the fleet's clock, if it has caught up. That saves each caller f+1 polls.
+    pub clock: Option<u64>,
 }
 
 impl Progress {
@@ -26,7 +28,7 @@ impl Progress {
         let listed = cx.confirmed.newest(cx.chain).map(|newest| &newest.confirmation.signatures);
         let has_unordered = listed.is_some_and(|all| all.iter().any(|&it| cx.is_confirmed(it)));
         let unordered = has_unordered.then(|| hash_unordered(cx, height));
-        Self { height, number: cx.sequence().number, unordered }
+        Self { height, number: cx.sequence().number, unordered, clock: None }
     }
 
     /// Whether this host has all that a member of the sitting committee had at this point. A later
@@ -102,6 +104,13 @@ impl FreshnessCertificate {
         self.progress.len() == claims.len() && chain.verify(&claims)
     }
 
+    /// The clocks that the members of the sitting committee have attested.
+    pub(crate) fn clocks(&self, chain: &Chain) -> Vec<(HostId, u64)> {
+        let (committee, seats) = (chain.committee(), self.attestations.iter().map(|it| it.0));
+        let sitting = seats.zip(&self.progress).filter(|_| committee.epoch() == self.epoch);
+        sitting.filter_map(|(seat, it)| Some((committee.host_of(seat), it.clock?))).collect()
+    }
+
     /// The greatest height and the greatest number of a certificate of confirmation that are attested.
     pub(crate) fn highest(&self) -> (Height, Sequence) {
         let height = self.progress.iter().map(|it| it.height).max().unwrap_or_default();
@@ -130,9 +139,9 @@ pub fn callers(nonces: &[u64]) -> Digest {
 /// The statement that a member seals to attest its progress.
 pub fn attestation(
     chain: &Chain,
-    Progress { height, number, unordered }: Progress,
+    Progress { height, number, unordered, clock }: Progress,
     callers: Digest,
 ) -> Statement<'static> {
     let sequence = Sequence { epoch: chain.committee().epoch(), number };
-    Statement::HeightAttestation { sequence, height, unordered, callers }
+    Statement::HeightAttestation { sequence, height, unordered, callers, clock }
 }

@@ -13,11 +13,20 @@ use cordon_ledger::{Context, Digest, Epoch, HostId, Seal, Seat, SecretKey, Time}
 
 use crate::interface::Action;
 use crate::interface::freshness::{FreshnessCertificate, Message, Progress, attestation, callers};
-use crate::limits::{ATTESTATION_MARGIN, ATTESTATION_ROUND_EVERY, CALLERS_PER_ROUND};
+use crate::limits::{
+    ATTESTATION_MARGIN, ATTESTATION_ROUND_EVERY, ATTESTATION_ROUNDS_MAX, CALLERS_PER_ROUND,
+    FULL_ROUND_EVERY,
+};
 
 /// Sends this member's height attestation to the member `to`. The host must be sure of its log.
-pub(crate) fn attest_height(cx: Context, key: &SecretKey, to: HostId, callers: Digest) -> Action {
-    let progress = Progress::of(cx);
+pub(crate) fn attest_height(
+    cx: Context,
+    key: &SecretKey,
+    to: HostId,
+    callers: Digest,
+    clock: Option<u64>,
+) -> Action {
+    let progress = Progress { clock, ..Progress::of(cx) };
     let seal = key.seal(cx.chain.fleet().id(), &attestation(cx.chain, progress, callers));
     Action::send([to], Message::HeightAttestation { callers, progress, seal })
 }
@@ -29,6 +38,7 @@ struct Round {
     nonces: Vec<u64>,
     callers: Digest,
     attestations: BTreeMap<Seat, (Progress, Seal)>,
+    ask_again: Time,
 }
 
 #[derive(Default)]
@@ -52,21 +62,21 @@ struct Place {
     host: HostId,
 }
 
-/// A member's callers, and the one round that it has under way for them.
+/// A member's callers, and the rounds that it has under way for them.
 #[derive(Default)]
 pub(crate) struct AttestationCollector {
     /// There is at most one for each enrolled host, which bounds this map and `waiting`.
     callers: BTreeMap<HostId, Caller>,
     waiting: BTreeSet<Place>,
-    round: Option<Round>,
-    next_round: Time,
-    ask_again: Time,
+    rounds: Vec<Round>,
+    last_began: Option<Time>,
+    has_caught_up: bool,
 }
 
 impl AttestationCollector {
     pub fn on_ask(&mut self, cx: Context, from: HostId, nonce: u64) {
         // This member cannot miss the end of a round that it is a caller in.
-        if from == cx.me && self.round.as_ref().is_some_and(|round| round.hosts.contains(&from)) {
+        if from == cx.me && self.rounds.iter().any(|round| round.hosts.contains(&from)) {
             return;
         }
         let committee = cx.chain.committee();
@@ -89,7 +99,7 @@ impl AttestationCollector {
         seal: Seal,
     ) {
         let committee = cx.chain.committee();
-        if let Some(round) = self.round.as_mut().filter(|round| round.callers == callers)
+        if let Some(round) = self.rounds.iter_mut().find(|round| round.callers == callers)
             && let Some(seat) = committee.seat_of(from)
             && !round.can_use(cx, seat)
             && let key = committee.key_of(seat)
@@ -100,30 +110,46 @@ impl AttestationCollector {
         }
     }
 
-    pub fn advance(&mut self, cx: Context, out: &mut Vec<Action>) {
+    pub fn advance(&mut self, cx: Context, has_caught_up: bool, out: &mut Vec<Action>) {
         let committee = cx.chain.committee();
         if !committee.has(cx.me) {
             return *self = Self::default();
         }
+        self.has_caught_up = has_caught_up;
         // A round for an earlier committee is dropped. Its callers ask again when they see the
         // handover.
-        self.round.take_if(|round| round.epoch != committee.epoch());
-        if let Some(certificate) =
-            self.round.as_ref().and_then(|round| round.freshness_certificate(cx))
-            && let Some(round) = self.round.take()
-        {
-            out.push(Action::send(round.hosts, Message::FreshnessCertificate(certificate)));
+        self.rounds.retain(|round| round.epoch == committee.epoch());
+        self.rounds.retain_mut(|round| {
+            let Some(certificate) = round.freshness_certificate(cx) else { return true };
+            out.push(Action::send(
+                round.hosts.drain(..),
+                Message::FreshnessCertificate(certificate),
+            ));
+            false
+        });
+        if self.next_round().is_some_and(|due| due <= cx.now) {
+            let round = self.begin_round(committee.epoch());
+            self.rounds.push(round);
+            self.last_began = Some(cx.now);
         }
-        if self.round.is_none() && !self.waiting.is_empty() && self.next_round <= cx.now {
-            self.round = Some(self.begin_round(committee.epoch()));
-            (self.next_round, self.ask_again) = (cx.now + ATTESTATION_ROUND_EVERY, cx.now);
-        }
-        if let Some(round) = self.round.as_ref().filter(|_| self.ask_again <= cx.now) {
+        for round in self.rounds.iter_mut().filter(|round| round.ask_again <= cx.now) {
             let seats = committee.seats().zip(committee.hosts());
             let silent = seats.filter(|&(seat, _)| !round.can_use(cx, seat));
             out.push(Action::send(silent.map(|(_, host)| host), Message::Call(round.callers)));
-            self.ask_again = cx.now + cx.chain.fleet().genesis().round_trip + ATTESTATION_MARGIN;
+            round.ask_again = cx.now + cx.chain.fleet().genesis().round_trip + ATTESTATION_MARGIN;
         }
+    }
+
+    /// Only full rounds overlap. They wait until this member has caught up, since the others have probably
+    /// done so too by then, and will attest their clocks.
+    fn next_round(&self) -> Option<Time> {
+        let pause = if self.has_caught_up && self.waiting.len() >= CALLERS_PER_ROUND {
+            (self.rounds.len() < ATTESTATION_ROUNDS_MAX).then_some(FULL_ROUND_EVERY)?
+        } else {
+            (self.rounds.is_empty() && !self.waiting.is_empty())
+                .then_some(ATTESTATION_ROUND_EVERY)?
+        };
+        Some(self.last_began.map_or(Time::ZERO, |began| began + pause))
     }
 
     fn begin_round(&mut self, epoch: Epoch) -> Round {
@@ -136,14 +162,12 @@ impl AttestationCollector {
             caller.nonce
         };
         let nonces: Vec<u64> = hosts.iter().map(serve).collect();
-        Round { epoch, hosts, callers: callers(&nonces), nonces, attestations: BTreeMap::new() }
+        let (attestations, ask_again) = Default::default();
+        Round { epoch, hosts, callers: callers(&nonces), nonces, attestations, ask_again }
     }
 
     pub fn next_tick(&self) -> Option<Time> {
-        match self.round {
-            Some(_) => Some(self.ask_again),
-            None => (!self.waiting.is_empty()).then_some(self.next_round),
-        }
+        self.rounds.iter().map(|round| round.ask_again).chain(self.next_round()).min()
     }
 }
 

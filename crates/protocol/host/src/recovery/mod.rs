@@ -167,6 +167,7 @@ impl Startup {
         from: HostId,
         message: Message,
         membership: &Membership,
+        clock: Option<u64>,
         out: &mut Vec<Action>,
     ) -> Option<(Height, Sequence)> {
         match message {
@@ -177,7 +178,7 @@ impl Startup {
                     && cx.chain.committee().has(from)
                     && let Some(key) = membership.attestation_key(cx)
                 {
-                    out.push(freshness::attest_height(cx, &key, from, callers));
+                    out.push(freshness::attest_height(cx, &key, from, callers, clock));
                 }
             }
             Message::HeightAttestation { callers, progress, seal } => {
@@ -202,7 +203,7 @@ impl Startup {
     ) {
         let next = membership.keys().next_succession(cx);
         self.query.advance(cx, next, candidates_missing, rng, &mut out.actions);
-        self.collector.advance(cx, &mut out.actions);
+        self.collector.advance(cx, self.query.has_needed_log(), &mut out.actions);
         self.stored_blocks.advance(cx, &mut out.actions);
         self.save_loss(cx, out);
     }

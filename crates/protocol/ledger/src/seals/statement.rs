@@ -42,12 +42,13 @@ pub enum Statement<'a> {
     Roster,
     /// A member's statement of its log's height and its newest certificate of confirmation, made
     /// after the restarted hosts whose nonces hash to `callers` had started. `unordered` is the hash
-    /// of that certificate's signatures which the log lacks.
+    /// of that certificate's signatures which the log lacks. `clock` is the member's reading of the fleet's clock.
     HeightAttestation {
         sequence: Sequence,
         height: Height,
         unordered: Option<Digest>,
         callers: Digest,
+        clock: Option<u64>,
     },
     /// A member's statement that it has replayed the evidence for these signatures, and synced it.
     Confirmation(&'a Confirmation),

@@ -91,6 +91,8 @@ pub(crate) struct RecoveryQuery {
     attested: BTreeMap<HostId, FreshnessCertificate>,
     /// When the host asked for the newest of those that it has reached, if that was recently.
     attested_at: Option<Time>,
+    /// The members' clocks in that one, until gossip has taken them.
+    pub attested_clocks: Vec<(HostId, u64)>,
 
     knowledge: Knowledge,
     progress: RecoveryProgress,
@@ -120,6 +122,7 @@ impl RecoveryQuery {
             asked: BTreeSet::new(),
             attested: BTreeMap::new(),
             attested_at: None,
+            attested_clocks: Vec::new(),
             knowledge: Knowledge::Unsure,
             progress: RecoveryProgress::Started,
             may_have_voted_through: Height(0),
@@ -356,9 +359,15 @@ impl RecoveryQuery {
         // cannot make a host ready, since the hosts of a retired committee could give them too. A freshness
         // certificate needs term keys, which correct members erase.
         if self.is_sure() && attested {
+            let is_first_time = !self.has_needed_log();
             self.progress = RecoveryProgress::HasNeededLog;
             let reached = self.attested.values().filter(|it| it.is_reached(cx));
-            self.attested_at = reached.filter_map(|it| self.schedule.asked_at(&it.nonces)).max();
+            let dated = reached.filter_map(|it| Some((self.schedule.asked_at(&it.nonces)?, it)));
+            let newest = dated.max_by_key(|&(asked, _)| asked);
+            self.attested_at = newest.map(|it| it.0);
+            if is_first_time {
+                self.attested_clocks = newest.map(|it| it.1.clocks(cx.chain)).unwrap_or_default();
+            }
         }
         // The member prevotes nil in round 0 of the heights at which it may have voted before. Even
         // a fleet's first start counts, since a restored disk looks the same. Unless the member is
