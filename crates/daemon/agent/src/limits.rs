@@ -110,6 +110,9 @@ pub const NETWORK_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// and the witnesses that it deals with.
 pub const LINK_KEYS_CACHED: usize = 384;
 
+/// The agent gives back the roster's pages this often. It needs only its peers' again, which take a page fault each.
+pub const ROSTER_RELEASE_EVERY: Duration = Duration::from_secs(30);
+
 /// Any host may send a candidate to a member, so a member has room for a whole fleet of 40,000.
 pub const LINK_KEYS_CACHED_BY_MEMBER: usize = 1 << 16;
 

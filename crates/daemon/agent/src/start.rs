@@ -99,7 +99,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
     let listeners = workers.is_none().then(|| listen(config)).transpose()?;
-    let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
+    let (roster, roster_copy) =
+        setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public()));
     let me = me.or_else(|| keys.host()).context(
         "this host's key is not in the roster; if it joined later, set `host` to its id",
@@ -200,6 +201,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         poll,
         net,
         disk,
+        roster_copy,
         keys: Arc::new(keys),
         renewal: Renewal::new(identities),
         peers: Arc::new(Mutex::new(peers)),

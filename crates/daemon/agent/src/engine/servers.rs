@@ -2,8 +2,7 @@
 //! detectors. The protocol itself never sees those.
 
 use cordon_host::{Beacon, Host, Message};
-use cordon_ledger::HostId;
-use rand::seq::IteratorRandom;
+use cordon_ledger::{Digest, HostId};
 
 use crate::clock::wall_clock;
 use crate::engine::Engine;
@@ -31,11 +30,11 @@ impl Engine {
             self.agent.servers.review();
         }
         if !news.is_empty() {
-            let peers = fleet.hosts().filter(|&peer| peer != host.id());
+            let peers = fleet.shuffled(Digest(rand::random())).filter(|&peer| peer != host.id());
             self.net.send(
                 now,
                 fleet,
-                &peers.sample(&mut rand::rng(), RECEIVERS),
+                &Vec::from_iter(peers.take(RECEIVERS)),
                 &Message::Beacons(news),
             );
         }

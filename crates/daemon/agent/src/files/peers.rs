@@ -51,7 +51,7 @@ impl PeersFile {
         let is_current =
             |(&host, &at)| fleet.get(host).is_some_and(|record| record.address() == at);
         let newest = self.hosts.keys().next_back().map_or(0, |host| host.0 + 1);
-        let newer = fleet.hosts().filter(|host| host.0 >= newest).count();
+        let newer = fleet.count_from(HostId(newest));
         let is_enough =
             2 * self.hosts.len() > fleet.count().min(SAVED_PEERS) && 8 * newer < fleet.count();
         if fleet.changes() == 0 || (is_enough && self.hosts.iter().all(is_current)) {
@@ -82,9 +82,7 @@ pub fn sample(chain: &Chain, count: usize) -> BTreeMap<HostId, SocketAddr> {
     let (fleet, mut rng) = (chain.fleet(), rand::rng());
     let mut hosts = chain.committee().hosts().sample(&mut rng, count / 4);
     hosts.extend(chain.archivists().iter().copied().sample(&mut rng, count / 4));
-    let shuffle =
-        cordon_ledger::Shuffle::new(cordon_ledger::Digest(rng.random()), fleet.count() as u32);
-    hosts.extend(shuffle.iter().take(count - hosts.len()).map(|position| fleet.nth(position)));
+    hosts.extend(fleet.shuffled(cordon_ledger::Digest(rng.random())).take(count - hosts.len()));
     hosts.into_iter().filter_map(|host| Some((host, fleet.get(host)?.address()))).collect()
 }
 

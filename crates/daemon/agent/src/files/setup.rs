@@ -125,18 +125,35 @@ fn operator_number(roster: &Roster, operator: &Secret) -> Result<u8> {
 
 /// Reads the roster file, and checks its seals and that its hash in hex is `fleet`.
 pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
-    checked_roster(path, std::fs::read(path).map(Bytes::from).map_err(Into::into), fleet)
+    checked_roster(path, std::fs::read(path).with_context(|| unreadable(path))?.into(), fleet)
 }
 
 /// Like [`load_roster`], but maps a copy in the code cache, which the agents of a machine share.
-pub(crate) fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
-    let copy = TrustedCopy::of(path, code_cache);
-    checked_roster(path, copy.map(Bytes::from_owner).map_err(Into::into), fleet)
+pub(crate) fn load_shared_roster(
+    path: &Path,
+    fleet: &str,
+    code_cache: &Path,
+) -> Result<(Roster, SharedCopy)> {
+    let copy =
+        SharedCopy(TrustedCopy::of(path, code_cache).with_context(|| unreadable(path))?.into());
+    Ok((checked_roster(path, Bytes::from_owner(copy.clone()), fleet)?, copy))
 }
 
-fn checked_roster(path: &Path, bytes: Result<Bytes>, fleet: &str) -> Result<Roster> {
+#[derive(Clone)]
+pub(crate) struct SharedCopy(pub std::sync::Arc<TrustedCopy>);
+
+impl AsRef<[u8]> for SharedCopy {
+    fn as_ref(&self) -> &[u8] {
+        (*self.0).as_ref()
+    }
+}
+
+fn unreadable(roster: &Path) -> String {
+    format!("cannot use the roster {}; copy it from the operator", roster.display())
+}
+
+fn checked_roster(path: &Path, bytes: Bytes, fleet: &str) -> Result<Roster> {
     let advice = || format!("cannot use the roster {}", path.display());
-    let bytes = bytes.with_context(|| format!("{}; copy it from the operator", advice()))?;
     let roster = Roster::read(bytes).with_context(advice)?;
     roster.check_seals().with_context(advice)?;
     let id = roster.id();

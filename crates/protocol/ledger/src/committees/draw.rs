@@ -6,7 +6,7 @@
 //! from that list. An attacker who can make hosts lose their seats therefore gains at most the bad
 //! hosts that the list already holds.
 
-use crate::membership::fleet::EnrolledHost;
+use crate::membership::fleet::EligibleHost;
 use crate::{Digest, Fleet, HostId};
 
 /// How many hosts a draw chooses: one for each seat, and f+1 substitutes.
@@ -27,10 +27,8 @@ pub fn hosts_per_draw(seats: u8) -> usize {
 pub(crate) fn drawn_hosts(fleet: &Fleet, seed: Digest) -> Vec<HostId> {
     let wanted = hosts_per_draw(fleet.genesis().committee);
     let mut ranked = vec![Vec::new(); usize::from(fleet.datacenters())];
-    for EnrolledHost { host, record, draw_number } in fleet.enrolled() {
-        if record.eligible() && !fleet.is_leaving(host) {
-            ranked[usize::from(record.datacenter())].push((rank(seed, draw_number), host));
-        }
+    for EligibleHost { host, datacenter, draw_number } in fleet.eligible() {
+        ranked[usize::from(datacenter)].push((rank(seed, draw_number), host));
     }
     let mut turns = Vec::new();
     for (datacenter, mut hosts) in (0..=u8::MAX).zip(ranked) {

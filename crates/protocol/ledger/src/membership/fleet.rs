@@ -71,11 +71,11 @@ impl Joined {
     }
 }
 
-/// One enrolled host.
+/// A host that may be drawn.
 #[derive(Clone, Copy)]
-pub(crate) struct EnrolledHost<'a> {
+pub(crate) struct EligibleHost {
     pub host: HostId,
-    pub record: &'a HostRecord,
+    pub datacenter: u8,
     /// The number that a draw ranks the host by. It is the host's id, except for a host that joined
     /// with a token, which could have chosen its id by choosing when to join.
     pub draw_number: u64,
@@ -159,27 +159,41 @@ impl Fleet {
         self.state.joined.binary_search_by_key(&host, |joined| joined.host).ok()
     }
 
-    /// The enrolled hosts with their records, by ascending id.
-    pub(crate) fn enrolled(&self) -> impl Iterator<Item = EnrolledHost<'_>> {
-        let founder = |id: u32| {
-            Some(EnrolledHost {
-                host: HostId(id),
-                record: self.get(HostId(id))?,
-                draw_number: id.into(),
-            })
-        };
+    /// The hosts that are eligible and not leaving, by ascending id.
+    pub(crate) fn eligible(&self) -> impl Iterator<Item = EligibleHost> {
+        let founders = self.founders().map(|host| {
+            let (updated, founded) =
+                (self.state.updated_founders.get(&host), &self.roster.eligible);
+            (host, updated.map_or(founded[host.0 as usize], HostRecord::eligible_in), host.0.into())
+        });
         let joined =
-            self.state.joined.iter().map(|Joined { host, draw_number, record, .. }| EnrolledHost {
-                host: *host,
-                record,
-                draw_number: *draw_number,
-            });
-        (0..self.roster.hosts().len() as u32).filter_map(founder).chain(joined)
+            self.state.joined.iter().map(|it| (it.host, it.record.eligible_in(), it.draw_number));
+        founders.chain(joined).filter_map(|(host, datacenter, draw_number)| {
+            (!self.is_leaving(host)).then_some(EligibleHost {
+                host,
+                datacenter: datacenter?,
+                draw_number,
+            })
+        })
+    }
+
+    fn founders(&self) -> impl Iterator<Item = HostId> {
+        let mut departed = self.state.departed_founders.iter().peekable();
+        let all = (0..self.roster.hosts().len() as u32).map(HostId);
+        all.filter(move |host| departed.next_if_eq(&host).is_none())
     }
 
     /// The enrolled hosts, by ascending id.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
-        self.enrolled().map(|enrolled| enrolled.host)
+        self.founders().chain(self.state.joined.iter().map(|joined| joined.host))
+    }
+
+    /// How many enrolled hosts have this id or a greater one.
+    pub fn count_from(&self, first: HostId) -> usize {
+        let (departed, joined) = (&self.state.departed_founders, &self.state.joined);
+        let founders = self.roster.hosts().len().min(first.0 as usize);
+        let founders = founders - departed.partition_point(|&host| host < first);
+        self.count() - founders - joined.partition_point(|joined| joined.host < first)
     }
 
     /// The name of a founder, or of any other host that has not left.

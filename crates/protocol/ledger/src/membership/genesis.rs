@@ -28,10 +28,9 @@ pub struct Genesis {
     pub names: Names,
 }
 
-/// The names of the founding operators and hosts, in the order of their numbers. If a list is
-/// empty, the names are `operator-N` or `host-N`.
+/// The names of the founding operators, in the order of their numbers. If the list is empty, the
+/// names are `operator-N`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Names {
     pub operators: Vec<String>,
-    pub hosts: Vec<String>,
 }

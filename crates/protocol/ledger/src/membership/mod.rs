@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod fleet;
+mod founder_names;
 pub(crate) mod genesis;
 mod index;
 pub(crate) mod join;

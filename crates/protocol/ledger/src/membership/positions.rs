@@ -3,7 +3,7 @@
 //! Gossip and the choice of witnesses work on these positions. They cannot use ids, because an id
 //! is never reused, and so in an old fleet most of them belong to hosts that have left.
 
-use crate::{Fleet, HostId};
+use crate::{Digest, Fleet, HostId, Shuffle};
 
 impl Fleet {
     /// How many hosts a datacenter has.
@@ -50,6 +50,11 @@ impl Fleet {
             (datacenter, position) = (datacenter + 1, rest);
         }
         self.at(datacenter, position)
+    }
+
+    /// Every host once, in an order that `seed` chooses. Taking a few costs no pass over the fleet.
+    pub fn shuffled(&self, seed: Digest) -> impl Iterator<Item = HostId> {
+        Shuffle::new(seed, self.count() as u32).iter().map(|position| self.nth(position))
     }
 
     /// The inverse of [`Fleet::nth`].

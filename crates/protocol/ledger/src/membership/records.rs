@@ -90,6 +90,11 @@ impl HostRecord {
     pub fn eligible(&self) -> bool {
         self.eligible != 0
     }
+
+    /// The host's datacenter, if the host is eligible.
+    pub(crate) fn eligible_in(&self) -> Option<u8> {
+        self.eligible().then_some(self.datacenter)
+    }
 }
 
 /// One operator's public keys.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::limits::{OPERATORS_MAX, SEATS_MAX};
+use crate::membership::founder_names::FounderNames;
 use crate::membership::index::{FounderIndex, Key};
 use crate::{
     Digest, Ed25519, Format, Genesis, HostId, HostRecord, Operators, PublicKey, Seal, Statement,
@@ -37,7 +38,10 @@ pub enum RosterError {
 pub struct Roster {
     id: Digest,
     genesis: Genesis,
+    names: FounderNames,
     records: Bytes,
+    /// [`HostRecord::eligible_in`] for each host, so that a draw reads no record. Those may be on a disk.
+    pub(super) eligible: Vec<Option<u8>>,
     /// The ids of each datacenter's hosts.
     ranges: Vec<Range<u32>>,
     seals: Vec<(u8, Seal)>,
@@ -62,42 +66,72 @@ impl Roster {
             check_address(address, Some(hosts[0].address()))
                 .map_err(|why| invalid(&format!("{address}: {why}")))?;
         }
-        let host_names = genesis.names.hosts.iter().map(|name| (name, check_host_name(name)));
-        for (name, verdict) in
-            host_names.chain(genesis.datacenters.iter().map(|it| (it, check_name(it))))
-        {
-            verdict.map_err(|why| invalid(&format!("{name:?}: {why}")))?;
+        for name in &genesis.datacenters {
+            check_name(name).map_err(|why| invalid(&format!("{name:?}: {why}")))?;
         }
-        if BTreeSet::from_iter(&genesis.names.hosts).len() < genesis.names.hosts.len() {
+        Self::unsealed(genesis, &[], hosts)
+    }
+
+    /// The same draft with a name for each host, in place of `host-N`.
+    pub fn with_names(&self, names: &[String]) -> Result<Self, RosterError> {
+        for name in names {
+            check_host_name(name).map_err(|why| invalid(&format!("{name:?}: {why}")))?;
+        }
+        if BTreeSet::from_iter(names).len() < names.len() {
             return Err(invalid("two hosts have the same name; rename one"));
         }
-        Self::assemble(genesis, Bytes::copy_from_slice(hosts.as_bytes()), Vec::new())
+        Self::unsealed(self.genesis.clone(), names, self.hosts())
+    }
+
+    fn unsealed(
+        genesis: Genesis,
+        names: &[String],
+        hosts: &[HostRecord],
+    ) -> Result<Self, RosterError> {
+        Self::assemble(genesis, [&encode(&names), hosts.as_bytes()].concat().into(), Vec::new())
     }
 
     /// Reads a roster file, sealed or not. Use [`Roster::check_seals`] before trusting it.
     pub fn read(file: Bytes) -> Result<Self, RosterError> {
         let rest = Self::FORMAT.body(&file)?.ok_or(RosterError::Malformed)?;
-        let ((seals, genesis), records) =
+        let ((seals, genesis), founders) =
             postcard::take_from_bytes(rest).map_err(|_| RosterError::Malformed)?;
-        Self::assemble(genesis, file.slice_ref(records), seals)
+        Self::assemble(genesis, file.slice_ref(founders), seals)
     }
 
+    /// `founders` holds their names, and then their records.
     fn assemble(
         genesis: Genesis,
-        records: Bytes,
+        mut founders: Bytes,
         seals: Vec<(u8, Seal)>,
     ) -> Result<Self, RosterError> {
+        let names = FounderNames::split_from(&mut founders).ok_or(RosterError::Malformed)?;
+        let records = founders;
         let hosts = <[HostRecord]>::ref_from_bytes(&records).map_err(|_| RosterError::Malformed)?;
         genesis.check(hosts.len())?;
+        if ![0, hosts.len()].contains(&names.count) {
+            return Err(invalid("list a name for every host or for none"));
+        }
         let start = |dc| hosts.partition_point(|host| usize::from(host.datacenter()) < dc) as u32;
         let ranges = (0..genesis.datacenters.len()).map(|dc| start(dc)..start(dc + 1)).collect();
-        let id = Digest::of("cordon roster", &(&genesis, Digest::of_bytes(&records)));
-        Ok(Self { id, genesis, records, ranges, seals, index: FounderIndex::default() })
+        let eligible = hosts.iter().map(HostRecord::eligible_in).collect();
+        let (start, end) = (encode(&("cordon roster", &genesis)), Digest::of_bytes(&records));
+        let id = Digest::of_bytes(&[&start[..], &names.encoded, &end.0].concat());
+        Ok(Self {
+            id,
+            genesis,
+            names,
+            eligible,
+            records,
+            ranges,
+            seals,
+            index: FounderIndex::default(),
+        })
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&Self::FORMAT.heading()[..], &encode(&(&self.seals, &self.genesis)), &self.records]
-            .concat()
+        let start = encode(&(&self.seals, &self.genesis));
+        [&Self::FORMAT.heading()[..], &start, &self.names.encoded, &self.records].concat()
     }
 
     /// Adds an operator's seal over [`Statement::Roster`].
@@ -138,16 +172,16 @@ impl Roster {
 
     /// A founder's name.
     pub fn name(&self, host: HostId) -> Option<Cow<'_, str>> {
-        let given = self.genesis.names.hosts.get(host.0 as usize).map(|name| name.as_str().into());
+        let given = self.names.starting_at(host.0 as usize).next().map(Cow::from);
         self.hosts().get(host.0 as usize)?;
         Some(given.unwrap_or_else(|| host.default_name().into()))
     }
 
     /// The founders that may have been given `key`. The caller checks each.
     pub(super) fn matches(&self, key: Key) -> impl Iterator<Item = HostId> {
-        let name = |id: usize| self.genesis.names.hosts.get(id).map(String::as_str);
+        let mut names = self.names.starting_at(0);
         let all = self.hosts().iter().enumerate();
-        let all = all.map(move |(id, record)| (HostId(id as u32), record, name(id)));
+        let all = all.map(move |(id, record)| (HostId(id as u32), record, names.next()));
         let by_default_name = match key {
             Key::Name(name) => name.strip_prefix("host-").and_then(|id| id.parse().ok()),
             _ => None,
@@ -174,10 +208,8 @@ impl Genesis {
                  add hosts or choose a smaller committee"
             )));
         }
-        if self.operators.len() > OPERATORS_MAX || ![0, hosts].contains(&self.names.hosts.len()) {
-            return Err(invalid(
-                "list at most 255 operators, and a name for every host or for none",
-            ));
+        if self.operators.len() > OPERATORS_MAX {
+            return Err(invalid("list at most 255 operators"));
         }
         Operators::of(self).check().map_err(|why| invalid(&why.to_string()))?;
         if !(1..=255).contains(&self.datacenters.len()) {

@@ -11,11 +11,14 @@ use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use memmap2::{Mmap, MmapOptions};
+use memmap2::{Advice, Mmap, MmapOptions, UncheckedAdvice};
 
 use crate::Error;
 
 const HASH_BYTES: usize = blake3::OUT_LEN;
+/// A larger whole file, such as a roster of over 120,000 hosts, is mapped from the disk. A read error there kills
+/// the host, but the keys of 500,000 hosts alone would take 48 MB of its memory.
+const RESIDENT_BYTES_MAX: usize = 16 << 20;
 
 /// A file's contents as they were when they were hashed.
 ///
@@ -34,7 +37,25 @@ impl TrustedCopy {
     /// Copies a file into the cache in `folder`, unless that has its contents already.
     pub fn of(original: &Path, folder: &Path) -> Result<TrustedCopy, Error> {
         let copy = Self::of_part(original, folder, "copy", Ok)?;
-        if copy.map.ends_with(copy.digest.as_bytes()) { Ok(copy) } else { Err(changed(original)) }
+        if !copy.map.ends_with(copy.digest.as_bytes()) {
+            return Err(changed(original));
+        }
+        Ok(copy.on_disk_if_large().unwrap_or(copy))
+    }
+
+    fn on_disk_if_large(&self) -> Option<Self> {
+        let file = File::open(&self.path).ok().filter(|_| self.map.len() > RESIDENT_BYTES_MAX)?;
+        let digest = checked_hash(&file).filter(|&hash| hash == self.digest)?;
+        let map = map(&file).ok()?;
+        map.advise(Advice::NoHugePage).ok();
+        Some(Self { map, _file: file, path: self.path.clone(), digest })
+    }
+
+    /// Gives back the pages that have been read. Each is mapped again when it is next needed.
+    #[expect(unsafe_code)]
+    pub fn release_pages(&self) {
+        // SAFETY: the mapping is read-only, so it has no changes to lose, and its file never changes.
+        unsafe { self.map.unchecked_advise(UncheckedAdvice::DontNeed) }.ok();
     }
 
     /// Like [`TrustedCopy::of`], but keeps only what `part` returns. The digest is that of the whole file.
@@ -176,6 +197,20 @@ mod tests {
         fs::write(&path, b"").unwrap();
         assert_eq!(second.metadata().unwrap().len(), 4 + HASH_BYTES as u64);
         assert!(first.set_len(0).is_err() && first.write_all_at(b"x", 0).is_err());
+    }
+
+    #[test]
+    fn only_a_large_file_is_mapped_from_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let original = folder.path().join("roster");
+        for (size, is_on_disk) in [(100, false), (RESIDENT_BYTES_MAX, true)] {
+            fs::write(&original, vec![7; size]).unwrap();
+            let copy = TrustedCopy::of(&original, folder.path()).unwrap();
+            assert_eq!(copy._file.metadata().unwrap().nlink() > 0, is_on_disk);
+            fs::write(&original, b"").unwrap();
+            copy.release_pages();
+            assert!(copy.as_ref() == vec![7; size]);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cordon_agent::setup::{Secret, add_seal, module_of, module_path, sign_roster};
+use cordon_agent::setup::{Secret, add_seal, module_of, module_path};
 use cordon_ledger::{
     DRAWS_PER_TERM_MAX, Genesis, HostId, HostRecord, Module, Roster, chance_of_capture,
     hosts_per_draw,
@@ -45,17 +45,18 @@ pub(crate) fn build_services(
 /// Seals the roster, and writes it and `operator.toml` into `out`. `hosts` must be sorted by
 /// datacenter.
 pub(crate) fn write_roster(
-    mut genesis: Genesis,
+    genesis: Genesis,
     hosts: Vec<(Option<String>, HostRecord)>,
     key: &Path,
     out: &Path,
 ) -> Result<Roster> {
     let (names, records): (Vec<_>, Vec<_>) = hosts.into_iter().unzip();
+    let mut roster = Roster::draft(genesis, &records)?;
     if names.iter().any(Option::is_some) {
         let name = |(id, name): (u32, Option<String>)| name.unwrap_or(HostId(id).default_name());
-        genesis.names.hosts = (0..).zip(names).map(name).collect();
+        roster = roster.with_names(&Vec::from_iter((0..).zip(names).map(name)))?;
     }
-    let roster = sign_roster(genesis, &records, &Secret::load(key)?)?;
+    add_seal(&mut roster, &Secret::load(key)?)?;
     write_operator_files(&roster, std::path::absolute(key)?, out)?;
     Ok(roster)
 }

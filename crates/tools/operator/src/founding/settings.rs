@@ -57,7 +57,7 @@ impl Settings {
             },
             datacenters,
             services: Vec::new(),
-            names: Names { operators: names, hosts: Vec::new() },
+            names: Names { operators: names },
         }
     }
 }
