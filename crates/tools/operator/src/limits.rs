@@ -19,6 +19,16 @@ pub const OTHER_VERSIONS_MAX: usize = 1 << 16;
 /// How often one chunk of a file is requested from a host, since datagrams can be lost.
 pub const REQUESTS_PER_CHUNK: usize = 3;
 
+/// A joining host has up to 1 MB of its roster in flight, which is 3 MB/s from the other side of the world.
+pub const JOIN_FETCH: cordon_fetch::Limits = cordon_fetch::Limits {
+    first_window: 1,
+    window_max: 32,
+    requests_max: 32,
+    margin: Duration::ZERO,
+    timeouts_burst: 8,
+    timeout_cost: Duration::from_millis(100),
+};
+
 /// How often a waiting command asks for the next block. Hosts do not push blocks to operators, so
 /// this adds to the latency of every command.
 pub const POLL_LOG_EVERY: Duration = Duration::from_millis(15);
@@ -57,6 +67,15 @@ pub const SURVEY_BURST_HOSTS: usize = 128;
 
 /// The pause between bursts. It spreads a survey of 40,000 hosts over about a third of a second.
 pub const SURVEY_BURST_GAP: Duration = Duration::from_millis(1);
+
+/// The next burst also waits until no new reply has come for this long, so a slow machine sends no faster than it reads.
+pub const SURVEY_REPLY_GAP: Duration = Duration::from_micros(50);
+
+/// A survey of this many hosts takes a quarter of a second of one core, and so uses several.
+pub const SURVEY_LANES_FROM: usize = 4096;
+
+/// This many lanes fill a link of 1 Gbit/s.
+pub const SURVEY_LANES_MAX: usize = 32;
 
 /// How often `cordon status` asks a silent host. This is the highest count, because one silent host
 /// makes the whole fleet unhealthy.

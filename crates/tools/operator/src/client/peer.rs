@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use cordon_agent::{enlarge_buffers, wall_clock};
+use cordon_fetch::Fetcher;
 use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{Digest, Fleet, HostId, LinkKey, Time, encode};
 use cordon_link::discovery::{Answer, EnrolmentState, Question, is_discovery};
@@ -52,13 +53,13 @@ impl Socket {
     pub fn receive(&self, until: Instant) -> Option<(Vec<u8>, SocketAddr)> {
         let mut buffer = [0; DATAGRAM_BYTES_MAX + 1];
         loop {
-            // This uses `poll`, because the socket's own timeout is rounded up to the kernel's
-            // tick.
             let wait = until.checked_duration_since(Instant::now())?.try_into().ok()?;
-            poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&wait)).ok();
             if let Ok((length, source)) = self.0.recv_from(&mut buffer) {
                 return Some((buffer[..length].to_vec(), source));
             }
+            // This uses `poll`, because the socket's own timeout is rounded up to the kernel's
+            // tick.
+            poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&wait)).ok();
         }
     }
 }
@@ -256,7 +257,7 @@ impl Peer {
         opened
     }
 
-    /// Fetches the file that `digest` names from one host, chunk by chunk. The caller must check
+    /// Fetches the file that `digest` names from one host. The caller must check
     /// the contents. Returns `None` if the host falls silent, or sends more than `bytes_max`.
     pub fn fetch(
         &mut self,
@@ -265,26 +266,41 @@ impl Peer {
         (digest, bytes_max): (Digest, usize),
         timeout: Time,
     ) -> Option<Vec<u8>> {
-        let mut whole = Vec::new();
-        while whole.len() <= bytes_max {
-            let at = whole.len() as u32;
-            let chunk = (0..limits::REQUESTS_PER_CHUNK).find_map(|_| {
-                self.send(fleet, [source], &Message::WantModule { digest, offset: at });
-                let until = Instant::now() + timeout;
-                std::iter::from_fn(|| self.receive(fleet, until)).find_map(
-                    |received| match received {
-                        Received::Message(from, Message::Module { digest: of, offset, bytes })
-                            if (from, of, offset) == (source, digest, at) =>
-                        {
-                            Some(bytes)
-                        }
-                        _ => None,
-                    },
-                )
-            })?;
-            whole.extend_from_slice(&chunk);
-            if chunk.len() < CHUNK_BYTES {
-                return Some(whole);
+        let (began, mut fetcher) = (Instant::now(), Fetcher::new(limits::JOIN_FETCH, timeout));
+        let (mut whole, mut early) = (Vec::new(), BTreeMap::<usize, bytes::Bytes>::new());
+        let mut grew = began;
+        while whole.len() <= bytes_max
+            && grew.elapsed() < timeout * limits::REQUESTS_PER_CHUNK as u32
+        {
+            let now = began.elapsed();
+            fetcher.expire(now);
+            for at in
+                (whole.len()..=bytes_max).step_by(CHUNK_BYTES).filter(|at| !early.contains_key(at))
+            {
+                if !fetcher.is_asking_for(&at) {
+                    if !fetcher.ask(now, source, at) {
+                        break;
+                    }
+                    self.send(fleet, [source], &Message::WantModule { digest, offset: at as u32 });
+                }
+            }
+            let until = began + fetcher.next_expiry().unwrap_or(fetcher.next_probe());
+            if let Some(Received::Message(from, Message::Module { digest: of, offset, bytes })) =
+                self.receive(fleet, until)
+                && of == digest
+                && bytes.len() <= CHUNK_BYTES
+                && let Some(at) =
+                    fetcher.on_answer(began.elapsed(), from, |&at| at == offset as usize)
+                && at >= whole.len()
+                && early.insert(at, bytes).is_none()
+            {
+                grew = Instant::now();
+            }
+            while let Some(chunk) = early.remove(&whole.len()) {
+                whole.extend_from_slice(&chunk);
+                if chunk.len() != CHUNK_BYTES {
+                    return Some(whole);
+                }
             }
         }
         None

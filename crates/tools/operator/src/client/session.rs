@@ -11,7 +11,7 @@ use cordon_agent::peers;
 use cordon_agent::setup::{Secret, load_roster};
 use cordon_host::{Message, gossip};
 use cordon_ledger::{
-    Block, Certificate, Chain, ConfirmedSignatures, Height, HostId, Sequence, Signature,
+    Block, Certificate, Chain, ConfirmedSignatures, Fleet, Height, HostId, Sequence, Signature,
     SignedCommand, Time,
 };
 use cordon_link::Bootstrap;
@@ -34,6 +34,8 @@ pub struct Session {
     /// The signatures that are confirmed and not in the log yet.
     pub(super) confirmed: ConfirmedSignatures,
     pub(super) peer: Peer,
+    /// The further sockets of large surveys. They are kept for the link keys that they have derived.
+    lanes: Vec<Peer>,
     /// How many blocks the cache file holds.
     cached_blocks: usize,
     /// Whether the cache must be left alone, because it may have entries that this log lacks.
@@ -78,6 +80,7 @@ impl Session {
             history,
             confirmed: ConfirmedSignatures::default(),
             peer,
+            lanes: Vec::new(),
             is_answered: false,
             reached: Reached::Nobody,
             members_date: None,
@@ -92,6 +95,24 @@ impl Session {
         if let Some(number) = self.own_number() {
             self.peer.identify(HostId::of_operator(number));
         }
+    }
+
+    /// The session's own socket and, if the survey `is_large`, one for each further core.
+    pub(super) fn lanes(&mut self, is_large: bool) -> (&Fleet, Vec<&mut Peer>) {
+        let (me, fleet) = (self.own_number().filter(|_| is_large), self.history.chain.fleet());
+        let Some(me) = me else { return (fleet, vec![&mut self.peer]) };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        while self.lanes.len() + 1 < cores.min(limits::SURVEY_LANES_MAX)
+            && let Ok(socket) = Socket::towards(fleet.roster().hosts()[0].address())
+        {
+            self.lanes.push(Peer::new(
+                socket,
+                self.secret.link(),
+                Bootstrap::new(fleet.id(), Vec::new()),
+            ));
+        }
+        self.lanes.iter_mut().for_each(|lane| lane.identify(HostId::of_operator(me)));
+        (fleet, [&mut self.peer].into_iter().chain(&mut self.lanes).collect())
     }
 
     fn own_number(&self) -> Option<u8> {

@@ -91,13 +91,16 @@ impl Attack {
 fn fetch(session: &mut Session, firsts: &[AttackId], passes: u32) -> BTreeMap<HostId, Vec<Stop>> {
     let hosts = Vec::from_iter(firsts.iter().map(|it| it.host));
     let asked = BTreeMap::from_iter(firsts.iter().map(|it| (it.host, (it.started_us, it.number))));
-    let question = |host| Message::WantStops { started_us: asked[&host].0, first: asked[&host].1 };
-    session.survey_each(&hosts, question, passes, |host, message| match message {
-        Message::Stops { started_us, first, stops } if stops.len() <= Stop::PAGE_MAX => {
-            (asked.get(&host) == Some(&(started_us, first))).then_some(stops)
+    let question =
+        |(host, _)| Message::WantStops { started_us: asked[&host].0, first: asked[&host].1 };
+    BTreeMap::from_iter(session.survey_each(&hosts, 1, question, passes, |host, message| {
+        match message {
+            Message::Stops { started_us, first, stops } if stops.len() <= Stop::PAGE_MAX => {
+                (asked.get(&host) == Some(&(started_us, first))).then_some((0, stops))
+            }
+            _ => None,
         }
-        _ => None,
-    })
+    }))
 }
 
 /// Follows every host's records. It holds the id of the next that each is to give.

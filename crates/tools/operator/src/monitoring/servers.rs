@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_host::{Census, CensusRow, Message};
+use cordon_host::{Census, CensusRow, Message, Presence};
 use cordon_ledger::{BuildId, HostId};
 use serde::Serialize;
 
@@ -40,25 +40,49 @@ pub struct Servers {
 }
 
 /// The answer of each host that gave one.
+#[derive(Default)]
 pub(crate) struct FleetCensus(BTreeMap<HostId, Census>);
 
 impl FleetCensus {
     pub fn take(session: &mut Session, hosts: &[HostId], passes: u32) -> Self {
         let asked = rand::random();
-        Self(session.survey(
-            hosts,
-            &Message::WantCensus(asked),
-            passes,
-            |_, message| match message {
-                Message::Census(nonce, Census { version, rows }) if nonce == asked => {
-                    Some(Census {
-                        version: printable(&version, limits::VERSION_BYTES_MAX),
-                        rows: rows[..rows.len().min(Census::ROWS_MAX)].to_vec(),
-                    })
-                }
-                _ => None,
-            },
-        ))
+        Self(
+            session
+                .survey(hosts, &Message::WantCensus(asked), passes, |_, it| read_census(it, asked)),
+        )
+    }
+
+    /// Asks `hosts` for their health too, which it returns. Two surveys in a row would each wait for the silent.
+    pub fn add_with_presence(
+        &mut self,
+        session: &mut Session,
+        hosts: &[HostId],
+        passes: u32,
+    ) -> BTreeMap<HostId, Presence> {
+        enum Answer {
+            Presence(Box<Presence>),
+            Census(Census),
+        }
+        let asked = rand::random();
+        let questions = [Message::RecoveryQuery { nonce: asked }, Message::WantCensus(asked)];
+        let read = |_, message| match message {
+            Message::Present { nonce, presence } if nonce == asked => {
+                Some((0, Answer::Presence(presence.into())))
+            }
+            other => Some((1, Answer::Census(read_census(other, asked)?))),
+        };
+        let (mut presences, mut censuses) = (Vec::new(), Vec::new());
+        let mut answers =
+            session.survey_each(hosts, 2, |(_, it)| questions[it].clone(), passes, read);
+        answers.sort_by_key(|&(host, _)| host);
+        for (host, answer) in answers {
+            match answer {
+                Answer::Presence(it) => presences.push((host, *it)),
+                Answer::Census(it) => censuses.push((host, it)),
+            }
+        }
+        self.0.append(&mut BTreeMap::from_iter(censuses));
+        BTreeMap::from_iter(presences)
     }
 
     pub fn version(&self, host: HostId) -> Option<&str> {
@@ -104,6 +128,14 @@ impl FleetCensus {
         let is_server = hosts.len() >= chain.committee().weak_quorum();
         Some(Servers::sum(&rows)).filter(|it| is_server || it.counts.running > 0)
     }
+}
+
+fn read_census(message: Message, asked: u64) -> Option<Census> {
+    let Message::Census(nonce, Census { version, rows }) = message else { return None };
+    (nonce == asked).then(|| Census {
+        version: printable(&version, limits::VERSION_BYTES_MAX),
+        rows: rows[..rows.len().min(Census::ROWS_MAX)].to_vec(),
+    })
 }
 
 impl Counts {

@@ -130,21 +130,20 @@ fn survey_fleet(session: &mut Session) -> Status {
     let hosts = session.hosts();
     let (height, unordered) = (session.chain().height(), list_unordered(session));
     let certificate = (!unordered.is_empty()).then(|| session.sequence());
-    let mut answers = session.query_presence(&hosts, limits::STATUS_PASSES);
+    let mut census = FleetCensus::default();
+    let mut answers = census.add_with_presence(session, &hosts, limits::STATUS_PASSES);
     // A block may still have been on its way to a host, so hosts that seem to lag are asked again.
     let lags =
         |host: &HostId| why_not_current(answers.get(host), height, certificate) == Some(LAGGING);
     let lagging: Vec<HostId> = hosts.iter().copied().filter(lags).collect();
     if !lagging.is_empty() {
         std::thread::sleep(2 * session.reply_timeout());
-        answers.extend(session.query_presence(&lagging, 1));
+        answers.extend(census.add_with_presence(session, &lagging, 1));
     }
     let (archive, lost_evidence) =
         (survey_archivists(session), find_lost_evidence(session, &answers));
-    let up = Vec::from_iter(answers.keys().copied());
-    let census = FleetCensus::take(session, &up, limits::STATUS_PASSES);
     let (services, stray_servers) = (service_rows(session, &census), census.strays());
-    let uncounted = up.iter().filter(|&&host| census.version(host).is_none()).count();
+    let uncounted = answers.keys().filter(|&&host| census.version(host).is_none()).count();
     let (chain, fleet) = (session.chain(), session.chain().fleet());
     let is_current = |host| why_not_current(answers.get(&host), height, certificate).is_none();
     let unprotected = |&host: &HostId| {
@@ -153,16 +152,16 @@ fn survey_fleet(session: &mut Session) -> Status {
             .or_else(|| answer?.overridden.then_some(OVERRIDDEN))?;
         Some(Unprotected { host, name: session.history().name(host), why })
     };
-    let hosts_where = |test: &dyn Fn(HostId) -> bool| {
-        hosts.iter().copied().filter(|&host| test(host)).collect::<Vec<_>>()
-    };
-    let datacenter = |(number, name): (u8, &str)| {
-        let hosts = hosts_where(&|host| fleet.datacenter_of(host) == Some(number));
-        let current = hosts.iter().filter(|&&host| is_current(host)).count();
-        Datacenter { name: name.to_owned(), hosts: hosts.len(), current }
-    };
-    let (behind, members) =
-        (hosts_where(&|host| !is_current(host)), member_rows(session, &answers));
+    let behind = Vec::from_iter(hosts.iter().copied().filter(|&host| !is_current(host)));
+    let unreachable = behind.iter().copied().filter(|host| !answers.contains_key(host)).collect();
+    let datacenter = |name: &str| Datacenter { name: name.to_owned(), hosts: 0, current: 0 };
+    let mut datacenters = Vec::from_iter(fleet.datacenter_names().map(datacenter));
+    for (host, number) in hosts.iter().filter_map(|it| Some((it, fleet.datacenter_of(*it)?))) {
+        let datacenter = &mut datacenters[usize::from(number)];
+        datacenter.hosts += 1;
+        datacenter.current += usize::from(behind.binary_search(host).is_err());
+    }
+    let members = member_rows(session, &answers);
     let can_vote = |host: &HostId| answers.get(host).is_some_and(|answer| !answer.paused);
     let voting = chain.committee().hosts().filter(can_vote).count();
     let nominees = chain.nominees().iter();
@@ -175,9 +174,9 @@ fn survey_fleet(session: &mut Session) -> Status {
         hosts: hosts.len(),
         current: hosts.len() - behind.len(),
         behind,
-        unreachable: hosts_where(&|host| !answers.contains_key(&host)),
+        unreachable,
         wire_versions: BTreeMap::new(),
-        overridden: hosts_where(&|host| answers.get(&host).is_some_and(|answer| answer.overridden)),
+        overridden: answers.iter().filter(|it| it.1.overridden).map(|it| *it.0).collect(),
         stale: session.ensure_current().is_err(),
         too_few_witnesses: witnesses.count() < chain.committee().weak_quorum(),
         hosts_lacking: hosts_lacking(chain),
@@ -190,7 +189,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         leaving: chain.committee().hosts().filter(|&host| fleet.is_leaving(host)).collect(),
         substitutes: chain.substitutes().count(),
         rotation_stalled: chain.is_rotation_stalled(),
-        datacenters: (0..=u8::MAX).zip(fleet.datacenter_names()).map(datacenter).collect(),
+        datacenters,
         archive,
         lost_evidence,
         gaps: [all_gaps(&services, &stray_servers, uncounted), observe::gaps(session)].concat(),
