@@ -221,8 +221,8 @@ fn globe(conditions: Conditions, mut trials: Vec<Trial>) -> Result<bool, Broken>
     trials.sort();
     trials.dedup();
     let (began, mut is_met) = (std::time::Instant::now(), true);
-    let mut globe = Globe::start(conditions, &trials)?;
-    eprintln!("At rest at {:.1?}, after {:.0?}", globe.now(), began.elapsed());
+    let log = move |now, work| eprintln!("{now:?}, after {:.0?}: {work:.1?}", began.elapsed());
+    let mut globe = Globe::start(conditions, &trials, Box::new(log))?;
     println!("| Trial | Target, ms | Last host | Light | Confirmed | Median host | 99.9% |");
     for trial in trials {
         for Figure { what, took, target, outbreak } in globe.run(trial)? {
@@ -232,8 +232,6 @@ fn globe(conditions: Conditions, mut trials: Vec<Trial>) -> Result<bool, Broken>
             println!("| {what} | {cells} |{}", if took <= target { "" } else { " LATE" });
             is_met &= took <= target;
         }
-        let (now, work) = (globe.now(), globe.take_work());
-        eprintln!("At {now:.1?}, after {:.0?}. Eligible hosts: {work:.1?}", began.elapsed());
     }
     // Freeing every host takes longer than leaving that to the system.
     std::mem::forget(globe);

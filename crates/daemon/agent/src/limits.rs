@@ -113,8 +113,8 @@ pub const LINK_KEYS_CACHED: usize = 384;
 /// The agent gives back the roster's pages this often. It needs only its peers' again, which take a page fault each.
 pub const ROSTER_RELEASE_EVERY: Duration = Duration::from_secs(30);
 
-/// Any host may send a candidate to a member, so a member has room for a whole fleet of 40,000.
-pub const LINK_KEYS_CACHED_BY_MEMBER: usize = 1 << 16;
+/// Any host may send a candidate to a member, so a member has room for a whole fleet. Each key takes about 300 bytes.
+pub const LINK_KEYS_CACHED_BY_MEMBER: usize = 1 << 20;
 
 /// A datagram from a sender whose key is not cached costs 50 µs before it can be authenticated, and
 /// a flood of them would delay the next block. An ordinary host accepts one in this long on

@@ -123,14 +123,10 @@ impl World {
         self.crowd.as_mut().expect("the plan has a crowd")
     }
 
-    /// As [`World::run_for`], for a world with a crowd. The time is rounded up to whole windows.
-    pub(crate) fn run_with_crowd(&mut self, time: Time) -> Verdict {
-        let limit = self.now + time;
-        while self.now < limit {
-            self.run_crowd_for_window()?;
-            self.run_for(NEAR)?;
-        }
-        Ok(())
+    /// Stands in for [`World::run_for`], in a world with a crowd.
+    pub(crate) fn run_window(&mut self) -> Verdict {
+        self.run_crowd_for_window()?;
+        self.run_for(NEAR)
     }
 
     fn run_crowd_for_window(&mut self) -> Verdict {

@@ -16,8 +16,12 @@ use rayon::prelude::*;
 
 use crate::crowd::Resident;
 use crate::deadlines::{self, PATIENCE};
-use crate::{Broken, NetworkConditions, Plan, Promise, World, ms, sandbox};
+use crate::{Broken, NetworkConditions, Plan, Promise, Verdict, Work, World, ms, sandbox};
 pub use trials::Trial;
+
+const LOOK_EVERY: Time = ms(10);
+/// The first start is no faster than the members can serve, since their work does not run in parallel.
+const STARTS_PER_LOOK: usize = 1200;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Conditions {
@@ -68,6 +72,8 @@ pub struct Outbreak {
 
 pub struct Globe {
     world: World,
+    /// Is told each second what the eligible hosts have done in it.
+    on_second: Box<dyn FnMut(Time, Work)>,
     conditions: Conditions,
     /// The crowd's correct hosts that are running, in random order.
     up: Vec<HostId>,
@@ -80,7 +86,11 @@ pub struct Globe {
 
 impl Globe {
     /// Founds the fleet, and runs it until it is at rest.
-    pub fn start(conditions: Conditions, trials: &[Trial]) -> Result<Self, Broken> {
+    pub fn start(
+        conditions: Conditions,
+        trials: &[Trial],
+        on_second: Box<dyn FnMut(Time, Work)>,
+    ) -> Result<Self, Broken> {
         let Conditions { hosts, sites, round_trip, loss, down, signatures, seed, .. } = conditions;
         let plan = deadlines::plan(seed);
         let eligible = plan.eligible.max(hosts / 1000);
@@ -93,27 +103,38 @@ impl Globe {
         up.retain(|&host| !world.is_eligible(host));
         rand::seq::SliceRandom::shuffle(&mut up[..], &mut world.rng);
         let down = up.split_off(up.len() - up.len() * usize::from(down) / 100);
-        let mut globe = Self { world, conditions, up, liars: vec![], down, detected: vec![] };
+        let mut globe =
+            Self { world, on_second, conditions, up, liars: vec![], down, detected: vec![] };
         if trials.contains(&Trial::Attack) {
             globe.recruit_liars();
         }
         globe.world.start_eligible()?;
-        globe.world.run_with_crowd(ms(1000))?;
-        globe.restart(&[&globe.up[..], &globe.liars].concat());
+        globe.run_for(ms(1000))?;
+        for some in [&globe.up[..], &globe.liars].concat().chunks(STARTS_PER_LOOK) {
+            globe.restart(some);
+            globe.run_for(LOOK_EVERY)?;
+        }
         globe.catch_up()?;
-        globe.world.run_with_crowd(ms(1500))?;
+        globe.run_for(ms(1500))?;
         let loss = f64::from(loss) / 100.0;
         globe.world.set_network_conditions(NetworkConditions { loss, ..Default::default() });
         globe.world.share_cores(2 * eligible as usize);
         Ok(globe)
     }
 
-    /// The datagrams that the eligible hosts have sent since the last call, and the time that they have worked.
-    pub fn take_work(&mut self) -> crate::Work {
-        self.world.take_work()
+    fn run_for(&mut self, time: Time) -> Verdict {
+        let limit = self.now() + time;
+        while self.now() < limit {
+            self.world.run_window()?;
+            if self.now().subsec_nanos() == 0 {
+                let work = self.world.cores.is_some().then(|| self.world.take_work());
+                (self.on_second)(self.world.now(), work.unwrap_or_default());
+            }
+        }
+        Ok(())
     }
 
-    pub fn now(&self) -> Time {
+    fn now(&self) -> Time {
         self.world.now()
     }
 
@@ -152,7 +173,7 @@ impl Globe {
         let began = self.now();
         while !is_done(&mut self.world) {
             Promise::Progress.holds(self.now() < began + PATIENCE, || format!("not {what}"))?;
-            self.world.run_with_crowd(ms(10))?;
+            self.run_for(LOOK_EVERY)?;
         }
         Ok(self.now() - began)
     }
@@ -169,7 +190,7 @@ impl Globe {
         let first = self.detected.len() as u32 + 1;
         for &host in detectors {
             self.detect(host);
-            self.world.run_with_crowd(within / detectors.len() as u32)?;
+            self.run_for(within / detectors.len() as u32)?;
         }
         let bugs = first..=self.detected.len() as u32;
         self.wait("all enforce", |world| {
@@ -221,7 +242,7 @@ impl Globe {
 }
 
 impl World {
-    fn start_eligible(&mut self) -> crate::Verdict {
+    fn start_eligible(&mut self) -> Verdict {
         (0..self.machines.len()).try_for_each(|machine| self.boot(machine))
     }
 }

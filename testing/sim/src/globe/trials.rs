@@ -112,7 +112,7 @@ impl Globe {
     }
 
     fn afterwards(&mut self) -> Result<Figure, Broken> {
-        self.world.run_with_crowd(ms(2000))?;
+        self.run_for(ms(2000))?;
         Ok(timed("One bug, 2 s after that", self.one_bug(0)?, 1000))
     }
 
@@ -123,7 +123,7 @@ impl Globe {
         self.world.isolate(&region);
         let rest = self.up_in(|site| site >= edge);
         self.outbreaks(&rest[..8], ms(250), &rest)?;
-        self.world.run_with_crowd((began + ms(5500)).saturating_sub(self.now()))?;
+        self.run_for((began + ms(5500)).saturating_sub(self.now()))?;
         self.world.heal();
         Ok(waited(format!("{edge} sites catch up"), self.catch_up()?, 5000))
     }
@@ -151,7 +151,7 @@ impl Globe {
 
     fn attack(&mut self) -> Result<Vec<Figure>, Broken> {
         self.world.adversary.roles.hold(false);
-        self.world.run_with_crowd(ms(1000))?;
+        self.run_for(ms(1000))?;
         let sites = self.conditions.sites;
         let detectors = [0, sites / 2, sites - 1].map(|site| self.up_in(|it| it == site)[0]);
         let outbreak = self.outbreaks(&detectors, ms(1000), &self.up.clone())?;

@@ -20,7 +20,7 @@ fn the_targets_hold_around_the_world_even_if_half_the_hosts_fall_silent() -> Ver
     let conditions =
         Conditions { hosts, sites, round_trip, loss: 1, down: 5, silent: 50, signatures, seed: 0 };
     let trials = [Trial::One, Trial::Burst, Trial::Region, Trial::Silence];
-    let mut globe = Globe::start(conditions, &trials)?;
+    let mut globe = Globe::start(conditions, &trials, Box::new(|_, _| ()))?;
     for trial in trials {
         for figure in globe.run(trial)? {
             assert!(figure.took <= figure.target, "{figure:?}");

@@ -74,7 +74,7 @@ impl Collector {
     }
 
     pub fn collect(&mut self) -> Snapshot {
-        let status = fleet_status(&mut self.session);
+        let mut status = fleet_status(&mut self.session);
         let is_up = |host: &HostId| status.unreachable.binary_search(host).is_err();
         let up: Vec<HostId> = self.session.chain().fleet().hosts().filter(is_up).collect();
         self.count_blocks(&up);
@@ -104,6 +104,12 @@ impl Collector {
         }
         let (taken, taken_us) = (Instant::now(), wall_clock().as_micros() as u64);
         let (hosts, log) = (self.hosts(&status), self.log.clone());
+        // The page does not show these lists, which take megabytes in a large fleet.
+        for build in
+            status.services.iter_mut().flat_map(|it| &mut it.servers).flat_map(|it| &mut it.builds)
+        {
+            (build.hosts, build.unarmed_hosts) = Default::default();
+        }
         Snapshot { taken, taken_us, status, hosts, signatures, outbreaks, drills, log }
     }
 
