@@ -39,6 +39,11 @@ impl World {
 
     /// A new host asks to join with this token, for as long as that may succeed.
     pub fn join(&mut self, token: u32) {
+        self.request_to_join(token);
+        self.wake_joiners();
+    }
+
+    pub(crate) fn request_to_join(&mut self, token: u32) -> Join {
         let number = self.checker.membership.requests.len() as u32;
         let identity = key(KeyName::Identity(HostId(FIRST_KEY_NAME + number), 0));
         let applicant = Applicant {
@@ -54,8 +59,8 @@ impl World {
         };
         let fleet = self.chain().fleet().id();
         let join = Join::new(applicant, fleet, &key(KeyName::Token(token)), &identity);
-        self.checker.membership.requests.push(join);
-        self.wake_joiners();
+        self.checker.membership.requests.push(join.clone());
+        join
     }
 
     /// Whether any new host has yet to be enrolled, refused or started.
@@ -74,10 +79,13 @@ impl World {
         for host in (self.homes.len() as u32..self.chain().fleet().ids()).map(HostId) {
             let record =
                 *self.chain().fleet().get(host).expect("no block both adds and removes it");
+            self.add_host(record.datacenter() % self.plan.datacenters);
+            if self.crowd.is_some() {
+                continue;
+            }
             let mut asked =
                 self.checker.membership.requests.iter().map(|join| join.applicant.identity);
             let number = asked.position(|identity| identity == record.identity());
-            self.add_host(record.datacenter() % self.plan.datacenters);
             if let Some(number) = number {
                 let home = self.home(host);
                 self.machines[home].identity = HostId(FIRST_KEY_NAME + number as u32);

@@ -8,6 +8,7 @@
 //! The crowd is split into shards, which take each window in parallel (Nicol, 1993). A run does not depend on the
 //! number of threads.
 
+mod build;
 mod shard;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use rustc_hash::FxHashMap;
 use crate::daemon::Event;
 use crate::network::NEAR;
 use crate::{FakeDisk, Promise, SimRng, Verdict, World, sandbox};
+pub(crate) use build::Build;
 use shard::{Due, Seen, Shard, Surroundings, Task};
 pub(crate) use shard::{Resident, TIMED_BUGS};
 
@@ -42,6 +44,7 @@ pub(crate) struct Crowd {
     places: Vec<(u8, Option<u16>)>,
     /// The old signatures whose evidence each host is taken to have.
     pub evidence: FxHashMap<HostId, Vec<Signature>>,
+    pub build: Option<Build>,
 }
 
 /// A host's shard, and its place there.
@@ -115,6 +118,7 @@ impl World {
                 .collect(),
             archive: Store::open(Arc::default(), [7; 32]).expect("it is empty").0,
             archived: 0,
+            build: None,
             evidence: FxHashMap::default(),
         });
     }
@@ -135,10 +139,11 @@ impl World {
             crowd.archive.append(&Record::Block(LoggedBlock::new(&logged.installed, 0)));
         }
         crowd.archived = self.checker.log.len();
-        let Crowd { shards, archive, places, evidence, .. } = crowd;
+        let Crowd { shards, archive, places, evidence, build, .. } = crowd;
         let (network, roles, plan) = (&self.network, &self.adversary.roles, &self.plan);
         let window = window_of(self.now);
-        let around = Surroundings { window, network, roles, plan, archive, places, evidence };
+        let around =
+            Surroundings { window, network, roles, plan, archive, places, evidence, build };
         if shards.iter().map(|shard| shard.load(window)).sum::<usize>() < PARALLEL_FROM {
             shards.iter_mut().for_each(|shard| shard.run(&around));
         } else {

@@ -9,7 +9,7 @@ use cordon_store::Store;
 use rand::RngExt;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{FIRST_MACHINE, SHARDS, locate, window_of};
+use super::{Build, FIRST_MACHINE, SHARDS, locate, window_of};
 use crate::adversary::Roles;
 use crate::daemon::cores::{CERTIFICATE, DATAGRAM, REPLAY, WAKING};
 use crate::daemon::{CHECK_TAKES, SYNC_TAKES, TICKS_AT_ONCE_MAX};
@@ -20,6 +20,9 @@ use crate::{FakeDisk, Plan, SimRng, sandbox};
 /// The crowd notes when it enforces the bugs below this.
 pub(crate) const TIMED_BUGS: u32 = u128::BITS;
 
+/// A build leaves a host at 1 Gbit/s.
+const BYTE: Time = Time::from_nanos(8);
+
 /// What the shards read during a window.
 pub(super) struct Surroundings<'a> {
     pub window: u64,
@@ -29,6 +32,7 @@ pub(super) struct Surroundings<'a> {
     pub archive: &'a Store<FakeDisk>,
     pub places: &'a [(u8, Option<u16>)],
     pub evidence: &'a FxHashMap<HostId, Vec<Signature>>,
+    pub build: &'a Option<Build>,
 }
 
 pub(super) struct Due {
@@ -61,6 +65,7 @@ pub(crate) struct Resident {
     pub is_timed: bool,
     /// A bit for each timed bug that it has enforced.
     bugs: u128,
+    has_build: bool,
     started: Time,
     tick_at: Option<Time>,
     /// When its core has done the work so far. What it sends leaves no sooner.
@@ -251,14 +256,20 @@ impl Turn<'_> {
             Action::Sync => self.answer_within(SYNC_TAKES, Input::Synced),
             Action::NoteLift(lift) => self.answer_within(SYNC_TAKES, Input::LiftSynced(lift)),
             Action::Serve { to, query } => {
-                let (message, took) = (archive.serve(query), Time::ZERO);
+                let build = self.around.build.as_ref().filter(|_| self.resident().has_build);
+                let part = build.and_then(|build| build.serve(&query));
+                let (message, took) = (part.or_else(|| archive.serve(query)), Time::ZERO);
                 self.answer(took, Input::Served { to, message, took });
             }
             Action::FindSigners { signature, height } => {
                 self.answer(Time::ZERO, archive.find_signers(signature, height))
             }
-            Action::LoadModule { module, .. } => {
-                self.answer(Time::ZERO, Input::Module { digest: module.digest, loaded: true })
+            Action::LoadModule { module, fetched, .. } => {
+                let is_large =
+                    self.around.build.as_ref().is_some_and(|it| it.digest == module.digest);
+                self.resident().has_build |= fetched.is_some();
+                let loaded = !is_large || self.resident().has_build;
+                self.answer(Time::ZERO, Input::Module { digest: module.digest, loaded })
             }
             // The rest are for a disk, a seat or a detector.
             _ => {}
@@ -282,8 +293,12 @@ impl Turn<'_> {
             let (datacenter, machine) = places[host.0 as usize];
             (machine.map_or(FIRST_MACHINE + host.0 as usize, usize::from), datacenter)
         };
+        let cost = match &**message {
+            Message::Module { bytes, .. } => BYTE * bytes.len() as u32,
+            _ => DATAGRAM,
+        };
         for &host in to.iter().filter(|it| (it.0 as usize) < places.len()) {
-            let (leaves, ends) = (self.work(DATAGRAM), (end(from), end(host)));
+            let (leaves, ends) = (self.work(cost), (end(from), end(host)));
             for takes in network.carry(ends, message, &mut self.shard.rng).into_iter().flatten() {
                 let (at, message) = (leaves + takes, message.clone());
                 match ends.1.0 {

@@ -70,7 +70,9 @@ impl World {
                 self.flush_by(at, self.now);
             }
             Action::Serve { to, query } => {
+                let part = self.crowd.as_ref().and_then(|it| it.build.as_ref()?.serve(&query));
                 let message = match query {
+                    _ if part.is_some() => part,
                     Query::Module { digest, .. } => self.module_chunk(at, digest),
                     query => self.machines[at].process().store.serve(query),
                 };

@@ -3,13 +3,14 @@
 //! Hosts that can be seated run in full, each on a core of its own. The rest are a crowd. Work takes the times
 //! in `daemon/cores.rs`, so a member that is asked too much falls behind and drops packets.
 
+mod changes;
 mod history;
 mod trials;
 
 use std::sync::Arc;
 
 use clap::value_parser;
-use cordon_host::{Detection, Input, RequestId};
+use cordon_host::{Detection, Host, Input, RequestId};
 use cordon_ledger::{BuildId, HostId, Time};
 use rand::RngExt;
 use rayon::prelude::*;
@@ -45,6 +46,9 @@ pub struct Conditions {
     /// How many the log has at the start.
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(..=30_000))]
     pub signatures: u32,
+    /// The size of the build in the trial `build`, in MB.
+    #[arg(long, default_value_t = 50, value_parser = value_parser!(u8).range(1..=64))]
+    pub build: u8,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
@@ -152,16 +156,23 @@ impl Globe {
     /// How long it takes until every correct host that is running is ready, and has the log as it is now.
     fn catch_up(&mut self) -> Result<Time, Broken> {
         let height = self.world.chain().height();
-        let mut behind = self.up.clone();
-        self.wait("all catch up", |world| {
-            let has_log = |it: &cordon_host::Host| {
-                it.not_ready_because().is_none() && it.chain().height() >= height
-            };
+        let has_log = |it: &Host| it.not_ready_because().is_none() && it.chain().height() >= height;
+        Ok(self.wait_for_each("all catch up", has_log)?
+            + self.wait("all catch up", |it| it.all_have(height))?)
+    }
+
+    fn wait_for_each(
+        &mut self,
+        what: &str,
+        is_done: impl Fn(&Host) -> bool,
+    ) -> Result<Time, Broken> {
+        let mut left = self.up.clone();
+        self.wait(what, |world| {
             let mut is_done = |&mut host: &mut HostId| {
-                world.crowd().resident(host).process.as_ref().is_some_and(|it| has_log(it.host()))
+                world.crowd().resident(host).process.as_ref().is_some_and(|it| is_done(it.host()))
             };
-            while behind.pop_if(&mut is_done).is_some() {}
-            behind.is_empty() && world.all_have(height)
+            while left.pop_if(&mut is_done).is_some() {}
+            left.is_empty()
         })
     }
 

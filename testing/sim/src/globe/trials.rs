@@ -27,8 +27,14 @@ pub enum Trial {
     Wipe,
     /// Every host starts again at one instant.
     Restart,
+    /// A new committee is drawn.
+    Rotation,
+    /// Every host fetches a build. Each hashes all of it, so this is too slow for the whole fleet.
+    Build,
     /// Many hosts fall silent for good, just as one host detects a bug.
     Silence,
+    /// 10,000 hosts ask to join at once.
+    Join,
 }
 
 fn timed(what: impl Into<String>, outbreak: Outbreak, target: u64) -> Figure {
@@ -66,6 +72,11 @@ impl Globe {
                 self.restart(&[&self.up[..], &self.liars].concat());
                 Ok(vec![waited("Every host restarts", self.catch_up()?, 5000)])
             }
+            Trial::Rotation => {
+                Ok(vec![waited("A rotation", self.rotate()?, 5000), self.afterwards()?])
+            }
+            Trial::Build => Ok(vec![waited("A new build", self.add_build()?, 60_000)]),
+            Trial::Join => Ok(vec![waited("10,000 hosts join", self.join()?, 120_000)]),
             Trial::Silence => {
                 let (percent, detector) = (self.conditions.silent, self.up_in(|it| it == 0)[0]);
                 self.up.retain(|&host| host != detector);

@@ -186,6 +186,9 @@ impl Round {
     }
 
     fn freshness_certificate(&self, cx: Context) -> Option<FreshnessCertificate> {
+        if self.attestations.len() < cx.chain.committee().quorum() {
+            return None;
+        }
         let reached = self.attestations.iter().filter(|&(&seat, _)| self.can_use(cx, seat));
         let seals = reached.map(|(&seat, &(_, seal))| (seat, seal));
         let attestations = cx.chain.committee().gather(seals)?;

@@ -103,9 +103,32 @@ fn callers_share_a_round_and_a_traitors_height_is_left_out_of_it() {
         };
         assert_eq!(
             (&to[..], &freshness_certificate.progress[..]),
-            (served, &[progress_at(0); 3][..])
+            (served, &with_own_clock(progress_at(0), now)[..])
         );
-        calls = said(step(&mut host, now + Time::from_millis(100), Input::Tick));
+        now += Time::from_millis(100);
+        calls = said(step(&mut host, now, Input::Tick));
+    }
+}
+
+fn with_own_clock(progress: freshness::Progress, now: Time) -> [freshness::Progress; 3] {
+    [freshness::Progress { clock: Some(now.as_millis() as u64), ..progress }, progress, progress]
+}
+
+#[test]
+fn only_full_rounds_overlap_and_only_so_many() {
+    for (callers, rounds) in [(256, 1), (600, 3), (6000, 16)] {
+        let (mut host, mut now) = seated(genesis_chain(), members()[0]);
+        attest(&mut host, &mut now);
+        now += Time::from_secs(1);
+        let ask = |id: u32| freshness_message(HostId(100 + id), Ask { nonce: id.into() });
+        let mut actions = Vec::from_iter((0..callers).flat_map(|id| step(&mut host, now, ask(id))));
+        actions.extend(
+            (1..100).flat_map(|it| step(&mut host, now + Time::from_millis(10 * it), Input::Tick)),
+        );
+        let calls = said(actions)
+            .into_iter()
+            .filter_map(|it| if let Call(it) = it.1 { Some(it) } else { None });
+        assert_eq!(std::collections::BTreeSet::from_iter(calls).len(), rounds);
     }
 }
 
