@@ -71,6 +71,9 @@ pub const SURVEY_BURST_GAP: Duration = Duration::from_millis(1);
 /// The next burst also waits until no new reply has come for this long, so a slow machine sends no faster than it reads.
 pub const SURVEY_REPLY_GAP: Duration = Duration::from_micros(50);
 
+/// Silent hosts are asked again after this long at most. Only the last pass must wait for the farthest.
+pub const SURVEY_PASS_GAP: Duration = Duration::from_millis(200);
+
 /// A survey of this many hosts takes a quarter of a second of one core, and so uses several.
 pub const SURVEY_LANES_FROM: usize = 4096;
 

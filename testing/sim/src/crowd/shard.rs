@@ -138,7 +138,7 @@ impl Turn<'_> {
     fn run(&mut self) {
         let mut ticks = 0;
         while let Some(Due { at, task, .. }) = self.own.pop_front() {
-            ticks = if at == self.now && matches!(task, Task::Tick) { ticks + 1 } else { 0 };
+            ticks = if at == self.now { ticks } else { 0 };
             self.now = at;
             match task {
                 Task::Start(log) => self.start(&log),
@@ -150,7 +150,10 @@ impl Turn<'_> {
                 Task::Input(Some(started), _) if started != self.resident().started => {}
                 Task::Input(_, input) => self.step(*input),
                 Task::Tick if self.resident().tick_at.take_if(|due| *due <= at).is_none() => {}
-                Task::Tick => self.tick(),
+                Task::Tick => {
+                    ticks += 1;
+                    self.tick();
+                }
             }
         }
     }

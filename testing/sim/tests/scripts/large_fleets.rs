@@ -17,8 +17,17 @@ fn the_deadlines_hold_with_ten_traitors_however_many_hosts_are_silent() -> Verdi
 #[test]
 fn the_targets_hold_around_the_world_even_if_half_the_hosts_fall_silent() -> Verdict {
     let (hosts, sites, round_trip, signatures) = (1500, 12, 340, 300);
-    let conditions =
-        Conditions { hosts, sites, round_trip, loss: 1, down: 5, silent: 50, signatures, seed: 0 };
+    let conditions = Conditions {
+        hosts,
+        sites,
+        round_trip,
+        loss: 1,
+        down: 5,
+        silent: 50,
+        signatures,
+        build: 1,
+        seed: 0,
+    };
     let trials = [Trial::One, Trial::Burst, Trial::Region, Trial::Silence];
     let mut globe = Globe::start(conditions, &trials, Box::new(|_, _| ()))?;
     for trial in trials {

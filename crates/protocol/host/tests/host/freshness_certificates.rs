@@ -115,6 +115,42 @@ fn with_own_clock(progress: freshness::Progress, now: Time) -> [freshness::Progr
 }
 
 #[test]
+fn a_host_polls_for_no_clock_once_f_plus_one_are_attested_to_it() {
+    for (clocks, polls) in [([None, None, Some(9000)], true), ([None, Some(0), Some(9000)], false)]
+    {
+        let (mut host, mut now) =
+            (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+        let (from, nonce) = let_it_ask(&mut host, &mut now);
+        let progress = clocks.map(|clock| freshness::Progress { clock, ..progress_at(0) });
+        let attested = freshness_certificate_for(&genesis_chain(), nonce, progress);
+        step(
+            &mut host,
+            now,
+            freshness_message(from, freshness::Message::FreshnessCertificate(attested)),
+        );
+        let is_poll = |it: &Action| {
+            matches!(
+                it,
+                Action::Send { message: Message::Gossip(gossip::Message::WantPulse { .. }), .. }
+            )
+        };
+        let actions = step(&mut host, now + Time::from_millis(100), Input::Tick);
+        assert_eq!((host.is_ready(), actions.iter().any(is_poll)), (true, polls));
+    }
+}
+
+#[test]
+fn the_member_in_between_cannot_change_a_clock() {
+    let (mut host, mut now) = (start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), Time::ZERO);
+    let (from, nonce) = let_it_ask(&mut host, &mut now);
+    let progress = freshness::Progress { clock: Some(9000), ..progress_at(0) };
+    let mut lie = freshness_certificate_for(&genesis_chain(), nonce, [progress; 3]);
+    lie.progress[1].clock = Some(0);
+    step(&mut host, now, freshness_message(from, freshness::Message::FreshnessCertificate(lie)));
+    assert!(!host.is_ready());
+}
+
+#[test]
 fn only_full_rounds_overlap_and_only_so_many() {
     for (callers, rounds) in [(256, 1), (600, 3), (6000, 16)] {
         let (mut host, mut now) = seated(genesis_chain(), members()[0]);
@@ -256,5 +292,5 @@ fn a_traitors_hash_of_signatures_that_have_been_ordered_is_left_out_of_a_round()
     let [(_, freshness::Message::FreshnessCertificate(gathered))] = &answers[..] else {
         panic!("{answers:?}")
     };
-    assert_eq!(gathered.progress, [truth; 3]);
+    assert_eq!(gathered.progress, with_own_clock(truth, now));
 }

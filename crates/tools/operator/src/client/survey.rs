@@ -27,14 +27,19 @@ struct Survey<'a, T> {
 impl<T> Survey<'_, T> {
     fn run(&self, peer: &mut Peer, mut silent: BTreeSet<Ask>) -> Vec<(HostId, T)> {
         let mut answers = Vec::with_capacity(silent.len());
-        for _ in 0..self.passes {
+        for pass in 1..=self.passes {
+            let wait = if pass < self.passes {
+                self.timeout.min(limits::SURVEY_PASS_GAP)
+            } else {
+                self.timeout
+            };
             let asks = Vec::from_iter(silent.iter().copied());
             let mut bursts = asks.chunks(limits::SURVEY_BURST_HOSTS).peekable();
             while let Some(burst) = bursts.next() {
                 for &ask in burst {
                     peer.send(Some(self.fleet), [ask.0], &(self.question)(ask));
                 }
-                let gap = bursts.peek().map_or(self.timeout, |_| limits::SURVEY_BURST_GAP);
+                let gap = bursts.peek().map_or(wait, |_| limits::SURVEY_BURST_GAP);
                 let mut until = Instant::now() + gap;
                 while !silent.is_empty()
                     && let Some(received) = peer.receive(Some(self.fleet), until)
