@@ -153,7 +153,7 @@ fn the_member_in_between_cannot_change_a_clock() {
 #[test]
 fn only_full_rounds_overlap_and_only_so_many() {
     for (callers, rounds) in [(256, 1), (600, 3), (6000, 16)] {
-        let (mut host, mut now) = seated(genesis_chain(), members()[0]);
+        let (mut host, mut now) = seated(genesis_chain(), members::<1>()[0]);
         attest(&mut host, &mut now);
         now += Time::from_secs(1);
         let ask = |id: u32| freshness_message(HostId(100 + id), Ask { nonce: id.into() });

@@ -12,32 +12,34 @@ impl Chain {
     /// succeeded by an archivist. That archivist is chosen by rendezvous hashing (Thaler and
     /// Ravishankar, 1998), so a change of archivists moves the evidence of few signatures.
     pub fn evidence_replicas(&self, signature: Signature) -> [HostId; EVIDENCE_REPLICAS] {
-        let (digest, founders) = self.founding_replicas(signature);
+        let (digest, founders) = (seed_of(signature), self.fleet.roster().hosts().len() as u32);
         std::array::from_fn(|which| {
-            let founder = founders[which];
+            let founder = founding_replica(signature, which, founders);
             let by_rank = |host: &HostId| rank(digest, (which as u64) << 32 | u64::from(host.0));
             let successor = || self.archivists().iter().copied().min_by_key(by_rank);
             self.fleet.get(founder).map_or_else(successor, |_| None).unwrap_or(founder)
         })
     }
 
-    /// The founders who were chosen to keep a signature's evidence, and the seed that chose them.
-    fn founding_replicas(&self, signature: Signature) -> (Digest, [HostId; EVIDENCE_REPLICAS]) {
-        // A bug's name is a hash already, and every host does this for every signature.
-        let mut seed = Digest::default();
-        seed.0[..16].copy_from_slice(&signature.bug);
-        let founders = self.fleet.roster().hosts().len() as u32;
-        let draw =
-            |which: usize| rank(seed, (which as u64) << 32 | u64::from(signature.build.0)) as u32;
-        (seed, std::array::from_fn(|which| HostId(draw(which) % founders)))
-    }
-
     /// Whether `host` is among the evidence replicas of `signature`. Every host asks this about
     /// every signature, so most hosts are ruled out before the replicas are computed.
     pub fn is_evidence_replica(&self, host: HostId, signature: Signature) -> bool {
-        let is_founder = (host.0 as usize) < self.fleet.roster().hosts().len();
-        let may_be = self.archivists().contains(&host)
-            || (is_founder && self.founding_replicas(signature).1.contains(&host));
+        let founders = self.fleet.roster().hosts().len() as u32;
+        let is_chosen = |which| founding_replica(signature, which, founders) == host;
+        let may_be = (0..EVIDENCE_REPLICAS).any(is_chosen)
+            || (self.fleet.changes() > 0 && self.archivists().contains(&host));
         may_be && self.evidence_replicas(signature).contains(&host)
     }
+}
+
+/// A bug's name is a hash already.
+fn seed_of(signature: Signature) -> Digest {
+    let mut seed = Digest::default();
+    seed.0[..16].copy_from_slice(&signature.bug);
+    seed
+}
+
+fn founding_replica(signature: Signature, which: usize, founders: u32) -> HostId {
+    let number = (which as u64) << 32 | u64::from(signature.build.0);
+    HostId(rank(seed_of(signature), number) as u32 % founders)
 }
