@@ -753,6 +753,8 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 
 | Test | Change |
 |---|---|
+| `known_bugs/split_rounds.rs`, an expected failure | It looks for a late entry in seeds 0 to 63, and no longer only to 15. About one entry in 75 is late, and since a start sends no polls for the clock, none of the first 16 seeds has one |
+| `freshness_certificates.rs`, `callers_share_a_round…` and `a_traitors_hash…` | They expect the gathering member's clock in its attestation. The first now advances its own time to that of its tick |
 | `harnesses.rs`, `a_request_that_changes_the_arguments…` | 32 rounds and not 20, since a fork is now reused only 16 requests after an arming, and not 4 |
 | `servers/upgrades.rs`, `a_revoked_bug_stays_revoked…` | The log ends with one more `add_build`, which links the old entries. The test then overrides one |
 | checks-6's expected failure | It now uses a variable that a later frame covers. The case with another thread passes, but now makes its use only once the first thread waits |

@@ -1,5 +1,5 @@
 //! Copies of files in the code cache, which are made once on each machine and then used by every host on
-//! it. Hosts map them from memory, and not from the disk: see [`resident`].
+//! it. Hosts map them from memory, and not from the disk (see [`resident`]), except for a very large roster.
 //!
 //! Whoever can write to the cache can run code as the host, so it must be as private as the host's
 //! keys. The hash at the end of each file only detects damage.
@@ -31,6 +31,7 @@ pub struct TrustedCopy {
     _file: File,
     path: PathBuf,
     digest: blake3::Hash,
+    is_on_disk: bool,
 }
 
 impl TrustedCopy {
@@ -43,19 +44,23 @@ impl TrustedCopy {
         Ok(copy.on_disk_if_large().unwrap_or(copy))
     }
 
+    #[expect(unsafe_code)]
     fn on_disk_if_large(&self) -> Option<Self> {
         let file = File::open(&self.path).ok().filter(|_| self.map.len() > RESIDENT_BYTES_MAX)?;
         let digest = checked_hash(&file).filter(|&hash| hash == self.digest)?;
-        let map = map(&file).ok()?;
+        // SAFETY: a file of the cache is replaced by renaming, and never changed in place.
+        let map = unsafe { Mmap::map(&file) }.ok()?;
         map.advise(Advice::NoHugePage).ok();
-        Some(Self { map, _file: file, path: self.path.clone(), digest })
+        Some(Self { map, _file: file, path: self.path.clone(), digest, is_on_disk: true })
     }
 
-    /// Gives back the pages that have been read. Each is mapped again when it is next needed.
+    /// Gives back the pages that have been read from the disk. Each is mapped again when it is next needed.
     #[expect(unsafe_code)]
     pub fn release_pages(&self) {
-        // SAFETY: the mapping is read-only, so it has no changes to lose, and its file never changes.
-        unsafe { self.map.unchecked_advise(UncheckedAdvice::DontNeed) }.ok();
+        if self.is_on_disk {
+            // SAFETY: the mapping is of a file that never changes, so each page comes back as it was.
+            unsafe { self.map.unchecked_advise(UncheckedAdvice::DontNeed) }.ok();
+        }
     }
 
     /// Like [`TrustedCopy::of`], but keeps only what `part` returns. The digest is that of the whole file.
@@ -73,7 +78,7 @@ impl TrustedCopy {
             if blake3::hash(&bytes) == digest { part(bytes) } else { Err(changed(original)) }
         })?;
         let map = map(&file).map_err(Error::file(&path))?;
-        Ok(TrustedCopy { map, _file: file, path, digest })
+        Ok(TrustedCopy { map, _file: file, path, digest, is_on_disk: false })
     }
 
     pub(crate) fn digest(&self) -> blake3::Hash {

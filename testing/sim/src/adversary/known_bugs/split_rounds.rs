@@ -12,7 +12,7 @@ fn traitors_who_hide_one_at_a_time_do_not_make_the_log_late() {
     let ordered =
         |traitors, seed| stream(traitors, Trouble::None, ms(3000), seed).unwrap().worst().ordered;
     assert!(ordered(Traitors::Lab(TraitorKind::Silent), 0) <= ms(1000), "the control");
-    for seed in 0..16 {
+    for seed in 0..64 {
         let took = ordered(Traitors::SplittingUnseen, seed);
         assert!(took <= ms(1000), "committee-14: the log is late, at {took:?} with seed {seed}");
     }
