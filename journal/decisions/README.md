@@ -24,6 +24,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Joining](joining.md): a new host joins with a token, and can find a fleet whose founders are all gone.
 - [Real networks](real-networks.md): a peer is known by its key, and is answered at a new address once that has echoed a challenge.
 - [The recovery key](recovery-key.md): it is an ordinary operator, in a folder of its own.
+- [Half a million hosts](half-a-million-hosts.md): how to simulate them, and what a start, the roster and `status` needed at that size.
 
 ## Gossip and the network
 

@@ -105,7 +105,8 @@ def measure(bench: Bench, stand_ins: Path, hosts: int) -> None:
     print(f"the dashboard's first state: {time.monotonic() - began:.1f} s, {size} bytes")
     dashboard.kill()
     token = bench.timed("token create", "--datacenter", "site00").strip()
-    bench.timed("join", token, "--dir", "joiner", "--name", "joiner", "--address", "127.0.0.1:7450", "--seed", "127.0.0.1:7407")
+    addresses = ["--address", "127.0.0.1:7450", "--seed", "127.0.0.1:7407"]
+    bench.timed("join", token, "--dir", "joiner", "--name", "joiner", *addresses)
     weigh("after a join", ordinary.pid)
 
 

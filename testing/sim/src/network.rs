@@ -35,6 +35,8 @@ pub(crate) struct Network {
     pub cuts: Vec<[FxHashSet<usize>; 2]>,
     pub round_trip: Time,
     pub datacenters: u8,
+    /// Whether the datacenters stand in a ring, with a whole round trip between opposite ones.
+    pub is_ring: bool,
     pub salt: u64,
 }
 
@@ -64,10 +66,13 @@ impl Link {
 pub(crate) type End = (usize, u8);
 
 impl Network {
-    /// Datacenters stand in a line, with a whole round trip between its ends.
+    /// Datacenters usually stand in a line, with a whole round trip between its ends.
     pub fn way(&self, from: u8, to: u8) -> Time {
         let hops = u32::from(from.abs_diff(to));
-        NEAR + self.round_trip / 2 * hops / u32::from(self.datacenters.max(2) - 1)
+        let all = u32::from(self.datacenters.max(2));
+        let (hops, most) =
+            if self.is_ring { (hops.min(all - hops), all / 2) } else { (hops, all - 1) };
+        NEAR + self.round_trip / 2 * hops / most
     }
 
     /// Returns the delay of each copy of `message` that arrives.

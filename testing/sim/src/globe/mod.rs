@@ -31,7 +31,10 @@ pub struct Conditions {
     /// They stand in a line.
     #[arg(long, default_value_t = 48, value_parser = value_parser!(u8).range(2..=64))]
     pub sites: u8,
-    /// Between the ends of the line, in ms.
+    /// Put the sites in a ring, which makes the mean round trip half of the longest in place of a third.
+    #[arg(long)]
+    pub ring: bool,
+    /// Between the farthest sites, in ms.
     #[arg(long, default_value_t = 340, value_parser = value_parser!(u64).range(..=10_000))]
     pub round_trip: u64,
     /// The percentage of messages that are lost.
@@ -102,6 +105,7 @@ impl Globe {
         let plan =
             Plan { eligible, others, datacenters: sites, round_trip, has_crowd: true, ..plan };
         let mut world = World::new(plan);
+        world.network.is_ring = conditions.ring;
         world.write_history(signatures);
         let mut up = world.hosts();
         up.retain(|&host| !world.is_eligible(host));

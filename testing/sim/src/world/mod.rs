@@ -79,6 +79,7 @@ impl World {
                 cuts: Default::default(),
                 round_trip: plan.round_trip,
                 datacenters: plan.datacenters,
+                is_ring: false,
                 salt: rng.random(),
             },
             operator: Operator::default(),

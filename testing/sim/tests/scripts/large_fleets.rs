@@ -26,6 +26,7 @@ fn the_targets_hold_around_the_world_even_if_half_the_hosts_fall_silent() -> Ver
         silent: 50,
         signatures,
         build: 1,
+        ring: false,
         seed: 0,
     };
     let trials = [Trial::One, Trial::Burst, Trial::Region, Trial::Silence];

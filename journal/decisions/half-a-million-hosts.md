@@ -1,0 +1,68 @@
+# Half a million hosts
+
+The aim was 500,000 hosts in 48 sites, with 340 ms for the longest round trip, 1% loss, 5% of the hosts down and 10,000 signatures.
+Outbreaks needed no change. A start, the roster and the operator's surveys did. [The benchmarks](../../docs/benchmarks.md#500000-hosts) have the results.
+All wall times here are from eight cores of a machine that ran three to eight threads on each.
+
+## Simulating them
+
+`cordon-sim fleet` took 58 s of CPU and 56 kB a host for 40,000 hosts and an empty log. A table of 10,000 signatures would add 240 kB a host, and a disk twice that.
+
+| Option | Outcome |
+|---|---|
+| One thread, made faster | No function had over 12% of the profile. Most of the time is cache misses |
+| A thread for each site | Reasoned: a flood crosses a site in a few ms, and reaches the sites over 170 ms, so one or two are busy at a time |
+| **Diskless hosts that share the log's tables, in 32 interleaved shards and windows of 250 µs** | 28 kB a host, and 8 s for an idle second of 500,000 |
+
+One host in 1,000 is eligible, and runs in full under the checker, on a core of its own. The rest are checked only for what they enforce and log.
+
+The model flatters the fleet in these ways. Sites stand in a line, so the mean round trip is a third of the longest, and on a globe it is about half.
+A replay takes 3 ms and a sync up to 4. Loss is of whole messages. A member is charged for datagrams, link keys and certificates, but not for single seals, and only a build takes time on the wire.
+
+## A fleet-wide start
+
+A member that has just started derives a key for each host that it hears, so the committee can answer about 250,000 hosts a second. Two things needed far more (reasoned, since the old code never ran at this size):
+
+- A member gathered one freshness certificate at a time, for 256 callers. At 200 ms a round, and two members asked by each host, that is 25 s. Full rounds now overlap.
+- Each host then polled members for their clocks until 11 had answered, which is about 16 polls at this distance, or 32 s of every member's core. Its lease would have ended after 5 s.
+  Attestations now carry the clock. A host whose bound is loose but usable waits for its turn to tighten it.
+
+A restart is now bound by the members' cores. Relays that gather nonces in each site would lift that, at the price of a second level of hashes and one more party that can stall a start. They were not built.
+A member also caches 2^20 link keys in place of 2^16, as the simulator assumes.
+
+## The roster
+
+With names it is 70 MB. The agent kept all of that in a memfd, and each name as a string besides.
+
+| Option | Memory |
+|---|---|
+| Tighter records | Three keys of 32 bytes are 48 MB by themselves, and the program is 24 |
+| Read and check a chunk at a time | Reasoned: every lookup could then fail, inside code that must be deterministic |
+| **Map the cache's copy from the disk, if it is over 16 MB** | None that the kernel cannot take back |
+
+The price is that a read error can kill an agent of such a fleet, [as it once could any](../bugs/mapped-module.md). Smaller rosters stay in memory.
+Names are read in place, a draw reads a table of two bytes a host, and a beacon or a join no longer makes a pass over the fleet.
+
+**Hosts that join later are still in memory, and in every checkpoint.** `cargo run --release -p cordon-sim --example turnover` replaces 1% of the fleet a day:
+
+| Hosts | Day | A join and a departure, µs | A draw, ms | Hashing a checkpoint, ms | MB beyond the roster |
+|---|---|---|---|---|---|
+| 5,000 | 100 | 4 | 0.2 | 1.4 | 1 |
+| 500,000 | 1 | 32 | 7 | 0.7 | 12 |
+| | 10 | 11 | 9 | 15 | 22 |
+| | 30 | 20 | 9 | 54 | 50 |
+| | 100 | 40 | 12 | 259 | 147 |
+
+So an agent passes 50 MB after about eleven days of that. The cure is a state that is read in place and hashed in parts, which is a new format for checkpoints.
+
+## Surveys
+
+`status` derives a key for each host. It did so on one thread, for two surveys in a row, and then made a pass over the fleet for each site.
+
+| Option | Outcome |
+|---|---|
+| Hosts sum up their subtrees | A liar could report 15 or 255 dead hosts as healthy |
+| Keep the derived keys on the disk | Reasoned: saves about two thirds of the CPU, and leaves 500,000 secrets in the cache |
+| **A thread and a socket for each core, and both questions at once** | Each host still speaks only for itself, and a member answers three small questions |
+
+`cordon join` fetched the roster one chunk of 32 kB at a time, which is 2,150 round trips, and so past its timeout from 56 ms away. It now uses [the fetcher](one-fetcher.md).
