@@ -64,7 +64,7 @@ void settleCopy(Function &copy, Function &original) {
 
 // The test is machine code that precedes the function's own. It therefore costs two instructions, leaves every
 // register as it was, and works for any parameters.
-void divertEntry(Function &original, Function &checked) {
+void divertEntry(Function &original, Function &checked, Constant *flag) {
     LLVMContext &context = original.getContext();
     IRBuilder<> builder(context);
     SmallVector<Constant *> code;
@@ -81,8 +81,8 @@ void divertEntry(Function &original, Function &checked) {
         code.push_back(ConstantExpr::getTrunc(distance, builder.getInt32Ty()));
     };
     if (original.getParent()->getModuleFlag("cf-protection-branch")) emitBytes({0xf3, 0x0f, 0x1e, 0xfa}); // endbr64
-    emitBytes({0x80, 0x3d}); // cmpb $0, cordon_armed(%rip)
-    emitDistance(Runtime(*original.getParent()).armed(), 1);
+    emitBytes({0x80, 0x3d}); // cmpb $0, flag(%rip)
+    emitDistance(flag, 1);
     emitBytes({0x00, 0x0f, 0x85}); // jne checked
     emitDistance(&checked, 0);
     original.setPrologueData(ConstantStruct::getAnon(code, /*Packed=*/true));

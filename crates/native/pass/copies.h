@@ -14,8 +14,8 @@ llvm::Function *cloneForChecks(llvm::Function &original);
 // Gives a copy the linkage, section and attributes that suit it.
 void settleCopy(llvm::Function &copy, llvm::Function &original);
 
-// Makes `original` jump to `checked` while the program is armed.
-void divertEntry(llvm::Function &original, llvm::Function &checked);
+// Makes `original` jump to `checked` while the byte at `flag` is set.
+void divertEntry(llvm::Function &original, llvm::Function &checked, llvm::Constant *flag);
 
 // Gives the copy a name by which other files' copies can call it.
 constexpr const char *ExportedSuffix = ".checked.entry";

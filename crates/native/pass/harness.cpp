@@ -91,17 +91,29 @@ void keepIndexes(GetElementPtrInst &address) {
     }
 }
 
+// An atomic update is checked as a write, but it reads too.
+void noteUpdate(Instruction &update) {
+    IRBuilder<> builder(&update);
+    Value *bytes = builder.getInt64(update.getDataLayout().getTypeStoreSize(update.getOperand(1)->getType()));
+    Runtime(*update.getModule()).call(builder, "cordon_check_exempt", {update.getOperand(0), bytes});
+}
+
 // A harness uses few of its results, so the optimiser would remove accesses that a server makes.
 void keepAccesses(Function &function) {
     for (Instruction &instruction : instructions(function)) {
         if (instruction.isIntDivRem()) keepDivision(instruction);
+        if (isa<AtomicRMWInst, AtomicCmpXchgInst>(instruction)) noteUpdate(instruction);
         if (auto *address = dyn_cast<GetElementPtrInst>(&instruction)) keepIndexes(*address);
         // A helper's buffer must not become part of each frame of a recursion.
         auto *variable = dyn_cast<AllocaInst>(&instruction);
         if (variable && variable->getAllocatedType()->isArrayTy() && !function.hasFnAttribute(Attribute::AlwaysInline))
             function.addFnAttr(Attribute::NoInline);
         if (isa_and_present<AllocaInst, GlobalVariable>(getLoadStorePointerOperand(&instruction))) continue;
-        if (auto *load = dyn_cast<LoadInst>(&instruction)) load->setVolatile(true);
+        if (auto *load = dyn_cast<LoadInst>(&instruction)) {
+            load->setVolatile(true);
+            // One that is not aligned as it claims may end in unknown bytes.
+            if (!load->isAtomic()) load->setAlignment(Align(1));
+        }
         if (auto *store = dyn_cast<StoreInst>(&instruction)) store->setVolatile(true);
         auto *copy = dyn_cast<MemIntrinsic>(&instruction);
         if (copy) copy->setVolatile(ConstantInt::getTrue(function.getContext()));

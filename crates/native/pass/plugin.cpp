@@ -22,6 +22,7 @@
 #include "room.h"
 #include "steps.h"
 #include "undo.h"
+#include "unknowns.h"
 
 using namespace llvm;
 
@@ -111,14 +112,21 @@ private:
         }
     }
 
+    // Returns the function that makes a gap for `copy`, if it needs one.
+    Function *checkCopy(Function &copy, Function &original, bool followsUnknowns) {
+        Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
+        Function *below = gaps.note(copy, frame, names.sites, unit);
+        addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), followsUnknowns);
+        rooms.note(copy, frame);
+        joinFrame(copy, frame);
+        return below;
+    }
+
     void instrument(Function &original, const Waits &waits) {
         Function &copy = *checked[&original];
         cloned.push_back({&original, {&copy}, {}});
-        Variables frame = padFrame(copy, names.sites, /*isResumable=*/false);
-        Function *below = gaps.note(copy, frame, names.sites, unit);
-        addChecks(copy, original, frame, &*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
-        rooms.note(copy, frame);
-        joinFrame(copy, frame);
+        Function *below = checkCopy(copy, original, /*followsUnknowns=*/false);
+        Function *follower = isHarness() ? cloneForFollowing(original) : nullptr;
 
         const SmallVector<CallBase *> points = findResumePoints(original, waits);
         const bool livesLong = waits.livesLong(original);
@@ -131,19 +139,25 @@ private:
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
         if (below) cloned.back().clones.push_back(below);
+        if (follower) {
+            checkCopy(*follower, original, /*followsUnknowns=*/true);
+            divertEntry(copy, *follower, Runtime(module).flag("cordon_follows"));
+            cloned.back().clones.push_back(follower);
+        }
         if (livesLong) {
             publishFrame(&*original.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), ownFrame, names.sites, unit,
                          /*isChecked=*/false);
         }
         if (!ownFrame.empty()) joinFrame(original, ownFrame);
         guardPoolHooks(original);
-        divertEntry(original, copy);
+        divertEntry(original, copy, Runtime(module).armed());
         exportCopy(copy, original);
     }
 
-    void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start) {
+    void addChecks(Function &copy, Function &original, Variables &frame, Instruction *start, bool followsUnknowns = false) {
         settleCopy(copy, original);
         publishFrame(start, frame, names.sites, unit, /*isChecked=*/true);
+        if (followsUnknowns) followUnknowns(copy, frame, globals);
         Checker(copy, frame, globals, names.sites, unit).run();
         callCheckedCopies(copy, checked);
     }

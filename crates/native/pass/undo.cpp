@@ -16,6 +16,7 @@
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
 #include "copies.h"
+#include "harness.h"
 #include "runtime.h"
 #include "undo_effects.h"
 #include "undo_runs.h"
@@ -415,7 +416,11 @@ void instrument(Module &module, ArrayRef<Cloned> functions) {
         }
     }
     for (const Cloned &function : functions) {
-        for (Function *clone : function.clones) Logger(*clone, logging).logEverything();
+        for (Function *clone : function.clones) {
+            // Nothing is contained in the sandbox.
+            if (isHarness()) clone->addFnAttr("frame-pointer", "non-leaf");
+            else Logger(*clone, logging).logEverything();
+        }
         if (!function.resumePoints.empty()) Logger(*function.original, logging).logOnlyInput(function.resumePoints);
     }
     if (!functions.empty()) registerSections(module);

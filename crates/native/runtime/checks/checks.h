@@ -354,13 +354,14 @@ bool cordon_find_home(const char *pointer, struct object *home);
 /* Comes when calls end without returning. */
 void cordon_forget_lent(void);
 
-/* ---- guesses.c, poison.c and request.c */
+/* ---- poison.c, request.c and unknowns.c */
 
 bool cordon_find_request(const char *address, struct object *found);
 /* Sets `cordon_write_is_harmless`. */
 void cordon_weigh_write(const struct object *meant, const char *address, size_t bytes);
 /* Comes before a faulting read goes ahead in a harness. */
 void cordon_guess_bytes(const char *address, size_t bytes);
+void cordon_check_exempt(const char *address, size_t bytes);
 
 extern bool cordon_has_poison;
 

@@ -238,11 +238,7 @@ void cordon_check_in_global(const struct cordon_site *site, const char *address,
 
 /* A harness calls this before a load that is exempt from checks. That is no fault, but its bytes may need a guess. */
 void cordon_check_exempt(const char *address, size_t bytes) {
-    if (!can_be_mapped(address) || shadow_allows(address, bytes)) return;
-    const bool was_needed = cordon_guess.is_needed;
-    cordon_guess_bytes(address, bytes);
-    cordon_guess.is_needed = was_needed;
-    cordon_guess.has_exempt_read = true;
+    if (can_be_mapped(address) && !shadow_allows(address, bytes)) cordon_guess_bytes(address, bytes);
 }
 
 /* Checked code calls this before an integer division that would trap. */

@@ -181,6 +181,9 @@ void cordon_check_number(const struct cordon_site *site, const char *text, size_
         while (*end >= '0' && *end <= last_digit) end++;
     }
     cordon_check_read(site, text, end - text + 1, base);
+    if (LIKELY(!cordon_harness) || (radix && radix != 16) || (uintptr_t)text < NULL_BYTES) return;
+    const bool has_prefix = end > text && end[-1] == '0' && tolower((uint8_t)*end) == 'x';
+    if (has_prefix || radix) cordon_check_exempt(end, has_prefix + strspn(end + has_prefix, "0123456789abcdefABCDEF") + 1);
 }
 
 void cordon_check_items(const struct cordon_site *site, const char *start, size_t item_bytes, size_t count,

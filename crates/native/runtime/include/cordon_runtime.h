@@ -58,13 +58,14 @@ void cordon_request_prepare(void);
 const uint8_t *cordon_request_place(const uint8_t *bytes, size_t count);
 /* Whether the write that a harness is about to raise would change no other object. Whoever judges it clears this. */
 extern bool cordon_write_is_harmless;
-/* What a harness's reads outside its objects are to return, and whether it has made one. */
+/* Says whether a harness runs the copies of its functions that follow what it reads outside its objects. */
+void cordon_follow_unknowns(bool follows);
+/* What a harness's reads outside its objects are to return, and whether it has used any bit that they did. */
 extern struct cordon_guess {
     bool is_set, is_needed;
     char value;
-    bool is_one_byte; /* There has been one such read, of a single byte, and it got the value. */
-    bool has_exempt_read; /* Such a read casts no doubt on a later fault, so `is_needed` leaves it out. */
-    size_t bytes;
+    size_t bytes;  /* This is 1 only if the 256 values are all that those reads could have returned. */
+    size_t stored; /* How many bytes of memory hold such bits. */
     void (*unprotect)(char *page); /* If set, this must be used to make a global's page writable. */
 } cordon_guess;
 

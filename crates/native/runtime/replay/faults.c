@@ -4,7 +4,6 @@
 #include "cordon_runtime.h"
 
 #pragma weak cordon_arm
-#pragma weak cordon_guess
 #pragma weak cordon_write_is_harmless
 
 enum { REMEMBERED_MAX = 256, EXACT_EXTENT_MAX = 256 };
@@ -59,8 +58,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     const bool goes_ahead = possible && (harmless || tolerated || settings.learning || world->mode == MODE_PAST_WRITES || !replaying);
     if (goes_ahead && novelty == KNOWN) return;
     const uint32_t ending = goes_ahead ? 0 : answer_number(REQUEST_FAULTED);
-    const bool follows_read = cordon_guess.is_needed;
-    const struct message message = {.kind = MESSAGE_FAULT, .number = ending, .id = follows_read, .fault = *fault};
+    const struct message message = {.kind = MESSAGE_FAULT, .number = ending, .id = has_used_unknown(), .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
     if (goes_ahead) return;
     if (is_undoable()) abandon_request();
@@ -70,6 +68,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
 EXPORTED void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered) {
     if (!replaying) return;
     if (is_undoable()) RAW(exit_group, 0);
-    const struct message message = {.kind = has_recovered ? MESSAGE_RECOVERED : MESSAGE_CRASHING, .fault = *fault};
+    const struct message message = {
+        .kind = has_recovered ? MESSAGE_RECOVERED : MESSAGE_CRASHING, .id = has_used_unknown(), .fault = *fault};
     send_with(channel, &message, sizeof message, -1);
 }

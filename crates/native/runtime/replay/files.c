@@ -31,6 +31,9 @@ static long answer_open(const struct call *call) {
     /* The program may read what a real machine has there. */
     if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, &(struct stat){0});
     const long opened = open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0), mode);
+    /* A start-up that is given a guess finds every file that it asks for. */
+    if (opened == -ENOENT && !replaying && world->has_guess && !change_of(path))
+        return open_path(flags & O_DIRECTORY ? "/.cordon/empty" : "/dev/null", flags, mode);
     return flags & O_CREAT ? opened : note_if_missing(path, opened);
 }
 

@@ -251,6 +251,10 @@ static bool is_changed(const char *folder, const char *name) {
 long list_folder(int descriptor, char *entries, size_t size) {
     struct open_folder *folder = open_folder_of(descriptor);
     if (!folder) return -ENOTDIR;
+    /* A real machine may have more in it. */
+    char rest[NAME_BYTES + 2];
+    stpcpy(stpcpy(rest, folder->path), folder->path[1] ? "/" : "");
+    if (!change_of(folder->path)) note_if_missing(rest, -ENOENT);
     long listed;
     while ((listed = RAW(getdents64, descriptor, entries, size)) > 0) {
         folder->changes_listed = 0;

@@ -251,6 +251,9 @@ extern bool waiting_for_client;
 extern bool serves_requests;
 /* Returns a `struct answer` as a message carries it. */
 uint32_t answer_number(enum request_end end);
+/* Whether a harness has used or kept bytes from outside its objects, and whether it or its start-up has used any. */
+bool has_unknown(void);
+bool has_used_unknown(void);
 /* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
 long note_if_missing(const char *path, long result);
 /* This process's `/proc/self/maps`, if it was forked to run many requests. Otherwise it is negative. */

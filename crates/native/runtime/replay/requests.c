@@ -6,6 +6,7 @@
 #include <sys/single_threaded.h>
 
 #pragma weak cordon_check_crash
+#pragma weak cordon_follow_unknowns
 #pragma weak cordon_guess
 #pragma weak cordon_harness
 #pragma weak cordon_request_place
@@ -14,6 +15,7 @@
 bool serves_requests;
 
 static void (*handle_request)(const uint8_t *bytes, size_t size);
+static bool start_up_used_unknown;
 static long serving_process;
 static uint64_t request_bytes, first_uptime_ns;
 
@@ -24,12 +26,16 @@ static bool ran_plainly(void) {
     return world->mode == MODE_PLAIN || (world->mode == MODE_NAMED_SPACED && !(cordon_harness & CORDON_MET_NAMED));
 }
 
+bool has_unknown(void) { return serves_requests && (cordon_guess.is_needed || cordon_guess.stored); }
+
+bool has_used_unknown(void) { return serves_requests && (cordon_guess.is_needed || start_up_used_unknown); }
+
 uint32_t answer_number(enum request_end end) {
-    const uint8_t read_outside = (cordon_guess.is_needed || cordon_guess.has_exempt_read) + cordon_guess.is_one_byte;
+    const uint8_t unknown = cordon_guess.is_needed << (cordon_guess.bytes == 1);
     const union {
         struct answer fields;
         uint32_t number;
-    } it = {{end, uptime_ns() != first_uptime_ns, read_outside, ran_plainly()}};
+    } it = {{end, uptime_ns() != first_uptime_ns, unknown, ran_plainly()}};
     return it.number;
 }
 
@@ -57,7 +63,7 @@ long note_if_missing(const char *path, long result) {
         struct message message;
         char path[NAME_BYTES];
     } note = {.message.kind = MESSAGE_MISSING};
-    if (result != -ENOENT || !serves_requests || change_of(path)) return result;
+    if (result != -ENOENT || (replaying && !serves_requests) || change_of(path)) return result;
     const size_t length = strnlen(path, NAME_BYTES);
     memcpy(note.path, path, length);
     must(send_with(channel, &note, sizeof note.message + length, -1), "reach the supervisor");
@@ -72,7 +78,10 @@ static void receive_request(void) {
 }
 
 static void take_guess(void) {
-    cordon_guess = (struct cordon_guess){.is_set = world->has_guess, .value = (char)world->guess};
+    start_up_used_unknown = cordon_guess.is_needed;
+    /* No guess of the request's changes what start-up read. */
+    const size_t bytes = has_unknown() ? 2 : 0;
+    cordon_guess = (struct cordon_guess){world->has_guess, false, (char)world->guess, bytes, cordon_guess.stored};
     if (is_undoable()) cordon_guess.unprotect = unprotect_undoably;
 }
 
@@ -80,6 +89,7 @@ static void run_request(void) {
     if (world->mode == MODE_SPACED) cordon_harness |= CORDON_SPACES_BLOCKS;
     if (world->mode == MODE_NAMED_SPACED || world->mode == MODE_EVERY_GUESS) cordon_harness |= CORDON_SPACES_NAMED;
     take_guess();
+    cordon_follow_unknowns(world->follows || world->has_guess);
     handle_request(cordon_request_place(world->request, request_bytes), request_bytes);
 }
 
@@ -96,6 +106,7 @@ static bool run_with_every_guess(void) {
         request_bytes = bytes;
         world->guess = guess;
         if (!run_once()) return false;
+        if (cordon_guess.bytes != 1) break;
     }
     return true;
 }

@@ -37,10 +37,14 @@ impl Harness {
     }
 
     /// Whether the program does what it would on a real machine, if it finds nothing at this path. Start-up
-    /// is held to more, because its owner can be asked.
+    /// is held to more, because its owner can be asked. A path that ends in a slash is a folder that it has listed.
     pub(crate) fn knows(&self, path: &str, in_start_up: bool) -> bool {
-        let mut known =
-            self.own_folders.iter().filter(|_| !in_start_up).map(String::as_str).chain(DEFAULTED);
+        let mut known = self
+            .own_folders
+            .iter()
+            .filter(|_| !in_start_up || path.ends_with('/'))
+            .map(String::as_str)
+            .chain(DEFAULTED);
         known.any(|known| Path::new(path).starts_with(known))
     }
 }

@@ -21,7 +21,7 @@ pub struct Outcome {
     /// The faults that were left out so. Whether they occur depends on how long the server has run, or on
     /// an over-read. Their signatures do not block the request, but it is unchecked unless
     /// they are revoked or overridden.
-    pub depends_on_uptime: Vec<Tripped>,
+    pub doubtful: Vec<Tripped>,
     /// The further bugs that the request trips if its faulting reads return other bytes. Only
     /// [`Program::screen`](crate::Program::screen) finds these.
     pub guesses: Vec<BugId>,
@@ -96,7 +96,7 @@ impl Outcome {
         let guessed: Vec<_> = self.guesses.iter().filter_map(|id| BugName::from_id(*id)).collect();
         let covering = known.iter().filter(|(name, ..)| guessed.iter().any(|it| name.covers(*it)));
         self.guesses = covering.map(|(_, id)| *id).collect();
-        for tripped in self.faults.iter_mut().chain(&mut self.depends_on_uptime) {
+        for tripped in self.faults.iter_mut().chain(&mut self.doubtful) {
             let Some(fault) = BugName::from_id(tripped.bug) else { continue };
             let covering = known.iter().filter(|(name, ..)| name.covers(fault));
             if let Some(&(_, id)) = covering.min_by_key(|it| (it.0 != fault, !blocks(it.1))) {
@@ -157,13 +157,13 @@ impl Outcome {
 
     /// Returns the bugs that the request may trip. A signature for one of them leaves it unchecked.
     pub fn possible_bugs(&self) -> impl Iterator<Item = &BugId> {
-        self.guesses.iter().chain(self.depends_on_uptime.iter().flat_map(Tripped::names))
+        self.guesses.iter().chain(self.doubtful.iter().flat_map(Tripped::names))
     }
 
     /// Returns a bug that the guard may not report, and that is not decided under any of its names.
     /// Nothing says whether such a read is harmless, so the guard cannot vouch for the request.
     pub fn unreported_read(&self, is_decided: impl Fn(&BugId) -> bool) -> Option<BugId> {
-        let faults = self.faults.iter().chain(&self.depends_on_uptime);
+        let faults = self.faults.iter().chain(&self.doubtful);
         let undecided = faults.filter(|it| !it.names().into_iter().any(&is_decided));
         undecided.map(|it| it.bug).find(|bug| !self.reportable.contains(bug))
     }

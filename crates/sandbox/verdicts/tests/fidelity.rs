@@ -176,12 +176,7 @@ fn an_exploit_may_follow_a_pointer_whose_bytes_went_through_a_function() {
     assert!(common::blocks(&common::load_with(source, &[b"1"], ""), b"12345678", b"123456789"));
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "sandbox-23: a correct program has a fault")]
-    fn start_up_may_rely_on_the_systems_files_in_a_service_without_unlisted() {
-        agrees("/* start-up */", false);
-    }
+#[test]
+fn start_up_may_rely_on_the_systems_files_in_a_service_without_unlisted() {
+    agrees("/* start-up */", false);
 }

@@ -117,11 +117,8 @@ fn a_path_that_start_up_misses_is_a_warning_even_with_no_benign_request() {
     assert!(warnings.concat().contains("`unlisted`"), "{warnings:?}");
 }
 
-mod known_bugs {
-    #[test]
-    #[should_panic(expected = "sandbox-23: no warning")]
-    fn a_start_up_that_lists_a_shared_folder_is_a_warning() {
-        let warnings = super::start_with(r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#, "").unwrap();
-        assert!(!warnings.is_empty(), "sandbox-23: no warning");
-    }
+#[test]
+fn a_start_up_that_lists_a_shared_folder_is_a_warning() {
+    let warnings = start_with(r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#, "").unwrap();
+    assert!(!warnings.is_empty());
 }

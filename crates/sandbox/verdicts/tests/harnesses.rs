@@ -307,10 +307,10 @@ fn a_read_outside_an_object_neither_hides_a_bug_nor_invents_one() {
         assert!(program.suspects(b"h").unwrap().contains(&certain));
         assert_eq!(blocks(&program, &[certain], b"h"), benign.is_empty());
         if !benign.is_empty() {
-            for harmless in [b"x", b"m", b"c"] {
+            for harmless in [b"x", b"m"] {
                 assert_eq!(program.screen(harmless).unwrap(), Outcome::default());
             }
-            assert!(program.screen(b"h").unwrap().depends_on_guess);
+            assert!([b"c", b"h"].iter().all(|it| program.screen(*it).unwrap().depends_on_guess));
         }
     }
 }

@@ -57,17 +57,3 @@ fn fuzzed_requests_get_the_same_verdicts() {
         }
     }
 }
-
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "checks-20: a fault that AddressSanitizer finds is missed")]
-    fn no_fault_that_the_sanitizer_finds_is_missed() {
-        let source = include_str!("cases/faults.c");
-        let requests = Vec::from_iter(common::lines_with(source, "MISSED(").map(|it| vec![it, 24]));
-        let (missed, truth) = compare(common::folder(source, &[]).path(), &requests);
-        assert_eq!(truth, [true]);
-        assert!(missed.is_empty(), "checks-20: a fault that AddressSanitizer finds is missed");
-    }
-}

@@ -119,8 +119,9 @@ fn a_fault_that_needs_a_freed_block_to_keep_its_bytes_is_not_reported() {
 fn a_tolerated_write_that_only_a_guess_makes_longer_is_not_reported() {
     let program = common::load_with(SOURCE, &[&request(b'p', 0, 0)], "");
     let outcome = program.screen(&request(b'p', 0x2121, 0)).unwrap();
-    assert!(outcome.bugs.len() == 1 && outcome.reportable.is_empty());
-    assert_eq!(program.screen(&request(b'o', 0, 10)).unwrap().reportable, outcome.bugs);
+    assert!(outcome.bugs.is_empty() && outcome.reportable.is_empty());
+    let doubted = outcome.unreported_read(|_| false).unwrap();
+    assert_eq!(program.screen(&request(b'o', 0, 10)).unwrap().reportable, [doubted]);
 }
 
 /// The guard would report the second fault if the first were revoked.
@@ -203,31 +204,28 @@ fn a_system_call_hides_no_value_of_a_read() {
     assert_eq!(TOLERANT.screen(&request(b'K', 256, 400)).unwrap(), Outcome::default());
 }
 
+#[test]
+fn the_guard_reports_a_fault_behind_several_bytes_that_decide_nothing() {
+    let outcome = PROGRAM.screen(&request(b'L', 3, 9)).unwrap();
+    assert!(outcome.bugs.len() == 2 && outcome.unreported_read(|_| false).is_some());
+    assert_eq!(outcome.reportable.len(), 1);
+}
+
+#[test]
+fn a_detector_reports_no_fault_that_a_mixture_of_bytes_avoids() {
+    assert!(withholds_a_division(&request(b'd', 0, 0)));
+    let is_withheld = |letter: &u8| withholds_a_division(&request(*letter, 0, 0));
+    assert!(b"zjx".iter().all(is_withheld));
+}
+
+#[test]
+fn a_bug_behind_a_mixture_of_tolerated_bytes_is_not_taken_for_a_clean_request() {
+    assert!(is_doubted(b'E', 0x2121) && is_doubted(b'N', 0) && is_doubted(b'C', 10));
+    assert!(is_doubted(b'E', 0x2100));
+}
+
 mod known_bugs {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "sandbox-7: the fault is not reported")]
-    fn the_guard_reports_a_fault_behind_several_bytes_that_decide_nothing() {
-        let outcome = PROGRAM.screen(&request(b'L', 3, 9)).unwrap();
-        assert!(outcome.bugs.len() == 2 && outcome.unreported_read(|_| false).is_some());
-        assert_eq!(outcome.reportable.len(), 1, "sandbox-7: the fault is not reported");
-    }
-
-    #[test]
-    #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_detector_reports_no_fault_that_a_mixture_of_bytes_avoids() {
-        assert!(withholds_a_division(&request(b'd', 0, 0)));
-        let is_withheld = |letter: &u8| withholds_a_division(&request(*letter, 0, 0));
-        assert!(b"zjx".iter().all(is_withheld), "agent-37: the fault is reported");
-    }
-
-    #[test]
-    #[should_panic(expected = "sandbox-7: the exploit is called clean")]
-    fn a_bug_behind_a_mixture_of_tolerated_bytes_is_not_taken_for_a_clean_request() {
-        assert!(is_doubted(b'E', 0x2121) && is_doubted(b'N', 0) && is_doubted(b'C', 10));
-        assert!(is_doubted(b'E', 0x2100), "sandbox-7: the exploit is called clean");
-    }
 
     #[test]
     #[should_panic(expected = "sandbox-7: the bug is not suspected")]

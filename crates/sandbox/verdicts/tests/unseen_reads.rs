@@ -18,7 +18,8 @@ static NATIVE: LazyLock<common::Native> =
 fn assert_withheld(letter: u8) {
     NATIVE.lines(&[vec![letter, 0]]);
     let outcome = PROGRAM.screen(&[letter, 0]).unwrap();
-    assert!(!outcome.bugs.is_empty() && outcome.reportable.is_empty(), "{}", letter as char);
+    let has_fault = outcome.unreported_read(|_| false).is_some();
+    assert!(has_fault && outcome.reportable.is_empty(), "{}", letter as char);
 }
 
 fn calls_the_exploit_clean(letter: u8) -> bool {
@@ -44,39 +45,32 @@ fn a_fault_that_a_further_digit_or_a_changing_byte_avoids_is_not_reported() {
     b"cdl".iter().copied().for_each(assert_withheld);
 }
 
-mod known_bugs {
-    use super::*;
+#[test]
+fn a_bug_behind_a_byte_that_changes_is_not_taken_for_a_clean_request() {
+    assert_eq!(NATIVE.lines(&[b"c\0".to_vec()]), ["1000"]);
+    assert!(!calls_the_exploit_clean(b'c'));
+}
 
-    #[test]
-    #[should_panic(expected = "sandbox-25: the exploit is called clean")]
-    fn a_bug_behind_a_byte_that_changes_is_not_taken_for_a_clean_request() {
-        assert_eq!(NATIVE.lines(&[b"c\0".to_vec()]), ["1000"]);
-        assert!(!calls_the_exploit_clean(b'c'), "sandbox-25: the exploit is called clean");
+#[test]
+fn a_fault_behind_a_read_that_no_check_sees_is_not_reported() {
+    for letter in *b"xa" {
+        NATIVE.lines(&[vec![letter, 0]]);
+        let outcome = PROGRAM.screen(&[letter, 0]).unwrap();
+        assert!(outcome.reportable.is_empty());
     }
+}
 
-    #[test]
-    #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_fault_behind_a_read_that_no_check_sees_is_not_reported() {
-        for letter in *b"xa" {
-            NATIVE.lines(&[vec![letter, 0]]);
-            let outcome = PROGRAM.screen(&[letter, 0]).unwrap();
-            assert!(outcome.reportable.is_empty(), "agent-37: the fault is reported");
+#[test]
+fn a_fault_that_one_value_read_during_start_up_avoids_is_not_reported() {
+    let source = r#"
+        static volatile long byte;
+        int LLVMFuzzerInitialize(int *count, char ***arguments) {
+            volatile char *block = malloc(24);
+            return byte = (long)malloc(40), byte = block[24] == '1', 0;
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_fault_that_one_value_read_during_start_up_avoids_is_not_reported() {
-        let source = r#"
-            static volatile long byte;
-            int LLVMFuzzerInitialize(int *count, char ***arguments) {
-                volatile char *block = malloc(24);
-                return byte = (long)malloc(40), byte = block[24] == '1', 0;
-            }
-            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size ? fprintf(stderr, "%ld\n", 1000 / byte) : 0; }"#;
-        let service = common::folder(source, &[]);
-        common::Native::plain(service.path()).lines(&[b"x".to_vec()]);
-        let outcome = common::load(service.path()).screen(b"x").unwrap();
-        assert!(outcome.reportable.is_empty(), "agent-37: the fault is reported");
-    }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size ? fprintf(stderr, "%ld\n", 1000 / byte) : 0; }"#;
+    let service = common::folder(source, &[]);
+    common::Native::plain(service.path()).lines(&[b"x".to_vec()]);
+    let outcome = common::load(service.path()).screen(b"x").unwrap();
+    assert!(outcome.reportable.is_empty());
 }

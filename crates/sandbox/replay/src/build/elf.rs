@@ -32,6 +32,13 @@ pub fn is_library(bytes: &[u8]) -> bool {
     Header::parse(bytes).is_ok_and(is_shared) && loader_of(bytes).is_none()
 }
 
+pub fn imports(bytes: &[u8], name: &str) -> bool {
+    let sections = Header::parse(bytes).and_then(|it| it.sections(LittleEndian, bytes));
+    sections.and_then(|it| it.symbols(LittleEndian, bytes, elf::SHT_DYNSYM)).is_ok_and(|symbols| {
+        symbols.iter().any(|it| symbols.symbol_name(LittleEndian, it) == Ok(name.as_bytes()))
+    })
+}
+
 /// Asks the loader where each library of `file` is, by name. That runs none of the file's code.
 pub fn libraries(
     loader: &Path,

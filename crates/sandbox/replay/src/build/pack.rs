@@ -29,6 +29,8 @@ const SYSTEM_FILES: [(&str, &str); 3] = [
 ];
 /// The C library loads this by itself when a thread exits or is cancelled.
 const UNWINDER: &str = "libgcc_s.so.1";
+/// It loads the libraries in this folder for `iconv_open`.
+const CONVERTERS: &str = "gconv";
 const HARNESS: &str = "/.cordon/harness";
 
 pub fn pack_server(folder: &Path, config: &Config) -> Result<Bundle, Error> {
@@ -58,13 +60,14 @@ fn pack(
     let program = tree.read(&source)?;
     let (loader, mut sites) = inspect(&source, &program)?;
     let digest = blake3::hash(&program).into();
+    let converts_text = elf::imports(&program, "iconv_open");
     tree.add(&path, Packed { source: source.clone(), bytes: Some(program) })?;
     // A harness has only the files that its owner has listed, one by one, for every host to read.
     if !config.is_harness() {
         tree.refuse_secret_keys(config)?;
     }
     let place = tree.place(config);
-    add_libraries(&mut tree, folder, &loader, &source)?;
+    add_libraries(&mut tree, folder, &loader, &source, converts_text)?;
     for (library, bytes) in tree.files().filter(|(_, bytes)| elf::is_library(bytes)) {
         sites.merge(read_sites(library, bytes)?.unwrap_or_default());
     }
@@ -168,6 +171,7 @@ fn add_libraries(
     folder: &Path,
     loader: &Path,
     program: &Path,
+    converts_text: bool,
 ) -> Result<(), Error> {
     let mut libraries = BTreeMap::new();
     for (module, _) in tree.files().filter(|(_, bytes)| elf::is_library(bytes)) {
@@ -178,6 +182,11 @@ fn add_libraries(
     let unwinder = libraries.get("libc.so.6").map(|libc| libc.with_file_name(UNWINDER));
     if let Some(unwinder) = unwinder.filter(|it| it.is_file()) {
         libraries.entry(UNWINDER.into()).or_insert(unwinder);
+    }
+    let converters = libraries.get("libc.so.6").filter(|_| converts_text);
+    if let Some(Ok(converters)) = converters.map(|it| it.with_file_name(CONVERTERS).canonicalize())
+    {
+        tree.add_folder(&converters, &converters, true, 0)?;
     }
     for (name, source) in libraries {
         tree.entries.retain(|_, it| {

@@ -89,7 +89,7 @@ impl<'a> Tree<'a> {
     }
 
     /// Unless the folder was `named` in service.toml, what a build leaves behind stays out.
-    fn add_folder(
+    pub fn add_folder(
         &mut self,
         path: &Path,
         source: &Path,

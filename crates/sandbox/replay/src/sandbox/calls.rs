@@ -1,9 +1,12 @@
 //! The replays of a bundle that has a harness.
 
+use std::io;
+
 use cordon_native::{Abstention, BugName, Fault, Verdict};
 
 use super::{
-    BENIGN_PROCESSOR, Mode, Outcome, Request, Sandbox, Snapshot, Stop, is_known, lesson, verdict,
+    BENIGN_PROCESSOR, Mode, Outcome, Request, Sandbox, Snapshot, Stop, Unknown, is_known, lesson,
+    verdict,
 };
 use crate::{Bundle, Error, evidence};
 
@@ -24,14 +27,12 @@ pub struct Called {
     pub unfinished: Option<Abstention>,
     /// Set by a caller whose further replay of the request was unfinished.
     pub may_hide_more: bool,
-    /// Whether it had read outside an object.
-    pub read_outside: bool,
-    /// Whether its start-up had.
-    pub start_up_read_outside: bool,
-    /// Whether it made just one such read, of a single byte, which held its guess.
-    pub guessed_one_byte: bool,
-    /// The faults that it tripped only after such a read, in their order.
-    pub after_read: Vec<BugName>,
+    pub unknown: Unknown,
+    /// Whether its start-up used or kept bytes from outside its objects.
+    pub start_up_has_unknown: bool,
+    pub start_up_missed_files: bool,
+    /// The faults that came only after it or its start-up had used such bytes, in their order.
+    pub doubted: Vec<BugName>,
     /// Whether [`Sandbox::call`] with [`Mode::Plain`] would only repeat this replay, on any date.
     pub ran_plainly: bool,
 }
@@ -42,22 +43,44 @@ impl Sandbox {
         request
             .wanted
             .take_if(|name| self.bundle().tolerated().iter().any(|it| it.0.name.site == name.site));
+        self.call_with(request, Snapshot::request)
+    }
+
+    /// If a read outside an object leaves a doubt, this plays the request again and follows those bytes. That
+    /// takes more time and stack, so it is believed only if it finds the same faults.
+    fn call_with(
+        &self,
+        request: Request,
+        play: impl Fn(&Snapshot, Request) -> io::Result<Outcome>,
+    ) -> Result<Called, Error> {
         self.0.with_snapshot(|snapshot| {
-            Ok(Called::new(self.bundle(), snapshot, &snapshot.request(request)?))
+            let call = |request| {
+                play(snapshot, request).map(|it| Called::new(self.bundle(), snapshot, &it))
+            };
+            let called = call(request)?;
+            let faults =
+                matches!(&called.verdict, Verdict::Faulted(all) if all.iter().any(|it| !it.far));
+            let has_doubt =
+                if faults { !called.doubted.is_empty() } else { called.unknown != Unknown::Unused };
+            if !has_doubt || request.guess.is_some() {
+                return Ok(called);
+            }
+            let followed = call(Request { follows: true, ..request })?;
+            Ok(if followed.verdict == called.verdict { followed } else { called })
         })
     }
 
     /// Like [`Sandbox::call`], but many times quicker for a request that is clean, or trips only armed names.
     /// A fork that has run earlier inputs may say so, so this is not for evidence.
     pub fn screen(&self, request: Request) -> Result<Called, Error> {
-        self.0.with_snapshot(|snapshot| {
+        self.call_with(request, |snapshot, request| {
             let is_expected = |it: &Outcome| it.heard.faults.iter().all(|it| self.is_armed_for(it));
             let outcome = snapshot.screen(request).filter(is_expected);
             let outcome = outcome.map_or_else(|| snapshot.request(request), Ok)?;
             if !is_expected(&outcome) {
                 snapshot.put_off_reuse();
             }
-            Ok(Called::new(self.bundle(), snapshot, &outcome))
+            Ok(outcome)
         })
     }
 
@@ -70,12 +93,15 @@ impl Sandbox {
         })
     }
 
-    /// Whether a request is clean with each of the 256 guesses. A reusable fork can usually say so in one exchange.
+    /// Whether a request is clean with each value of its one unknown byte, and reads no other. A reusable fork
+    /// can usually say so in one exchange.
     pub fn is_clean_for_every_guess(&self, request: Request) -> Result<bool, Error> {
-        let all = Request { mode: Mode::EveryGuess, ..request };
-        let outcome = self.0.with_snapshot(|snapshot| Ok(snapshot.screen(all)))?;
-        Ok(outcome.is_some_and(|it| verdict(self.bundle(), &it) == Verdict::Clean)
-            || self.holds_for_every_guess(request, |it| it.verdict == Verdict::Clean)?)
+        let is_clean = |it: &Called| it.verdict == Verdict::Clean && it.unknown != Unknown::Several;
+        let all = self.0.with_snapshot(|snapshot| {
+            let outcome = snapshot.screen(Request { mode: Mode::EveryGuess, ..request });
+            Ok(outcome.map(|it| Called::new(self.bundle(), snapshot, &it)))
+        })?;
+        Ok(all.is_some_and(|it| is_clean(&it)) || self.holds_for_every_guess(request, is_clean)?)
     }
 
     /// Whether `holds` is true of a request's replay with each of the 256 guesses. Those that a sweep
@@ -142,14 +168,14 @@ impl Called {
     fn new(bundle: &Bundle, snapshot: &Snapshot, outcome: &Outcome) -> Self {
         let is_tolerated = |fault: &&Fault| is_known(bundle, fault) && bundle.tolerates(fault);
         let (verdict, heard) = (verdict(bundle, outcome), &outcome.heard);
-        let reads_outside = |fault: &Fault| fault.is_read() && !fault.far;
-        let start_up_read_outside = snapshot.start_up_faults.iter().any(reads_outside);
         let names = |faults: &[Fault]| -> Vec<_> {
             faults.iter().filter(|it| !it.far && !bundle.tolerates(it)).map(|it| it.name).collect()
         };
-        let before_read = heard.faults_before_read.as_ref().unwrap_or(&heard.faults);
-        let (certain, mut after_read) = (names(before_read), names(&heard.faults));
-        after_read.retain(|name| start_up_read_outside || !certain.contains(name));
+        let certain = names(heard.certain_faults.as_ref().unwrap_or(&heard.faults));
+        let mut doubted = names(&heard.faults);
+        doubted.retain(|name| !certain.contains(name));
+        let has_read = heard.faults.iter().any(|fault| fault.is_read() && !fault.far);
+        let unless_answered = if has_read { Unknown::Several } else { Unknown::Unused };
         Self {
             unfinished: match (&verdict, &outcome.stop) {
                 (Verdict::Abstained(why), _) => Some(*why),
@@ -160,11 +186,10 @@ impl Called {
             verdict,
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,
-            read_outside: heard.answer.is_some_and(|answer| answer.read_outside)
-                || heard.faults.iter().any(reads_outside),
-            start_up_read_outside,
-            guessed_one_byte: heard.answer.is_some_and(|answer| answer.guessed_one_byte),
-            after_read,
+            unknown: heard.answer.map_or(unless_answered, |answer| answer.unknown),
+            start_up_has_unknown: snapshot.has_unknown,
+            start_up_missed_files: !snapshot.unknown_paths.is_empty(),
+            doubted,
             ran_plainly: heard.answer.is_some_and(|answer| answer.ran_plainly),
             depends_on_date: outcome.clock_moved,
             start_up_depends_on_date: snapshot.uptime_ns > 0,

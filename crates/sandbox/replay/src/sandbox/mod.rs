@@ -40,6 +40,7 @@ pub use requests::{Mode, Request};
 pub(crate) use snapshot::{Outcome, Snapshot};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
+pub use wire::Unknown;
 
 /// A sandbox that is not kept warm stops after this long without a replay.
 const IDLE_MAX: Duration = Duration::from_secs(10);

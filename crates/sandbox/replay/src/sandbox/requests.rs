@@ -30,18 +30,25 @@ pub struct Request<'a> {
     pub mode: Mode,
     /// What each byte that it reads outside its objects is to hold.
     pub guess: Option<u8>,
+    /// Whether to run slower code, which can tell if it uses those bytes. A guess implies this.
+    pub follows: bool,
     /// The replay may stop at a fault with this name.
     pub wanted: Option<BugName>,
 }
 
 impl<'a> Request<'a> {
     pub fn new(bytes: &'a [u8], date: u64, processor: Duration, mode: Mode) -> Self {
-        Self { bytes, date, processor, mode, guess: None, wanted: None }
+        Self { bytes, date, processor, mode, guess: None, follows: false, wanted: None }
     }
 
     pub(super) fn set_conditions(&self, world: &World) -> io::Result<()> {
         world.set_date(self.date)?;
-        let word = [self.mode as u8, self.guess.is_some().into(), self.guess.unwrap_or(0), 0];
+        let word = [
+            self.mode as u8,
+            self.guess.is_some().into(),
+            self.guess.unwrap_or(0),
+            self.follows.into(),
+        ];
         world.set(Word::ModeAndGuess, u32::from_le_bytes(word).into())
     }
 }

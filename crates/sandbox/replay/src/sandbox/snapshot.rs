@@ -76,6 +76,7 @@ pub struct Snapshot {
     /// The memory of a harness that has one thread. Its forks need no look through `/proc` before their input.
     pub lone_bytes: Option<u64>,
     pub start_up_faults: Vec<Fault>,
+    pub has_unknown: bool,
     pub unknown_paths: BTreeSet<String>,
     pub left_out: Option<LeftOut>,
     /// The first process. When its channel closes, it kills all the others and exits.
@@ -140,6 +141,7 @@ impl Snapshot {
             listening_ns: early.listening_ns,
             left_out,
             start_up_faults: watch.heard.faults,
+            has_unknown: watch.heard.has_unknown,
             unknown_paths: watch.heard.unknown_paths,
             harness: watch.harness,
             keeper,

@@ -86,14 +86,16 @@ pub struct Heard {
     /// Each has the greatest extent that was reported for it.
     pub faults: Vec<Fault>,
     pub crashes: Crashes,
-    /// What `faults` held when a harness first got bytes from outside an object, if it has changed since.
-    pub faults_before_read: Option<Vec<Fault>>,
+    /// What `faults` held when a harness first used bytes from outside an object, if it has changed since.
+    pub certain_faults: Option<Vec<Fault>>,
     /// Whether some record was not a fault at all.
     pub garbled: bool,
     pub waiting: Option<i32>,
     /// For each process of start-up, which of its forks made it.
     pub forks: BTreeMap<i32, u64>,
     pub frozen: bool,
+    /// Whether start-up has used or kept bytes from outside its objects.
+    pub has_unknown: bool,
     /// The process of a harness that has made no thread or child, and so has frozen itself.
     pub lone_process: Option<i32>,
     pub plaintext: bool,
@@ -342,12 +344,12 @@ impl Watch {
             // A transcript's positions wrap around, so one that is opened later must not shift them.
             listeners.extend((trusted && listeners.len() < LISTENERS_MAX).then_some((id, number)));
         };
+        if matches!(kind, Kind::Fault | Kind::Crashing) && id != 0 {
+            self.heard.certain_faults.get_or_insert_with(|| self.heard.faults.clone());
+        }
         match (kind, descriptor) {
             (Kind::Fault, _) => {
                 self.heard.answer = Answer::decode(number).filter(|_| number != 0);
-                if id != 0 && self.heard.faults_before_read.is_none() {
-                    self.heard.faults_before_read = Some(self.heard.faults.clone());
-                }
                 return self.hear_fault(Fault::decode(&fault), number != 0);
             }
             (Kind::Crashing | Kind::Recovered, _) => {
@@ -370,7 +372,7 @@ impl Watch {
             }
             (Kind::Waiting, _) if trusted => _ = self.heard.waiting.get_or_insert(number as i32),
             (Kind::Frozen, _) if trusted => {
-                self.heard.frozen = true;
+                (self.heard.frozen, self.heard.has_unknown) = (true, id != 0);
                 self.heard.lone_process = self.heard.waiting.is_none().then_some(number as i32);
             }
             (Kind::Ready, listener) if trusted => {

@@ -65,20 +65,28 @@ pub enum RequestEnd {
 pub struct Answer {
     pub end: RequestEnd,
     pub read_clock: bool,
-    pub read_outside: bool,
-    pub guessed_one_byte: bool,
+    pub unknown: Unknown,
     pub ran_plainly: bool,
+}
+
+/// What a request depends on, of the bytes that it has read outside its objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub enum Unknown {
+    Unused,
+    Several,
+    /// The 256 guesses are all that it could have found.
+    OneByte,
 }
 
 impl Answer {
     pub fn decode(number: u32) -> Option<Self> {
-        let [end, read_clock, read_outside, ran_plainly] = number.to_le_bytes();
+        let [end, read_clock, unknown, ran_plainly] = number.to_le_bytes();
         let end = RequestEnd::from_repr(end)?;
         Some(Self {
             end,
             read_clock: read_clock != 0,
-            read_outside: read_outside != 0,
-            guessed_one_byte: read_outside == 2,
+            unknown: Unknown::from_repr(unknown)?,
             ran_plainly: ran_plainly != 0,
         })
     }

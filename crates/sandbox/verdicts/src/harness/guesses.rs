@@ -1,13 +1,13 @@
-//! Finds out whether it matters what a request's reads outside its objects return.
+//! Judges the faults that a request trips after it has used bytes from outside its objects.
 //!
-//! A replay reads the bytes that really lie there, but a server that has run for a while has others. So
-//! the request is run again with guesses in their place. A guess can withhold a signature or a plain
-//! `allow`. It never brings about a signature, and it blocks only a request that really faults.
+//! A server has other bytes there than a replay. So the request is run again with guesses in their place, which
+//! is a proof only for [`Unknown::OneByte`]. A guess can withhold a signature or a plain `allow`. It never brings
+//! about a signature, and it blocks only a request that really faults.
 
 use std::collections::BTreeSet;
 
 use cordon_native::{BugName, Class};
-use cordon_replay::{Called, Mode, Request};
+use cordon_replay::{Called, Mode, Request, Unknown};
 
 use super::{Harness, excuse};
 use crate::program::present;
@@ -19,8 +19,7 @@ use crate::{BugId, Error};
 pub(super) const GUESSES: [u8; 5] = [0, 1, 0x55, 0xaa, 0xff];
 
 impl Harness {
-    /// Takes from `bugs` those that follow the request's reads outside its objects, unless no bytes there could
-    /// avoid them. Guesses can prove that only of a single byte that is read once.
+    /// Takes from `bugs` those that are doubted, unless no bytes could avoid them.
     ///
     /// A further overrun of an object that the request has certainly over-read is the same bug, and needs no proof.
     pub(super) fn keep_proven(
@@ -30,21 +29,47 @@ impl Harness {
         called: &Called,
     ) -> Result<(), Error> {
         let certain_reads = faults(&called.verdict, false)
-            .filter(|it| it.is_read() && !called.after_read.contains(&it.name));
-        let needs_proof = |name: &&BugName| {
-            bugs.contains(&name.id()) && !certain_reads.clone().any(|it| it.name.covers(**name))
+            .filter(|it| it.is_read() && !called.doubted.contains(&it.name));
+        let needs_proof = |name: &BugName| {
+            bugs.contains(&name.id()) && !certain_reads.clone().any(|it| it.name.covers(*name))
         };
-        let doubted = Vec::from_iter(called.after_read.iter().filter(needs_proof));
-        let has_all = |other: &Called| {
-            other.guessed_one_byte && doubted.iter().all(|name| names(other).any(|it| it == **name))
-        };
-        if called.read_outside
-            && !doubted.is_empty()
-            && !self.sandbox().holds_for_every_guess(request, has_all)?
-        {
+        let doubted = Vec::from_iter(called.doubted.iter().copied().filter(needs_proof));
+        if !doubted.is_empty() && !self.are_proven(&doubted, request, called)? {
             bugs.retain(|bug| doubted.iter().all(|name| name.id() != *bug));
         }
         Ok(())
+    }
+
+    fn are_proven(
+        &self,
+        doubted: &[BugName],
+        request: Request,
+        called: &Called,
+    ) -> Result<bool, Error> {
+        let has_all = |other: &Called| {
+            other.unknown == Unknown::OneByte
+                && doubted.iter().all(|name| names(other).any(|it| it == *name))
+        };
+        Ok(has_all(called) && self.sandbox().holds_for_every_guess(request, has_all)?)
+    }
+
+    /// A crash is what a correct program does for want of a byte or a file, and a guess spoils any pointer. So
+    /// one that is doubted needs a proof, and must recur if the files that start-up missed are there.
+    fn is_real_crash(
+        &self,
+        crash: BugName,
+        request: Request,
+        called: &Called,
+    ) -> Result<bool, Error> {
+        let is_proven = !called.doubted.contains(&crash)
+            || (request.wanted.is_some() && called.unknown == Unknown::OneByte)
+            || self.are_proven(&[crash], request, called)?;
+        let needs_missing_file = || {
+            let calls =
+                self.sandbox().call_after_start_up(&[Request { guess: Some(0), ..request }]);
+            calls.iter().flatten().any(|it| it.unfinished.is_none() && crash_of(it).is_none())
+        };
+        Ok(is_proven && !(called.start_up_missed_files && needs_missing_file()))
     }
 
     /// The bugs that a request trips with some guess.
@@ -56,11 +81,17 @@ impl Harness {
         Ok(bugs)
     }
 
-    /// Replays a request. A fault that follows a read outside an object counts only if each guess leads to it too.
+    /// Replays a request. A doubted fault counts only if each guess leads to it too.
     pub(super) fn call_with_guesses(&self, request: Request) -> Result<Called, Error> {
         let mut called = self.call(request)?;
-        let mut doubted = called.after_read.clone();
-        doubted.retain(|name| request.wanted.is_none_or(|wanted| wanted == *name));
+        let is_wanted = |name: &BugName| request.wanted.is_none_or(|wanted| wanted == *name);
+        let mut doubted = Vec::from_iter(called.doubted.iter().copied().filter(is_wanted));
+        if let Some(crash) = crash_of(&called).filter(is_wanted)
+            && !self.is_real_crash(crash, request, &called)?
+        {
+            doubted.retain(|name| *name != crash);
+            excuse(&mut called, |fault| fault.name == crash);
+        }
         for request in with_each_guess(request) {
             let Some(&last) = doubted.last() else { break };
             let other = self.call(Request { wanted: Some(last), ..request })?;
@@ -82,7 +113,7 @@ impl Harness {
             Request { mode: Mode::PastWrites, ..self.request(bytes, present(), Role::Witness) };
         let called = self.sandbox().call(request)?;
         let mut suspects: BTreeSet<_> = names(&called).map(BugName::id).collect();
-        if called.read_outside {
+        if called.unknown != Unknown::Unused {
             suspects.append(&mut self.guessed_bugs(request)?);
             suspects.extend(self.sandbox().sweep(request)?.iter().flat_map(names).map(BugName::id));
         }
@@ -102,6 +133,12 @@ fn excuse_avoided(called: &mut Called, doubted: &mut Vec<BugName>, guessed: &Cal
         called.unfinished = called.unfinished.or(guessed.unfinished);
         excuse(called, |fault| avoided.contains(&fault.name));
     }
+}
+
+/// The fault that ended a replay, if it misused no object.
+pub(super) fn crash_of(called: &Called) -> Option<BugName> {
+    let last = faults(&called.verdict, false).last()?.name;
+    matches!(last.class, Class::Wild | Class::Division).then_some(last)
 }
 
 fn with_each_guess(request: Request) -> impl Iterator<Item = Request> {

@@ -7,7 +7,7 @@ mod guesses;
 use std::ops::Deref;
 
 use cordon_native::{Abstention, BugName, Class, Fault as NativeFault, Tolerated, Verdict};
-use cordon_replay::{Called, FIXED_DATE, Mode, Request, evidence};
+use cordon_replay::{Called, FIXED_DATE, Mode, Request, Unknown, evidence};
 
 use crate::program::{fits, present};
 use crate::server::{Role, Server, describe, faults, outcome};
@@ -114,13 +114,16 @@ impl Harness {
         }
         let mut seen = self.outcome(&called);
         if seen.bugs.is_empty() {
-            seen.depends_on_guess =
-                called.read_outside && !self.sandbox().is_clean_for_every_guess(request)?;
+            seen.depends_on_guess = match called.unknown {
+                Unknown::Unused => false,
+                Unknown::OneByte => !self.sandbox().is_clean_for_every_guess(request)?,
+                Unknown::Several => true,
+            };
             return Ok(seen);
         }
         // The guard neither reports nor guesses about a request whose faults all have signatures.
         let is_decided = faults(&called.verdict, false).all(|it| self.sandbox().is_armed_for(it));
-        if !is_decided && called.read_outside {
+        if !is_decided && called.unknown != Unknown::Unused {
             let processor = request.processor / guesses::GUESSES.len() as u32;
             seen.guesses.extend(self.guessed_bugs(Request { processor, ..request })?);
             seen.guesses.retain(|bug| !seen.bugs.contains(bug));
@@ -132,19 +135,23 @@ impl Harness {
             let undated = self.sandbox().screen(Request { date: FIXED_DATE, ..request })?;
             called.depends_on_date = undated.verdict != called.verdict;
         }
-        let is_evidence = called.ran_plainly && called.after_read.is_empty();
-        if !called.depends_on_date && (is_decided || is_evidence || seen.reportable.is_empty()) {
+        let may_lack_file = called.start_up_missed_files && guesses::crash_of(&called).is_some();
+        let is_evidence = called.ran_plainly && called.doubted.is_empty() && !may_lack_file;
+        // Such a request may be legitimate, so a signature blocks it only for a fault that could have earned one.
+        let may_be_clean = called.depends_on_date
+            || faults(&called.verdict, false).all(|it| called.doubted.contains(&it.name));
+        if !may_be_clean && (is_decided || is_evidence || seen.reportable.is_empty()) {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
         // Other hosts would take this one for a liar, if it reported a fault that they do not find.
         let (agreed, _) = self.as_evidence(bytes, date)?;
         seen.reportable.retain(|bug| agreed.bugs.contains(bug));
-        if called.depends_on_date {
+        if may_be_clean {
             // A fault that only the leap, or the bytes beside an object, bring about may not occur on a server.
-            let may_differ = leaps || !called.after_read.is_empty();
+            let may_differ = leaps || !called.doubted.is_empty();
             let doubtful =
                 seen.faults.iter().filter(|it| may_differ && !agreed.faults.contains(it));
-            seen.depends_on_uptime = doubtful.copied().collect();
+            seen.doubtful = doubtful.copied().collect();
             (seen.bugs, seen.faults) = (agreed.bugs, agreed.faults);
             seen.over_budget |= agreed.over_budget;
         }
@@ -214,7 +221,7 @@ impl Harness {
     fn call(&self, request: Request) -> Result<Called, Error> {
         let date = request.date;
         let mut called = self.sandbox().call(request)?;
-        if request.guess.is_some() && called.start_up_read_outside {
+        if request.guess.is_some() && called.start_up_has_unknown {
             called = self.sandbox().call_after_start_up(&[request])?.pop().unwrap_or(called);
         }
         if date == FIXED_DATE

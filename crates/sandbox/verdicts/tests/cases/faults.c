@@ -57,8 +57,6 @@ static OPAQUE long last_of(int count, ...) {
 }
 
 #define CASE(...) case __LINE__: { __VA_ARGS__; } break;
-/* Marks a fault that only AddressSanitizer finds, at some sizes. */
-#define MISSED CASE
 /* Marks a fault that AddressSanitizer misses, at some sizes. */
 #define STRICTER CASE
 
@@ -199,7 +197,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CASE(char *huge = (char *)hide(calloc(50, 1 << 20)) + (40 << 20); memcpy(huge, "7", 2); heap[n + (int)strtod(huge, 0)] = 1)
     CASE(char *huge = (char *)hide(calloc(50, 1 << 20)) + (40 << 20); int v = 0; memcpy(huge, "7", 2); sscanf(huge, "%d", &v); heap[n + v] = 1)
     CASE(regex_t regex; regcomp(&regex, "a*b", 0); sink = regexec(&regex, field(n, 'a'), 0, 0, 0))
-    MISSED(char *in = text(n); size_t left = n, room = 99; iconv(iconv_open("UTF-8", "LATIN1"), &in, &left, &heap, &room))
+    CASE(char *in = text(n); size_t left = n, room = 99; iconv(iconv_open("UTF-8", "LATIN1"), &in, &left, &heap, &room))
     CASE(volatile double x = 0x1p31 - 12 + n; heap[(int)x < 0 ? 13 : 0] = 1)
     CASE(volatile double x = 12 - n; heap[(unsigned)x >> 28] = 1)
     CASE(volatile float x = n * 1e18f; heap[(unsigned long)x >> 60] = 1)

@@ -258,6 +258,7 @@ impl Native {
 }
 
 pub fn division(outcome: &Outcome) -> BugId {
-    let mut names = outcome.bugs.iter().filter_map(|bug| BugName::from_id(*bug));
+    let mut names =
+        outcome.bugs.iter().chain(outcome.possible_bugs()).filter_map(|bug| BugName::from_id(*bug));
     names.find(|name| name.class == Class::Division).unwrap().id()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Lessons, NO_BENIGN, files_in, read_sample, teacher};
 use crate::build::config::Config;
-use crate::sandbox::{BENIGN_PROCESSOR, Mode, Request, Snapshot, Stop};
+use crate::sandbox::{BENIGN_PROCESSOR, Mode, Outcome, Request, Snapshot, Stop, Unknown};
 use crate::{Bundle, Error, evidence};
 
 /// A harness's budget is multiplied by [`BUDGET_HEADROOM`] as often as this must be to fit its slowest benign
@@ -38,6 +38,15 @@ impl Lessons {
                 slowest *= BUDGET_HEADROOM;
             };
             any_returns |= outcome.has_returned();
+            let uses_several =
+                |it: &Outcome| it.heard.answer.is_some_and(|it| it.unknown == Unknown::Several);
+            let followed = Request {
+                follows: true,
+                ..Request::new(bytes, date, BENIGN_PROCESSOR, Mode::Plain)
+            };
+            if uses_several(&outcome) && uses_several(&snapshot.request(followed)?) {
+                lessons.warn_unchecked(path, "it uses several bytes from outside its objects");
+            }
             lessons.learn_from_benign(bundle, path, outcome)?;
             let spaced = Request::new(bytes, date, BENIGN_PROCESSOR, Mode::Spaced);
             lessons.learn(&teacher(path), &snapshot.request(spaced)?.heard.faults);
@@ -72,13 +81,15 @@ fn check_paths(snapshot: &Snapshot, config: &Config) -> Result<Option<String>, E
             .flatten()
             .any(|it| Path::new(path).starts_with(Path::new("/").join(it)))
     };
-    let Some(path) = snapshot.unknown_paths.iter().find(|path| !is_unlisted(path)) else {
+    let paths = snapshot.unknown_paths.iter().filter(|path| !is_unlisted(path));
+    let paths = Vec::from_iter(paths.map(|path| path.escape_debug().to_string()));
+    if paths.is_empty() {
         return Ok(None);
-    };
+    }
     let problem = format!(
         "looks for {}, which is not in `files`, and finds nothing. If a server has it, a legitimate request \
          could get a signature. Add it to `files`, or to `unlisted` if the program does as well without it",
-        path.escape_debug()
+        paths.join(" and ")
     );
     match config.unlisted {
         Some(_) => Err(Error::StartUp(format!("it {problem}"))),

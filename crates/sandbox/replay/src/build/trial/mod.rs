@@ -128,13 +128,17 @@ impl Lessons {
         }
     }
 
+    fn warn_unchecked(&mut self, path: &Path, why: &str) {
+        self.warnings
+            .push(format!("{}, and any request like it, will be unchecked: {why}", teacher(path)));
+    }
+
     fn learn_from_benign(
         &mut self,
         bundle: &Bundle,
         path: &Path,
         outcome: Outcome,
     ) -> Result<(), Error> {
-        let name = teacher(path);
         let lacks = outcome.heard.unknown_paths.first().map(|it| it.escape_debug());
         let lacks = lacks.map(|path| format!("it looks for {path}, which is not in `files`"));
         let why = match (outcome.stop, outcome.heard.faults.last()) {
@@ -148,10 +152,9 @@ impl Lessons {
             (Some(Stop::OverBudget | Stop::Hung), _) => Some("it runs out of time or memory"),
             (Some(Stop::Faulted | Stop::Ended), _) => lacks.as_deref().or(Some("the server ends")),
         };
-        let warning = |why| format!("{name}, and any request like it, will be unchecked: {why}");
-        self.warnings.extend(why.map(warning));
+        why.inspect(|why| self.warn_unchecked(path, why));
         self.called_for_help |= outcome.called_for_help;
-        self.learn(&name, &outcome.heard.faults);
+        self.learn(&teacher(path), &outcome.heard.faults);
         Ok(())
     }
 }

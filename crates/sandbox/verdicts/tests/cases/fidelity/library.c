@@ -95,7 +95,7 @@ static void run(int line, char *text) {
     STOPS(CHECK(!system("exit 0")))
     FOLLOWS(signal(SIGHUP, on_signal), raise(SIGHUP))
     FOLLOWS(p = mremap(PAGES(0, 1, 0), 4096, 8192, MREMAP_MAYMOVE), p[5000] = 1)
-    STOPS(CHECK(iconv_open("UTF-8", "KOI8-R") != (iconv_t)-1))
+    FOLLOWS(CHECK(iconv_open("UTF-8", "KOI8-R") != (iconv_t)-1))
     FOLLOWS(CHECK(!getpwnam("no such user")))
     FOLLOWS(pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER; pthread_mutex_lock(&lock), CHECK(pthread_mutex_trylock(&lock)))
     STOPS(setenv("TZ", "EST5", 1), tzset(), CHECK(localtime(&(time_t){0})->tm_hour == 19), unsetenv("TZ"))
