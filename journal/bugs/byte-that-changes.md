@@ -1,8 +1,8 @@
 # The guard takes an unknown byte to stay the same between two reads
 
-Ids: agent-35. Fixed. sandbox-25. Open.
+Ids: agent-35, sandbox-25. Fixed.
 
-A server under `cordon run` gets this right. The rest of this file describes the twin. [The native `check`](../runs/native-harnesses.md#bytes-outside-an-object) has the same rule and the same gap, but no taint run.
+Two reads of one place now count as two [unknown bytes](../decisions/unknown-bytes.md), if anything that could change it comes between them. The rest of this file describes the twin.
 
 **How it showed.** A program read the byte after a block, allocated another block, and read the byte again. With glibc it had changed. The guard tried all 256 values, found the two reads equal each time, and took that for a proof.
 It reported a fault that needed them to be equal (agent-35), and gave a plain `allow` to an exploit that needed them to differ (sandbox-25).

@@ -2,9 +2,9 @@
 
 Ids: checks-6. Partly fixed.
 
-Ids: checks-20. Partly fixed. The WebAssembly engine found all three of its cases. A variable of 5 to 8 bytes is now padded to 32, as AddressSanitizer does,
-and a harness looks for poison when it uses a global by name. The third is no gap in a check: the replay abstains in `iconv_open`.
-It is marked `MISSED` in the sandbox's `faults.c`, and `parity.rs` has the expected failure.
+Ids: checks-20. Fixed. The WebAssembly engine found all three of its cases. A variable of 5 to 8 bytes is now padded to 32, as AddressSanitizer does,
+and a harness looks for poison when it uses a global by name. The third was no gap in a check: the replay abstained in `iconv_open`.
+A program that imports that is now packed with the C library's converters.
 
 Ids: checks-8, checks-9, checks-10. Fixed.
 

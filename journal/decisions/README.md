@@ -67,6 +67,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The engine](engine.md): precompiled Wasmtime beats the wasmi interpreter.
 - [Start up once](start-up.md): every replay begins from a snapshot of the service's start-up.
 - [What the native engine and the protocol share](native-contract.md): the name of a bug, a transcript, and abstention.
+- [Bytes outside an object](unknown-bytes.md): a harness follows them bit by bit, so a plain `allow` is a proof and no guess.
 - [Checks that sleep inside the real server](native-checks.md): a shadow that marks only watched objects covers them at every site, and misses the targets for speed.
 - [Crashes, scopes, small variables and older pool blocks](closing-the-checks-gaps.md): four gaps in the checks are closed, by rules that no working program trips.
 - [Older pool blocks, and variables of finished calls](annexes-and-gaps.md): every pool block has bounds even while dormant, and a watched call runs below a gap.

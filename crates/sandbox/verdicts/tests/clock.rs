@@ -353,17 +353,11 @@ fn an_exploit_that_needs_the_present_time_can_be_confirmed_if_start_up_reads_the
     assert!(is_proved, "an exploit that needs the present time is not confirmed");
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "sandbox-28: a variant for an older server is not blocked")]
-    fn a_variant_is_blocked_if_it_needs_a_server_that_started_before_the_module_was_loaded() {
-        let by_uptime = by_uptime();
-        let bug = by_uptime.run(b"-\x08").unwrap().bugs[0];
-        assert!(common::blocks(&by_uptime, b"-\x08", b"-\x09"));
-        assert!(by_uptime.screen(b"o\x08").unwrap().possible_bugs().any(|it| *it == bug));
-        let is_blocked = common::blocks(&by_uptime, b"-\x08", b"o\x08");
-        assert!(is_blocked, "sandbox-28: a variant for an older server is not blocked");
-    }
+/// The guard is not told the server's age, and the request is harmless on a young one. So either other verdict could be wrong.
+#[test]
+fn a_variant_that_needs_an_old_server_is_unchecked() {
+    let by_uptime = by_uptime();
+    let signatures = by_uptime.run(b"-\x08").unwrap().bugs;
+    assert!(common::is_blocked(&by_uptime, &signatures, b"-\x09"));
+    assert_eq!(common::verdict(&by_uptime, &signatures, b"o\x08"), common::Verdict::Unchecked);
 }

@@ -120,5 +120,20 @@ fn a_path_that_start_up_misses_is_a_warning_even_with_no_benign_request() {
 #[test]
 fn a_start_up_that_lists_a_shared_folder_is_a_warning() {
     let warnings = start_with(r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#, "").unwrap();
-    assert!(!warnings.is_empty());
+    assert!(warnings.concat().contains("/etc/,"));
+    assert!(start_with(r#"glob("/etc/*.conf", 0, 0, &(glob_t){0})"#, "unlisted = []").is_err());
+}
+
+#[test]
+fn every_path_that_start_up_misses_is_named_and_a_crash_that_needs_one_is_no_evidence() {
+    let source = r#"static FILE *file;
+        __attribute__((constructor)) static void early(void) { file = fopen("/first", "r"); }
+        int LLVMFuzzerInitialize(int *count, char ***words) { return !fopen("/second", "r"); }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return *(char *)(*data == '!' ? 0 : file); }"#;
+    let service = common::folder(source, &[]);
+    let program = common::load(service.path());
+    assert!(build(service.path()).unwrap().warnings[0].contains("/first and /second"));
+    let crash = program.screen(b"!").unwrap().bugs[0];
+    assert!(program.proves(b"!", crash).unwrap());
+    assert!(common::bugs(&program, b"x").is_empty() && !program.proves(b"x", crash).unwrap());
 }

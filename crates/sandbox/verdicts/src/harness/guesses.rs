@@ -91,6 +91,7 @@ impl Harness {
         {
             doubted.retain(|name| *name != crash);
             excuse(&mut called, |fault| fault.name == crash);
+            called.tolerated.retain(|fault| fault.name != crash);
         }
         for request in with_each_guess(request) {
             let Some(&last) = doubted.last() else { break };

@@ -1,0 +1,28 @@
+# Bytes outside an object
+
+A replay finds other bytes beside an object than a server would. `check` tried one value in all of them, 256 times. So it allowed an exploit that needed a mixture, and a fault that only a mixture avoids was signed.
+Six expected failures showed it ([sandbox-7](../bugs/exploit-behind-one-value.md), [sandbox-25](../bugs/byte-that-changes.md), [agent-37](../bugs/guesses-that-are-signed.md)). Each earlier fix had added guesses, and left a smaller case open.
+
+| Option | Result |
+|---|---|
+| More guesses, such as each byte by itself | Reasoned. It would pass the six tests at 256 more replays for each byte, and still miss `== 0x1234` |
+| Leave every request unchecked that reads two such bytes | Reasoned. It is sound, but takes in a `strlen` that scans by words, and `namecache` with two odd keys |
+| Hash all that the program compares | [Tried before](../runs/native-harnesses.md#bytes-outside-an-object). Equal hashes prove nothing |
+| LLVM's MemorySanitizer | Reasoned. It ignores carries, so it would call `((byte ^ 0x21) - 1) >> 8` known |
+| Follow the bits in the checked copy of each function | Built. Its frames are larger, so a correct recursion in `recursion.rs` overflowed the stack |
+| The same, only for a harness whose benign requests need it | Built. Such a harness has the same false fault, and any other cannot report a bug behind a harmless read |
+| **Follow them in a third copy, which runs only when a first replay leaves a doubt** | Chosen |
+
+`pass/unknowns.cpp` gives each integer a mask of its unknown bits, and `checks/unknowns.c` keeps the masks of up to 64 bytes of memory. Whatever they have no rule for counts as a use, so a gap costs an `unchecked`.
+A read that no check sees, such as one inside an unchecked call of the C library, is not followed. [The manual](../../docs/signatures.md#faulting-reads) has the rules that rest on this.
+
+**A crash needs a proof, and an overrun does not.** A division by zero or a wild pointer is what a correct program does for want of a byte, and any guess spoils a pointer, so guesses say nothing of it.
+To ask the same of an overrun would leave a service with no protection, if each of its requests uses two tolerated bytes.
+
+## The limits
+
+- **A mixture of bytes.** Take `if (f(bytes)) return; overrun();`, where `f` is any circuit. If nothing satisfies `f`, the request is an exploit on every server, and must be signed. If the server's bytes do, it is harmless, and must not be.
+  To tell these apart is to solve satisfiability within the deadline. We sign it only if it faults with the copy's own bytes and every value that is tried. `unknowns.rs` holds that.
+- **A revoked read.** Take `if (f(bytes)) overrun();`. A revocation must leave the harmless one allowed, so the same argument applies, and `unchecked` is no way out. `reads.rs` holds that any one value in all the bytes is found.
+- **A file that start-up misses.** One folder describes two fleets, of which only one has the file. The same fault is true in one and false in the other, and [the build may not be refused](../bugs/unlisted-was-required.md). `files.rs` holds that every such path is named.
+- **The server's age.** One request is harmless on a young server and an exploit on an old one, and the guard gets the same call from both. Only `unchecked` is never wrong. `clock.rs` holds that.
