@@ -34,7 +34,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CHECKED(for (int i = 0; i < 5000; i++) expect(*(uint16_t *)(beyond() - 1) & (size ? 0xff : 0xffff)))
     CHECKED(for (int i = 0; i < 4; i++) sink += end[i]; snprintf(other, 9, "%zu", size); sscanf(other, "%s", copy))
     CHECKED(sink = indirect() * 31 + two())
-    CHECKED(expect(two() << 16 & 0xffff))
+    CHECKED(expect((uint16_t)(two() << 16 * size)))
     CHECKED(memcpy(copy, end - 8, 16); expect(copy[7]); sink = strlen(other))
     CHECKED(memcpy(copy, end - 8, 16); memset(copy + 8, 0, 8); sink = strlen(copy))
     CHECKED(for (int i = 0; i < 1000; i++) expect(length(strdup("a short text"))))
