@@ -42,6 +42,7 @@ def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[by
     """Returns the seconds from an attack until every other server has a new signature.
 
     A read of a few bytes outside is only logged, so an attack that does no more is followed by another.
+    The result is 0 if an earlier bug's variants have tripped this one too, so that the attack is blocked already.
     """
     before = others[0].signatures()
     for attack in attacks:
@@ -53,7 +54,10 @@ def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[by
             sending.result()
         if is_armed:
             return took
-        if set(outcomes(detector.api) - counted) != {"short_read"}:
+        faults = outcomes(detector.api) - counted
+        if faults["blocked"] and not faults["undecided"] and not faults["stopped_by_detector"]:
+            return 0
+        if set(faults) != {"short_read"}:
             break
     return None
 
@@ -76,7 +80,8 @@ def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: st
             if not faults["blocked"] or faults["undecided"]:
                 missed += 1
                 (example.work / f"missed-{bug}-{missed}").write_bytes(b"".join(variant))
-    print(f"{bug}: armed everywhere in {1000 * took:.0f} ms, with {others[0].signatures() - before} signatures;",
+    when = f"in {1000 * took:.0f} ms" if took else "before its attack"
+    print(f"{bug}: armed everywhere {when}, with {others[0].signatures() - before} signatures;",
           f"{missed} of {rounds * len(others)} variants got through", flush=True)
     return missed == 0
 
