@@ -3,6 +3,7 @@
 #include "checks.h"
 
 #include "llvm/ADT/PostOrderIterator.h"
+#include "llvm/ADT/SetVector.h"
 #include "llvm/ADT/StringExtras.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
@@ -99,6 +100,14 @@ bool isRealCall(const Instruction &instruction) {
 // Whether an object may be freed, or the program armed anew, during this instruction.
 bool changesWhatIsValid(const Instruction &instruction) {
     return isRealCall(instruction) && instruction.mayWriteToMemory();
+}
+
+// The back end would merge blocks that end alike, and a crash there would then be blamed on another's label.
+void keepApart(BasicBlock &block) {
+    if (!block.getSingleSuccessor()) return;
+    IRBuilder<> builder(block.getTerminator());
+    auto *nothing = InlineAsm::get(FunctionType::get(builder.getVoidTy(), false), "", "", true);
+    bookkeeping(builder.CreateCall(nothing))->setDoesNotThrow();
 }
 
 } // namespace
@@ -231,6 +240,9 @@ void Checker::run() {
         }
     }
     checkSteps(unchecked, *this);
+    SmallSetVector<BasicBlock *, 16> blocks;
+    for (const Access &access : accesses) blocks.insert(access.instruction->getParent());
+    for (BasicBlock *block : blocks) keepApart(*block);
     if (!function.doesNotRecurse() && any_of(others, [](Instruction *each) { return isRealCall(*each); }))
         checkDepth();
 }
