@@ -31,7 +31,7 @@ An attacker could aim a stray pointer at another client's object, whose next req
 In a thread that does not know its client, it holds only during the call that is given the pointer. A correct step to the same address removes it, and so does a new object there.
 
 The work found two more gaps, which are fixed. A padded stack variable's base was the start of its padding, so no jump from it was seen unless the source named the variable.
-And if the detected variant was a wild access, a server saw no jump at its site. The tests are `a_far_jump_counts_only_at_a_named_site` and `straying.rs`.
+And if the detected variant was a wild access, a server saw no jump at its site, and no host blocked a short over-read there. The tests are `a_far_jump_counts_only_at_a_named_site` and `straying.rs`.
 
 **The risk.** A legitimate request is blocked if it makes a pointer outside the named object, which C forbids, and then gives the named site exactly that address for an older object.
 

@@ -97,7 +97,7 @@ impl BugName {
     pub fn covers(self, fault: BugName) -> bool {
         let same_object = self.object != SiteKey::NONE && self.object == fault.object;
         match (self.class, fault.class) {
-            (Class::Bounds, Class::Wild) => self.site == fault.site,
+            (Class::Bounds, Class::Wild) | (Class::Wild, Class::Bounds) => self.site == fault.site,
             (named, found) => named == found && (self.site == fault.site || same_object),
         }
     }

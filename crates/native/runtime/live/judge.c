@@ -12,6 +12,7 @@ enum finding { EXCUSED, CERTIFIED, OBSERVED, SHORT_READ, UNDECIDED };
 
 static bool covers(const struct cordon_fault *name, const struct cordon_fault *fault) {
     if (name->kind == CORDON_BOUNDS && fault->kind == CORDON_WILD) return name->site == fault->site;
+    if (name->kind == CORDON_WILD && fault->kind == CORDON_BOUNDS) return name->site == fault->site;
     bool same_object = !fault->far && name->object != 0 && name->object == fault->object;
     return name->kind == fault->kind && (name->site == fault->site || same_object);
 }

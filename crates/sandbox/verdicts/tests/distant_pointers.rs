@@ -40,6 +40,15 @@ fn a_detection_at_a_small_offset_blocks_every_other_offset() {
     assert_eq!(first_miss("BUG("), None);
 }
 
+#[test]
+fn a_detection_at_a_wild_offset_blocks_the_smallest() {
+    let program = program();
+    for line in lines_with(SOURCE, "BUG(") {
+        let signatures = Vec::from_iter(bugs(&program, &request(line, 1 << 60)));
+        assert!(common::is_blocked(&program, &signatures, &request(line, 33)), "line {line}");
+    }
+}
+
 /// Offsets between 2^46 and 2^47 either way are left out, since whether they wrap depends on where
 /// the server put the object.
 #[test]

@@ -78,7 +78,7 @@ fn any_detection_stops_every_variant_of_its_bug() {
         let verdict = common::weakest_verdict(&program, &variants);
         let weakest = match letter {
             'd' | 's' => Verdict::Allow,
-            'o' | 'q' | 'H' | 'I' => Verdict::Unchecked,
+            'q' | 'H' | 'I' => Verdict::Unchecked,
             _ => Verdict::Hold,
         };
         if verdict > weakest {
@@ -238,7 +238,7 @@ mod known_bugs {
     #[should_panic(expected = "sandbox-41: a variant is not stopped")]
     fn a_detection_stops_variants_that_fault_elsewhere_or_land_in_valid_memory() {
         let (program, mut bugs) = (program(), variants());
-        bugs.retain(|variants| b"dosHI".contains(&variants[0][0]));
+        bugs.retain(|variants| b"dsHI".contains(&variants[0][0]));
         let is_stopped = |it: &Vec<_>| common::weakest_verdict(&program, it) <= Verdict::Hold;
         assert!(bugs.iter().any(is_stopped), "sandbox-41: a variant is not stopped");
     }
