@@ -765,3 +765,5 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 | `common::division`, `assert_withheld` and `a_tolerated_write_that_only_a_guess…` | They also find a fault among the doubtful ones, which no signature blocks |
 | network-13's expected failure in `kept_term_keys.rs` is now the control of a test of its bound | [No design can pass it](../bugs/kept-term-keys.md) |
 | `contact.rs` also asks for `no_quorum` without a quorum, and forbids it otherwise. `program_stays_in_memory.py` accepts a copied page, and no longer a warning | Meant to be stricter: [network-43](../bugs/island.md) and [agent-38](../bugs/unreadable-program.md) are fixed |
+| The examples' trial | If the detector already blocks a bug's first attack, it sends the variants, and no longer fails for want of a new signature. With seed 4103, a `stale-name` variant had earned that of `range-past-end` |
+| sandbox-41's expected failure | Bug `o` has left it, and must now be stopped |
