@@ -767,3 +767,4 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 | `contact.rs` also asks for `no_quorum` without a quorum, and forbids it otherwise. `program_stays_in_memory.py` accepts a copied page, and no longer a warning | Meant to be stricter: [network-43](../bugs/island.md) and [agent-38](../bugs/unreadable-program.md) are fixed |
 | The examples' trial | If the detector already blocks a bug's first attack, it sends the variants, and no longer fails for want of a new signature. With seed 4103, a `stale-name` variant had earned that of `range-past-end` |
 | sandbox-41's expected failure | Bug `o` has left it, and must now be stopped |
+| The simulator checks an archivist's claim in every `Present`, where it checked `Extent`. The vector's `present` has two more bytes | Three kinds of message became fields of that one |

@@ -73,7 +73,7 @@ impl Shell {
         match action {
             Action::Send { to, message: Message::RecoveryQuery { nonce } } => {
                 let presence = Presence { ready: true, ..Presence::default() };
-                let message = || Message::Present { nonce, presence };
+                let message = || Message::Present { nonce, presence, unordered: Vec::new() };
                 answers.extend(to.iter().map(|&from| Input::Message { from, message: message() }));
             }
             Action::Send { to, message: Message::Freshness(freshness::Message::Ask { nonce }) } => {

@@ -298,12 +298,7 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
     ];
     let rest = [
         Message::RecoveryQuery { nonce: 0 },
-        Message::Present { nonce: 0, presence: Presence::default() },
-        Message::PresentWithUnordered {
-            nonce: 0,
-            presence: Presence::default(),
-            unordered: vec![signature],
-        },
+        Message::Present { nonce: 0, presence: Presence::default(), unordered: vec![signature] },
         Message::Evidence(candidate(1)),
         Message::WantEvidence(signature),
         Message::WantModule { digest, offset: 0 },

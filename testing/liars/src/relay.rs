@@ -91,7 +91,7 @@ impl Behaviour for Relay {
                 | Poll(height, sequence)
                 | WantPulse { height, sequence, .. },
             ) => (*height, *sequence) = self.claim(cx),
-            Message::Present { presence, .. } | Message::PresentWithUnordered { presence, .. } => {
+            Message::Present { presence, .. } => {
                 let (height, sequence) = self.claim(cx);
                 (presence.height, presence.certificate) = (height, sequence.number);
             }

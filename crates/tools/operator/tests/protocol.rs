@@ -125,7 +125,7 @@ fn the_code_makes_the_vector() {
         run: 300,
         ..Presence::default()
     };
-    log.note("present", encode(&Message::Present { nonce: 1, presence }));
+    log.note("present", encode(&Message::Present { nonce: 1, presence, unordered: Vec::new() }));
     let disk = Arc::new(MemoryDisk::default());
     let (mut store, _) = Store::open(disk.clone(), [1; 32]).unwrap();
     store.append(&Record::Lost(true));

@@ -44,7 +44,7 @@ impl World {
             | Message::Gossip(gossip::Message::Blocks { first: height, .. }) => {
                 *height = other_height
             }
-            Message::Present { presence, .. } | Message::PresentWithUnordered { presence, .. } => {
+            Message::Present { presence, .. } => {
                 (presence.height, presence.certificate) = (other_height, other_height.0);
                 (presence.ready, presence.lost) = (true, self.rng.random_ratio(1, 4));
                 presence.voting = self.rng.random_ratio(1, 4);
@@ -82,22 +82,12 @@ impl World {
 
     /// Adds fakes to an answer to a recovery query, before and after the true signatures. Drops other messages.
     pub(super) fn name_false_unordered(&mut self, at: usize, to: &[HostId], message: Message) {
-        let (nonce, presence, mut unordered) = match message {
-            Message::Present { nonce, presence } => (nonce, presence, Vec::new()),
-            Message::PresentWithUnordered { nonce, presence, unordered } => {
-                (nonce, presence, unordered)
-            }
-            _ => return,
-        };
+        let Message::Present { nonce, presence, mut unordered } = message else { return };
         let count = self.adversary.tactics.false_unordered;
         let first = self.rng.random_range(sandbox::FIRST_FAKE..u32::MAX - count);
         unordered.extend((first..first + count).map(sandbox::signature));
         unordered.rotate_right(count as usize / 2);
-        self.transmit(
-            at,
-            to,
-            &encode(&Message::PresentWithUnordered { nonce, presence, unordered }),
-        );
+        self.transmit(at, to, &encode(&Message::Present { nonce, presence, unordered }));
     }
 
     fn flip_bits(&mut self, message: &Message) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! Checks who may prune the log, and that a host has it when it says so or accepts a seat.
 
-use cordon_host::{Message, transfer};
+use cordon_host::{Message, Presence};
 use cordon_ledger::{Entry, Height, HostId};
 
 use crate::evidence::must_keep_log;
@@ -29,7 +29,7 @@ impl World {
         let me = machine.host;
         let claimed = match message {
             _ if self.checker.lies(me) => return Ok(()),
-            &Message::Transfer(transfer::Message::Extent(extent)) => {
+            &Message::Present { presence: Presence { archived_through: extent, .. }, .. } => {
                 machine.extent = machine.extent.max(extent);
                 extent
             }

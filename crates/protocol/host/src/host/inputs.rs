@@ -155,10 +155,7 @@ impl Host {
             Message::WantSealedPresence { nonce, .. } if operator => {
                 self.answer_with_seal(from, nonce)
             }
-            Message::Present { nonce, presence } => {
-                self.on_present(from, nonce, presence, Vec::new())
-            }
-            Message::PresentWithUnordered { nonce, presence, unordered } => {
+            Message::Present { nonce, presence, unordered } => {
                 self.on_present(from, nonce, presence, unordered)
             }
             Message::Freshness(message) if !operator => self.on_freshness(from, message),
@@ -237,10 +234,11 @@ impl Host {
         presence.lost &= to.as_operator().is_some() || self.startup.query.has_certain_loss();
         let is_member = cx.chain.committee().has(to);
         let unordered = if is_member { self.membership.may_have_sealed(cx) } else { Vec::new() };
-        if unordered.is_empty() {
-            self.out.send(vec![to], Message::Present { nonce, presence });
+        let (is_short, message) =
+            (unordered.is_empty(), Message::Present { nonce, presence, unordered });
+        if is_short {
+            self.out.send(vec![to], message);
         } else {
-            let message = Message::PresentWithUnordered { nonce, presence, unordered };
             self.server.answer_with_unordered(cx, to, message, &mut self.out);
         }
     }
@@ -254,6 +252,7 @@ impl Host {
     ) {
         let cx = cx!(self);
         self.membership.on_present(cx, from);
+        self.storage.on_extent(cx, from, presence.archived_through, &mut self.out.actions);
         if from.as_operator().is_none()
             && self.startup.query.on_present(cx, from, nonce, (presence, unordered))
         {
@@ -267,7 +266,7 @@ impl Host {
         if let Some((_, key)) = self.membership.keys().seat(cx) {
             presence.seal = Some(key.seal(cx.chain.fleet().id(), &presence.statement(nonce)));
         }
-        self.out.send(vec![to], Message::Present { nonce, presence });
+        self.out.send(vec![to], Message::Present { nonce, presence, unordered: Vec::new() });
     }
 
     fn on_freshness(&mut self, from: HostId, message: freshness::Message) {

@@ -34,6 +34,7 @@ impl Host {
             date_seconds: self.membership.date(cx.now).as_secs(),
             in_office: member.is_some_and(|member| !member.may_have_handed_over(cx)),
             keeps_detection: self.detections.has_unconfirmed(cx),
+            archived_through: self.storage.archived_through(),
             seal: None,
         };
         Status {

@@ -21,7 +21,7 @@ pub enum Message {
     Gossip(cordon_gossip::Message),
     Intake(cordon_intake::Message),
     Committee(cordon_committee::Message),
-    /// A member that has just started asks where the log stands. So does `cordon status`.
+    /// A member that has just started asks where the log stands. So do `cordon status`, and a host that would prune.
     RecoveryQuery {
         nonce: u64,
     },
@@ -29,6 +29,8 @@ pub enum Message {
     Present {
         nonce: u64,
         presence: Presence,
+        /// What the sender may have sealed, and its log lacks. Only members are told.
+        unordered: Vec<Signature>,
     },
     /// A command, an acceptance or a request to join, for a member to propose.
     Submit(Entry),
@@ -84,13 +86,6 @@ pub enum Message {
     /// An operator asks for the capture with this digest.
     WantOriginal(Digest),
     Original(Bytes),
-    /// Answers another member's `RecoveryQuery` in place of `Present`, if the sender may have sealed
-    /// signatures that its log lacks.
-    PresentWithUnordered {
-        nonce: u64,
-        presence: Presence,
-        unordered: Vec<Signature>,
-    },
     #[from]
     Restoration(restoration::Message),
     /// Says that some host detects for each of these services. The shell sends and reads this.
@@ -205,7 +200,7 @@ impl Message {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // These bytes begin `Intake`, `Evidence`, `Original`, a `Committee` message with a
         // signature's proof, and a `Restoration` message with a `Check`.
-        let carries_input = matches!(bytes, [1 | 7 | 27, ..] | [2, 3, 0, ..] | [29, 2, ..]);
+        let carries_input = matches!(bytes, [1 | 7 | 27, ..] | [2, 3, 0, ..] | [28, 2, ..]);
         let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
         let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
         message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)
@@ -270,6 +265,8 @@ pub struct Presence {
     pub in_office: bool,
     /// The host has accepted a detection that is not confirmed yet, and may have its only copy.
     pub keeps_detection: bool,
+    /// If the host keeps the whole log, it has synced every block up to this height.
+    pub archived_through: Height,
     /// Only in a member's answer to `WantSealedPresence`: its term key's seal over [`Presence::statement`].
     /// Correct members erase those keys, so a retired committee cannot vouch for an old log.
     pub seal: Option<Seal>,

@@ -1,4 +1,4 @@
-//! The messages of state transfer, of pruning and of copying the whole log. The `storage`
+//! The messages of state transfer, and of copying the whole log. The `storage`
 //! module says how they are used.
 
 use bytes::Bytes;
@@ -26,10 +26,6 @@ pub enum Message {
     /// A host that is copying the whole log asks for a page of blocks from this height.
     WantHistory(Height),
     History(Height, Vec<Block>),
-    /// A host that wants to prune asks an archivist how much of the log it holds.
-    WantExtent,
-    /// The archivist has synced every block up to this height.
-    Extent(Height),
     /// Asks for the hash of each chunk of this module.
     WantModuleHashes(Digest),
     ModuleHashes(Digest, Vec<Digest>),

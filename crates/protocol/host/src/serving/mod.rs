@@ -211,7 +211,7 @@ fn charged_bytes(message: &Message) -> usize {
         }
         Message::Gossip(gossip::Message::Certificate(certificate)) => certificate.bytes(),
         Message::Module { bytes, .. } | Message::Original(bytes) => bytes.len(),
-        Message::PresentWithUnordered { unordered, .. } => size_of_val(&unordered[..]),
+        Message::Present { unordered, .. } => size_of_val(&unordered[..]),
         Message::Transfer(message) => message.bytes(),
         Message::LaterCommittee(handovers, _) => handovers.iter().map(Handover::bytes).sum(),
         _ => 0,

@@ -197,16 +197,12 @@ impl Storage {
             Message::WantHistory(first) => {
                 return Some(Query::History { first, last: cx.chain.height() });
             }
-            Message::WantExtent => {
-                out.push(Action::send([from], Message::Extent(self.backfill.synced_through())))
-            }
             Message::WantModuleHashes(digest) => return Some(Query::ModuleHashes(digest)),
             Message::ModuleHashes(digest, hashes) => {
                 self.modules.on_hashes(cx.now, from, digest, hashes)
             }
             // The other messages are answers, and a host asks an operator only for a module.
             _ if from.as_operator().is_some() => {}
-            Message::Extent(extent) => self.on_extent(cx, from, extent, out),
             Message::History(first, blocks) => self.backfill.on_page(cx, from, first, &blocks, out),
             other => self.transfer.on_message(saved(cx, &self.unmatched), from, other, out),
         }
@@ -238,7 +234,12 @@ impl Storage {
         }
     }
 
-    fn on_extent(&mut self, cx: Context, from: HostId, extent: Height, out: &mut Vec<Action>) {
+    pub fn archived_through(&self) -> Height {
+        self.backfill.synced_through()
+    }
+
+    /// `from` says that it has archived the log through `extent`.
+    pub fn on_extent(&mut self, cx: Context, from: HostId, extent: Height, out: &mut Vec<Action>) {
         let Some(pruning) = self.pruning.take_if(|it| it.on_extent(cx, from, extent)) else {
             return;
         };

@@ -10,7 +10,7 @@ use cordon_ledger::{Context, Height, HostId, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use crate::interface::{Action, Prune, transfer};
+use crate::interface::{Action, Message, Prune};
 use crate::limits::{PRUNE_MARGIN, PRUNE_QUESTIONS, PRUNE_SPREAD_PER_HOST};
 
 /// One attempt to get the archivists' consent to prune.
@@ -39,7 +39,7 @@ impl Pruning {
             }
             self.asked += 1;
             let others = cx.chain.archivists().iter().filter(|&it| !self.agreed.contains(it));
-            out.push(Action::send(others.copied(), transfer::Message::WantExtent));
+            out.push(Action::send(others.copied(), Message::RecoveryQuery { nonce: 0 }));
             self.due = cx.now + cx.chain.fleet().genesis().round_trip + PRUNE_MARGIN;
         }
         Some(self)

@@ -98,7 +98,12 @@ fn a_fleet_that_has_waited_for_its_committee_is_served_within_two_seconds() {
     world.liars = Some(Box::new(move |world, host, member, message| match message {
         Message::RecoveryQuery { nonce } => {
             let presence = Default::default();
-            world.send(host, member, Time::ZERO, Message::Present { nonce, presence })
+            world.send(
+                host,
+                member,
+                Time::ZERO,
+                Message::Present { nonce, presence, unordered: Vec::new() },
+            )
         }
         Message::Freshness(FreshnessCertificate(_)) => _ = unserved.borrow_mut().remove(&host),
         _ => {}

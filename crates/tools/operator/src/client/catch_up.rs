@@ -215,7 +215,7 @@ impl Session {
     /// The answer has a seal only if that is by the sender's key in this session's last committee.
     fn next_presence(&mut self, wanted: u64, until: Instant) -> Option<(HostId, Presence)> {
         loop {
-            if let (from, Message::Present { nonce, mut presence }) = self.receive(until)?
+            if let (from, Message::Present { nonce, mut presence, .. }) = self.receive(until)?
                 && nonce == wanted
             {
                 if !is_sealed_by_member(self.chain(), from, nonce, &presence) {

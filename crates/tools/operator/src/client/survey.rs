@@ -122,7 +122,7 @@ impl Session {
         let asked = rand::random();
         self.survey(hosts, &Message::RecoveryQuery { nonce: asked }, passes, |_, message| {
             match message {
-                Message::Present { nonce, presence } if nonce == asked => Some(presence),
+                Message::Present { nonce, presence, .. } if nonce == asked => Some(presence),
                 _ => None,
             }
         })

@@ -1,6 +1,5 @@
 //! Checks that the archivists still have the blocks that ordinary hosts may prune.
 
-use cordon_host::{Message, transfer};
 use cordon_ledger::{Height, HostId};
 use serde::Serialize;
 
@@ -18,11 +17,7 @@ pub struct Archive {
 pub(crate) fn survey_archivists(session: &mut Session) -> Option<Archive> {
     let pruned = Some(session.chain().anchor().pruned_through).filter(|&it| it > Height(0))?;
     let archivists = session.chain().archivists().to_vec();
-    let question = Message::Transfer(transfer::Message::WantExtent);
-    let answers =
-        session.survey(&archivists, &question, limits::THOROUGH_PASSES, |_, answer| match answer {
-            Message::Transfer(transfer::Message::Extent(extent)) if extent >= pruned => Some(()),
-            _ => None,
-        });
+    let mut answers = session.query_presence(&archivists, limits::THOROUGH_PASSES);
+    answers.retain(|_, it| it.archived_through >= pruned);
     Some(Archive { archivists, complete: answers.into_keys().collect() })
 }

@@ -33,7 +33,9 @@ fn member(socket: &UdpSocket, chain: &Chain, number: u8, error: i64, mut lost: u
         let mut presence = Presence { head, ready: true, date_seconds, ..Presence::default() };
         let key = SecretKey::from_seed([number; 32]);
         presence.seal = Some(key.seal(chain.fleet().id(), &presence.statement(nonce)));
-        for frame in Frame::split(&encode(&Message::Present { nonce, presence })) {
+        for frame in
+            Frame::split(&encode(&Message::Present { nonce, presence, unordered: Vec::new() }))
+        {
             socket.send_to(&link.encrypt(wall_clock(), from, operator, &frame), source).ok();
         }
     }
