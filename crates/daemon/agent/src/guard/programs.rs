@@ -91,8 +91,11 @@ impl Programs {
             if warmth.has_been_ready {
                 sandbox.prepare();
             }
-            sandbox
-                .keep_warm(warmth.is_member || warmth.detected.contains(sandbox.bundle().name()));
+            // The first call tries a start of the server, which can take longer than the agent's own.
+            let is_warm = warmth.is_member || warmth.detected.contains(sandbox.bundle().name());
+            if is_warm || warmth.has_been_ready {
+                sandbox.keep_warm(is_warm);
+            }
         }
     }
 
