@@ -36,7 +36,19 @@ The run before the change took 7.2 s. In the one after it other work took half o
 **New hosts have been late too.** Before the review, 500 of them [started at once](../decisions/joining.md) on twelve overloaded cores, and the slowest was ready after 6 to 8 s in each of three runs. Two later runs were in time.
 That is counted as this bug, because those hosts were short of CPU in the same way, but the cause was not proved. `cordon lab turnover` repeats the run. The test below restarts hosts, and adds none.
 
-**The fix to try.** Save each candidate once, and find out why an ordinary host, whose store has 1 MB, hashes for 6 ms. A cumulative seal need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
+**With native services, most of an ordinary host's start went on the arming table.** It was made five times, each time with three searches and two hashes for every signature.
+The guard now keeps the log's part of it until the log, the lifts or the overrides change. We restarted one host of twelve six times, with 10,000 signatures, and read its threads' processor time half a second after it had caught up.
+
+| Build, on a busy machine | Before | After |
+|---|---|---|
+| Debug | 42 to 51 ms | 25 to 33 ms |
+| Release | Not measured | 25 to 28 ms, or 41 to 48 ms from an empty disk |
+
+So 83 such hosts need about 2.2 s of their core, by calculation. The rest is flat: the table takes 4.6 ms, and locking the program 1.5 ms.
+A trial start of each server's sandbox took about 5 ms more for a toy, and can take 200 ms. It now waits until the host has caught up, which we have not timed.
+A member of four took 118 to 153 ms, of which 48 ms went on checking its 23 MB of records.
+
+**The fix to try.** Save each candidate once. A cumulative seal need only vouch for its own term, so that a new committee could give it at once. Fewer hosts to a
 core is not a fix.
 
 **Test.** [`crowded_core_catches_up_slowly.py`](../../testing/known-bugs/cases/deadlines/crowded_core_catches_up_slowly.py) and

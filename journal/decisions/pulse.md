@@ -28,7 +28,7 @@ With 150 real hosts on eight shared cores, the lab's `relays/mixed`, `partitions
 
 ## Choices
 
-**f+1 seals, not 2f+1.** The probes needed f+1 answers, so the promise is the same, and a committee without a quorum still keeps the fleet ready. Eleven plain seals fit one datagram, so no aggregation is needed.
+**f+1 seals, not 2f+1.** The probes needed f+1 answers, so the promise is the same, and a committee without a quorum isolates no host. Readiness [now needs a quorum](../bugs/island.md) behind those seals. Eleven plain seals fit one datagram, so no aggregation is needed.
 Each beat has its own height and clock, so members need not agree on anything.
 
 **Only a pulse that the host has reached is checked or passed on.** A traitor can put a false height in a true pulse. If such a pulse took its slot, it would hide the correct ones.
@@ -63,7 +63,7 @@ Such a pulse is now dropped, and no pulse counts from later than its arrival. Af
   The sweep had neither case, and [both have since been fixed](../bugs/withheld-news.md). [A second reader's attacks](../runs/attacking-the-new-protocol.md) found four other faults, which are fixed.
 - A start still costs the committee a freshness certificate and f+1 polls. `host/src/recovery` and the operator's catch-up still have their own ways to ask whether they are current.
 - The agent's raised priorities are unchanged, because removing them needs timed runs. The overlay's tree is unchanged too, and its far neighbours now serve only state transfers.
-- The lease has no model, and `gossip/examples/spread.rs` has no pulses.
+- `gossip/examples/spread.rs` has no pulses.
 
 ## Changed tests
 
