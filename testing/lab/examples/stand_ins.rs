@@ -69,9 +69,11 @@ fn serve(fleet: &Fleet, secret: &Secret, port: u16) -> Result<()> {
 fn answer(fleet: &Fleet, link: &mut Link, datagram: &mut [u8]) -> Option<Packet> {
     let (from, question) = link.open(datagram, |peer| fleet.link_key(peer)).ok()?;
     let answer = match Message::decode(&question?)? {
-        Message::RecoveryQuery { nonce } => {
-            Message::Present { nonce, presence: Presence { ready: true, ..Presence::default() } }
-        }
+        Message::RecoveryQuery { nonce } => Message::Present {
+            nonce,
+            presence: Presence { ready: true, ..Presence::default() },
+            unordered: Vec::new(),
+        },
         Message::WantCensus(nonce) => {
             Message::Census(nonce, Census { version: "stand-in".into(), rows: Vec::new() })
         }

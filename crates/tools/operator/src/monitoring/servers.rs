@@ -66,7 +66,7 @@ impl FleetCensus {
         let asked = rand::random();
         let questions = [Message::RecoveryQuery { nonce: asked }, Message::WantCensus(asked)];
         let read = |_, message| match message {
-            Message::Present { nonce, presence } if nonce == asked => {
+            Message::Present { nonce, presence, .. } if nonce == asked => {
                 Some((0, Answer::Presence(presence.into())))
             }
             other => Some((1, Answer::Census(read_census(other, asked)?))),
