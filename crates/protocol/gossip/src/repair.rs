@@ -148,6 +148,7 @@ impl Repair {
         pulses: &mut Pulses,
         rng: &mut StdRng,
     ) -> (HostId, Time) {
+        pulses.on_overdue(cx.now);
         let patience = cx.chain.fleet().genesis().round_trip + HEDGE_AFTER;
         if let Some(helper) = self.helper.take() {
             return (helper, patience);

@@ -41,6 +41,9 @@ pub(crate) struct Pulses {
     firm: (Option<u64>, Time),
     /// The peers that have been given the newest pulse in an answer. The fleet's size bounds them.
     served: BTreeSet<HostId>,
+    /// Whether the newest pulse arrived two slots ago. The host then gives it to nobody, since to a peer
+    /// whose clock has fallen behind the fleet's it could look new.
+    is_stale: bool,
     /// There is one entry at most for each peer whose pushes are checked, and each recent poll.
     waiting: BTreeMap<HostId, Waiting>,
     /// Whether a waiting pulse may have become acceptable.
@@ -69,11 +72,17 @@ impl Pulses {
     /// The pulse for a peer that wants this rank or a higher one. A pulse is far larger than a poll, so
     /// each peer can draw it only once.
     pub fn serve(&mut self, peer: HostId, rank: u64) -> Option<Pulse> {
-        (self.would_serve(peer, rank) && self.served.insert(peer)).then(|| self.newest.clone())?
+        (self.would_serve(peer, rank) && self.served.insert(peer) && !self.is_stale)
+            .then(|| self.newest.clone())?
     }
 
     pub fn would_serve(&self, peer: HostId, rank: u64) -> bool {
         self.next_rank() > rank && !self.served.contains(&peer)
+    }
+
+    /// The host is polling for a pulse that is overdue.
+    pub fn on_overdue(&mut self, now: Time) {
+        self.is_stale |= self.heard_at.is_some_and(|at| at + 2 * SLOT <= now);
     }
 
     /// The least rank of a pulse that would be new to the host.
@@ -146,6 +155,7 @@ impl Pulses {
             self.firm = (Some(pulse.slot()), arrived);
         }
         self.served.clear();
+        self.is_stale = false;
         (self.newest, self.heard_at) = (Some(pulse), Some(arrived));
         self.renew(now);
     }

@@ -393,3 +393,22 @@ fn a_host_passes_pulses_on_once_its_log_is_current_though_it_has_yet_to_load_its
     assert_eq!(host.not_ready_because(), Some(NotReady::CatchingUp));
     assert!(passes_on(&mut host, now));
 }
+
+#[test]
+fn a_host_passes_on_no_pulse_that_it_has_held_for_long() {
+    let (mut running, chain) = (ready(), genesis_chain());
+    let answer =
+        |_, now| Some((0, Some(fleet_clock(now)), pulse(&chain, fleet_clock(now), |_| Some(0))));
+    let serves = |(host, now): &mut (Host, Time), peer| {
+        let (height, sequence) = Default::default();
+        let poll = gossip::Message::WantPulse { nonce: 1, height, sequence, rank: 0 };
+        step(host, *now, gossip_from(peer, poll)).iter().any(|it| {
+            matches!(it, Action::Send { message: Message::Gossip(gossip::Message::Answer(it)), .. } if it.pulse.is_some())
+        })
+    };
+    let [_, first, second] = ordinary();
+    polled(&mut running, 2, answer);
+    assert!(serves(&mut running, first));
+    polled(&mut running, 2, |_, _| None);
+    assert!(!serves(&mut running, second));
+}
