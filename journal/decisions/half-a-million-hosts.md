@@ -30,6 +30,9 @@ A member that has just started derives a key for each host that it hears, so the
 A restart is now bound by the members' cores. Relays that gather nonces in each site would lift that, at the price of a second level of hashes and one more party that can stall a start. They were not built.
 A member also caches 2^20 link keys in place of 2^16, as the simulator assumes.
 
+The new timing made the simulator's seed 23,000,000,104 fail. The members' clocks had gained 2 s while a host was cut off, and a correct peer then gave it a pulse that it had held for as long, which looked new.
+A host now passes on no pulse that it has held for two slots. A liar still could, but such clocks are beyond the 100 ppm that the lease allows. The checker makes no such allowance, so other seeds may fail in the same way.
+
 ## The roster
 
 With names it is 70 MB. The agent kept all of that in a memfd, and each name as a string besides.

@@ -27,7 +27,7 @@ pub enum Trial {
     Wipe,
     /// Every host starts again at one instant.
     Restart,
-    /// A new committee is drawn.
+    /// A new committee is drawn. Each host makes a pass over the fleet, so this takes long at full size.
     Rotation,
     /// Every host fetches a build. Each hashes all of it, so this is too slow for the whole fleet.
     Build,

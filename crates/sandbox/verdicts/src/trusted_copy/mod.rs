@@ -218,6 +218,19 @@ mod tests {
         }
     }
 
+    /// A system call fails on a page for which the process itself would get SIGBUS.
+    #[test]
+    #[should_panic(expected = "roster-1")]
+    fn a_large_copy_outlasts_the_file_on_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let original = folder.path().join("roster");
+        fs::write(&original, vec![7; RESIDENT_BYTES_MAX]).unwrap();
+        let copy = TrustedCopy::of(&original, folder.path()).unwrap();
+        fs::write(&original, &copy).expect("the control");
+        fs::write(copy.path(), b"").unwrap();
+        fs::write(&original, &copy).expect("roster-1: the copy cannot be read");
+    }
+
     #[test]
     fn a_note_that_leads_to_other_contents_or_to_nothing_is_ignored() {
         let folder = tempfile::tempdir().unwrap();
