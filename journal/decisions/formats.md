@@ -33,6 +33,7 @@ That query is now frozen, an answer names its version, and the old first byte of
 Speaking both versions would allow a rolling upgrade, but would keep two shard sizes and two numberings of messages. We chose one restart of the whole fleet.
 
 Later releases [only add kinds of message](../../docs/formats.md#changing-the-wire). A second compilation would cost CI minutes, so the test's own program plays the next version: the agent, with a wrapper on its sockets that sends and reads one more message. It takes 4 s.
+The same test passed once with a true second build, patched to have a new variant of `Message` and to report another version. `cordon status` and `cordon host list` showed both versions.
 
 ## The version
 

@@ -47,7 +47,31 @@ and eight cores of a machine whose load average was about 200. An outbreak's tim
 | Every bug moves | 155 s | 55 s | 68 ms, 461 ms | 295 ms, 1,277 ms |
 
 The outbreak of 407 ms came just after the enrolment, and was enforced after 32 ms: only the answer waited, since it needs a replay on the new build too. We did not trace the one of 3,916 ms.
-Bugs that move are a stream of true bugs, so an outbreak among them waits for the pacing of certificates, which is 300 ms.
+
+## Outbreaks among moved bugs
+
+Bugs that move are a stream of true bugs, so an outbreak among them waited for the pacing of certificates, which is 300 ms. Certificates that add only moved bugs now have a pacing of their own.
+Only operators can say that a bug has moved. The cost is up to twice as many certificates if a flood comes during an upgrade. Having the operator send bursts was rejected by reasoning, since an outbreak within a burst would still wait.
+
+In the simulator, with seven seats, the slowest of ten outbreaks takes 90 ms alone, 307 ms among new bugs, and 109 ms among moved ones.
+
+Real processes gain less. These runs had debug builds, 12 hosts and shared cores, at load averages of 50 to 300. Each cell has the median and the worst, in milliseconds.
+
+| Signatures, and seconds between outbreaks | Pacing | Before the upgrade | During it | Afterwards, with both builds |
+|---|---|---|---|---|
+| 2,500, 1 | One | 21, 25 | 159, 577 | 116, 215 |
+| | Two | 18, 33 | 140, 276 | 117, 121 |
+| | One | 19, 29 | 208, 519 | 118, 121 |
+| | Two | 20, 25 | 175, 323 | 121, 131 |
+| 10,000, 1, both at once | One | 124, 3,600 | 146, 946 | 131, 135 |
+| | Two | 99, 458 | 164, 3,922 | 162, 372 |
+| 10,000, 0.5 | One | 54, 5,059 | 95, 911 | |
+| | Two | 18, 29 | 174, 1,336 | |
+
+So the runs with 10,000 show no gain, and the load changed too much between them to show a loss. They need an idle machine.
+
+We had guessed that the moved bugs were the whole cause. But this edit renames every function, so each new bug needs a signature on each build, and the answer waits for both.
+The second waits 100 ms for the first's certificate, even with no upgrade under way. At two outbreaks a second that makes a stream, and the median was then 213 ms. Holding the first back for the second would delay the build that was attacked.
 
 ## What is left
 

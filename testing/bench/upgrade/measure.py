@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times `cordon upgrade` on a service with many signatures, and the outbreaks that come before and during it.
 
-An outbreak's time runs from its detection to the answer that it is confirmed. One begins every half second.
+An outbreak's time runs from its detection to the answer that it is confirmed. By default, one begins every half second.
 """
 
 import argparse
@@ -57,7 +57,7 @@ def measure(args: argparse.Namespace, folder: Path) -> None:
         times: list[float] = []
         while not is_over(len(times)):
             times.append(detect(next(bugs)))
-            time.sleep(max(0, 0.5 - times[-1] / 1000))
+            time.sleep(max(0, args.every - times[-1] / 1000))
         return f"{len(times)} outbreaks, median {statistics.median(times):.0f} ms, worst {max(times):.0f} ms"
 
     def upgrade() -> str:
@@ -76,11 +76,14 @@ def measure(args: argparse.Namespace, folder: Path) -> None:
         operate("status", "--wait").wait()
         print(f"no upgrade: {outbreaks(lambda count: count == 20)}", flush=True)
         print(f"{name}: {upgrade()}", flush=True)
+    # A new bug now has another name on each build, and the answer waits for both signatures.
+    print(f"afterwards, with both builds: {outbreaks(lambda count: count == 20)}", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--signatures", type=int, default=10_000)
+    parser.add_argument("--every", type=float, default=0.5, help="seconds between outbreaks")
     parser.add_argument("--hosts", default="12")
     parser.add_argument("--committee", default="4")
     parser.add_argument("--cordon", type=lambda path: Path(path).resolve(), default=ROOT / "target/release/cordon")
