@@ -373,12 +373,6 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
         Granules granules;
         SmallVector<const Access *> accesses;
     };
-    // An experiment, which misses faults. "log" leaves out the tests, and "range" makes them only in watched regions.
-    const StringRef experiment = getenv("CORDON_EXPERIMENT") ?: "";
-    if (experiment == "log") {
-        for (const Access *access : neighbours) siteOf(*access->instruction, access->bytes, flagsOf(*access));
-        return;
-    }
     SmallVector<Test> tests;
     for (const Access *access : neighbours) {
         const Granules own = granulesOf(access->offset, access->bytes, access->alignment);
@@ -392,21 +386,13 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
     // In a harness, a pointer into the shadow crashes its check. See `forbid_shadow` in the runtime.
     if (isHarness()) labelForCrashes(*neighbours.front()->instruction);
     IRBuilder<> builder(neighbours.front()->instruction);
-    Instruction *place = neighbours.front()->instruction;
-    if (experiment == "range") {
-        Value *region = builder.CreateLShr(builder.CreatePtrToInt(anchor, builder.getInt64Ty()), 45);
-        place = rarely(builder.CreateICmpEQ(region, builder.getInt64(1)), place);
-        Access moved = *neighbours.front();
-        moved.instruction = place;
-        shadow = shadowOf(moved);
-    }
     for (const auto &[granules, accesses] : tests) {
-        builder.SetInsertPoint(place);
+        builder.SetInsertPoint(neighbours.front()->instruction);
         Value *first = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadow, CORDON_SHADOW_OFFSET + granules.first);
         Type *type = builder.getIntNTy(8 * PowerOf2Ceil(granules.count()));
         Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
         if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
-        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), place));
+        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), neighbours.front()->instruction));
         for (const Access *access : accesses) {
             // Calculating the address again here lets the access itself keep its addressing mode.
             Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, access->offset);

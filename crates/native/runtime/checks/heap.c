@@ -66,8 +66,7 @@ void cordon_heap_start_once(void) {
     lock(&start_lock);
     if (!cordon_heap_bytes) {
         size_t bytes = (size_t)REGION_COUNT << REGION_SHIFT;
-        /* The watched regions then have 1 as the top bits of their addresses. */
-        void *heap = mmap((void *)(257UL << REGION_SHIFT), bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+        void *heap = reserve(bytes, PROT_NONE);
         if (!heap) cordon_give_up("cordon: cannot reserve addresses for the heap. Lift `ulimit -v` or LimitAS.\n");
         madvise(heap, bytes, MADV_DONTDUMP);
         for (unsigned number = 0; number < REGION_COUNT; number++) lay_out(number, (uintptr_t)heap);
