@@ -29,10 +29,9 @@ public:
     llvm::GlobalVariable *flag(llvm::StringRef name) const;
     // The flag that is 1 while functions must run their checked copies.
     llvm::GlobalVariable *armed() const { return flag("cordon_armed"); }
-
-private:
     bool mayBeAbsent() const;
 
+private:
     llvm::Module &module;
 };
 
