@@ -386,7 +386,8 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
         for (const Access *access : accesses) {
             Constant *site = siteOf(*access->instruction, access->bytes, flagsOf(*access) | vectors);
             if (!tested.firstSite) tested.firstSite = site;
-            tested.offsets.push_back(access->offset);
+            const uint16_t merged = sites.of(*access->instruction).size();
+            tested.list.push_back({int16_t(access->offset), uint16_t(access->bytes), merged});
         }
         testShadow(builder, granules, tested);
     }

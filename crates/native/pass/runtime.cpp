@@ -148,6 +148,12 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
     GlobalVariable *originKeys = table(ConstantDataArray::get(context, origins), true);
     if (!origins.empty()) originKeys->setSection("cordon_origins");
     SmallVector<uint16_t> shortKeys(map_range(sites, [](const cordon_site &site) { return uint16_t(site.key); }));
+    // Arming goes through all of these two, so they lie together and take few pages.
+    GlobalVariable *lowBits = table(ConstantDataArray::get(context, shortKeys), true);
+    lowBits->setSection("cordon_low_bits");
+    Constant *zeros = Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), groupCount));
+    GlobalVariable *masks = table(zeros, false, masksPlaceholder);
+    masks->setSection("cordon_masks");
     Constant *fields = ConstantStruct::getAnon({
         builder.getInt32(0),
         builder.getInt32(origins.size()),
@@ -157,8 +163,8 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
         null,
         originKeys,
         table(bytesOf(context, ArrayRef(sites)), true, sitesPlaceholder),
-        table(ConstantDataArray::get(context, shortKeys), true),
-        table(Constant::getNullValue(ArrayType::get(builder.getInt64Ty(), groupCount)), false, masksPlaceholder),
+        lowBits,
+        masks,
         globals.empty()
             ? null
             : table(ConstantArray::get(ArrayType::get(globals[0]->getType(), globals.size()), globals), true),

@@ -27,8 +27,8 @@ void testShadow(IRBuilder<> &builder, Granules granules, const Neighbours &acces
     // From the `jmp` on, this is a `struct cordon_stub`.
     code << ".Lcordon_back${:uid}:\n.pushsection cordon_stubs,\"ax?\",@progbits\n.Lcordon_stub${:uid}:\n"
          << "pushq $2\npushq $1\ncall *cordon_check_stub@GOTPCREL(%rip)\n"
-         << "jmp .Lcordon_back${:uid}\n.long ${3:c} - .\n.short " << accesses.offsets.size();
-    for (int64_t offset : accesses.offsets) code << ", " << offset;
+         << "jmp .Lcordon_back${:uid}\n.long ${3:c} - .\n.short " << accesses.list.size();
+    for (auto [offset, bytes, sites] : accesses.list) code << formatv(", {0}, {1}, {2}", offset, bytes, sites);
     code << "\n.popsection";
     if (Runtime(*function.getParent()).mayBeAbsent()) code << "\n.weak cordon_check_stub";
 

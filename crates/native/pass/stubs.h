@@ -3,6 +3,8 @@
 
 #include "llvm/IR/IRBuilder.h"
 
+#include "cordon_units.h"
+
 namespace cordon {
 
 // A run of granules, counted from the one that an anchor points into.
@@ -17,7 +19,7 @@ struct Granules {
 struct Neighbours {
     llvm::Value *anchor, *base, *shadow;
     llvm::Constant *firstSite = nullptr;
-    llvm::SmallVector<int64_t> offsets = {};
+    llvm::SmallVector<cordon_stub_access> list = {};
 };
 
 // Tests up to eight granules, and has the runtime look at the accesses if any is marked.

@@ -44,7 +44,7 @@ static struct annex **link_of(struct slot parent) {
 static __attribute__((noinline)) void open_annex(struct slot parent, struct annex **link) {
     size_t spare = smaller(block_bytes(parent) / 4 + 64, block_bytes(parent) / 16 + SPARE_BYTES);
     size_t bytes = round_down(block_bytes(parent) + spare, 16);
-    struct annex *annex = cordon_allocate(bytes, 16, ANNEX_ORIGIN << CORDON_ORIGIN_SHIFT), *none = NULL;
+    struct annex *annex = cordon_allocate_annex(bytes), *none = NULL;
     if (!annex) return;
     *annex = (struct annex){.bytes = bytes, .used = sizeof *annex, .parent_bytes = block_bytes(parent)};
     cordon_undo_save((void *)link, sizeof(void *));

@@ -280,6 +280,7 @@ void cordon_sweep_hold(struct slot slot);
 
 /* Allocates as the armed signatures require. `alignment` is a power of two. */
 void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin);
+void *cordon_allocate_annex(size_t bytes);
 /* Changes the size and origin of a block without moving it, and returns whether it could. */
 bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin);
 /* Takes the rounding off a watched block. */

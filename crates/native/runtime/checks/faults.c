@@ -202,8 +202,8 @@ static KEEPS_REGISTERS __attribute__((noinline)) void judge_access(const struct 
 }
 
 static FLAT KEEPS_REGISTERS __attribute__((noinline)) void look_at_access(const struct cordon_site *site,
-                                                                          const char *address, const char *base) {
-    if (!stays_in_block(site, address, site->bytes, base)) judge_access(site, address, base);
+                                                                          const char *address, size_t bytes, const char *base) {
+    if (!stays_in_block(site, address, bytes, base)) judge_access(site, address, base);
 }
 
 static inline bool meets_mark(const char *address, size_t bytes) {
@@ -215,10 +215,10 @@ static inline bool meets_mark(const char *address, size_t bytes) {
 
 static KEEPS_REGISTERS void check_accesses(const struct cordon_stub *stub, const char *anchor, const char *base) {
     const struct cordon_site *site = (const void *)((const char *)&stub->first_site + stub->first_site);
-    for (size_t at = 0; at < stub->count; at++) {
-        const char *address = anchor + stub->offsets[at];
-        if (may_be_named(site) || meets_mark(address, site->bytes)) look_at_access(site, address, base);
-        while (site++->flags & CORDON_SITE_MERGED) {}
+    for (size_t at = 0; at < stub->count; site += stub->accesses[at++].site_count) {
+        const char *address = anchor + stub->accesses[at].offset;
+        size_t bytes = stub->accesses[at].bytes;
+        if (may_be_named(site) || meets_mark(address, bytes)) look_at_access(site, address, bytes, base);
     }
 }
 

@@ -46,8 +46,8 @@ static uint64_t class_bytes(unsigned size_class) {
 
 static void lay_out(unsigned number, uintptr_t heap) {
     bool is_one_way = number >= ONE_WAY_REGIONS;
-    uint64_t bytes =
-        is_one_way ? (uint64_t)ONE_WAY_SLOT_MIN << (number - ONE_WAY_REGIONS) : class_bytes(number % CLASS_COUNT);
+    unsigned size_class = (number < WATCHED_REGIONS ? number : number - WATCHED_REGIONS) % CLASS_COUNT;
+    uint64_t bytes = is_one_way ? (uint64_t)ONE_WAY_SLOT_MIN << size_class : class_bytes(size_class);
     /* The stagger keeps the regions' first lines and pages, and their shadows, out of each other's sets in the
      * processor's caches. The first quarter is for the tags. */
     uintptr_t stagger = number * (CORDON_GRANULE + 1UL) * PAGE_BYTES + number % 64 * 64UL;
@@ -81,11 +81,24 @@ static bool map_pages(uintptr_t start, uintptr_t end) {
     return start >= end || mmap((void *)start, end - start, PROT_READ | PROT_WRITE, flags, -1, 0) != MAP_FAILED;
 }
 
+static bool has_annexes(const struct region *region) {
+    return (size_t)(region - &cordon_regions[ANNEX_REGIONS]) < ANNEX_COUNT;
+}
+
+static bool takes_huge_pages(const struct region *region, uint64_t usable) {
+    return has_annexes(region) && usable * region->slot_bytes >= HUGE_PAGE_BYTES;
+}
+
+static uintptr_t mapped_end(const struct region *region, uint64_t usable) {
+    uintptr_t end = (uintptr_t)region->slots + usable * region->slot_bytes;
+    return round_up(end, takes_huge_pages(region, usable) ? HUGE_PAGE_BYTES : PAGE_BYTES);
+}
+
 /* A region is mapped only as it fills, because some crash handlers write to every writable page. */
 static bool grow(struct region *region, struct supply *supply) {
     uint64_t usable = supply->usable + GROWTH_BYTES / region->slot_bytes + 2;
     uintptr_t slots = (uintptr_t)region->slots, tag_bytes = region->tag_words * sizeof(uint32_t);
-    uintptr_t end = round_up(slots + usable * region->slot_bytes, PAGE_BYTES);
+    uintptr_t end = mapped_end(region, usable);
     if ((end - 1 - cordon_heap_start) >> REGION_SHIFT != (uintptr_t)(region - cordon_regions)) return false;
 
     size_t group_bytes = round_up((usable / GROUP_SLOTS + 1) * sizeof(struct group), PAGE_BYTES);
@@ -100,10 +113,11 @@ static bool grow(struct region *region, struct supply *supply) {
     }
 
     uintptr_t old_start = round_down(slots - supply->usable * tag_bytes, PAGE_BYTES);
-    uintptr_t old_end = supply->usable ? round_up(slots + supply->usable * region->slot_bytes, PAGE_BYTES) : old_start;
+    uintptr_t old_end = supply->usable ? mapped_end(region, supply->usable) : old_start;
     if (!map_pages(round_down(slots - usable * tag_bytes, PAGE_BYTES), old_start) || !map_pages(old_end, end)) {
         return false;
     }
+    if (takes_huge_pages(region, usable)) madvise((void *)old_end, end - old_end, MADV_HUGEPAGE);
     supply->usable = usable;
     if (!region->used) region->used = 1;
     return true;
@@ -171,6 +185,9 @@ static void trim(const struct region *region, struct supply *supply) {
     lock(&supply->lock);
     if (supply->idle_bytes > region->used * region->slot_bytes / 8) {
         supply->idle_bytes = 0;
+        /* The kernel would otherwise fill the holes again. */
+        uintptr_t start = round_down((uintptr_t)region->slots, PAGE_BYTES);
+        if (has_annexes(region)) madvise((void *)start, mapped_end(region, supply->usable) - start, MADV_NOHUGEPAGE);
         for (uint64_t end = 0, first; (first = next_slot(supply, end, 0)) < supply->usable;) {
             end = next_slot(supply, first, UINT64_MAX);
             uintptr_t from = round_up((uintptr_t)region->slots + first * region->slot_bytes, PAGE_BYTES);

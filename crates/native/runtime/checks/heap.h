@@ -14,11 +14,15 @@ enum {
     /* Slots grow by 16 bytes up to this size, and by an eighth of a power of two after it. */
     SMALL_SLOT_MAX = 1024,
     CLASS_COUNT = 256,
-    /* Watched blocks have regions of their own, so that their neighbours are padded too. */
     PLAIN_REGIONS = 0,
-    WATCHED_REGIONS = CLASS_COUNT,
+    /* Annexes fill up, and their parents stay almost untouched. Kept apart, they need half the shadow, and waste no
+     * huge page. These are the classes up to 64 KB. */
+    ANNEX_REGIONS = CLASS_COUNT,
+    ANNEX_COUNT = 112,
+    /* Watched blocks have regions of their own, so that their neighbours are padded too. */
+    WATCHED_REGIONS = ANNEX_REGIONS + ANNEX_COUNT,
     /* one_way.c manages these. Their slots are powers of two, and no thread caches them. */
-    ONE_WAY_REGIONS = 2 * CLASS_COUNT,
+    ONE_WAY_REGIONS = WATCHED_REGIONS + CLASS_COUNT,
     ONE_WAY_COUNT = 18,
     ONE_WAY_SLOT_MIN = 32,
     REGION_COUNT = ONE_WAY_REGIONS + ONE_WAY_COUNT,

@@ -22,7 +22,7 @@
 /* The runtime is optimised as a whole, and such a function takes in all that it calls, unless that is `noinline`. */
 #define FLAT __attribute__((flatten))
 
-enum { PAGE_BYTES = 4096 };
+enum { PAGE_BYTES = 4096, HUGE_PAGE_BYTES = 2 << 20 };
 
 static inline uintptr_t round_down(uintptr_t value, uintptr_t power_of_two) { return value & -power_of_two; }
 static inline uintptr_t round_up(uintptr_t value, uintptr_t power_of_two) {

@@ -116,6 +116,14 @@ FLAT void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     return block;
 }
 
+void *cordon_allocate_annex(size_t bytes) {
+    struct slot slot = take_slot(ANNEX_REGIONS + class_for(bytes));
+    if (!slot.index) return NULL;
+    set_tag(slot, bytes, ANNEX_ORIGIN << CORDON_ORIGIN_SHIFT, BLOCK_LIVE);
+    if (cordon_undo_open()) cordon_undo_allocated(slot_start(slot), bytes, take_back);
+    return slot_start(slot);
+}
+
 static size_t marked_bytes(struct slot slot) { return smaller(slot.region->slot_bytes, MARKED_BYTES_MAX); }
 
 __attribute__((noinline)) void cordon_clear_marks(struct slot slot, size_t from) {

@@ -55,12 +55,16 @@ struct __attribute__((packed)) cordon_access {
     uint64_t key;
 };
 
+struct cordon_stub_access {
+    int16_t offset; /* From the anchor. */
+    uint16_t bytes, site_count;
+};
 /* What follows the call that checked code makes when it finds a mark. pass/stubs.cpp writes it. */
 struct __attribute__((packed)) cordon_stub {
     uint8_t jump_back[5];
     int32_t first_site; /* From this field. The other accesses' sites follow that one. */
     uint16_t count;
-    int16_t offsets[]; /* Of each access, from the anchor. */
+    struct cordon_stub_access accesses[];
 };
 
 enum cordon_site_flag {
