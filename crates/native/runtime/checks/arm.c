@@ -1,4 +1,5 @@
 /* Works out, from the signatures' names alone, what each translation unit must check. */
+#include <errno.h>
 #include <string.h>
 
 #include "checks.h"
@@ -62,7 +63,7 @@ static void arm_sites(const struct cordon_unit *unit, unsigned mode) {
     uint32_t at = next_named(unit, 0);
     bool has_named_range = false;
     for (uint32_t number = 0; number < unit->group_count; number++) {
-        uint64_t mask = round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
+        uint64_t mask = cordon_is_marking ? 0 : round_down(CORDON_ADDRESS_MASK, CORDON_GRANULE);
         bool watches = mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING);
         for (; at < unit->site_count && unit->sites[at].group == number; at = next_named(unit, at + 1)) {
             const struct cordon_site *site = &unit->sites[at];
@@ -99,7 +100,6 @@ static void arm_globals(const struct cordon_unit *unit, unsigned mode) {
 }
 
 static void arm_unit(const struct cordon_unit *unit, unsigned mode) {
-    arm_origins(unit, mode);
     arm_sites(unit, mode);
     arm_globals(unit, mode);
 }
@@ -108,6 +108,10 @@ static void enter_mode(unsigned mode) {
     if (!mode) cordon_undo_arming(false);
     if (mode & ~cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = true;
     cordon_origin_roles[HELD_ANNEX_ORIGIN] = NAMED_FOR_FREED;
+    for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) arm_origins(unit, mode);
+    if (mode & cordon_mode & WATCHES_EVERYTHING) older_blocks_need_marks = false;
+    if (older_blocks_need_marks) cordon_plan_marking();
+    if (!mode) cordon_is_marking = false;
     memset(&next_filter, 0, sizeof next_filter);
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) arm_unit(unit, mode);
     for (size_t at = 0; at < SITE_FILTER_WORDS; at++) {
@@ -116,7 +120,7 @@ static void enter_mode(unsigned mode) {
     }
     cordon_mode = mode;
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
-    if (older_blocks_need_marks) cordon_watch_older_blocks();
+    while (older_blocks_need_marks && !cordon_is_marking && !cordon_mark_slice()) {}
     older_blocks_need_marks = false;
     cordon_watch_variables();
     for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) *unit->armed = mode != 0;
@@ -133,6 +137,21 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
         enter_mode(mode);
     }
     unlock(&cordon_units_lock);
+}
+
+void cordon_go_on_marking(void) {
+    if (cordon_is_arming) return;
+    cordon_is_arming = true;
+    int saved_errno = errno;
+    if (try_lock(&cordon_units_lock)) {
+        if (cordon_is_marking && cordon_mark_slice()) {
+            __atomic_store_n(&cordon_is_marking, false, __ATOMIC_RELEASE);
+            for (const struct cordon_unit *unit = cordon_units; unit; unit = unit->next) arm_sites(unit, cordon_mode);
+        }
+        unlock(&cordon_units_lock);
+    }
+    errno = saved_errno;
+    cordon_is_arming = false;
 }
 
 /* Checked code calls this before it first calls another file's function. pass/copies.cpp writes these bytes. */
@@ -168,6 +187,7 @@ void cordon_unit_loaded(struct cordon_unit *unit) {
     if (mode != cordon_mode) {
         enter_mode(mode);
     } else if (mode) {
+        arm_origins(unit, mode);
         arm_unit(unit, mode);
         older_blocks_need_marks = false;
         *unit->armed = true;

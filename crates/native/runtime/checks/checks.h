@@ -43,6 +43,8 @@ static inline bool contains(const struct object *object, const char *address, si
 /* ---- start.c */
 
 _Noreturn void cordon_give_up(const char *message);
+/* While this is set, a signal's handler on this thread must leave arming alone. */
+extern __thread volatile bool cordon_is_arming;
 
 /* ---- threads.c */
 
@@ -98,6 +100,17 @@ struct search {
     struct object *found;
 };
 
+/* ---- older.c */
+
+/* Whether some watched blocks may still lack their marks. */
+extern volatile bool cordon_is_marking;
+/* Starts again from the first block, and sets that flag unless there are few. These two need `cordon_units_lock`. */
+void cordon_plan_marking(void);
+/* Returns whether it has come to the last block. */
+bool cordon_mark_slice(void);
+/* Makes any marks that belong in this range. */
+COLD_ENTRY void cordon_mark_around(const char *address, size_t bytes);
+
 /* ---- shadow.c */
 
 /* No program maps memory below this address. */
@@ -120,6 +133,7 @@ static inline bool can_be_mapped(const char *address) {
 /* Whether the shadow shows that the range, which must not be empty, needs no closer look. A positive byte of shadow
  * says how many bytes of its granule are in bounds. */
 static inline bool shadow_allows(const char *address, size_t bytes) {
+    if (UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE))) cordon_mark_around(address, bytes);
     const char *last_byte = address + bytes - 1;
     const int8_t *shadow = shadow_of(address), *last = shadow_of(last_byte);
     for (uint64_t word; last - shadow >= 8; shadow += 8) {
@@ -237,6 +251,9 @@ static inline __attribute__((always_inline)) bool is_clear(const struct cordon_s
 extern cordon_lock cordon_units_lock;
 extern struct cordon_unit *cordon_units;
 
+/* Marks the next slice of older blocks, unless that would mean waiting. */
+void cordon_go_on_marking(void);
+
 enum { ORIGINS_MAX = 1 << (32 - CORDON_ORIGIN_SHIFT) };
 extern uint64_t cordon_origin_keys[ORIGINS_MAX];
 extern uint8_t cordon_origin_roles[ORIGINS_MAX];
@@ -289,8 +306,7 @@ void cordon_shrink(struct slot slot, size_t bytes);
 void cordon_release(struct slot slot);
 /* Clears a plain slot's shadow from the granule of `from` on, except what guards the next block. */
 void cordon_clear_marks(struct slot slot, size_t from);
-/* Marks the surroundings of the live blocks that have become watched. */
-void cordon_watch_older_blocks(void);
+void cordon_mark_surroundings(struct slot slot);
 bool cordon_find_block(const char *address, struct object *found);
 
 /* ---- one_way.c */

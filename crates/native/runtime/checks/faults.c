@@ -183,13 +183,33 @@ void cordon_check_write(const struct cordon_site *site, const char *address, siz
     if (UNLIKELY(!is_clear(site, address, bytes))) look(site, address, bytes, base, true);
 }
 
+static inline bool meets_mark(const char *address, size_t bytes) {
+    size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
+    const int8_t *shadow = shadow_of(address);
+    for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
+    return *shadow && *shadow < (int)end;
+}
+
+/* The checks themselves pay for marking older blocks, since a process may never read again. Threads may miscount. */
+enum { CHECKS_EACH_SLICE = 8192 };
+static volatile unsigned checks_since_slice;
+
+static void judge(const struct cordon_site *site, const char *address, const char *base) {
+    if (UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE))) {
+        if (checks_since_slice >= CHECKS_EACH_SLICE) checks_since_slice = 0, cordon_go_on_marking();
+        cordon_mark_around(address, site->bytes);
+    }
+    if (may_be_named(site) || meets_mark(address, site->bytes))
+        look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+}
+
 static __attribute__((noinline, target("xsave"))) void judge_keeping_vectors(const struct cordon_site *site,
                                                                              const char *address, const char *base) {
     enum { VECTOR_STATES = 0xe6, HEADER_OFFSET = 512, HEADER_BYTES = 64, SAVED_BYTES = 2688 };
     _Alignas(64) char saved[SAVED_BYTES];
     __builtin_memset_inline(saved + HEADER_OFFSET, 0, HEADER_BYTES);
     __builtin_ia32_xsave64(saved, VECTOR_STATES);
-    look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+    judge(site, address, base);
     __builtin_ia32_xrstor64(saved, VECTOR_STATES);
 }
 
@@ -198,7 +218,7 @@ static __attribute__((noinline, target("xsave"))) void judge_keeping_vectors(con
 static KEEPS_REGISTERS __attribute__((noinline)) void judge_access(const struct cordon_site *site, const char *address,
                                                                    const char *base) {
     if (site->flags & CORDON_SITE_WIDE_VECTORS) return judge_keeping_vectors(site, address, base);
-    look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
+    judge(site, address, base);
 }
 
 static FLAT KEEPS_REGISTERS __attribute__((noinline)) void look_at_access(const struct cordon_site *site,
@@ -206,19 +226,17 @@ static FLAT KEEPS_REGISTERS __attribute__((noinline)) void look_at_access(const 
     if (!stays_in_block(site, address, bytes, base)) judge_access(site, address, base);
 }
 
-static inline bool meets_mark(const char *address, size_t bytes) {
-    size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
-    const int8_t *shadow = shadow_of(address);
-    for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
-    return *shadow && *shadow < (int)end;
-}
-
 static KEEPS_REGISTERS void check_accesses(const struct cordon_stub *stub, const char *anchor, const char *base) {
     const struct cordon_site *site = (const void *)((const char *)&stub->first_site + stub->first_site);
     for (size_t at = 0; at < stub->count; site += stub->accesses[at++].site_count) {
         const char *address = anchor + stub->accesses[at].offset;
         size_t bytes = stub->accesses[at].bytes;
-        if (may_be_named(site) || meets_mark(address, bytes)) look_at_access(site, address, bytes, base);
+        bool is_marking = UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE));
+        if (is_marking && ++checks_since_slice >= CHECKS_EACH_SLICE) {
+            judge_access(site, address, base);
+        } else if ((is_marking && in_heap(address)) || may_be_named(site) || meets_mark(address, bytes)) {
+            look_at_access(site, address, bytes, base);
+        }
     }
 }
 

@@ -52,14 +52,17 @@ static inline void futex(cordon_lock *word, long operation, long value) {
                      : "rcx", "r10", "r11", "memory");
 }
 
+static inline bool try_lock(cordon_lock *word) {
+    return __atomic_compare_exchange_n(word, &(uint32_t){0}, 1, false, __ATOMIC_ACQUIRE, __ATOMIC_RELAXED);
+}
+
 /* No thread is created while a lock is held, so a program with one thread needs no atomic instruction. */
 static inline void lock(cordon_lock *word) {
     if (__libc_single_threaded) {
         __atomic_signal_fence(__ATOMIC_SEQ_CST);
         return;
     }
-    uint32_t unlocked = 0;
-    if (LIKELY(__atomic_compare_exchange_n(word, &unlocked, 1, false, __ATOMIC_ACQUIRE, __ATOMIC_RELAXED))) return;
+    if (LIKELY(try_lock(word))) return;
     while (__atomic_exchange_n(word, 2, __ATOMIC_ACQUIRE)) futex(word, FUTEX_WAIT_PRIVATE, 2);
 }
 

@@ -10,7 +10,7 @@
 __attribute__((aligned(PAGE_BYTES))) volatile uint64_t cordon_generation_page[512];
 static volatile uint64_t generation_seen;
 static cordon_lock refresh_lock;
-static __thread volatile bool is_refreshing;
+__thread volatile bool cordon_is_arming;
 
 void cordon_give_up(const char *message) {
     syscall(SYS_write, STDERR_FILENO, message, strlen(message));
@@ -19,14 +19,14 @@ void cordon_give_up(const char *message) {
 
 /* Other threads wait here, so that none handles input under the old signatures. */
 static __attribute__((noinline, cold)) void refresh(void) {
-    if (is_refreshing) return;
-    is_refreshing = true;
+    if (cordon_is_arming) return;
+    cordon_is_arming = true;
     int saved_errno = errno;
     lock(&refresh_lock);
     if (cordon_generation_page[0] != generation_seen) generation_seen = cordon_live_refresh();
     unlock(&refresh_lock);
     errno = saved_errno;
-    is_refreshing = false;
+    cordon_is_arming = false;
 }
 
 void cordon_poll(void) {
@@ -39,7 +39,7 @@ static cordon_lock *const locks[] = {&refresh_lock,      &cordon_units_lock,    
 enum { LOCK_COUNT = sizeof locks / sizeof locks[0] };
 
 static void before_fork(void) {
-    is_refreshing = true;
+    cordon_is_arming = true;
     for (size_t at = 0; at < LOCK_COUNT; at++) lock(locks[at]);
     cordon_heap_lock_all();
 }
@@ -47,7 +47,7 @@ static void before_fork(void) {
 static void after_fork(void) {
     cordon_heap_unlock_all();
     for (size_t at = LOCK_COUNT; at--;) unlock(locks[at]);
-    is_refreshing = false;
+    cordon_is_arming = false;
 }
 
 static void after_fork_in_child(void) {

@@ -9,8 +9,6 @@
 enum {
     /* Only this much of a huge freed block is marked, because the marks take an eighth as much memory. */
     MARKED_BYTES_MAX = 16 << 20,
-    MAPPED_STEP_BYTES = 64 << 10,
-    DENSE_STEP_BYTES = 512 << 10,
 };
 
 uint8_t cordon_harness;
@@ -31,7 +29,7 @@ static size_t padding_for(size_t bytes) {
     return 16UL << step;
 }
 
-static void mark_surroundings(struct slot slot) {
+void cordon_mark_surroundings(struct slot slot) {
     const char *start = slot_start(slot), *end = start + usable_bytes(slot);
     /* In a plain region, only the last byte before the block is sure to belong to no other, whose own marks must stay. */
     if (in_watched_region(slot) || !shadow_of(start)[-1])
@@ -97,7 +95,7 @@ static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t al
     if (watched) {
         size_t marked = smaller(slot.region->slot_bytes, bytes + (is_one_way(slot) ? CORDON_GRANULE : PAGE_BYTES));
         cordon_shadow_fit(block, bytes ?: 1, marked);
-        if (UNLIKELY(is_first_use)) mark_surroundings(slot);
+        if (UNLIKELY(is_first_use)) cordon_mark_surroundings(slot);
         if (UNLIKELY(cordon_harness)) prepare_for_harness(slot, space);
     }
     if (added) memset(block + bytes - added, 0, added);
@@ -139,7 +137,7 @@ static void restore_marks(void *block) {
     struct slot slot = slot_at(block);
     if (in_watched_region(slot)) cordon_shadow_clear(block, block_bytes(slot));
     if (!in_watched_region(slot)) cordon_clear_marks(slot, 0);
-    if (in_watched_region(slot) || is_watched(slot_origin(slot))) mark_surroundings(slot);
+    if (in_watched_region(slot) || is_watched(slot_origin(slot))) cordon_mark_surroundings(slot);
     if (is_annex(slot)) cordon_annex_watch(slot);
 }
 
@@ -163,7 +161,7 @@ bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
     set_tag(slot, bytes, origin, slot_state(slot));
     if (watched) {
         cordon_shadow_clear(slot_start(slot) + kept, bytes - kept);
-        mark_surroundings(slot);
+        cordon_mark_surroundings(slot);
     }
     return true;
 }
@@ -196,60 +194,14 @@ FLAT void cordon_release(struct slot slot) {
     if (slot_state(slot) != BLOCK_LIVE || *origin_roles(*slot_tag(slot)) || cordon_mode & WATCHES_EVERYTHING) {
         return release_any(slot);
     }
-    log_tag(slot, false);
+    /* A slice of marking may pass an annex by before a rewind brings it back. */
+    log_tag(slot, cordon_is_marking);
     finish_at_commit(slot);
-}
-
-/* This is `mark_surroundings` for a plain block with little slack, of which there may be millions. */
-static void mark_tight_block(char *start, size_t slot_bytes, unsigned slack) {
-    int8_t *before = shadow_of(start) - 1, *last = before + slot_bytes / CORDON_GRANULE;
-    int8_t partial = (int8_t)(~slack % CORDON_GRANULE ?: SHADOW_MARK);
-    *last = SHADOW_MARK;
-    last[-(long)(slack / CORDON_GRANULE)] = partial;
-    *before = (int8_t)(*before ?: CORDON_GRANULE - 1);
-}
-
-/* Returns how far the shadow from the slot on is ready to be marked. Where marks are dense, one call for many of its
- * pages costs less than a fault for each. */
-static const char *prepare_shadow(struct slot slot, const char *mapped_end) {
-    const char *start = slot_start(slot);
-    bool is_dense = (uintptr_t)start - (uintptr_t)mapped_end < PAGE_BYTES &&
-                    (slot.region->used - slot.index) * slot.region->slot_bytes >= DENSE_STEP_BYTES;
-    size_t bytes = is_dense ? DENSE_STEP_BYTES : MAPPED_STEP_BYTES;
-    if (!cordon_shadow_map(start - CORDON_GRANULE, bytes + MAPPED_STEP_BYTES)) return NULL;
-    void *page = (void *)round_down((uintptr_t)shadow_of(start), PAGE_BYTES);
-    if (is_dense) madvise(page, bytes / CORDON_GRANULE, MADV_POPULATE_WRITE);
-    return start + bytes;
-}
-
-/* Another thread may be freeing a block meanwhile, which only leaves a stale mark. */
-void cordon_watch_older_blocks(void) {
-    uint8_t everything = cordon_mode & WATCHES_EVERYTHING ? NAMED_FOR_BOUNDS : 0;
-    for (unsigned number = PLAIN_REGIONS; number < WATCHED_REGIONS; number++) {
-        struct region region = cordon_regions[number];
-        const char *mapped_end = NULL;
-        for (uint32_t index = 1; index < region.used; index++) {
-            uint32_t tag = *slot_tag((struct slot){&region, index}), slack = tag >> SLACK_SHIFT & SLACK_MASK;
-            struct slot slot = {&cordon_regions[number], index};
-            if (UNLIKELY(tag >> CORDON_ORIGIN_SHIFT == ANNEX_ORIGIN) && is_live(tag & STATE_MASK)) {
-                cordon_annex_prefetch((struct slot){slot.region, smaller(index + 8UL, region.used - 1)});
-                cordon_annex_watch(slot);
-            }
-            if (!((*origin_roles(tag) | everything) & NAMED_FOR_BOUNDS) || !is_live(tag & STATE_MASK)) continue;
-            char *start = slot_start((struct slot){&region, index});
-            if (UNLIKELY(start >= mapped_end)) mapped_end = prepare_shadow(slot, mapped_end);
-            if (region.tag_words == 1 && slack < smaller(16, region.slot_bytes - 1) && start < mapped_end) {
-                mark_tight_block(start, region.slot_bytes, slack);
-            } else {
-                mark_surroundings(slot);
-            }
-        }
-    }
 }
 
 void cordon_shrink(struct slot slot, size_t bytes) {
     set_tag(slot, smaller(bytes, block_bytes(slot)), slot_origin(slot), slot_state(slot));
-    mark_surroundings(slot);
+    cordon_mark_surroundings(slot);
 }
 
 bool cordon_find_block(const char *address, struct object *found) {

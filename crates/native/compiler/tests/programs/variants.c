@@ -56,6 +56,27 @@ LATE_CASE(pool_overrun_in_an_older_global_pool) {
     static char memory[256];
     overrun_older(memory, 0);
 }
+/* A large heap is marked in slices, from its smallest blocks up, as checked code runs. */
+static void crowd_heap(void) {
+    for (long count = 0; count < 500000; count++) make(10);
+}
+static char *older_in_a_crowd(long later_accesses) {
+    crowd_heap();
+    opaque(malloc(20));
+    char *block = make(20);
+    probe_arm();
+    while (later_accesses--) peek(block, 0);
+    return block;
+}
+LATE_CASE(overrun_in_a_crowd) { peek(older_in_a_crowd(0), 20); }
+LATE_CASE(overrun_backwards_in_a_crowd) { peek(older_in_a_crowd(0), -1); }
+LATE_CASE(overrun_by_a_call_in_a_crowd) { memset(older_in_a_crowd(0), 0, number(21)); }
+LATE_CASE(overrun_in_a_crowd_that_is_partly_marked) { peek(older_in_a_crowd(20000), 20); }
+LATE_CASE(overrun_in_a_crowd_that_is_all_marked) { peek(older_in_a_crowd(1000000), 20); }
+LATE_CASE(pool_overrun_in_a_crowd) {
+    crowd_heap();
+    peek(older_pool_block(), 8);
+}
 static char *dangling_piece(bool is_reset) {
     struct pool pool = {malloc(256), 0};
     char *block = pool_alloc(&pool, 8);
