@@ -11,6 +11,14 @@ using namespace llvm;
 
 namespace cordon {
 
+// A short access often lies in the last granule of a watched object. This lets it go ahead with no call.
+static void allowPartOfGranule(raw_ostream &code, cordon_stub_access access) {
+    code << "pushq $0\npushq $1\nandl $$7, ${1:k}\nleaq " << access.offset << "($1,$0,8), $0\nmovl ${0:k}, ${1:k}\n"
+         << "sarq $$3, $0\nandl $$7, ${1:k}\naddl $$" << access.bytes << ", ${1:k}\n"
+         << "movsbl " << CORDON_SHADOW_OFFSET << "($0), ${0:k}\ntestl ${0:k}, ${0:k}\njnz 1f\nmovb $$8, ${0:b}\n"
+         << "1: cmpl ${1:k}, ${0:k}\npopq $1\npopq $0\njge .Lcordon_back${:uid}\n";
+}
+
 void testShadow(IRBuilder<> &builder, Granules granules, const Neighbours &accesses) {
     Function &function = *builder.GetInsertBlock()->getParent();
     function.addFnAttr(Attribute::NoRedZone);
@@ -24,9 +32,12 @@ void testShadow(IRBuilder<> &builder, Granules granules, const Neighbours &acces
     test(granules.count() == 3 ? "testl $$0xffffff" : compare, granules.first);
     if (width == 4 && granules.count() > width) test(compare, granules.end - 4);
 
+    code << ".Lcordon_back${:uid}:\n.pushsection cordon_stubs,\"ax?\",@progbits\n.Lcordon_stub${:uid}:\n";
+    // A null anchor would share its register with its shadow.
+    if (accesses.list.size() == 1 && accesses.list[0].bytes < CORDON_GRANULE && !isa<Constant>(accesses.anchor))
+        allowPartOfGranule(code, accesses.list[0]);
     // From the `jmp` on, this is a `struct cordon_stub`.
-    code << ".Lcordon_back${:uid}:\n.pushsection cordon_stubs,\"ax?\",@progbits\n.Lcordon_stub${:uid}:\n"
-         << "pushq $2\npushq $1\ncall *cordon_check_stub@GOTPCREL(%rip)\n"
+    code << "pushq $2\npushq $1\ncall *cordon_check_stub@GOTPCREL(%rip)\n"
          << "jmp .Lcordon_back${:uid}\n.long ${3:c} - .\n.short " << accesses.list.size();
     for (auto [offset, bytes, sites] : accesses.list) code << formatv(", {0}, {1}, {2}", offset, bytes, sites);
     code << "\n.popsection";

@@ -103,13 +103,14 @@ struct search {
 /* ---- older.c */
 
 /* Whether some watched blocks may still lack their marks. */
-extern volatile bool cordon_is_marking;
+extern bool cordon_is_marking;
+static inline bool is_marking(void) { return UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE)); }
 /* Starts again from the first block, and sets that flag unless there are few. These two need `cordon_units_lock`. */
 void cordon_plan_marking(void);
 /* Returns whether it has come to the last block. */
 bool cordon_mark_slice(void);
 /* Makes any marks that belong in this range. */
-COLD_ENTRY void cordon_mark_around(const char *address, size_t bytes);
+void cordon_mark_around(const char *address, size_t bytes);
 
 /* ---- shadow.c */
 
@@ -130,10 +131,8 @@ static inline bool can_be_mapped(const char *address) {
     return (uintptr_t)address >= NULL_BYTES && (uintptr_t)address <= CORDON_ADDRESS_MASK && !in_shadow(address);
 }
 
-/* Whether the shadow shows that the range, which must not be empty, needs no closer look. A positive byte of shadow
- * says how many bytes of its granule are in bounds. */
-static inline bool shadow_allows(const char *address, size_t bytes) {
-    if (UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE))) cordon_mark_around(address, bytes);
+/* The range must not be empty. A positive byte of shadow says how many bytes of its granule are in bounds. */
+static inline bool is_unmarked(const char *address, size_t bytes) {
     const char *last_byte = address + bytes - 1;
     const int8_t *shadow = shadow_of(address), *last = shadow_of(last_byte);
     for (uint64_t word; last - shadow >= 8; shadow += 8) {
@@ -145,6 +144,9 @@ static inline bool shadow_allows(const char *address, size_t bytes) {
     if (rest & ((1UL << 8 * (last - shadow & 7)) - 1)) return false;
     return !*last || *last > (int)((uintptr_t)last_byte % CORDON_GRANULE);
 }
+
+/* Whether the shadow shows that the range needs no closer look. */
+static inline bool shadow_allows(const char *address, size_t bytes) { return !is_marking() && is_unmarked(address, bytes); }
 
 void cordon_shadow_start(void);
 /* Makes a range ready to be marked without a system call. */

@@ -172,7 +172,12 @@ static inline bool stays_in_block(const struct cordon_site *site, const char *ad
 
 static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, const char *address, size_t bytes,
                                                 const char *base, bool write) {
-    if (!stays_in_block(site, address, bytes, base)) look_closely(site, address, bytes, base, write);
+    if (stays_in_block(site, address, bytes, base)) return;
+    if (!may_be_named(site) && bytes <= SCANNED_BYTES_MAX) {
+        if (is_marking()) cordon_mark_around(address, bytes);
+        if (is_unmarked(address, bytes)) return;
+    }
+    look_closely(site, address, bytes, base, write);
 }
 
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
@@ -195,7 +200,7 @@ enum { CHECKS_EACH_SLICE = 8192 };
 static volatile unsigned checks_since_slice;
 
 static void judge(const struct cordon_site *site, const char *address, const char *base) {
-    if (UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE))) {
+    if (is_marking()) {
         if (checks_since_slice >= CHECKS_EACH_SLICE) checks_since_slice = 0, cordon_go_on_marking();
         cordon_mark_around(address, site->bytes);
     }
@@ -231,10 +236,9 @@ static KEEPS_REGISTERS void check_accesses(const struct cordon_stub *stub, const
     for (size_t at = 0; at < stub->count; site += stub->accesses[at++].site_count) {
         const char *address = anchor + stub->accesses[at].offset;
         size_t bytes = stub->accesses[at].bytes;
-        bool is_marking = UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE));
-        if (is_marking && ++checks_since_slice >= CHECKS_EACH_SLICE) {
+        if (is_marking() && ++checks_since_slice >= CHECKS_EACH_SLICE) {
             judge_access(site, address, base);
-        } else if ((is_marking && in_heap(address)) || may_be_named(site) || meets_mark(address, bytes)) {
+        } else if ((is_marking() && in_heap(address)) || may_be_named(site) || meets_mark(address, bytes)) {
             look_at_access(site, address, bytes, base);
         }
     }

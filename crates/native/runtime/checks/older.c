@@ -13,7 +13,7 @@ enum {
     SLICE_BYTES = 2 << 20,
 };
 
-volatile bool cordon_is_marking;
+bool cordon_is_marking;
 static struct slot next;
 
 /* This is `cordon_mark_surroundings` for a plain block with little slack, of which there may be millions. */
@@ -86,7 +86,7 @@ bool cordon_mark_slice(void) {
     return true;
 }
 
-COLD_ENTRY __attribute__((noinline)) void cordon_mark_around(const char *address, size_t bytes) {
+__attribute__((noinline)) void cordon_mark_around(const char *address, size_t bytes) {
     if (!in_heap(address) || in_watched_region(slot_at(address))) return;
     struct slot slot = slot_at(address);
     struct allocation own = slot.index ? allocation_at(slot, address) : (struct allocation){0};

@@ -195,7 +195,7 @@ FLAT void cordon_release(struct slot slot) {
         return release_any(slot);
     }
     /* A slice of marking may pass an annex by before a rewind brings it back. */
-    log_tag(slot, cordon_is_marking);
+    log_tag(slot, is_marking());
     finish_at_commit(slot);
 }
 
