@@ -17,7 +17,6 @@
 #include "library.h"
 #include "steering.h"
 #include "steps.h"
-#include "stubs.h"
 
 using namespace llvm;
 
@@ -28,6 +27,14 @@ namespace {
 constexpr uint64_t InlineBytesMax = 48;
 // A named site slows the others in its group. Each group takes a word of the processor's cache.
 constexpr size_t GroupTests = 4;
+
+// A run of granules, counted from the one that an anchor points into.
+struct Granules {
+    int64_t first, end;
+
+    uint64_t count() const { return end - first; }
+    Granules with(Granules other) const { return {std::min(first, other.first), std::max(end, other.end)}; }
+};
 
 // All that an access may touch, wherever in its granule the anchor is.
 Granules granulesOf(int64_t offset, uint64_t bytes, Align alignment) {
@@ -379,17 +386,19 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
     // In a harness, a pointer into the shadow crashes its check. See `forbid_shadow` in the runtime.
     if (isHarness()) labelForCrashes(*neighbours.front()->instruction);
     IRBuilder<> builder(neighbours.front()->instruction);
-    const StringRef features = function.getFnAttribute("target-features").getValueAsString();
-    const unsigned vectors = features.contains("+avx") ? CORDON_SITE_WIDE_VECTORS : 0;
     for (const auto &[granules, accesses] : tests) {
-        Neighbours tested{anchor, base, shadow};
+        builder.SetInsertPoint(neighbours.front()->instruction);
+        Value *first = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadow, CORDON_SHADOW_OFFSET + granules.first);
+        Type *type = builder.getIntNTy(8 * PowerOf2Ceil(granules.count()));
+        Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
+        if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
+        builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), neighbours.front()->instruction));
         for (const Access *access : accesses) {
-            Constant *site = siteOf(*access->instruction, access->bytes, flagsOf(*access) | vectors);
-            if (!tested.firstSite) tested.firstSite = site;
-            const uint16_t merged = sites.of(*access->instruction).size();
-            tested.list.push_back({int16_t(access->offset), uint16_t(access->bytes), merged});
+            // Calculating the address again here lets the access itself keep its addressing mode.
+            Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, access->offset);
+            Constant *site = siteOf(*access->instruction, access->bytes, flagsOf(*access));
+            runtime.callSparingly(builder, "cordon_check_access", {site, address, base, builder.getInt32(access->bytes)});
         }
-        testShadow(builder, granules, tested);
     }
     labelForCrashes(*neighbours.front()->instruction);
 }

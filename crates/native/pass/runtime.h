@@ -29,9 +29,10 @@ public:
     llvm::GlobalVariable *flag(llvm::StringRef name) const;
     // The flag that is 1 while functions must run their checked copies.
     llvm::GlobalVariable *armed() const { return flag("cordon_armed"); }
-    bool mayBeAbsent() const;
 
 private:
+    bool mayBeAbsent() const;
+
     llvm::Module &module;
 };
 

@@ -50,8 +50,7 @@ std::vector<Run> findRuns(Function &function, function_ref<bool(const Value *)> 
     for (BasicBlock &block : function) {
         bool isOpen = false;
         for (Instruction &instruction : block) {
-            // A test of the shadow is a call, and so ends the run. No bytes may be read ahead of their check.
-            if (instruction.hasMetadata(LLVMContext::MD_nosanitize) && !isa<CallBase>(instruction)) continue;
+            if (instruction.hasMetadata(LLVMContext::MD_nosanitize)) continue;
             std::optional<Extent> extent = extentOf(instruction);
             if (!extent && (instruction.mayWriteToMemory() || isa<CallBase>(instruction))) isOpen = false;
             if (!extent || !needsEntry(extent->anchor)) continue;

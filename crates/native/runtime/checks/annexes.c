@@ -1,5 +1,3 @@
-#include <string.h>
-
 #include "checks.h"
 #include "cordon_undo.h"
 
@@ -108,7 +106,6 @@ char *cordon_annex_add(char *block, size_t bytes, uint32_t origin) {
     char *room = (char *)round_up((uintptr_t)annex + annex->used + PIECE_PADDING, stand_in_alignment(block, bytes));
     if (LIKELY(from >= annex->carved && room + bytes + PIECE_PADDING <= (char *)piece_at(annex, count))) {
         *piece_at(annex, count) = (struct piece){room - (char *)annex, bytes, from, false, origin};
-        memcpy(room - sizeof annex->count, &annex->count, sizeof annex->count);
         annex->used = room + bytes - (char *)annex;
         __atomic_store_n(&annex->count, count + 1, __ATOMIC_RELEASE);
     } else {
@@ -164,10 +161,6 @@ struct piece *cordon_annex_find(struct slot slot, const char *address) {
     struct annex *annex = annex_in(slot);
     if (!annex) return NULL;
     size_t offset = address - (char *)annex, last = annex->count - 1, number = latest.sought;
-    /* A piece's number lies just before it, which spares a search through cold records. It is only a guess. */
-    uint16_t guess;
-    memcpy(&guess, address - smaller(offset, sizeof guess), sizeof guess);
-    if (guess <= last && piece_at(annex, guess)->offset == offset) return piece_at(annex, guess);
     if (offset >= piece_at(annex, last)->offset) return piece_at(annex, last);
     if (number >= last || offset < piece_at(annex, number)->offset || offset >= piece_at(annex, number + 1)->offset) {
         latest.sought = number = search(annex, offset, false);

@@ -1,5 +1,4 @@
 /* Works out, from the signatures' names alone, what each translation unit must check. */
-#include <errno.h>
 #include <string.h>
 
 #include "checks.h"
@@ -142,7 +141,6 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
 void cordon_go_on_marking(void) {
     if (cordon_is_arming) return;
     cordon_is_arming = true;
-    int saved_errno = errno;
     if (try_lock(&cordon_units_lock)) {
         if (cordon_is_marking && cordon_mark_slice()) {
             __atomic_store_n(&cordon_is_marking, false, __ATOMIC_RELEASE);
@@ -150,7 +148,6 @@ void cordon_go_on_marking(void) {
         }
         unlock(&cordon_units_lock);
     }
-    errno = saved_errno;
     cordon_is_arming = false;
 }
 

@@ -6,8 +6,6 @@
 #ifndef CORDON_CHECKS_H
 #define CORDON_CHECKS_H
 
-#include <emmintrin.h>
-
 #include "annexes.h"
 #include "cordon_runtime.h"
 #include "cordon_units.h"
@@ -111,8 +109,8 @@ static inline bool is_marking(void) { return UNLIKELY(__atomic_load_n(&cordon_is
 void cordon_plan_marking(void);
 /* Returns whether it has come to the last block. */
 bool cordon_mark_slice(void);
-/* Makes any marks that belong in this range. */
-void cordon_mark_around(const char *address, size_t bytes);
+/* Makes any marks that belong in this range, and now and then a slice. */
+COLD_ENTRY void cordon_mark_for(const char *address, size_t bytes);
 
 /* ---- shadow.c */
 
@@ -135,14 +133,16 @@ static inline bool can_be_mapped(const char *address) {
 
 /* The range must not be empty. A positive byte of shadow says how many bytes of its granule are in bounds. */
 static inline bool is_unmarked(const char *address, size_t bytes) {
-    enum { AT_ONCE = sizeof(__m128i) };
-    long end = (long)((uintptr_t)address % CORDON_GRANULE + bytes);
-    for (const int8_t *shadow = shadow_of(address);; shadow += AT_ONCE) {
-        __m128i zeros = _mm_cmpeq_epi8(_mm_loadu_si128((const __m128i *)shadow), _mm_setzero_si128());
-        long clear = __builtin_ctz(~_mm_movemask_epi8(zeros));
-        if ((end -= clear * CORDON_GRANULE) <= 0) return true;
-        if (clear < AT_ONCE) return end <= shadow[clear];
+    const char *last_byte = address + bytes - 1;
+    const int8_t *shadow = shadow_of(address), *last = shadow_of(last_byte);
+    for (uint64_t word; last - shadow >= 8; shadow += 8) {
+        __builtin_memcpy(&word, shadow, sizeof word);
+        if (word) return false;
     }
+    uint64_t rest;
+    __builtin_memcpy(&rest, shadow, sizeof rest);
+    if (rest & ((1UL << 8 * (last - shadow & 7)) - 1)) return false;
+    return !*last || *last > (int)((uintptr_t)last_byte % CORDON_GRANULE);
 }
 
 /* Whether the shadow shows that the range needs no closer look. */

@@ -174,7 +174,7 @@ static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, 
                                                 const char *base, bool write) {
     if (stays_in_block(site, address, bytes, base)) return;
     if (!may_be_named(site) && bytes <= SCANNED_BYTES_MAX) {
-        if (is_marking()) cordon_mark_around(address, bytes);
+        if (is_marking()) cordon_mark_for(address, bytes);
         if (is_unmarked(address, bytes)) return;
     }
     look_closely(site, address, bytes, base, write);
@@ -188,71 +188,26 @@ void cordon_check_write(const struct cordon_site *site, const char *address, siz
     if (UNLIKELY(!is_clear(site, address, bytes))) look(site, address, bytes, base, true);
 }
 
-static inline bool meets_mark(const char *address, size_t bytes) {
-    size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
-    const int8_t *shadow = shadow_of(address);
-    for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
-    return *shadow && *shadow < (int)end;
+/* This is apart so that its caller saves only the few registers that it uses itself. */
+static COLD_ENTRY __attribute__((noinline)) void judge_access(const struct cordon_site *site, const char *address,
+                                                              const char *base) {
+    look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
 }
 
-/* The checks themselves pay for marking older blocks, since a process may never read again. Threads may miscount. */
-enum { CHECKS_EACH_SLICE = 8192 };
-static volatile unsigned checks_since_slice;
-
-static void judge(const struct cordon_site *site, const char *address, const char *base) {
-    if (is_marking()) {
-        if (checks_since_slice >= CHECKS_EACH_SLICE) checks_since_slice = 0, cordon_go_on_marking();
-        cordon_mark_around(address, site->bytes);
-    }
-    if (may_be_named(site) || meets_mark(address, site->bytes))
-        look_closely(site, address, site->bytes, base, site->flags & CORDON_SITE_WRITES);
-}
-
-static __attribute__((noinline, target("xsave"))) void judge_keeping_vectors(const struct cordon_site *site,
-                                                                             const char *address, const char *base) {
-    enum { VECTOR_STATES = 0xe6, HEADER_OFFSET = 512, HEADER_BYTES = 64, SAVED_BYTES = 2688 };
-    _Alignas(64) char saved[SAVED_BYTES];
-    __builtin_memset_inline(saved + HEADER_OFFSET, 0, HEADER_BYTES);
-    __builtin_ia32_xsave64(saved, VECTOR_STATES);
-    judge(site, address, base);
-    __builtin_ia32_xrstor64(saved, VECTOR_STATES);
-}
-
-/* This is apart so that its callers save only the few registers that they use themselves. They must not call the C
- * library, which uses AVX. */
-static KEEPS_REGISTERS __attribute__((noinline)) void judge_access(const struct cordon_site *site, const char *address,
-                                                                   const char *base) {
-    if (site->flags & CORDON_SITE_WIDE_VECTORS) return judge_keeping_vectors(site, address, base);
-    judge(site, address, base);
-}
-
-static FLAT KEEPS_REGISTERS __attribute__((noinline)) void look_at_access(const struct cordon_site *site,
-                                                                          const char *address, size_t bytes, const char *base) {
+static FLAT COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cordon_site *site, const char *address,
+                                                                     const char *base, unsigned bytes) {
     if (!stays_in_block(site, address, bytes, base)) judge_access(site, address, base);
 }
 
-static KEEPS_REGISTERS void check_accesses(const struct cordon_stub *stub, const char *anchor, const char *base) {
-    const struct cordon_site *site = (const void *)((const char *)&stub->first_site + stub->first_site);
-    for (size_t at = 0; at < stub->count; site += stub->accesses[at++].site_count) {
-        const char *address = anchor + stub->accesses[at].offset;
-        size_t bytes = stub->accesses[at].bytes;
-        if (is_marking() && ++checks_since_slice >= CHECKS_EACH_SLICE) {
-            judge_access(site, address, base);
-        } else if ((is_marking() && in_heap(address)) || may_be_named(site) || meets_mark(address, bytes)) {
-            look_at_access(site, address, bytes, base);
-        }
-    }
-}
-
-/* Checked code calls this when loads or stores find a mark in or beside their shadow. It has pushed their base, and
- * then their anchor. Only the flags change. */
-__attribute__((naked)) void cordon_check_stub(void) {
-    __asm__("push %%rbp; .cfi_def_cfa_offset 16; .cfi_offset %%rbp, -16; mov %%rsp, %%rbp; .cfi_def_cfa_register %%rbp\n"
-            "push %%rdi; push %%rsi; push %%rdx; push %%r11; and $-16, %%rsp\n"
-            "mov 8(%%rbp), %%rdi; mov 16(%%rbp), %%rsi; mov 24(%%rbp), %%rdx\n"
-            "call %c0\n"
-            "mov -8(%%rbp), %%rdi; mov -16(%%rbp), %%rsi; mov -24(%%rbp), %%rdx; mov -32(%%rbp), %%r11\n"
-            "leave; .cfi_def_cfa %%rsp, 8; ret $16" ::"i"(check_accesses));
+/* Checked code calls this when a load or a store finds a mark in or beside its shadow. */
+COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base,
+                                    unsigned bytes) {
+    if (may_be_named(site)) return look_at_access(site, address, base, bytes);
+    if (is_marking()) cordon_mark_for(address, bytes);
+    size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
+    const int8_t *shadow = shadow_of(address);
+    for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
+    if (*shadow && *shadow < (int)end) look_at_access(site, address, base, bytes);
 }
 
 /* Checked code calls this when an access leaves the variable that the source says it is meant for. */

@@ -11,6 +11,7 @@ enum {
     DENSE_STEP_BYTES = 512 << 10,
     /* So much of the heap takes some 0.2 ms. */
     SLICE_BYTES = 2 << 20,
+    CHECKS_EACH_SLICE = 8192,
 };
 
 bool cordon_is_marking;
@@ -86,13 +87,20 @@ bool cordon_mark_slice(void) {
     return true;
 }
 
-__attribute__((noinline)) void cordon_mark_around(const char *address, size_t bytes) {
+static void mark_around(const char *address, size_t bytes) {
     if (!in_heap(address) || in_watched_region(slot_at(address))) return;
     struct slot slot = slot_at(address);
     struct allocation own = slot.index ? allocation_at(slot, address) : (struct allocation){0};
     if (is_live(own.state) && address >= own.start && address + bytes <= own.start + own.bytes) return;
-    int saved_errno = errno;
     /* The last slot that it reaches may end with the mark of the next. */
     mark_blocks(slot, slot.index + bytes / slot.region->slot_bytes + 3);
+}
+
+/* The checks themselves pay for the slices, since a process may never read again. Threads may miscount. */
+COLD_ENTRY __attribute__((noinline)) void cordon_mark_for(const char *address, size_t bytes) {
+    static volatile unsigned checks;
+    int saved_errno = errno;
+    mark_around(address, bytes);
+    if (++checks % CHECKS_EACH_SLICE == 0) cordon_go_on_marking();
     errno = saved_errno;
 }

@@ -21,7 +21,7 @@ enum {
     /* The busiest size may have this much whatever the others have, so that its blocks go on leaving quarantine. */
     BUSIEST_BYTES_MIN = 3 << 20,
     RESIDENT_BYTES_MAX = 6 << 20,
-    PREFETCHED_BYTES_MAX = 512,
+    PREFETCHED_BYTES_MAX = 2 << 10,
     MARKS_BYTES = 1 << 20,
     PAGE_TABLE_SPAN = 2 << 20,
 };

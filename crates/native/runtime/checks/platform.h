@@ -17,8 +17,6 @@
 #define REPLACES_LIBC __attribute__((weak))
 /* Checked code calls such a function from its cold paths, and saves no integer registers for it. */
 #define COLD_ENTRY __attribute__((preserve_most))
-/* Such a function keeps SSE's registers too. */
-#define KEEPS_REGISTERS __attribute__((preserve_all))
 /* The runtime is optimised as a whole, and such a function takes in all that it calls, unless that is `noinline`. */
 #define FLAT __attribute__((flatten))
 

@@ -55,18 +55,6 @@ struct __attribute__((packed)) cordon_access {
     uint64_t key;
 };
 
-struct cordon_stub_access {
-    int16_t offset; /* From the anchor. */
-    uint16_t bytes, site_count;
-};
-/* What follows the call that checked code makes when it finds a mark. pass/stubs.cpp writes it. */
-struct __attribute__((packed)) cordon_stub {
-    uint8_t jump_back[5];
-    int32_t first_site; /* From this field. The other accesses' sites follow that one. */
-    uint16_t count;
-    struct cordon_stub_access accesses[];
-};
-
 enum cordon_site_flag {
     CORDON_SITE_WRITES = 1,
     /* Correct string routines load whole words past the end, so a plain load is judged by its first byte. */
@@ -77,8 +65,6 @@ enum cordon_site_flag {
     CORDON_SITE_STATIC = 8,
     /* The record is a variable whose address other code may have. */
     CORDON_SITE_ESCAPES = 16,
-    /* The function may keep values in AVX's registers during the check. */
-    CORDON_SITE_WIDE_VECTORS = 32,
     /* The read gives a pointer or an index, or what it gives is only compared, or stored back where it was. */
     CORDON_SITE_STEERS = 256,
     /* The call copies the block that it frees. */
