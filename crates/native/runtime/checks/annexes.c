@@ -69,7 +69,6 @@ static void watch(struct annex *annex, const struct piece *piece) {
     const char *start = (char *)annex + piece->offset, *end = start + piece->bytes;
     bool is_named = piece->is_freed ? is_held_long(piece->origin) : *origin_roles(piece->origin) & NAMED_FOR_BOUNDS;
     if (!is_named && !(cordon_mode & WATCHES_EVERYTHING)) return;
-    note_watched(start);
     cordon_shadow_mark(start - PIECE_PADDING, PIECE_PADDING);
     cordon_shadow_mark_after(piece->is_freed ? start : end, end + PIECE_PADDING);
     annex->has_marks = true;

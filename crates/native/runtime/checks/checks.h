@@ -105,12 +105,6 @@ struct search {
 /* Whether some watched blocks may still lack their marks. */
 extern bool cordon_is_marking;
 static inline bool is_marking(void) { return UNLIKELY(__atomic_load_n(&cordon_is_marking, __ATOMIC_ACQUIRE)); }
-/* Whether a region has ever had a watched block. Outside the watched regions, only an older block can be one. */
-extern bool cordon_has_watched[REGION_COUNT];
-static inline void note_watched(const void *block) { cordon_has_watched[region_number(block)] = true; }
-static inline bool may_be_watched(const void *address) {
-    return region_number(address) >= WATCHED_REGIONS || is_marking() || cordon_has_watched[region_number(address)];
-}
 /* Starts again from the first block, and sets that flag unless there are few. These two need `cordon_units_lock`. */
 void cordon_plan_marking(void);
 /* Returns whether it has come to the last block. */

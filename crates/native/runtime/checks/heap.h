@@ -80,12 +80,9 @@ static inline unsigned class_for(size_t bytes) {
 
 static inline bool in_heap(const void *address) { return (uintptr_t)address - cordon_heap_start < cordon_heap_bytes; }
 
-/* Outside the heap, it is at least REGION_COUNT. */
-static inline size_t region_number(const void *address) { return ((uintptr_t)address - cordon_heap_start) >> REGION_SHIFT; }
-
 /* `address` must be in the heap. Outside the slots that are in use, the index is 0. */
 static inline struct slot slot_at(const void *address) {
-    struct region *region = &cordon_regions[region_number(address)];
+    struct region *region = &cordon_regions[((uintptr_t)address - cordon_heap_start) >> REGION_SHIFT];
     uint64_t offset = (uintptr_t)address - (uintptr_t)region->slots;
     uint64_t index = (unsigned __int128)offset * region->reciprocal >> 64;
     return (struct slot){region, index < region->used ? index : 0};

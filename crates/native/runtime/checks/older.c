@@ -14,14 +14,13 @@ enum {
     CHECKS_EACH_SLICE = 8192,
 };
 
-bool cordon_is_marking, cordon_has_watched[REGION_COUNT];
+bool cordon_is_marking;
 static struct slot next;
 
 /* This is `cordon_mark_surroundings` for a plain block with little slack, of which there may be millions. */
 static void mark_tight_block(char *start, size_t slot_bytes, unsigned slack) {
     int8_t *before = shadow_of(start) - 1, *last = before + slot_bytes / CORDON_GRANULE;
     int8_t partial = (int8_t)(~slack % CORDON_GRANULE ?: SHADOW_MARK);
-    note_watched(start);
     *last = SHADOW_MARK;
     last[-(long)(slack / CORDON_GRANULE)] = partial;
     *before = (int8_t)(*before ?: CORDON_GRANULE - 1);

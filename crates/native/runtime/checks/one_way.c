@@ -147,12 +147,8 @@ static bool map_run(const struct region *region, char *start, size_t bytes) {
     bool is_ready = cycle->ready_bytes == bytes;
     bool will_fill = region->slot_bytes <= PAGE_BYTES && cycle->opened_bytes >= LONG_RUN_BYTES;
     cycle->ready_bytes = 0;
-    if (is_ready) return true;
-    /* Each page is new to the TLB when its turn comes, and a huge page's entries are quicker to find. */
-    bool is_huge = will_fill && bytes == HUGE_PAGE_BYTES;
-    if (!map_afresh(start, bytes, PROT_READ | PROT_WRITE, will_fill && !is_huge ? MAP_POPULATE : 0)) return false;
-    if (is_huge) madvise(start, bytes, MADV_HUGEPAGE);
-    return mark_afresh(start, bytes);
+    return is_ready ||
+           (map_afresh(start, bytes, PROT_READ | PROT_WRITE, will_fill ? MAP_POPULATE : 0) && mark_afresh(start, bytes));
 }
 
 static bool is_full(const struct region *region) {

@@ -62,17 +62,13 @@ static inline bool may_stray(const char *from, const char *to) {
     return bytes > SCANNED_BYTES_MAX || !shadow_allows(lower, bytes);
 }
 
-static COLD_ENTRY __attribute__((noinline)) const char *look_at_step(const char *from, const char *to, bool is_lent) {
-    return UNLIKELY(may_stray(from, to)) ? follow(from, to, is_lent) : NULL;
-}
-
 /* Checked code calls one of these two before a pointer with a variable offset is stored or returned, or passed on. */
 COLD_ENTRY const char *cordon_check_step(const char *from, const char *to) {
-    return UNLIKELY(may_be_watched(from) || cordon_strays) ? look_at_step(from, to, false) : NULL;
+    return UNLIKELY(may_stray(from, to)) ? follow(from, to, false) : NULL;
 }
 
 COLD_ENTRY const char *cordon_check_lent(const char *from, const char *to) {
-    return UNLIKELY(may_be_watched(from) || cordon_strays) ? look_at_step(from, to, true) : NULL;
+    return UNLIKELY(may_stray(from, to)) ? follow(from, to, true) : NULL;
 }
 
 /* It calls this after the call, if `cordon_check_lent` returned the pointer. */

@@ -31,7 +31,6 @@ static size_t padding_for(size_t bytes) {
 
 void cordon_mark_surroundings(struct slot slot) {
     const char *start = slot_start(slot), *end = start + usable_bytes(slot);
-    if (!in_watched_region(slot)) note_watched(start);
     /* In a plain region, only the last byte before the block is sure to belong to no other, whose own marks must stay. */
     if (in_watched_region(slot) || !shadow_of(start)[-1])
         cordon_shadow_mark_after(start - (in_watched_region(slot) ? padding_for(end - start) : 1), start);
