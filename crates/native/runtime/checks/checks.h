@@ -226,7 +226,7 @@ enum mode {
 extern volatile uint8_t cordon_mode;
 
 /* One bit stands for many sites, by their records' addresses. It spares most checks from reading the record. */
-enum { SITE_FILTER_WORDS = 1024 };
+enum { SITE_FILTER_WORDS = 2048 };
 extern struct site_filter {
     uint64_t named[SITE_FILTER_WORDS], of_freed[SITE_FILTER_WORDS];
 } cordon_site_filter;
