@@ -19,7 +19,7 @@ Each size class has its own range of addresses, so an address leads to its slot 
 | **In an array below the slots** | No stray write reaches a tag or a free list | Redis's `malloc_usable_size` took 4% of its profile, against 1% with glibc |
 
 With a million keys, Redis takes 119 MB, against 120 MB with glibc. Idle pages go back to the kernel each time that 8 MB more has
-been freed than allocated. The heap and the shadow reserve about 50 TB of addresses, so `ulimit -v` must be unlimited. Pages become writable only
+been freed than allocated. The heap and the shadow reserve about 60 TB of addresses, so `ulimit -v` must be unlimited. Pages become writable only
 as they are used, because Redis's crash handler writes to every writable mapping.
 
 A watched block is padded as AddressSanitizer would pad it, with 16 bytes to 2 KB. At first it had 16 bytes and an eighth of its
