@@ -67,11 +67,14 @@ impl Coordinator {
         self.wait_until(end, |_| false).await?;
         let last_detection =
             machine.link.recorder.observations().last_detection.max(last_transition);
-        self.wait_until(
-            last_detection + CATCH_UP_WITHIN + SECOND,
-            Observations::accepted_are_logged,
-        )
-        .await?;
+        // A detection is answered only once it is confirmed, so a late one is not among the accepted yet.
+        let released = machine.released();
+        let are_logged = |seen: &Observations| {
+            let mut exploits = released.iter().map(|&it| &machine.plan.exploits[it as usize]);
+            seen.accepted_are_logged()
+                && exploits.all(|it| it.signatures().any(|it| seen.is_logged(&it)))
+        };
+        self.wait_until(last_detection + CATCH_UP_WITHIN + SECOND, are_logged).await?;
         self.await_ordering().await?;
         self.progress.say("reading every host's log");
         self.announce(RunEvent::Finish);
