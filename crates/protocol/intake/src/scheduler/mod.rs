@@ -14,7 +14,7 @@ mod strikes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{BugId, HostId, Signature, Time};
+use cordon_ledger::{BugId, HostId, RateLimiter, Signature, Time};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -25,7 +25,7 @@ use strikes::Strikes;
 
 use crate::config::{
     ABSTENTION_FACTOR, DOUBTED_FROM, JUNK_REMEMBERED_FOR, LIE_CHARGE, Limits, PAUSE_FACTOR,
-    PAUSE_MAX, PAUSE_MIN, expected_cost,
+    PAUSE_MAX, PAUSE_MIN, URGENT_REPLAY_BURST, URGENT_REPLAY_GAP, expected_cost,
 };
 use crate::output::JobId;
 
@@ -58,6 +58,8 @@ pub(crate) struct Scheduler {
     strikes: Strikes,
     /// Until then, this host counts as having junk among its jobs.
     junk_until: Time,
+    /// Counts the replays that have ended lately. See [`URGENT_REPLAY_GAP`].
+    urgency: RateLimiter,
     serial: u64,
     rng: StdRng,
     /// How often a peer that was not doubted has been found lying.
@@ -78,6 +80,7 @@ impl Scheduler {
             wasted: Accounts::default(),
             strikes: Strikes::default(),
             junk_until: Time::ZERO,
+            urgency: RateLimiter::new(URGENT_REPLAY_BURST),
             serial: 0,
             rng,
             liars_found: 0,
@@ -237,12 +240,13 @@ impl Scheduler {
             && lane.waiting.last().is_some_and(|last| last.price <= price)
     }
 
-    /// Whether this host is replaying as an assigned witness, and has no reason to expect junk.
+    /// Whether this host is replaying as an assigned witness, and has no reason to expect junk or a flood.
     pub fn is_witnessing(&self, now: Time) -> bool {
         let is_awaited = |(_, lane, job): &(Time, LaneId, ReplayJob)| {
             lane.0 == Standing::Trusted as usize && matches!(job.task, Task::Check { .. })
         };
-        now >= self.junk_until && self.running.values().any(is_awaited)
+        now >= self.junk_until.max(self.urgency.allowed_from())
+            && self.running.values().any(is_awaited)
     }
 
     /// Whether trusted jobs are waiting for a place.
@@ -294,6 +298,9 @@ impl Scheduler {
         let (started, lane, job) = self.running.remove(&id)?;
         let took = now - started;
         self.lanes[lane.0].on_replayed(took);
+        if self.urgency.allowed_from() < now + URGENT_REPLAY_BURST {
+            self.urgency.charge(now, URGENT_REPLAY_GAP);
+        }
         if !bugs.is_some_and(|bugs| bugs.contains(&job.task.signature().bug)) {
             self.on_junk(now, lane, took);
         } else if matches!(job.task, Task::Restoration { .. }) {
@@ -368,5 +375,21 @@ mod tests {
         assert!(!check(1, Origin::Unassigned, &[signature.bug]));
         assert!(check(2, Origin::Assigned, &[]));
         assert!(!check(3, Origin::Assigned, &[]), "the last one was junk");
+    }
+
+    #[test]
+    fn a_witness_has_no_priority_in_a_flood_and_soon_regains_it() {
+        let mut scheduler = Scheduler::new(Limits::default(), StdRng::seed_from_u64(0));
+        let signature = Signature { build: Default::default(), bug: [1; 16] };
+        let is_urgent = |ms: &u64| {
+            let (now, task) = (Time::from_millis(*ms), Task::Check { signature, input: "".into() });
+            let job = ReplayJob { from: HostId(1), origin: Origin::Assigned, task };
+            let id = scheduler.start(now, job, LaneId(Standing::Trusted as usize));
+            let was_witnessing = scheduler.is_witnessing(now);
+            scheduler.finish(now, id, Some(&[signature.bug]));
+            was_witnessing
+        };
+        let times = (0..60_000).step_by(10).chain([62_000]);
+        assert_eq!(Vec::from_iter(times.filter(is_urgent)), [0, 10, 20, 30, 62_000]);
     }
 }
