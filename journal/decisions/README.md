@@ -77,6 +77,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
 - [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
+- [From detection to certificate on crowded cores](detection-in-a-crowd.md): where a whole machine's time goes, and which threads must not wait.
 - [Starting thousands of sandboxes at once](cold-starts.md): namespaces that are made once, and no spare fork where none is needed.
 - [Arming a running server](arming.md): a sidecar copies the signatures into sealed memory, so the server needs no thread, descriptor or privilege.
 - [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.

@@ -26,7 +26,7 @@
 //!
 //! # Threads
 //!
-//! An idle agent has only the first two of these.
+//! An idle agent has only the first two of these, and a timer for each sandbox that is yet to stop.
 //!
 //! - The **engine** is the thread that called [`run`]. It owns the UDP sockets, and is the only
 //!   thread that steps the host. It never waits for a sync or a replay.
