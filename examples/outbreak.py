@@ -18,6 +18,7 @@ CONFIRMED_WITHIN_S = 15
 # A sidecar sends its server's counts once a second.
 COUNTED_WITHIN_S = 1.5
 BYSTANDERS_GAP_S = 0.01
+BLOCKED_ATTACKS_MAX = 5
 
 
 def within(seconds: float, is_done: Callable[[], object]) -> bool:
@@ -42,9 +43,9 @@ def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[by
     """Returns the seconds from an attack until every other server has a new signature.
 
     A read of a few bytes outside is only logged, so an attack that does no more is followed by another.
-    The result is 0 if an earlier bug's variants have tripped this one too, so that the attack is blocked already.
+    So is one that an earlier signature blocks. If several in a row are, this bug has one already, and the result is 0.
     """
-    before = others[0].signatures()
+    before, blocked = others[0].signatures(), 0
     for attack in attacks:
         counted, began = outcomes(detector.api), time.monotonic()
         with ThreadPoolExecutor() as pool:
@@ -55,10 +56,11 @@ def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[by
         if is_armed:
             return took
         faults = outcomes(detector.api) - counted
-        if faults["blocked"] and not faults["undecided"] and not faults["stopped_by_detector"]:
-            return 0
-        if set(faults) != {"short_read"}:
+        if faults["undecided"] or faults["stopped_by_detector"] or not faults:
             break
+        blocked = 0 if faults["short_read"] else blocked + 1
+        if blocked == BLOCKED_ATTACKS_MAX:
+            return 0
     return None
 
 
