@@ -768,3 +768,4 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 | The examples' trial | If the detector already blocks a bug's first attack, it sends the variants, and no longer fails for want of a new signature. With seed 4103, a `stale-name` variant had earned that of `range-past-end` |
 | sandbox-41's expected failure | Bug `o` has left it, and must now be stopped |
 | The simulator checks an archivist's claim in every `Present`, where it checked `Extent`. The vector's `present` has two more bytes | Three kinds of message became fields of that one |
+| The examples' trial, again | It takes five blocked attacks in a row, with no short read. With one, OpenSSL's `unknown-psk-mode` got its variants before any signature, and 2 of 70 counted as missed: its first attack had made a short read, and then tripped another bug |

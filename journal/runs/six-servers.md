@@ -35,3 +35,28 @@ In those cases 4,167 further faults had no signature and went ahead, all but one
 ## The blind servers again
 
 All 19 [blind bugs](blind-servers.md) were stopped and contained. That run was no longer blind.
+
+## Before and after following stray pointers
+
+Each server had `trial` and `contain` at 621219d5 with seed 4101, and again with seed 4103. The load average was 50 to 675 on 32 cores, so the times are only upper bounds.
+The second runs of nginx, gearmand and dnsmasq, and Redis's `contain`, had the checks of cb2ad1ac. The others also had the changes of f86a2b28, 554d8f60 and 940858ff.
+
+| Server | Immunity, ms: first run | Second run |
+|---|---|---|
+| nginx with TLS | 129 to 362 | 155 to 698 |
+| Redis | 203 to 895 | 118 to 336 |
+| OpenSSL | 127 to 1,034 | 98 to 722 |
+| memcached | 88 to 243 | 160 to 365, and 844 with two connections |
+| gearmand | 100 to 519 | 60 to 178 |
+| dnsmasq | 126 to 271 | 64 to 189 |
+
+OpenSSL's `stale-responders` took over 500 ms in all three of its runs. Its attack trips several more names on the detector, but we have not shown that this is the cause.
+No legitimate input was blocked, and `contain` lost no request. Three trials failed by [mistakes of their own](changed-tests.md), and the mended ones let no variant through.
+The 19 blind bugs were stopped and contained. The four suites had no false fault, and nor had the 902 of 1,000 programs from Csmith that end within a second.
+
+**Undecided faults under `stale-name`.** With one detection and 2,400 attacks there were nine. All were in the code of `range-past-end` and `long-float`, which the sessions' other commands reach.
+Those bugs had no signature for that place yet, and one such fault ended Redis.
+
+**Without its hook**, Redis lost nothing to the plain attacks. The 5,000 after an evasion ended it 214 times, which lost 95,755 of 250,000 requests. No reply was wrong.
+
+**Cost.** In one profile of Redis with its bugs' signatures, the new calls for steps and waits had 1.9% of the samples. That leaves out their inline code.
