@@ -26,3 +26,18 @@ To ask the same of an overrun would leave a service with no protection, if each 
 - **A revoked read.** Take `if (f(bytes)) overrun();`. A revocation must leave the harmless one allowed, so the same argument applies, and `unchecked` is no way out. `reads.rs` holds that any one value in all the bytes is found.
 - **A file that start-up misses.** One folder describes two fleets, of which only one has the file. The same fault is true in one and false in the other, and [the build may not be refused](../bugs/unlisted-was-required.md). `files.rs` holds that every such path is named.
 - **The server's age.** One request is harmless on a young server and an exploit on an old one, and the guard gets the same call from both. Only `unchecked` is never wrong. `clock.rs` holds that.
+
+## What it gained and cost
+
+These are debug builds on eight overloaded cores. The trials used the fresh seed 9001, and ran once. The changes were not measured apart, and include leaving the undo log out of a harness.
+
+| | Before | After |
+|---|---|---|
+| `check`, requests a second of processor time in three runs of 1,500: `namecache`, legitimate | 1,200 to 1,600 | 5,800 to 9,400 |
+| `namecache`, blocked | 6,500 to 7,100 | 3,000 to 5,400 |
+| `mailgate` and `jsonstore`, either | 2,900 to 10,700 | 2,800 to 10,700 |
+| Processor time to compile libyaml's scanner, and `mxml-file.c` | 11.5 s, 3.7 s | 16.5 s, 6.5 s |
+| Variants not blocked, of 6,912 in the blind sets: together, and alone | 5, 31 | 5, 31 |
+| **Legitimate requests with no plain `allow`**, of 1,200 for `hidden` and `identity` under `--defaults` | 0 | **8** |
+
+Those two services have tolerated reads. The 8 fail that trial, and are not yet explained. Compiling the third copy without optimisation won the build time back, but start-up runs that copy, so we did not keep it.
