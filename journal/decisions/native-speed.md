@@ -93,4 +93,4 @@ These are shares of the plain build's requests a second, for three runs of three
 - **Redis, armed,** has 3.0 to 3.9 µs of overhead, where 0.80 allows 2.3. Of the 3.0, checked code is 0.8, freed blocks 0.7 and closer looks 0.4. Another 0.2 is that glibc puts a key beside its entry. No other part is over 0.12.
 - **nginx, dormant,** has about 1.5 µs, where 0.95 allows 1.0. Most of it is [the stand-ins for pool blocks](annexes-and-gaps.md), without which older blocks are not covered.
 - **Memory** is over the limit by 1 to 4 MB on some draws in which the server starts armed, since its long-lived named blocks are then padded. The recorder takes 6 MB.
-- **Arming** grows with the older blocks that need marks, which take about 2 ms in either server. Giving every access a closer look while they are marked in slices would bound it. We did not build that.
+- **Arming** grows with the older blocks that need marks, which take about 2 ms in either server. Giving every access a closer look while they are marked in slices would bound it. [That came later](armed-structure.md).
