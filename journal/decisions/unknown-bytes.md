@@ -38,6 +38,6 @@ These are debug builds on eight overloaded cores. The trials used the fresh seed
 | `mailgate` and `jsonstore`, either | 2,900 to 10,700 | 2,800 to 10,700 |
 | Processor time to compile libyaml's scanner, and `mxml-file.c` | 11.5 s, 3.7 s | 16.5 s, 6.5 s |
 | Variants not blocked, of 6,912 in the blind sets: together, and alone | 5, 31 | 5, 31 |
-| **Legitimate requests with no plain `allow`**, of 1,200 for `hidden` and `identity` under `--defaults` | 0 | **8** |
+| Legitimate requests with no plain `allow`, of 1,200 for `hidden` and `identity` under `--defaults` | 0 | 8, and 0 after a fix |
 
-Those two services have tolerated reads. The 8 fail that trial, and are not yet explained. Compiling the third copy without optimisation won the build time back, but start-up runs that copy, so we did not keep it.
+Those two services have tolerated reads. The 8 made a copy of no bytes, which was taken for a read outside an object. Compiling the third copy without optimisation won the build time back, but start-up runs that copy, so we did not keep it.

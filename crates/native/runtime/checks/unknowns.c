@@ -150,7 +150,7 @@ FOLLOWER cordon_follow_read(const char *address, size_t bytes) {
 
 /* A load has no check of its own if an earlier access has vouched for its bytes. */
 static void notice(const char *address, size_t bytes) {
-    if (unclaimed.whole.start != address) cordon_check_exempt(address, bytes);
+    if (bytes && unclaimed.whole.start != address) cordon_check_exempt(address, bytes);
 }
 
 FOLLOWER cordon_follow_load(const char *address, size_t bytes) {

@@ -38,6 +38,7 @@ int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
     CHECKED(memcpy(copy, end - 8, 16); expect(copy[7]); sink = strlen(other))
     CHECKED(memcpy(copy, end - 8, 16); memset(copy + 8, 0, 8); sink = strlen(copy))
     CHECKED(for (int i = 0; i < 1000; i++) expect(length(strdup("a short text"))))
+    CHECKED(sink = two(); memcpy(copy, end - 8, size - 1))
     CHECKED(*end = 0; expect(strlen((char *)end - 8)))
     CHECKED(if (*end == ' ') sink++; if (*end == '\t' || isdigit(*end)) sink++)
     CHECKED(expect(*(uint16_t *)(end - 1)))
