@@ -46,6 +46,16 @@ The stolen time spoils that comparison, but for the last pair. It also shows tha
 A detector still took up to 309 ms to reach its engine, because a thread can raise its priority only once it runs. So the API's thread and idle workers now sleep at that priority, and a detection raises the engine before it wakes it.
 With 500 hosts on eight shared cores and a third of the bugs, the two slowest outbreaks then took 77 and 38 ms for that step, against 902 and 1,284. That is one run of each.
 
+## The result
+
+ae649f4c starts sandboxes only on demand. It misses the aim of 900 ms in each of three runs, with 2,000 hosts on 32 idle cores. The slowest outbreaks are still in the burst with three storms of 50 KB.
+
+| Confirmed | Last host | Breaches of `deadline`, and of `log_deadline` | Agents' CPU, s |
+|---|---|---|---|
+| 289/905, 325/1,203, 286/717 | 495/1,758, 642/1,821, 459/1,364 | 0 and 3, 3 and 12, 0 and 1 | 277, 301, 279 |
+
+That is about 600 ms worse than with every harness running. Those runs were on another machine and an older commit, so the price of starting on demand is only an estimate.
+
 ## A flood of bugs
 
 `testing/bench/load/goodput.py` ran 200 hosts on four shared cores. They confirm 14 bugs a second when 15 are offered. Each figure is one run.
