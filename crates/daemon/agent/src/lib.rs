@@ -26,16 +26,17 @@
 //!
 //! # Threads
 //!
-//! An idle agent has only the first two of these, and a timer for each sandbox that is yet to stop.
+//! An idle agent has only the first three of these, and a timer for each sandbox that is yet to stop.
 //!
 //! - The **engine** is the thread that called [`run`]. It owns the UDP sockets, and is the only
 //!   thread that steps the host. It never waits for a sync or a replay.
 //! - An **API thread** serves HTTP. It runs no replay, and never waits for the engine. More start under load.
+//! - A **writer** writes and syncs the store.
 //! - **Replay workers** run the checks, the detections and the samples, each kind in its own lane.
 //!   A further lane shows the status, the log and the metrics, which may have to wait for the engine.
 //!   Another reads the override file.
 //! - **Workers** do whatever may block: replays for peers, compiling, and writing
-//!   files. They come from a pool, and end when they have been idle for a moment.
+//!   other files. They come from a pool, and end when they have been idle for a moment.
 //! - During a catch-up one thread checks pages of blocks, at a lower priority. Short-lived threads resolve DNS names.
 //! - A **metrics thread** serves the TCP port for Prometheus, if one is configured.
 //!

@@ -64,6 +64,9 @@ pub const FLUSH_DELAY: Duration = Duration::from_secs(2);
 /// A write to the key folder that has failed is tried again after this long.
 pub const KEY_WRITE_RETRY: Duration = Duration::from_secs(1);
 
+/// A delayed flush starts up to this much sooner if the engine is awake. A pulse wakes it that often, so no timer has to.
+pub const FLUSH_EARLY: Duration = Duration::from_millis(500);
+
 /// A turn of the engine begins by checking that the store's file is still in its place, unless it
 /// did so this recently. Even an idle host then cannot tell `cordon status` that all is well.
 pub const STORE_CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -270,7 +273,7 @@ pub const API_THREADS_MAX_DEFAULT: usize = 4;
 /// Each API thread's pool has at most this many workers. Further blocking jobs wait for one.
 pub const WORKERS_MAX: usize = 16;
 
-/// An idle worker ends after this long, so that an idle agent soon has only two threads again.
+/// An idle worker ends after this long, so that an idle agent soon has only three threads again.
 pub const WORKER_KEEP_ALIVE: Duration = Duration::from_secs(2);
 
 /// A larger body is replayed in a lane of its own, because it could hold up small ones for seconds.

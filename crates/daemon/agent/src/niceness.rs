@@ -17,8 +17,10 @@ pub(crate) enum Urgency {
     /// The priority with which the agent was started.
     Check = -1,
     Usual,
+    /// A branch of the tree. Its leaves would ask all their neighbours for each pulse that it passed on late.
+    Branch,
     /// A detection that can still be confirmed in time is waiting for this work.
-    Awaited = 2,
+    Awaited,
     /// Only a certificate ends the submitters' work, so a few members must outweigh hundreds of those.
     Member,
 }
@@ -44,9 +46,14 @@ impl Urgency {
         usual - NICENESS_PER_URGENCY * self as i32
     }
 
+    /// Gives the calling thread this urgency.
+    pub fn assume(self) {
+        ENGINE.get().inspect(|(_, usual)| set_niceness(self.niceness(*usual)));
+    }
+
     /// Runs `work` at this urgency, on a worker that then sleeps.
     pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
-        ENGINE.get().inspect(|(_, usual)| set_niceness(self.niceness(*usual)));
+        self.assume();
         let outcome = work();
         stay_alert();
         outcome

@@ -23,6 +23,7 @@ use tracing_subscriber::prelude::*;
 use crate::api::{self, scrape, threads};
 use crate::clock::{boot, wall_clock};
 use crate::engine::renewal::Renewal;
+use crate::engine::writer::Writer;
 use crate::engine::{Engine, EngineState};
 use crate::files::config::Config;
 use crate::files::disk::FileDisk;
@@ -207,6 +208,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         peers: Arc::new(Mutex::new(peers)),
         verifier,
         workers,
+        writer: Writer::start().context("cannot start a thread")?,
         on_logged: hooks.on_logged,
         state: EngineState::default(),
     })

@@ -3,8 +3,8 @@
 use cordon_ledger::Time;
 
 use crate::limits::{
-    DELAYED_BYTES_MAX, FLUSH_DELAY, FLUSH_JITTER, FLUSH_RETRY, FLUSH_RETRY_BYTES_PER_MS,
-    SYNC_AFTER_QUIET, UNFLUSHED_BYTES_MAX, UNSYNCED_BYTES_MAX,
+    DELAYED_BYTES_MAX, FLUSH_DELAY, FLUSH_EARLY, FLUSH_JITTER, FLUSH_RETRY,
+    FLUSH_RETRY_BYTES_PER_MS, SYNC_AFTER_QUIET, UNFLUSHED_BYTES_MAX, UNSYNCED_BYTES_MAX,
 };
 
 /// Schedules the store's flushes. One runs at a time, and all the syncs that the protocol asks for
@@ -79,10 +79,10 @@ impl Flusher {
 
     /// Starts a flush if one is due, and returns whether that flush must sync.
     pub fn start(&mut self, now: Time) -> Option<bool> {
-        self.next_tick().filter(|&due| due <= now)?;
+        self.next_tick().filter(|&due| due <= now + FLUSH_EARLY && self.retry_at <= now)?;
         self.due = None;
         let is_asked = *self.running.insert(std::mem::take(&mut self.waiting)) > 0;
-        let syncs = is_asked || self.sync_due.is_some_and(|due| due <= now);
+        let syncs = is_asked || self.sync_due.is_some_and(|due| due <= now + FLUSH_EARLY);
         if syncs {
             (self.unsynced_bytes, self.sync_due) = (0, None);
         }
