@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use cordon_ledger::{Certificate, Context, HostId, Sequence, Time};
 
 use crate::config::{ASK_CERTIFICATE_AGAIN, CERTIFICATE_CLAIMS_MAX, WAITING_CERTIFICATES_MAX};
+use crate::graft::Grafts;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
@@ -142,20 +143,20 @@ impl Certificates {
         );
     }
 
-    /// As [`NeighbourProgress::tell`], for the host's newest certificate if it has one.
-    fn tell(&mut self, cx: Context, neighbours: &[HostId]) -> Vec<HostId> {
-        let mine = cx.sequence();
-        if mine.number > 0 { self.progress.tell(neighbours, mine) } else { Vec::new() }
-    }
-
-    pub fn on_tick(&mut self, cx: Context, overlay: &Overlay, out: &mut Vec<Output>) {
+    pub fn on_tick(
+        &mut self,
+        cx: Context,
+        overlay: &Overlay,
+        grafts: &Grafts,
+        out: &mut Vec<Output>,
+    ) {
         if self.waiting.is_empty() && std::mem::take(&mut self.is_pull_due) {
             self.pull(cx, out);
         }
         if std::mem::take(&mut self.is_unsent)
             && let Some(newest) = cx.confirmed.newest(cx.chain)
         {
-            let to = self.tell(cx, overlay.near());
+            let to = self.progress.flood(overlay, grafts.are_in_use(cx.now), newest.sequence());
             out.push(Output::Send(to, Message::Certificate(newest.clone())));
         }
     }

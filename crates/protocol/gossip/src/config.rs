@@ -10,11 +10,14 @@ use cordon_ledger::Time;
 
 // The overlay.
 
-/// The number of rings that give a host its near neighbours, two from each ring. The flood misses a
+/// The number of rings that give a host its near neighbours, two from each ring. A wide flood misses a
 /// host only if all 16 are bad. With 30% of hosts bad, that chance is 0.3^16, or one host in 6,000
-/// outbreaks on a fleet of 40,000. The price is about eight copies of each certificate for
-/// each host.
+/// outbreaks on a fleet of 40,000. The price is about eight copies for each host.
 pub const NEAR_RINGS: u32 = 8;
+
+/// Where the tree works, a host floods only this many of them, which costs three copies. That makes up for lost
+/// datagrams, and starts a wide flood wherever the tree has failed.
+pub const NARROW_FLOOD: usize = 6;
 
 /// A near neighbour is at most this many positions away, which is a few racks.
 pub const NEAR_DISTANCE_MAX: u32 = 128;
@@ -24,8 +27,7 @@ pub const NEAR_DISTANCE_MAX: u32 = 128;
 pub const RINGS: u32 = NEAR_RINGS + 2;
 
 /// One host in this many is in its datacenter's tree. The tree has this many roots, and each of its
-/// hosts has up to this many children. The tree only has to start the flood everywhere, so 3,333
-/// hosts need a tree of 209, which has two levels.
+/// hosts has up to this many children. So 3,333 hosts need 209 such branches, on two levels.
 pub const FAN_OUT: u32 = 16;
 
 /// This many members are assigned to push to each root, besides the members in the root's own

@@ -1,4 +1,4 @@
-//! Sends urgent blocks to each near neighbour that has not sent them to this host.
+//! Sends urgent blocks to near neighbours that have not sent them to this host.
 //!
 //! Most blocks only order signatures that the host already enforces, and whose certificate it has flooded.
 //! Those go only down the tree, and along its [grafts](crate::graft). Any other block is urgent.
@@ -55,10 +55,15 @@ impl Flood {
             let to = self.progress.tell(overlay.near(), height);
             return out.push(Output::Send(to, Message::have(cx)));
         };
-        let wanting = if is_urgent { overlay.near().to_vec() } else { grafts.granted(cx.now) };
         for (first, block) in (height.next().0 - fresh.len() as u64..).map(Height).zip(fresh) {
+            // Other blocks are rare, and a host that missed a handover could check no certificate.
+            let is_wide = grafts.are_in_use(cx.now) || !block.batch.has_only_signatures();
+            let to = match is_urgent {
+                true => self.progress.flood(overlay, is_wide, first),
+                false => self.progress.tell(&grafts.granted(cx.now), first),
+            };
             let message = Message::Blocks { first, blocks: vec![block], more: false };
-            out.push(Output::Send(self.progress.tell(&wanting, first), message));
+            out.push(Output::Send(to, message));
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use cordon_ledger::{HostId, Time};
 
-use crate::config::{GRAFT_FOR, GRAFT_WAVES, PULSE_GRACE};
+use crate::config::{GRAFT_FOR, GRAFT_WAVES, PULSE_GRACE, SLOT};
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
@@ -34,6 +34,14 @@ impl Grafts {
 
     pub fn granted(&self, now: Time) -> Vec<HostId> {
         self.granted.iter().filter(|(_, until)| now < **until).map(|(&peer, _)| peer).collect()
+    }
+
+    /// Whether this host has lately asked for a graft, or granted one. One that has just ended may be about to be renewed.
+    pub fn are_in_use(&self, now: Time) -> bool {
+        self.granted
+            .values()
+            .chain(&self.asked)
+            .any(|&until| !until.is_zero() && now < until + 2 * SLOT)
     }
 
     pub fn on_tick(

@@ -4,9 +4,9 @@
 //! Four mechanisms run at once, and each repairs what the faster ones before it have missed:
 //!
 //! 1. **Push.** Members send to a few hosts in every datacenter, and a tree carries the message on
-//!    to one host in 16.
-//! 2. **Flood.** Each host passes the message to its 16 near neighbours, so a bad relay delays
-//!    nobody. A block that only orders confirmed signatures goes down the tree to every host instead.
+//!    to every host.
+//! 2. **Flood.** Each host passes the message to six near neighbours, or to all 16 where the tree has failed, so
+//!    a bad relay delays nobody. A block that only orders confirmed signatures is not flooded.
 //! 3. **Pulse.** Twice a second, f+1 members' sealed progress goes down the tree too. It also tells a
 //!    host whether it is current.
 //! 4. **Repair.** A host whose pulse is late asks its neighbours to push to it. It then polls members and
@@ -30,6 +30,7 @@ mod config;
 mod flood;
 mod gossip;
 mod graft;
+mod held_blocks;
 mod message;
 mod output;
 mod overlay;

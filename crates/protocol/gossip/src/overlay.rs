@@ -30,8 +30,8 @@ pub struct Overlay {
     near: usize,
 }
 
-/// The tree that joins evenly spaced hosts of a datacenter, its *branches*, so that the flood starts
-/// everywhere at once. Strictly it is a forest in heap order, whose roots are the ranks below `FAN_OUT`.
+/// The tree that joins evenly spaced hosts of a datacenter, its *branches*.
+/// Strictly it is a forest in heap order, whose roots are the ranks below `FAN_OUT`.
 struct Tree {
     /// The number of positions in the datacenter.
     len: u64,

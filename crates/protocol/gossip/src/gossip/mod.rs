@@ -14,6 +14,7 @@ use crate::config::{
 };
 use crate::flood::Flood;
 use crate::graft::Grafts;
+use crate::held_blocks::HeldBlocks;
 use crate::message::Message;
 use crate::output::Output;
 use crate::overlay::Overlay;
@@ -29,6 +30,7 @@ pub struct Gossip {
     derived_at: (Epoch, u64),
     flood: Flood,
     grafts: Grafts,
+    held: HeldBlocks,
     certificates: Certificates,
     pulses: Pulses,
     repair: Repair,
@@ -49,6 +51,7 @@ impl Gossip {
             derived_at: (cx.chain.committee().epoch(), cx.chain.fleet().changes()),
             flood: Flood::default(),
             grafts: Grafts::default(),
+            held: HeldBlocks::default(),
             certificates: Certificates::default(),
             pulses: Pulses::default(),
             repair: Repair::new(cx, &mut rng),
@@ -311,10 +314,10 @@ impl Gossip {
     ) {
         let height = cx.chain.height();
         let paging = self.puller.on_installed(cx, from, &blocks, out);
-        let (to, message) = if blocks.len() <= PUSH_BLOCKS_MAX {
+        let (mut to, message) = if blocks.len() <= PUSH_BLOCKS_MAX {
             let first = Height(height.next().0 - blocks.len() as u64);
             (
-                self.push_targets(cx, from, &self.overlay.leaves),
+                self.push_targets(cx, from),
                 Message::Blocks { first, blocks: blocks.clone(), more: false },
             )
         } else {
@@ -322,6 +325,16 @@ impl Gossip {
         };
         for &peer in to.iter().chain(&from) {
             self.flood.on_height(cx, &self.overlay, peer, height);
+        }
+        if is_urgent {
+            self.held.release(out);
+        } else {
+            let can_wait = |&mut peer: &mut HostId| {
+                self.overlay.leaves.contains(&peer)
+                    && !cx.chain.committee().has(peer)
+                    && cx.chain.nominees().iter().all(|nominee| nominee.host != peer)
+            };
+            self.held.hold(to.extract_if(.., can_wait).collect(), message.clone(), out);
         }
         out.push(Output::Send(to, message));
         // A host in the middle of a catch-up is too busy to serve its neighbours, so it delays
@@ -355,20 +368,24 @@ impl Gossip {
     /// this host made the certificate itself.
     pub fn on_certificate(&mut self, cx: Context, from: Option<HostId>, out: &mut Vec<Output>) {
         let Some(newest) = cx.confirmed.newest(cx.chain) else { return };
-        let mut to = self.push_targets(cx, from, &[]);
+        let mut to = self.push_targets(cx, from);
         for &peer in to.iter().chain(&from) {
             self.certificates.note_peer_has(cx, &self.overlay, peer, newest.sequence());
         }
         // Members go last, because they have most likely made the certificate themselves.
         to.sort_by_key(|&peer| cx.chain.committee().has(peer));
         out.push(Output::Send(to, Message::Certificate(newest.clone())));
+        self.held.release(out);
         self.certificates.schedule_flood(cx, &self.overlay);
         self.pulses.is_check_due = true;
         // A certificate omits the signatures that the log held at its height, so a host with a
-        // shorter log must fetch those blocks.
+        // shorter log must fetch those blocks. A parent sends those that it has held just after the certificate, so
+        // a host that has one waits for the flood's tick.
         if let Some(from) = from.filter(|_| newest.confirmation.height > cx.chain.height()) {
             self.on_claim(cx, from, newest.confirmation.height, true);
-            self.puller.pull(cx, out);
+            if self.overlay.parent.is_none() {
+                self.puller.pull(cx, out);
+            }
         }
     }
 
@@ -387,9 +404,9 @@ impl Gossip {
         out.push(Output::Send(to.into_iter().collect(), Message::Certificate(certificate.clone())));
     }
 
-    /// The peers that this host pushes to: its children in the tree, `leaves` and, if it is a member, the
+    /// The peers that this host pushes to: its children and leaves in the tree and, if it is a member, the
     /// nominees and the roots of the trees.
-    fn push_targets(&self, cx: Context, from: Option<HostId>, leaves: &[HostId]) -> Vec<HostId> {
+    fn push_targets(&self, cx: Context, from: Option<HostId>) -> Vec<HostId> {
         let mut to = Vec::new();
         // Only a member sends to roots.
         let is_member = !self.overlay.roots.is_empty();
@@ -401,7 +418,9 @@ impl Gossip {
             }
             to.extend(cx.chain.nominees().iter().map(|nominee| nominee.host));
         }
-        to.extend(self.overlay.roots.iter().chain(&self.overlay.children).chain(leaves));
+        to.extend(
+            self.overlay.roots.iter().chain(&self.overlay.children).chain(&self.overlay.leaves),
+        );
         let mut told: BTreeSet<HostId> = [cx.me].into_iter().chain(from).collect();
         to.retain(|&host| told.insert(host));
         to
@@ -421,7 +440,7 @@ impl Gossip {
     }
 
     pub fn on_tick(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.certificates.on_tick(cx, &self.overlay, out);
+        self.certificates.on_tick(cx, &self.overlay, &self.grafts, out);
         self.check_certificate(cx, out);
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, &self.grafts, out);

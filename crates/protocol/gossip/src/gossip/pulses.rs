@@ -185,6 +185,7 @@ impl Gossip {
                 to.push(peer);
             }
         }
+        self.held.release(out);
         out.push(Output::Send(to, Message::Pulse(pulse)));
     }
 }

@@ -1,8 +1,13 @@
 //! How many copies of a block or a pulse hosts get, and how soon they get one when relays fail.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use cordon_host::gossip;
 use cordon_ledger::*;
 
 use crate::known_bugs::world::*;
+use crate::pulse_attacks::record;
 
 fn has_logged(world: &World, host: &HostId) -> bool {
     world.hosts[host].chain().ordered_in(signature(1)).is_some()
@@ -55,4 +60,52 @@ fn hosts_whose_parents_are_dead_get_their_pulses_from_neighbours_and_not_from_me
     };
     let [calm, harmed] = [0, 30].map(to_members);
     assert!(10 * harmed <= 11 * calm, "{calm}, {harmed}");
+}
+
+/// Here no host has to wait for a core, so two neighbours' copies always cross.
+#[test]
+fn a_certificate_is_flooded_narrowly_where_the_tree_works() {
+    let mut world = World::start(&genesis(2000, HOUR), |_| true);
+    world.run(ms(8000));
+    world.outbreak(&input(1, 1, 100));
+    world.run(ms(60));
+    assert!(world.hosts.keys().all(|&host| world.enforces(host, 1)));
+    assert!(world.certificates_sent <= 9 * 2000, "{}", world.certificates_sent);
+}
+
+/// No graft has warned the hosts, and the next pulse would come too late.
+#[test]
+fn relays_that_fall_silent_at_an_outbreak_delay_no_host() {
+    let chain = genesis(4000, HOUR);
+    let mut world = World::start(&chain, |_| true);
+    world.run(ms(8000));
+    world.ordinary().into_iter().take(11).for_each(|host| world.detect(host, input(1, 1, 100)));
+    world.run(ms(20));
+    world.hosts.retain(|&it, _| !lies(&chain, it, 30));
+    assert!(world.wait_until_confirmed(1, ms(3000)) > Time::ZERO);
+    let took = world.wait(ms(5000), |it| it.hosts.keys().all(|&host| it.enforces(host, 1)));
+    assert!(took <= ms(60), "{took:?}");
+}
+
+#[test]
+fn a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse() {
+    let chain = genesis(600, HOUR);
+    let is_leaf = |&it: &HostId| {
+        let overlay = gossip::Overlay::derive(&chain, it);
+        overlay.parent.is_some() && !chain.committee().has(it)
+    };
+    let leaf = chain.fleet().hosts().filter(is_leaf).last().unwrap();
+    let mut world = World::start(&chain, |it| it != leaf);
+    let arrived = Rc::new(RefCell::new(Vec::new()));
+    let seen = arrived.clone();
+    record(&mut world, move |_, _, _, _, message| seen.borrow_mut().push(message));
+    world.run(ms(3000));
+    world.outbreak(&input(1, 1, 100));
+    let mut moments = (0..1000).map(|_| {
+        world.run(ms(1));
+        arrived.take()
+    });
+    let together = moments.find(|it| it.iter().any(|message| message.pushed().is_some()));
+    use gossip::Message::{Blocks, Pulse};
+    assert!(matches!(together.as_deref(), Some([Blocks { .. }, Pulse(_)])), "{together:?}");
 }

@@ -114,6 +114,8 @@ pub struct World {
     pub received: BTreeMap<HostId, usize>,
     /// How many of those held blocks.
     pub pages_received: BTreeMap<HostId, usize>,
+    /// How many held a certificate, for all hosts together.
+    pub certificates_sent: usize,
     /// How much longer each message from a member to an ordinary host takes, by its serial number.
     pub member_takes: fn(u64) -> Time,
     /// How many replays hosts have run for their peers, and how many detections were answered as busy.
@@ -162,6 +164,7 @@ impl World {
             sent: BTreeMap::new(),
             received: BTreeMap::new(),
             pages_received: BTreeMap::new(),
+            certificates_sent: 0,
             member_takes: |_| Time::ZERO,
             replays: 0,
             busy_replies: 0,
@@ -215,6 +218,8 @@ impl World {
     /// Sends a message once `after` has passed.
     pub fn send(&mut self, from: HostId, to: HostId, after: Time, message: Message) {
         let is_member = |host| self.genesis.committee().has(host);
+        self.certificates_sent +=
+            usize::from(matches!(message, Message::Gossip(gossip::Message::Certificate(_))));
         if let Message::Gossip(gossip::Message::Pull { .. } | gossip::Message::PullCertificate) =
             message
         {
