@@ -34,6 +34,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The pulse](pulse.md): f+1 members' sealed progress spreads by gossip, and replaces probes, sweeps and idle polls.
 - [An outbreak's work, whatever the delay](bounded-work.md): where the CPU time goes, and seven ways in which delay made work.
 - [The last few hosts](the-last-host.md): a host raises its priority while it checks the newest block.
+- [From a certificate to the last host](certificate-to-last-host.md): the roofline, turns at full weight, and a narrow flood where the tree works.
 - [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
 - [The size of a datagram](datagram-size.md): 1,200 bytes cross any tunnel, and a certificate is split evenly.
 - [Replayed datagrams](replays.md): rising timestamps refuse a recorded datagram without a handshake.
