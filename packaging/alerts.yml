@@ -68,7 +68,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot replay, so it cannot detect, check or vote" }
       - alert: CordonNoService
-        expr: count(cordon_servers_running) unless count(cordon_service_observed)
+        expr: count(cordon_servers_running) unless count(cordon_service_observed{service!="fresh"})
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "No service is enrolled, so the fleet protects nothing" }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Instant;
 
+use cordon_fixtures::fresh;
 use cordon_host::Presence;
 use cordon_ledger::{Epoch, HostId, LogIndex};
 use cordon_link::WIRE_VERSION;
@@ -264,7 +265,8 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
 fn all_gaps(services: &[Service], strays: &[HostId], uncounted: usize) -> Vec<String> {
     let of_service = |it: &Service| gaps(&it.name, it.observe_only, it.servers.as_ref());
     let mut gaps = Vec::from_iter(services.iter().flat_map(of_service));
-    if services.is_empty() {
+    // The service that drills attack protects nothing.
+    if services.iter().all(|it| it.name == fresh::NAME) {
         gaps.push("no service is enrolled".into());
     }
     gaps.extend(services.iter().filter(|it| it.retired_engine).map(|it| {
