@@ -43,6 +43,9 @@ enum message_kind {
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
 };
 
+/* In the `id` of MESSAGE_FROZEN, whose lowest bit says whether start-up has unknown bytes. */
+enum { FOLLOWS_UNKNOWNS = 2 };
+
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 
 struct answer {

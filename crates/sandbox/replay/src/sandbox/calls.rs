@@ -28,6 +28,9 @@ pub struct Called {
     /// Set by a caller whose further replay of the request was unfinished.
     pub may_hide_more: bool,
     pub unknown: Unknown,
+    /// Some stored builds say only that they have read such bytes, and not whether they have used them.
+    /// Their signatures were earned by guesses alone, so guesses must still be enough for them.
+    pub follows_unknowns: bool,
     /// Whether its start-up used or kept bytes from outside its objects.
     pub start_up_has_unknown: bool,
     pub start_up_missed_files: bool,
@@ -62,7 +65,7 @@ impl Sandbox {
                 matches!(&called.verdict, Verdict::Faulted(all) if all.iter().any(|it| !it.far));
             let has_doubt =
                 if faults { !called.doubted.is_empty() } else { called.unknown != Unknown::Unused };
-            if !has_doubt || request.guess.is_some() {
+            if !has_doubt || request.guess.is_some() || !called.follows_unknowns {
                 return Ok(called);
             }
             let followed = call(Request { follows: true, ..request })?;
@@ -96,7 +99,9 @@ impl Sandbox {
     /// Whether a request is clean with each value of its one unknown byte, and reads no other. A reusable fork
     /// can usually say so in one exchange.
     pub fn is_clean_for_every_guess(&self, request: Request) -> Result<bool, Error> {
-        let is_clean = |it: &Called| it.verdict == Verdict::Clean && it.unknown != Unknown::Several;
+        let is_clean = |it: &Called| {
+            it.verdict == Verdict::Clean && !(it.follows_unknowns && it.unknown == Unknown::Several)
+        };
         let all = self.0.with_snapshot(|snapshot| {
             let outcome = snapshot.screen(Request { mode: Mode::EveryGuess, ..request });
             Ok(outcome.map(|it| Called::new(self.bundle(), snapshot, &it)))
@@ -173,8 +178,11 @@ impl Called {
         };
         let certain = names(heard.certain_faults.as_ref().unwrap_or(&heard.faults));
         let mut doubted = names(&heard.faults);
-        doubted.retain(|name| !certain.contains(name));
-        let has_read = heard.faults.iter().any(|fault| fault.is_read() && !fault.far);
+        let reads_outside = |fault: &Fault| fault.is_read() && !fault.far;
+        let doubts_all =
+            !snapshot.follows_unknowns && snapshot.start_up_faults.iter().any(reads_outside);
+        doubted.retain(|name| doubts_all || !certain.contains(name));
+        let has_read = heard.faults.iter().any(reads_outside);
         let unless_answered = if has_read { Unknown::Several } else { Unknown::Unused };
         Self {
             unfinished: match (&verdict, &outcome.stop) {
@@ -187,7 +195,8 @@ impl Called {
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,
             unknown: heard.answer.map_or(unless_answered, |answer| answer.unknown),
-            start_up_has_unknown: snapshot.has_unknown,
+            follows_unknowns: snapshot.follows_unknowns,
+            start_up_has_unknown: snapshot.has_unknown || doubts_all,
             start_up_missed_files: !snapshot.unknown_paths.is_empty(),
             doubted,
             ran_plainly: heard.answer.is_some_and(|answer| answer.ran_plainly),

@@ -77,6 +77,7 @@ pub struct Snapshot {
     pub lone_bytes: Option<u64>,
     pub start_up_faults: Vec<Fault>,
     pub has_unknown: bool,
+    pub follows_unknowns: bool,
     pub unknown_paths: BTreeSet<String>,
     pub left_out: Option<LeftOut>,
     /// The first process. When its channel closes, it kills all the others and exits.
@@ -142,6 +143,7 @@ impl Snapshot {
             left_out,
             start_up_faults: watch.heard.faults,
             has_unknown: watch.heard.has_unknown,
+            follows_unknowns: watch.heard.follows_unknowns,
             unknown_paths: watch.heard.unknown_paths,
             harness: watch.harness,
             keeper,

@@ -13,7 +13,7 @@ use super::consent::Consent;
 use super::crashes::Crashes;
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
-use super::wire::{Answer, Channel, Kind, Message, Word, World};
+use super::wire::{Answer, Channel, FOLLOWS_UNKNOWNS, HAS_UNKNOWN, Kind, Message, Word, World};
 use crate::Harness;
 
 /// The most different faults that are kept. The one that ends a replay is kept in any case.
@@ -96,6 +96,7 @@ pub struct Heard {
     pub frozen: bool,
     /// Whether start-up has used or kept bytes from outside its objects.
     pub has_unknown: bool,
+    pub follows_unknowns: bool,
     /// The process of a harness that has made no thread or child, and so has frozen itself.
     pub lone_process: Option<i32>,
     pub plaintext: bool,
@@ -372,7 +373,9 @@ impl Watch {
             }
             (Kind::Waiting, _) if trusted => _ = self.heard.waiting.get_or_insert(number as i32),
             (Kind::Frozen, _) if trusted => {
-                (self.heard.frozen, self.heard.has_unknown) = (true, id != 0);
+                self.heard.frozen = true;
+                self.heard.has_unknown = id as u8 & HAS_UNKNOWN != 0;
+                self.heard.follows_unknowns = id as u8 & FOLLOWS_UNKNOWNS != 0;
                 self.heard.lone_process = self.heard.waiting.is_none().then_some(number as i32);
             }
             (Kind::Ready, listener) if trusted => {

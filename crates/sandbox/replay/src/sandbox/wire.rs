@@ -69,6 +69,10 @@ pub struct Answer {
     pub ran_plainly: bool,
 }
 
+/// Bits of the `id` of [`Kind::Frozen`].
+pub const HAS_UNKNOWN: u8 = 1;
+pub const FOLLOWS_UNKNOWNS: u8 = 2;
+
 /// What a request depends on, of the bytes that it has read outside its objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]

@@ -50,7 +50,8 @@ impl Harness {
             other.unknown == Unknown::OneByte
                 && doubted.iter().all(|name| names(other).any(|it| it == *name))
         };
-        Ok(has_all(called) && self.sandbox().holds_for_every_guess(request, has_all)?)
+        let may_hold = has_all(called) || !called.follows_unknowns;
+        Ok(may_hold && self.sandbox().holds_for_every_guess(request, has_all)?)
     }
 
     /// A crash is what a correct program does for want of a byte or a file, and a guess spoils any pointer. So
@@ -87,6 +88,7 @@ impl Harness {
         let is_wanted = |name: &BugName| request.wanted.is_none_or(|wanted| wanted == *name);
         let mut doubted = Vec::from_iter(called.doubted.iter().copied().filter(is_wanted));
         if let Some(crash) = crash_of(&called).filter(is_wanted)
+            && called.follows_unknowns
             && !self.is_real_crash(crash, request, &called)?
         {
             doubted.retain(|name| *name != crash);

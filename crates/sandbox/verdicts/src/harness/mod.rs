@@ -116,8 +116,8 @@ impl Harness {
         if seen.bugs.is_empty() {
             seen.depends_on_guess = match called.unknown {
                 Unknown::Unused => false,
-                Unknown::OneByte => !self.sandbox().is_clean_for_every_guess(request)?,
-                Unknown::Several => true,
+                Unknown::Several if called.follows_unknowns => true,
+                _ => !self.sandbox().is_clean_for_every_guess(request)?,
             };
             return Ok(seen);
         }
