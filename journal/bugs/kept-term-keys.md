@@ -1,6 +1,6 @@
 # 2f+1 members that keep their term keys can later make a host with an old disk ready
 
-Ids: network-13. Fixed. What no design can prevent is a limit in [the threat model](../../docs/threat-model.md#the-committee-and-operators).
+Ids: network-13. Partly fixed.
 
 **How it shows.** A host starts with a disk and an anchor from some term. 2f+1 members of that term, who did not erase their keys, give it a freshness certificate for the old log.
 It is ready, and allows the attacks that have been confirmed since. With 2f keys it is not. Its polls fetch the longer log from any correct host that they reach.
@@ -31,4 +31,4 @@ Asking ordinary hosts too does not tell the two fleets apart either, since any n
 **The bound.** Since the pulse, the kept keys could also seal pulses, which stop a host's polls. The host ignored true pulses, because its parent in the new term's tree was a stranger to it.
 It now takes a later committee's pulse from anyone as a claim, and pulls. So it has the true log a round trip after the first such pulse, and a correct parent sends two a second. That fails if it has taken a false block first.
 
-**Tests.** `old_disks.rs` and `kept_term_keys.rs`, in `crates/protocol/host/tests/host`.
+**Tests.** `old_disks.rs` and `kept_term_keys.rs`, in `crates/protocol/host/tests/host`. The second has the expected failure.

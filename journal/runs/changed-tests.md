@@ -759,11 +759,11 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 | `servers/upgrades.rs`, `a_revoked_bug_stays_revoked…` | The log ends with one more `add_build`, which links the old entries. The test then overrides one |
 | checks-6's expected failure | It now uses a variable that a later frame covers. The case with another thread passes, but now makes its use only once the first thread waits |
 | The examples' servers | They wait for the back end to listen. On a busy machine, a bystander's second request had got nginx's 502 before any attack |
-| The expected failures for sandbox-28, and for sandbox-7 behind a revoked read | **Looser.** Each is replaced by a test of [its limit](../decisions/unknown-bytes.md#the-limits) |
+| The expected failures for sandbox-28, and for sandbox-7 behind a revoked read | **Looser.** Each is replaced by a test of [its limit](../decisions/unknown-bytes.md#the-limits). That for sandbox-7 is back too |
 | `harnesses.rs`, `a_read_outside_an_object_neither_hides…` | **A request that compares two tolerated bytes is now unchecked**, where it was allowed |
 | `system.c`, the listings of `/` and `/etc` | **They now end the replay.** In `library.c`, `iconv_open` no longer does |
 | `common::division`, `assert_withheld` and `a_tolerated_write_that_only_a_guess…` | They also find a fault among the doubtful ones, which no signature blocks |
-| network-13's expected failure in `kept_term_keys.rs` is now the control of a test of its bound | [No design can pass it](../bugs/kept-term-keys.md) |
+| network-13's expected failure in `kept_term_keys.rs` is now the control of a test of its bound | [No design can pass it](../bugs/kept-term-keys.md). The expected failure is back too |
 | `contact.rs` also asks for `no_quorum` without a quorum, and forbids it otherwise. `program_stays_in_memory.py` accepts a copied page, and no longer a warning | Meant to be stricter: [network-43](../bugs/island.md) and [agent-38](../bugs/unreadable-program.md) are fixed |
 | The examples' trial | If the detector already blocks a bug's first attack, it sends the variants, and no longer fails for want of a new signature. With seed 4103, a `stale-name` variant had earned that of `range-past-end` |
 | sandbox-41's expected failure | Bug `o` has left it, and must now be stopped |

@@ -229,3 +229,14 @@ fn a_bug_behind_a_mixture_of_tolerated_bytes_is_not_taken_for_a_clean_request() 
 fn a_bug_is_suspected_if_any_one_value_in_all_the_revoked_bytes_leads_to_it() {
     assert!([0, 0x2121, 0x5555, 0xfefe].into_iter().all(|both| suspects_the_overflow(b'E', both)));
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sandbox-7: the bug is not suspected")]
+    fn a_bug_behind_one_value_of_several_revoked_bytes_is_suspected() {
+        assert!(suspects_the_overflow(b'E', 0x5555));
+        assert!(suspects_the_overflow(b'E', 0x2100), "sandbox-7: the bug is not suspected");
+    }
+}

@@ -58,3 +58,15 @@ fn an_overrun_behind_a_use_of_unknown_bytes_is_signed_and_blocked_but_the_guard_
     assert_eq!(common::verdict(&program, &[], b"u\x08"), Verdict::Unchecked);
     assert_eq!(common::verdict(&program, &[], b"-\x08"), Verdict::Hold);
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "agent-37: the fault is reported")]
+    fn a_detector_reports_no_overrun_that_a_mixture_of_bytes_avoids() {
+        let program = with_a_tolerated_read();
+        assert!(common::bugs(&program, b"r\x08").is_empty());
+        assert!(common::bugs(&program, b"m\x08").is_empty(), "agent-37: the fault is reported");
+    }
+}

@@ -44,3 +44,17 @@ fn a_host_that_2f_plus_1_have_deceived_fetches_the_log_from_whoever_first_sends_
         assert_eq!(host.chain().height(), height);
     }
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "network-13: it is ready on an old log")]
+    fn a_retired_committee_that_kept_its_keys_makes_no_host_ready() {
+        assert!(!told_that_its_log_is_current(2).0.is_ready(), "the control, with 2f keys");
+        assert!(
+            !told_that_its_log_is_current(3).0.is_ready(),
+            "network-13: it is ready on an old log"
+        );
+    }
+}
