@@ -27,6 +27,11 @@ To ask the same of an overrun would leave a service with no protection, if each 
 - **A file that start-up misses.** One folder describes two fleets, of which only one has the file. The same fault is true in one and false in the other, and [the build may not be refused](../bugs/unlisted-was-required.md). `files.rs` holds that every such path is named.
 - **The server's age.** One request is harmless on a young server and an exploit on an old one, and the guard gets the same call from both. Only `unchecked` is never wrong. `clock.rs` holds that.
 
+## Stored builds
+
+A build holds its own runtime, and that of commit 621219d5 calls every read a use. Under these rules, a fleet that it had stored stopped blocking 3 of its 12 signatures, failed its audit, and left one of `namecache`'s three benign requests unchecked.
+So a runtime now says that it follows unknown bytes, in a bit that was always zero, and a build that does not is judged by guesses, as it was. The same fleet then gave all its earlier answers. A new `build` format would have told them apart too, but hosts of that commit would refuse it.
+
 ## What it gained and cost
 
 These are debug builds on eight overloaded cores. The trials used the fresh seed 9001, and ran once. The changes were not measured apart, and include leaving the undo log out of a harness.

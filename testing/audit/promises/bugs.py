@@ -15,6 +15,7 @@ ROWS_OF = {
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
     "network-7": "D1 D45",
+    "network-13": "D3 D26",
     "network-31": "D28 D31",
     "network-42": "D1 D17",
     "network-44": "D66",
