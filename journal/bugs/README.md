@@ -25,6 +25,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
+| outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41 | [A distant variant is not blocked](distant-variant.md) |
@@ -207,7 +208,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](stand-in-for-a-capture.md) |
 | outside-29, outside-31, storage-30 | [The agent counted blocks that it was holding back](status-ahead-of-guard.md) |
 | outside-32 | [The check of the promises reported two breaches that were its own faults](check-blamed-the-product.md) |
-| outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](proxy-evicts-the-wrong-client.md) |
 | proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](watch-loses-inputs.md) |

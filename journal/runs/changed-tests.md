@@ -749,23 +749,33 @@ The last two changes followed [a run that failed](promise-history.md#the-check-o
 | `local` walks a folder again if a file vanishes meanwhile | As strict |
 | `sequences` requires an upgrade that is repeated after a power cut to succeed. It also revokes a bug's second entry, and later allows it | The first is stricter. The second is **looser**, and accepted because it revokes only what the command names |
 
+## From 621219d5 to f3703cbe
+
+The diffs were read, and these tests were not run for the reading.
+
+| Change | Verdict |
+|---|---|
+| committee-14's expected failure searches 64 seeds, and not 16 | Stricter on the product. The bug stays listed |
+| `freshness_certificates.rs` expects the gathering member's clock | As strict |
+| `a_request_that_changes_the_arguments…` has 32 rounds, and not 20 | As strict: 16 still follow the first reuse of a fork |
+| `a_revoked_bug_stays_revoked…` expects one more `add_build`, and overrides an old entry | Stricter |
+| checks-6's case with another thread waits for the first to rest, and the expected failure uses a covered variable | **An easier workload.** Accepted, because the known issue names a busy thread. That case has no test now |
+| The examples' servers wait for the back end | As strict |
+| The expected failures for network-13, and for sandbox-7 behind a revoked read, became tests of limits | **Looser**, and undone. Both are listed again, as are agent-37 and sandbox-23 |
+| sandbox-28's expected failure became a test that the verdict is `unchecked` | **Looser**, and no code changed. Accepted: the guard gets the same call for a harmless request and an exploit, so no other answer is always right |
+| A request that compares two tolerated bytes is unchecked, and listing `/` or `/etc` ends a replay | **Looser**: these harmless requests were allowed, and `block_unchecked` now blocks them. Accepted as the cost of fixing wrong answers |
+| `iconv_open` is followed, and sandbox-41's bug `o` must be stopped | Stricter |
+| `common::division`, `assert_withheld` and `a_tolerated_write_that_only_a_guess…` also find a doubtful fault | As strict: the fault must still be found, and not reported |
+| `contact.rs` expects `no_quorum`, and `program_stays_in_memory.py` accepts a copied page but no warning | Stricter |
+| The examples' trial goes on once five attacks in a row are already blocked | **Looser**: that bug's own detection is not shown. Accepted, because every variant must still be stopped |
+| The simulator checks an archivist's claim in every `Present` | As strict |
+| Not listed: the lab waits for released exploits to be logged before its last reading | As strict: the wait has the same limit |
+| Not listed: operator-81's test adds the upgrade's link before it looks for it | Accepted: the link comes from the product's plan, and more is asserted |
+| Not listed: the simulator's check of evidence skips blocks from before a run | As strict for a run with no such blocks |
+| Not listed: the other expected failures of sandbox-7, sandbox-23, sandbox-25, agent-4, agent-37, agent-38, checks-20 and network-43 are ordinary tests | Stricter |
+| outside-33 left the known issues | **Undone**: [it was seen again](promise-history.md#the-check-of-every-row-at-ee1b4fe5) |
+
 ## Unread
 
 | Test | Change |
 |---|---|
-| `known_bugs/split_rounds.rs`, an expected failure | It looks for a late entry in seeds 0 to 63, and no longer only to 15. About one entry in 75 is late, and since a start sends no polls for the clock, none of the first 16 seeds has one |
-| `freshness_certificates.rs`, `callers_share_a_round…` and `a_traitors_hash…` | They expect the gathering member's clock in its attestation. The first now advances its own time to that of its tick |
-| `harnesses.rs`, `a_request_that_changes_the_arguments…` | 32 rounds and not 20, since a fork is now reused only 16 requests after an arming, and not 4 |
-| `servers/upgrades.rs`, `a_revoked_bug_stays_revoked…` | The log ends with one more `add_build`, which links the old entries. The test then overrides one |
-| checks-6's expected failure | It now uses a variable that a later frame covers. The case with another thread passes, but now makes its use only once the first thread waits |
-| The examples' servers | They wait for the back end to listen. On a busy machine, a bystander's second request had got nginx's 502 before any attack |
-| The expected failures for sandbox-28, and for sandbox-7 behind a revoked read | **Looser.** Each is replaced by a test of [its limit](../decisions/unknown-bytes.md#the-limits). That for sandbox-7 is back too |
-| `harnesses.rs`, `a_read_outside_an_object_neither_hides…` | **A request that compares two tolerated bytes is now unchecked**, where it was allowed |
-| `system.c`, the listings of `/` and `/etc` | **They now end the replay.** In `library.c`, `iconv_open` no longer does |
-| `common::division`, `assert_withheld` and `a_tolerated_write_that_only_a_guess…` | They also find a fault among the doubtful ones, which no signature blocks |
-| network-13's expected failure in `kept_term_keys.rs` is now the control of a test of its bound | [No design can pass it](../bugs/kept-term-keys.md). The expected failure is back too |
-| `contact.rs` also asks for `no_quorum` without a quorum, and forbids it otherwise. `program_stays_in_memory.py` accepts a copied page, and no longer a warning | Meant to be stricter: [network-43](../bugs/island.md) and [agent-38](../bugs/unreadable-program.md) are fixed |
-| The examples' trial | If the detector already blocks a bug's first attack, it sends the variants, and no longer fails for want of a new signature. With seed 4103, a `stale-name` variant had earned that of `range-past-end` |
-| sandbox-41's expected failure | Bug `o` has left it, and must now be stopped |
-| The simulator checks an archivist's claim in every `Present`, where it checked `Extent`. The vector's `present` has two more bytes | Three kinds of message became fields of that one |
-| The examples' trial, again | It takes five blocked attacks in a row, with no short read. With one, OpenSSL's `unknown-psk-mode` got its variants before any signature, and 2 of 70 counted as missed: its first attack had made a short read, and then tripped another bug |

@@ -456,6 +456,19 @@ Timing made that sequence differ from the first, but it met a bug with two entri
 No upgrade from 0.1.0 needed `--force`, so that path of the audit has not run. D48, D69 and D82 held at a3e54867.
 There the trial of nginx held too, but that of Redis was stopped to free the cores, so D83 keeps its result from before the native engine.
 
+## The check of every row at ee1b4fe5
+
+`promises --seed 311` ran once, on 32 cores that other work shared. **It failed: of the page's rows, 84 held, eleven were breached, one was late, and four were not checked.** No part was run again with that seed.
+
+| Part | What failed | Cause |
+|---|---|---|
+| `upkeep` | D31: one legitimate check got 503 during an upgrade, with no stall | It looks like [outside-33](../bugs/newest-build-not-loaded.md), which is open again |
+| `upgraded` | B9: hosts had the log but said `no_module`, 5 s after the move to native builds. For the three that we traced, that lasted under a second | Probably the same, in a later upgrade |
+| `faults`, `rapid`, `liars`, `31-seats` | B7, B8, B12, B13, B15, S1, D1, D17 and D45 missed deadlines, and B14 was late. One confirmation took 10 s | Not established. The four fleets ran together, and every breach came between their 51st and 77th seconds, amid stalls of the machine. But the stalls were too short to excuse them |
+
+The run had further checks, which held: that no host is ready without a quorum, and that an override follows an upgrade and a rollback.
+Gossip and the agent's priorities changed after this commit.
+
 ## The method and the runs, as the page had them at 388460d0
 
 ### Rows that have changed
