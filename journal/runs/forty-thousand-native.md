@@ -30,3 +30,7 @@ In the last, the lab fell up to 12 s behind. Two of its three bugs had a signatu
 - **The fleet's size did not slow the committee.** The same `thirty-bugs`, with 1,334 hosts on two machines, confirmed in 981 and 4,924 ms. There the members, the witnesses and the lab's probes fall on 16 cores.
 
 On one ordinary machine, the agents' engines took half of the busy time of `thirty-bugs`, the sandboxes and the threads that serve them a quarter, and the lab 8%.
+
+## The second run
+
+The question is whether less work for each signature, and an engine that outranks its neighbours during a turn, shorten the tail on machines that a hypervisor stalls. One idle machine has no such stalls.
