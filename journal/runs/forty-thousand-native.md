@@ -34,3 +34,16 @@ On one ordinary machine, the agents' engines took half of the busy time of `thir
 ## The second run
 
 The question is whether less work for each signature, and an engine that outranks its neighbours during a turn, shorten the tail on machines that a hypervisor stalls. One idle machine has no such stalls.
+
+This is 7d205cb5, once, **on other machines, which lost less time.** So the gain is not the changes' alone.
+
+| Scenario | Confirmed | Half of the hosts | 99% | Last host | Late outbreaks | Catching up | Stolen, % |
+|---|---|---|---|---|---|---|---|
+| `no-faults` | 110, 137 | 152, 182 | 264, 511 | 348, 986 | 0 of 20 | | 56 |
+| `storm` | 86, 122 | 133, 170 | 269, 370 | 460, 762 | 0 of 20 | | 50 |
+| `thirty-bugs` | 294, 876 | 346, 927 | 649, 1,264 | 1,390, 2,069 | 2 of 150 | 1,616 | 52 |
+| `power-cut-full-log` | | | | | None timed | 2,954 | 47 |
+
+- **A host that has read its packet now finishes.** In `no-faults`, the median slowest host enforced 0.4 ms after reading, and not 299 ms. It still waited 200 ms to read.
+- **The slowest machines still set the last host.** In `thirty-bugs`, one that lost 43% of its time had 283 of the 452 slowest hosts. Their packets came at 346 ms, and were read at 1,304 ms. Seven hosts were late, and eight outbreaks reached the last log late.
+- **`power-cut-full-log` no longer times outbreaks at this size.** The lab fell 9 s behind while it restarted hosts, and all three bugs were covered before their detectors got them. We think that other machines' probes reported them first, but did not confirm it.
