@@ -25,6 +25,8 @@ ROWS_OF = {
     "outside-23": "B7 B8 B9 B10 D1 D17 D23",
     "outside-27": "B7 B8 B9 D1 D17 D28 D37",
     "outside-28": "D1 D17",
+    "outside-33": "B9 D31",
+    "roster-1": "D35",
     "sandbox-7": "D2",
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-25": "D2",

@@ -104,6 +104,10 @@ class Stage:
             raise Stuck(f"cordon {words[0]} succeeds: {done.stderr}{done.stdout}")
         return done.stdout
 
+    async def override(self, host, *words, must=False):
+        config = self.fleet.out / f"lab/hosts/{host}/agent.toml"
+        return await self.fleet.run("override", "--config", config, *words, must=must)
+
     async def restart(self, hosts, disk="kept"):
         await self.fleet.kill(hosts)
         await self.fleet.on_disks(self.fleet.lose_disk, hosts, disk)

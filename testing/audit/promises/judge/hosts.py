@@ -65,6 +65,17 @@ def cut_off(h):
                 yield Seen("D30", verdict(check) in ("block", "unchecked"), check["at"], check)
 
 
+def out_of_quorum(h):
+    """No host is ready on a side of a cut, or among the survivors of a crash, that has under 2f+1 members."""
+    for fault in (fault for fault in h.of["fault"] if fault["harm"] in ("cut", "kill", "term", "pause")):
+        group, committees = set(fault["hosts"]), h.committees(fault["began"], fault["at"])
+        for host, statuses in h.statuses.items():
+            reached = [sum((seat in group) == (host in group) for seat in seats) for seats in committees]
+            for status in statuses if reached and max(reached) <= 2 * h.f else []:
+                if fault["in_force"] + ISOLATED_AFTER < status["sent"] and status["at"] < fault["ending"]:
+                    yield Seen("D84", not status["reply"]["ready"], status["at"], status)
+
+
 def processes(h):
     yield Seen("D25", not h.of["died"], h.calm, h.of["died"])
     for memory in h.of["memory"]:
@@ -84,4 +95,4 @@ def complete(h):
         yield Seen("complete", lie["lies"], lie["at"], f"no lie was told in {lie['name']}")
 
 
-CHECKS = [catching_up, cut_off, processes, complete]
+CHECKS = [catching_up, cut_off, out_of_quorum, processes, complete]

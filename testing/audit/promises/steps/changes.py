@@ -38,6 +38,22 @@ async def rollback(t):
     t.expect("D3 D56", await t.everywhere(bug(1), Patched.NAME, seconds=20), "a host does not block after the rollback")
 
 
+async def override_through_an_upgrade(t):
+    """One host overrides an entry before the upgrade, and another names the same old entry after it."""
+    _, (a, early, late, *_) = await t.up()
+    old, new = await two_builds(t)
+    entry, _ = await t.certify(a, bug(1), Patched.NAME), await t.certify(a, bug(2), Patched.NAME)
+    await t.override(early, "--entry", entry, must=True)
+    for build in new, old:
+        await t.must("upgrade", build)
+        await asyncio.sleep(2)
+        t.expect("D55 D56", await t.everywhere(bug(2), Patched.NAME), "a bug that is not overridden passes")
+        if build == new:
+            await t.override(late, "--entry", entry, must=True)
+        verdicts = [(await t.check(host, bug(1), Patched.NAME)).get("verdict") for host in (a, early, late)]
+        t.expect("D55", verdicts == ["block", "allow", "allow"], f"no override, an early and a late one: {verdicts}")
+
+
 async def outbreak_at_an_upgrade(t):
     """The new bug is detected at various times after the upgrade has confirmed the last signature again."""
     members, (a, b, *others) = await t.up(24, 7, ["fresh"], *WAN)
@@ -116,3 +132,4 @@ async def removal_with_f_members_down(t):
 
 
 STEPS = [rollback, outbreak_at_an_upgrade, outbreak_at_a_handover, removal_with_f_members_down]
+STEPS += [override_through_an_upgrade]

@@ -32,11 +32,9 @@ async def padding(t):
 async def overrides(t):
     _, (a, b, *_) = await t.up()
     entry, _ = await t.certify(a, bug(1)), await t.certify(a, bug(2))
-
-    def override(*words):
-        return t.fleet.run("override", "--config", t.fleet.out / f"lab/hosts/{b}/agent.toml", *words, must=True)
-
-    await override("--entry", entry)
+    refused = await t.override(b, "--entry", entry + 100)
+    t.expect("D55", refused.returncode, "it accepts an entry that the log does not have")
+    await t.override(b, "--entry", entry, must=True)
     await t.restart([b])
     await t.fleet.ready(b)
     verdicts = await t.blocks(b, bug(1)), await t.blocks(b, bug(2)), await t.blocks(a, bug(1))
@@ -47,7 +45,7 @@ async def overrides(t):
     t.expect("D55 D60", status.returncode and "overridden" in status.stdout, status.stdout)
     reply = await t.check(b, bug(1) + bug(3), report=True)
     t.expect("D5", "held" not in reply and not await t.everywhere(bug(3), seconds=2), f"under an override: {reply}")
-    await override("--clear")
+    await t.override(b, "--clear", must=True)
     t.expect("D55", await t.blocks(b, bug(1)), "the host allows the bug after `--clear`")
     await t.must("observe", "fresh", "on")
     await asyncio.sleep(2)
@@ -105,7 +103,7 @@ async def cut_off(t):
 
 async def no_quorum(t):
     members, (a, b, *_) = await t.up(12)
-    await t.certify(a, bug(1))
+    entry = await t.certify(a, bug(1))
     await t.fleet.kill(members[:2])
     code, end = await t.detect(a, bug(2)), time.time() + 15
     while time.time() < end:
@@ -115,6 +113,13 @@ async def no_quorum(t):
         )
         t.expect("B11", not await t.blocks(b, bug(2)), "a bug is confirmed with no quorum")
         await asyncio.sleep(1)
+    state, reply = await t.status(b), await t.check(b, bug(2))
+    t.expect("D84", not state["ready"] and state.get("not_ready_because") == "no_quorum", state)
+    t.expect("D84", reply.get("verdict") == "unchecked", f"a request that trips an unsigned bug gets {reply}")
+    t.expect("D79", metric(await t.fleet.metrics(b), "cordon_ready") == 0, "`cordon_ready` is 1 with no quorum")
+    await t.override(b, "--entry", entry, must=True)
+    t.expect("D55", not await t.blocks(b, bug(1)), "an override lifts nothing with no quorum")
+    await t.override(b, "--clear", must=True)
     status = await t.command("status")
     t.expect("D31 D60", code == "kept" and status.returncode and "PAUSED" in status.stdout, status.stdout)
     await t.restart(members[:2])
