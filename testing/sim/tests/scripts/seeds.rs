@@ -133,3 +133,11 @@ fn members_that_have_restarted_still_tell_the_others_what_they_inherited() {
 fn blocks_that_are_held_back_below_the_anchor_earn_no_lease() {
     RandomRun::new(4, 23_077_000_352).run().unwrap();
 }
+
+/// An input trips two bugs on a build that has just been retired, and only the first has a signature.
+#[test]
+fn a_detection_is_covered_only_if_all_its_bugs_are() {
+    for seed in [9_700_000_401, 21_700_000_778] {
+        RandomRun::new(4, seed).run().unwrap();
+    }
+}

@@ -258,8 +258,9 @@ fn reply_if_known(cx: Context, detection: &Detection) -> Reply {
         match cx.chain.signature_state(signature) {
             // The build was replaced while the input was being replayed, so the detector must ask again.
             SignatureState::NoSuchBuild => return Reply::Busy,
-            SignatureState::Ordered(index) => return Reply::Covered(Some(index)),
             SignatureState::Open if !cx.is_confirmed(signature) => return Reply::Busy,
+            _ if matches!(reply, Reply::Covered(Some(_))) => {}
+            SignatureState::Ordered(index) => reply = Reply::Covered(Some(index)),
             SignatureState::Open => reply = Reply::Covered(None),
             SignatureState::Revoked => {}
         }
