@@ -28,7 +28,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
-| sandbox-41 | [A distant variant is not blocked](distant-variant.md) |
+| sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 | roster-1 | [A read error under a very large roster kills the agent](large-roster-on-disk.md) |
 

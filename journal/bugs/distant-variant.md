@@ -1,8 +1,8 @@
 # A distant variant is not blocked
 
-Ids: sandbox-41. Partly fixed.
+Ids: sandbox-41. Partly fixed. checks-21. Open.
 
-The expected failure is in `signatures.rs`.
+The expected failures are in `signatures.rs`, and in the compiler's `known_bugs.rs`.
 
 A check learns its object from the base of the pointer arithmetic beside it. So `block[n]` has one name however large `n` is.
 In `helper(block + n)`, or after arithmetic on integers, the access may see only the sum. If that lies in valid memory, there is no fault.
@@ -18,26 +18,34 @@ That left 3. The WebAssembly engine blocked all 14, because each of its pointers
 
 ## In a server
 
-At first only a harness noted steps, and it used no note for an address inside a live object, since the note might be stale. `strays.c` now does that job for both.
+Only a harness notes steps, and it uses no note for an address inside a live object. We tried to lift both limits in 597303e9 and f86a2b28.
 
 | Option | Verdict |
 |---|---|
 | Pass each argument's base to the callee | Not built. Correct programs keep bases outside their objects, so a named helper would block their requests |
 | Note every step, and judge it at the access | Not built. The stack's objects change meanwhile, so a step that was in bounds can look like a jump |
 | Spoil the pointer's top bits | Not built. Comparisons would change, and a pointer may come back |
-| **Note a step only if it leaves a named object, and use the note only at a named site** | Built. The object's surroundings are marked, so most steps need only a look at the shadow. A constant offset is followed only once the thread has a note |
-
-An attacker could aim a stray pointer at another client's object, whose next request would then match the note. So a note holds only for its own connection or datagram.
-In a thread that does not know its client, it holds only during the call that is given the pointer. A correct step to the same address removes it, and so does a new object there.
+| Note a step only if it leaves a named object, and use the note only at a named site, for the same client | Built, and taken out. It stopped eight more ways to add an offset, but [blocked correct programs](#false-blocks) |
 
 The work found two more gaps, which are fixed. A padded stack variable's base was the start of its padding, so no jump from it was seen unless the source named the variable.
-And if the detected variant was a wild access, a server saw no jump at its site, and no host blocked a short over-read there. The tests are `a_far_jump_counts_only_at_a_named_site` and `straying.rs`.
-
-**The risk.** A legitimate request is blocked if it makes a pointer outside the named object, which C forbids, and then gives the named site exactly that address for an older object.
+And if the detected variant was a wild access, a server saw no jump at its site, and no host blocked a short over-read there. The test is `a_far_jump_counts_only_at_a_named_site`.
 
 **What is left.**
 
-- A jump into a live object at a site that no signature names. Correct programs make those, as `rebase` in the same test does, and AddressSanitizer reports none.
-- A step from another object than the named one. A wild access names no object.
-- A stray pointer that another thread or client uses, or that is stored by a thread that does not know its client.
-- A note that one of the thread's later notes has replaced. There are 128 places.
+- A jump into a live object at a site that no signature names. Correct programs make those, and AddressSanitizer reports none.
+- A jump that another function than the access's makes. A harness sees it unless it lands in a live object.
+
+## False blocks
+
+We had guessed that the notes could harm only a program that breaks C's rules. Each of these cases in `variants.c` was blocked, at `-O0` and `-O2`:
+
+| Case | Why a narrower note would not help |
+|---|---|
+| A relative link, added as integers | It is valid C, and makes the same step and the same access as an attack that chose that distance |
+| A cursor that is moved to a copy of its block | The same |
+| A limit past the block that is only compared, and equals the next block's address | A note goes by the pointer's value, and one call may be given both |
+
+Telling the first two from an attack needs the origin of every integer, so the notes were taken out of servers.
+
+**checks-21.** The older rule, that a jump at the named site itself is a fault, has the same doubt. Without it, `block[n]` with a large `n` would pass its own signature, so it stays.
+The notes had excused one such jump, by a pointer that had left the named object and came back at the site. That is blocked again, and is the expected failure.

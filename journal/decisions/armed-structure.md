@@ -54,7 +54,7 @@ Huge pages [had cost 17 MB](native-speed.md) only because annexes lay among thei
 
 Checks pay for the slices, one for every 8,192. Slices at each read would leave a forked child, or a long script, slow to its end.
 
-The next table has draws 101 to 106, which we had not used. [Following stray pointers](../bugs/distant-variant.md) came in meanwhile, with about 150 calls for each of nginx's requests.
+The next table has draws 101 to 106, which we had not used. [Following stray pointers](../bugs/distant-variant.md) came in meanwhile, with about 150 calls for each of nginx's requests. It has since been taken out of servers.
 
 | | 621219d5 | With strays, f86a2b28 | With these changes too |
 |---|---|---|---|

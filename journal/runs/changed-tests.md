@@ -779,3 +779,4 @@ The diffs were read, and these tests were not run for the reading.
 
 | Test | Change |
 |---|---|
+| `straying.rs`, and the `STRAY` cases of `variants.c` | **Looser.** The first is deleted, and the others are an expected failure of sandbox-41, because [their mechanism blocked correct programs](../bugs/distant-variant.md#false-blocks). Half of `jump_and_come_back` is now checks-21's expected failure. `poke_variable` now makes its access itself |

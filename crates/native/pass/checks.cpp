@@ -239,7 +239,7 @@ void Checker::run() {
             checkDivision(*instruction);
         }
     }
-    checkSteps(unchecked, *this);
+    if (isHarness()) checkSteps(unchecked, *this);
     SmallSetVector<BasicBlock *, 16> blocks;
     for (const Access &access : accesses) blocks.insert(access.instruction->getParent());
     for (BasicBlock *block : blocks) keepApart(*block);

@@ -128,10 +128,12 @@ constexpr FillRule FillRules[] = {
     {"strtok", "", "", std::nullopt, "later_token", "p0 result"},
 };
 
-constexpr StringRef Input =
-    "read pread pread64 recv recvfrom readv recvmsg recvmmsg SSL_read SSL_read_ex accept accept4 poll ppoll select "
-    "pselect epoll_wait epoll_pwait fread fread_unlocked __fread_chk fgets fgets_unlocked __fgets_chk getline getdelim "
-    "__getdelim getc fgetc getchar __uflow fscanf scanf SSL_peek SSL_peek_ex";
+constexpr StringRef Input = "read pread pread64 recv recvfrom readv recvmsg recvmmsg accept accept4 poll ppoll select "
+                            "pselect epoll_wait epoll_pwait";
+// These may call back into the program.
+constexpr StringRef StreamInput =
+    "SSL_read SSL_read_ex SSL_peek SSL_peek_ex fread fread_unlocked __fread_chk fgets fgets_unlocked __fgets_chk "
+    "getline getdelim __getdelim getc fgetc getchar __uflow fscanf scanf";
 constexpr StringRef OtherWaits =
     "pthread_join pthread_cond_wait pthread_cond_timedwait pthread_cond_clockwait pthread_barrier_wait sem_wait "
     "sem_timedwait sleep usleep nanosleep clock_nanosleep pause sigwait waitpid _ZNSt6thread4joinEv "
@@ -276,11 +278,9 @@ bool isChecked(const CallBase &call) {
     return any_of(Rules, applies) || any_of(FillRules, applies);
 }
 
-bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)); }
+bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)) || lists(StreamInput, calleeOf(call)); }
 
-bool waits(const CallBase &call) {
-    return takesInput(call) ? !calleeOf(call).starts_with("SSL_") : lists(OtherWaits, calleeOf(call));
-}
+bool waits(const CallBase &call) { return lists(Input, calleeOf(call)) || lists(OtherWaits, calleeOf(call)); }
 
 void requireWrappedLibraries(Module &module) {
     auto isNeeded = [&](StringRef name) {

@@ -95,7 +95,7 @@ private:
         if (function.isDeclarationForLinker() || function.hasFnAttribute(Attribute::Naked)) return false;
         return any_of(instructions(function), [](const Instruction &instruction) {
             return instruction.mayReadOrWriteMemory() || instruction.isIntDivRem() ||
-                   any_of(instruction.operands(), isStep);
+                   (isHarness() && any_of(instruction.operands(), isStep));
         });
     }
 

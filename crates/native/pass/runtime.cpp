@@ -35,11 +35,10 @@ CallInst *Runtime::call(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> 
     return builder.CreateCall(type, function(name, type), arguments);
 }
 
-CallInst *Runtime::callSparingly(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments, Type *result) const {
-    CallInst *made = call(builder, name, arguments, result);
+void Runtime::callSparingly(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments) const {
+    CallInst *made = call(builder, name, arguments);
     made->setCallingConv(CallingConv::PreserveMost);
     made->getCalledFunction()->setCallingConv(CallingConv::PreserveMost);
-    return made;
 }
 
 Instruction *Runtime::ifPresent(Instruction *before) const {

@@ -21,8 +21,7 @@ public:
     llvm::CallInst *call(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments,
                          llvm::Type *result = nullptr) const;
     // The callee saves the integer registers, so that the caller need not.
-    llvm::CallInst *callSparingly(llvm::IRBuilder<> &builder, llvm::StringRef name,
-                                  llvm::ArrayRef<llvm::Value *> arguments, llvm::Type *result = nullptr) const;
+    void callSparingly(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments) const;
     // Returns a place just ahead of `before` that is reached only if the program has the runtime.
     llvm::Instruction *ifPresent(llvm::Instruction *before) const;
     // A byte that starts as zero, and that all units of an ELF file share.

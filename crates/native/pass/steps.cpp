@@ -65,16 +65,8 @@ bool leavesSight(const Use &pointer) {
 }
 
 void checkStep(const Runtime &runtime, Instruction &user, Value *from, Value *to) {
-    auto *call = dyn_cast<CallBase>(&user);
-    const bool isLent = call && !call->isMustTailCall() && call->hasArgument(to);
     IRBuilder<> builder(&user);
-    Value *stray = runtime.callSparingly(builder, isLent ? "cordon_check_lent" : "cordon_check_step",
-                                         {builder.CreateBitOrPointerCast(from, to->getType()), to}, builder.getPtrTy());
-    if (!isLent) return;
-    Instruction *next = afterCall(*call);
-    builder.SetInsertPoint(next);
-    builder.SetInsertPoint(rarely(builder.CreateIsNotNull(stray), next));
-    runtime.callSparingly(builder, "cordon_check_returned", {stray});
+    runtime.callSparingly(builder, "cordon_check_step", {builder.CreateBitOrPointerCast(from, to->getType()), to});
 }
 
 // The pointer to which a constant has been added, if that could be a stray. Otherwise null.

@@ -1,4 +1,4 @@
-// Tells the runtime of the pointers that lose sight of their bases. See `strays.c` there.
+// Tells the runtime of a harness's pointers that lose sight of their bases. See `strays.c` there.
 #pragma once
 
 #include "llvm/IR/Instructions.h"

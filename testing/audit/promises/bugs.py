@@ -9,6 +9,7 @@ ROWS_OF = {
     "agent-37": "B4",
     "checks-6": "S1",
     "checks-20": "S1",
+    "checks-21": "B4 S3",
     "committee-14": "D17",
     "contain-1": "B4 S3 S4",
     "crowded-1": "B8 B9 D28",

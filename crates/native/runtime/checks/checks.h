@@ -71,6 +71,7 @@ struct variables {
     /* The stack pointer while the thread waits in the C library, or else null, and how often that has changed. */
     const char *volatile resting;
     volatile uint64_t rests;
+    volatile bool is_restless; /* Whether another thread has waited in vain since the last rest. */
     const char *finished_low, *finished_high;
     struct variable_frame list[THREAD_FRAMES_MAX];
     struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */
@@ -362,16 +363,13 @@ void cordon_forget_finished(void);
 
 enum { STRAYS_MAX = 128 };
 struct stray {
-    const char *to, *first;     /* The pointer, and the stray from which constant offsets led to it. */
+    const char *to;
     const char *home, *landing; /* The starts of the object that it left, and of any that it then led into. */
-    uint64_t key, client;
+    uint64_t key;
 };
 
-bool cordon_may_have_strayed(const char *pointer);
 /* Finds the live object that the pointer has strayed from. */
 bool cordon_find_home(const char *pointer, struct object *home);
-/* Comes when calls end without returning. */
-void cordon_forget_lent(void);
 
 /* ---- poison.c, request.c and unknowns.c */
 

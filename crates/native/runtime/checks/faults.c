@@ -125,11 +125,10 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         uint8_t *origin = origin_roles(allocation_at(slot_at(address), address).origin);
         if (!(*origin & (NAMED_FOR_FREED | HELD_FOR_SITE))) *origin |= HELD_FOR_SITE;
     }
-    bool has_strayed = (roles & SITE_OF_BOUNDS || !known) && cordon_find_home(base, &meant) &&
-                       (known ? roles_of(meant.key) & NAMED_FOR_BOUNDS : can_be_mapped(address));
-    bool sees_jumps = roles & (SITE_OF_BOUNDS | SITE_OF_WILD);
-    if (inside && (!sees_jumps || (has_strayed ? touched.start == meant.start : contains(&touched, base, 0)))) return;
+    if (inside && (!(roles & (SITE_OF_BOUNDS | SITE_OF_WILD)) || contains(&touched, base, 0))) return;
 
+    bool has_strayed = !inside && (roles & SITE_OF_BOUNDS || !known) && cordon_find_home(base, &meant) &&
+                       (known ? roles_of(meant.key) & NAMED_FOR_BOUNDS : can_be_mapped(address));
     bool has_base = has_strayed || (cordon_find_object(base, &meant) && contains(&meant, base, 0));
     if (known && !inside) {
         enum blame blame = BLAME_OWN;
@@ -163,7 +162,6 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
 /* A named site may run for every request. If it stays in its base's heap block, it is spared from `look_closely`. */
 static inline bool stays_in_block(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
     if (!in_heap(address) || UNLIKELY(cordon_has_poison || !slot_at(address).index)) return false;
-    if (cordon_may_have_strayed(base)) return false;
     struct allocation found = allocation_at(slot_at(address), address);
     struct object block = {found.start, found.bytes, 0, BLOCK_LIVE};
     return LIKELY(is_live(found.state) && contains(&block, address, bytes) && contains(&block, base, 0)) &&

@@ -64,7 +64,10 @@ COLD_ENTRY void cordon_stack_rest(const char *stack_pointer) {
     if (LIKELY(!own || !own->finished_high)) return;
     own->resting = stack_pointer && cordon_stack_can_spare(0, 1) ? stack_pointer : NULL;
     own->rests++;
+    own->is_restless = false;
 }
+
+void cordon_stack_wake(void) { cordon_stack_rest(NULL); }
 
 static bool is_vacant(const struct variables *owner, const char *address, const char *stack_pointer) {
     if (address < stack_pointer) return true;
@@ -91,15 +94,17 @@ static bool name_finished(const struct variables *own, const char *address, stru
 }
 
 /* A correct program keeps a variable until this access is over, so any rest from now on can settle the matter. */
-static bool is_vacant_at_rest(const struct variables *owner, const char *address, unsigned naps) {
+static bool is_vacant_at_rest(struct variables *owner, const char *address, unsigned naps) {
     do {
         uint64_t rests = __atomic_load_n(&owner->rests, __ATOMIC_ACQUIRE);
         const char *stack_pointer = __atomic_load_n(&owner->resting, __ATOMIC_ACQUIRE);
         bool is = stack_pointer && is_vacant(owner, address, stack_pointer);
         __atomic_thread_fence(__ATOMIC_ACQUIRE);
         if (stack_pointer && rests == owner->rests) return is;
-        if (naps) nap(NAP_NS);
-    } while (naps--);
+        if (!naps || owner->is_restless) return false;
+        nap(NAP_NS);
+    } while (--naps);
+    owner->is_restless = true;
     return false;
 }
 

@@ -176,15 +176,10 @@ void cordon_stack_shrink(const char *stack_pointer) {
     keep_only(own, kept);
 }
 
-static void abandon_calls(void) {
-    cordon_forget_lent();
-    cordon_stack_rest(NULL);
-}
-
 /* The jump may lead back into a scope that has ended since. */
 void cordon_stack_restore(const char *stack_pointer) {
     cordon_stack_shrink(stack_pointer);
-    abandon_calls();
+    cordon_stack_rest(NULL);
     for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++) {
         struct variable_frame *record = &cordon_variables->list[at];
         if (!record->storage || record->layout->bytes == CORDON_VARIABLE_SIZE) continue;
@@ -199,12 +194,12 @@ void cordon_stack_arrive(const char *stack_pointer) {
 }
 
 void cordon_stack_forget(void) {
-    abandon_calls();
+    cordon_stack_rest(NULL);
     if (cordon_variables) keep_only(cordon_variables, 0);
 }
 
 static void doubt(void) {
-    abandon_calls();
+    cordon_stack_rest(NULL);
     struct variables *own = cordon_variables;
     if (!own) return;
     /* Nothing can now say which of the records that were in doubt already are still good. */

@@ -57,17 +57,10 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
     undo->owner = descriptor;
     undo->owner_connection = cordon_descriptor(descriptor)->connection;
     undo->owner_input_ns = cordon_serving.recorded_ns;
-    undo->input_count++;
     return !cordon_descriptor(descriptor)->dropped && take_checkpoint(descriptor, caller);
 }
 
 /* Many clients share a datagram socket or a back end. */
-uint64_t cordon_client_number(void) {
-    const struct undo *undo = &cordon_undo;
-    if (!cordon_contain_enabled || !undo->owned) return !cordon_contain_enabled;
-    return undo->owner_connection | (has_role(undo->owner, ROLE_CLIENT) ? 0 : (uint64_t)undo->input_count << 32);
-}
-
 bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
     return sent && is_owner(descriptor) && is_live_client(descriptor) && take_checkpoint(descriptor, caller);
 }

@@ -42,6 +42,7 @@ static void crash_by_default(int number, bool is_sent) {
 }
 
 static void run_handler(handler own, int number, siginfo_t *information, void *context) {
+    cordon_stack_wake();
     cordon_undo_abandon();
     if (!cordon_contain_enabled) return own(number, information, context);
     cordon_undo_pause();

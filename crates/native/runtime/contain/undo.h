@@ -155,7 +155,6 @@ struct undo {
     bool owned;
     int owner;
     uint32_t owner_connection;
-    uint32_t input_count;
     /* The event loop read from it directly, so no return marks the end of the handler. */
     bool owned_by_loop;
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */

@@ -78,6 +78,8 @@ void cordon_map_ahead(void);
 void cordon_check_crash(int number, const void *context, bool is_fatal);
 /* Comes when the program's own handler returns, or with null when the thread jumps or throws. */
 void cordon_check_recovery(const void *context);
+/* Comes before a signal's handler, which uses the stack below any call that was waiting. */
+void cordon_stack_wake(void);
 bool cordon_has_crash_handler(int number);
 
 /* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
@@ -131,8 +133,6 @@ bool cordon_contain_wind_down(void);
 size_t cordon_record_copy(void *buffer, size_t capacity);
 /* Gives the address of the client that this thread last read from, or returns false. */
 bool cordon_current_client(struct sockaddr_storage *address);
-/* Tells apart the connections and datagrams whose requests this thread runs, or is 0 if it cannot. A replay has one. */
-uint64_t cordon_client_number(void);
 /* The optional hook, which a program calls. It calls `work(argument)`. If a fault inside is stopped, and
  * rewinding to a read cannot contain it, `work` is abandoned and `recover(argument, undone)` is called.
  *

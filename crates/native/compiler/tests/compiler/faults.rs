@@ -113,8 +113,10 @@ fn a_use_after_return_is_found_in_another_thread() {
     assert_eq!(name.class, Class::Stale);
     let by_object = Armed::For(BugName { site: absent_key(), ..name });
     assert_eq!(program.run(case, by_object).map(|it| it.name), Some(name));
-    for armed in [Armed::Fully, by_object] {
-        assert_eq!(program.run("lent_to_another_thread_by_a_library", armed), None);
+    for case in program.cases().iter().filter(|case| case.starts_with("lent")) {
+        for armed in [Armed::Fully, by_object] {
+            assert_eq!(program.run(case, armed), None, "{case}");
+        }
     }
 }
 

@@ -8,4 +8,3 @@ mod rewinding;
 mod rig;
 mod sharing;
 mod spilling;
-mod straying;

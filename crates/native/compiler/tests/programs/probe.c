@@ -4,6 +4,7 @@
  * It takes the place of the sandbox's library, so that faults come here with no agent. */
 #include "probe.h"
 
+#include <pthread.h>
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
@@ -35,6 +36,13 @@ void probe_lend(char *place, void (*borrow)(char *)) {
     char array[128 << 10] = "";
     EXPECT(place >= array && place < array + sizeof array);
     borrow(place);
+}
+
+void probe_lend_to_thread(char *place, void *(*borrow)(void *)) {
+    char array[128 << 10] = "";
+    pthread_t thread;
+    EXPECT(place >= array && place < array + sizeof array);
+    EXPECT(!pthread_create(&thread, NULL, borrow, place) && !pthread_join(thread, NULL));
 }
 
 void probe_fail(const char *condition, int line) {

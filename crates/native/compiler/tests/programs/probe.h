@@ -18,6 +18,8 @@ void *opaque(const void *pointer);
 long number(long value);
 /* Covers `place`, which is below the stack pointer, with an unchecked array, and calls `borrow` with it. */
 void probe_lend(char *place, void (*borrow)(char *));
+/* Likewise, but `borrow` runs in a new thread, which unchecked code waits for. */
+void probe_lend_to_thread(char *place, void *(*borrow)(void *));
 void probe_fail(const char *condition, int line);
 
 #ifdef __cplusplus

@@ -123,7 +123,7 @@ CASE(wild_jump) { poke(make(16), 1L << 62); }
 APART static long distance_from(char *from) { return (char *)opaque(malloc(16)) - from; }
 APART static void advance(char **cursor, long bytes) { *cursor += bytes; }
 APART static char *element(char *array, long at) { return array + at; }
-#define STRAY(name, ...) CASE(far_jump_##name) { char *block = make(16); long far = distance_from(block); __VA_ARGS__; }
+#define STRAY(name, ...) CASE(stray_##name) { char *block = make(16); long far = distance_from(block); __VA_ARGS__; }
 STRAY(in_the_caller, poke(block + far, 0))
 STRAY(in_a_callee, poke(element(block, far), 0))
 STRAY(of_a_cursor, advance(&block, far), poke(block, 0))
@@ -134,20 +134,39 @@ STRAY(from_an_integer, poke((char *)(number((long)block) + far), 0))
 STRAY(into_a_global, poke(block + number(table - block), 0))
 APART static void poke_variable(long at) {
     char name[8];
-    poke(name + at, 0);
+    *(volatile char *)((size_t)name + at) = 1;
 }
 CASE(short_hop_from_a_variable) { poke_variable(number(8)); }
 CASE(long_hop_from_a_variable) { poke_variable(number(-100000)); }
 CASE(jump_and_come_back) {
     char *block = make(16);
     long far = distance_from(block);
+    advance(&block, far), advance(&block, -far), poke(block, 0);
+}
+CASE(coming_back_at_the_named_site) {
+    char *block = make(16);
+    long far = distance_from(block);
     advance(&block, far), poke(block, -far);
-    advance(&block, -far), poke(block, 0);
 }
 CASE(jump_to_where_another_pointer_leads) {
     char *block = make(16), *other = opaque(malloc(16));
     opaque(block + number(other + 1 - block));
     poke(other + number(1), 0);
+}
+/* Nothing at run time tells this correct program from an attack that chose the same distance. */
+CASE(jump_by_a_relative_link) {
+    char *block = make(16);
+    size_t link = number((size_t)opaque(malloc(16)) - (size_t)block);
+    poke((char *)((size_t)block + link), 0);
+}
+CASE(jump_of_a_cursor_to_a_copy) {
+    char *block = make(16), *copy = memcpy(make(16), block, 16), *cursor = block + 4;
+    advance(&cursor, copy - block), poke(cursor, 0);
+}
+CASE(jump_of_a_limit_that_is_only_compared) {
+    char *block = make(16), *next = make(16);
+    EXPECT(element(block, number(next - block)) != block + 16);
+    poke(next, 0);
 }
 CASE(jump_from_an_unnamed_block) {
     char *block = opaque(malloc(16));
