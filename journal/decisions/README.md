@@ -106,6 +106,14 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Saying whether servers are protected](servers-in-status.md): gaps beside health, and records of stopped attacks.
 - [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.
 
+## What the manual leaves out
+
+- [Rare cases in operating a fleet](rare-operations.md): moves, removals, approvals and old disks.
+- [The finer rules of a protected server and a harness](server-details.md): sizes and special cases of checks, containment and replay.
+- [When hosts send what](protocol-conduct.md): the steps and timings of gossip, intake and confirmation.
+- [The corners of the safety argument](safety-corners.md): the steps and cases that its page passes over.
+- [Lesser attacks](lesser-attacks.md), and the exact limits of the defences.
+
 ## The code and its libraries
 
 - [Making the code easy to inherit](easy-to-inherit.md): the layout and the vocabulary, and why the product grew when it was meant to shrink.
