@@ -1,4 +1,4 @@
-"""What a host's disk holds, by "The store" in docs/protocol.md."""
+"""What a host's disk holds, by "The store" in crates/protocol/README.md."""
 
 from blake3 import blake3
 from blocks import COVERED, SIGNATURE, read_block

@@ -1,4 +1,4 @@
-//! The messages between members. The order of variants and fields is the wire format (`docs/protocol.md`).
+//! The messages between members. The order of variants and fields is the wire format (`crates/protocol/README.md`).
 
 use cordon_ledger::{
     Batch, Candidate, Confirmation, Context, Digest, Entry, Epoch, Height, Phase, Quorum, Round,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::pulse::{Beat, Pulse};
 
-/// A gossip message. The order of the variants is part of the wire format (`docs/protocol.md`).
+/// A gossip message. The order of the variants is part of the wire format (`crates/protocol/README.md`).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Consecutive blocks, from the height `first`. `more` is set if the sender's log goes on after

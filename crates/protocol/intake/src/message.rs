@@ -1,6 +1,6 @@
 //! The messages between a submitter and its aggregators, its witnesses and the committee's members.
 //!
-//! The order of the variants is part of the wire format (`docs/protocol.md`).
+//! The order of the variants is part of the wire format (`crates/protocol/README.md`).
 
 use bytes::Bytes;
 use cordon_ledger::{Candidate, Seal, Signature};

@@ -16,7 +16,7 @@
 //!    has synced it.
 //!
 //! [`Store::serve`] answers peers that are catching up. The daemon and the simulator run this same
-//! code, each with its own [`Disk`]. `docs/protocol.md` specifies the formats.
+//! code, each with its own [`Disk`]. `crates/protocol/README.md` specifies the formats.
 
 mod disk;
 mod flush;

@@ -5,7 +5,7 @@
 //! the newest snapshot, and that of the previous snapshot in case the newest is never completely
 //! written.
 //!
-//! `docs/protocol.md` has the formats of both files.
+//! `crates/protocol/README.md` has the formats of both files.
 
 use std::io;
 
