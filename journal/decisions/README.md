@@ -108,6 +108,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 
 ## What the manual leaves out
 
+- [A short manual](short-manual.md): what stays in it, and where the rest went.
 - [Rare cases in operating a fleet](rare-operations.md): moves, removals, approvals and old disks.
 - [The finer rules of a protected server and a harness](server-details.md): sizes and special cases of checks, containment and replay.
 - [When hosts send what](protocol-conduct.md): the steps and timings of gossip, intake and confirmation.

@@ -17,7 +17,7 @@ the ids of those that are `behind`, which include those that did not answer.
 Every command first has 2f+1 members attest that it has read the current log. If they do not, `log`, `explain`, `audit` and the lists show what they could read, and then fail with
 `the current log could not be read`. `status` gives that as a reason why the fleet is not healthy, and its JSON has `stale`. A command that would change the fleet keeps trying for 30 s, and fails without sending anything.
 
-(`cordon operator add --viewer`), which cannot give commands. It answers only under an IP address or `localhost`, so that no other web page can read it. [monitoring.md](../../docs/monitoring.md) covers Prometheus, Grafana,
+The dashboard answers only under an IP address or `localhost`, so that no other web page can read it.
 
 ## Observing and overriding
 
@@ -39,7 +39,7 @@ Before it seals a build, `approve` repeats the upgrade's replays, and needs `--f
 
 ## Lost disks
 
-up before it votes or allows any request. If the folder is from before a revocation that the host has obeyed, it answers `catching_up` for that signature, and blocks by the others.
+If a restored `data` folder is from before a revocation that the host has obeyed, it answers `catching_up` for that signature, and blocks by the others.
 If the folder is from before a state transfer or a switch to observe-only mode, the host blocks nothing until it has come that far again.
 If the folder's last block is over two terms and a day old, the host also waits until f+1 hosts outside that folder's committee have the same log. So after a long shutdown, start the ordinary hosts too.
 A host with an empty folder blocks nothing until it has checked the log against [its anchor](../../docs/operating.md#checkpoints-and-pruning).
@@ -71,7 +71,6 @@ each handover from that committee to the present one. If that file is missing or
 
   An import carries revocations over too. It fails, once it has done the rest, if it could not carry an entry over, and names that entry. Where the new fleet has its own decision about a bug, that holds.
 
-dashboard list it as `in force, and not in the log yet`, and `cordon explain BUG` and `cordon revoke BUG` take the name that they show.
 If two services have a bug of that name, give `SERVICE/BUG`. `status` lists the first 20 such signatures, and `status --json` all of them.
 If members have had entries waiting for 5 s and no block has been certified, `cordon status` says `STALLED`. The alert `CordonLogStalled` fires 30 s later.
 
@@ -166,5 +165,5 @@ No datagram has over 1,200 bytes, so any path with an MTU of 1,280 works. A send
 The agent asks for socket buffers of 4 MiB, so that a burst of reports is not lost. Linux grants no more than `net.core.rmem_max` and `net.core.wmem_max`, unless the agent has `CAP_NET_ADMIN`.
 The package raises both from the next boot, in `/usr/lib/sysctl.d/30-cordon.conf`. An agent that gets less logs `the kernel granted socket buffers of …` when it starts. To mend that at once, or for a container, run this on the machine and restart the agent:
 
-which shows who has each version. Upgrade the operators' machines last. The Ansible role waits for each restarted agent, and refuses a play whose `serial` is above `cordon_restarts_at_once`.
+The Ansible role waits for each restarted agent, and refuses a play whose `serial` is above `cordon_restarts_at_once`.
 Every host keeps blocking the signatures that it has. A host whose side has fewer than 2f+1 members is not ready until the rest have followed.

@@ -317,6 +317,7 @@ Until then the candidate commits the member to nothing. Whatever one correct mem
   It is then good only for the log, and not for a list or a copy. Traitors could otherwise show an old voucher late, and have it pass for a copy of a new one.
 
 **No host enforces on a voucher alone**, which would save one trip. Traitors could complete one in secret from f+1 correct seals, and show it only to the detector. That host would answer 202, and if the other members cannot
+reproduce the bug, nothing could bring it to the log. The second trip is what shows that f+1 correct members hold the voucher.
 
 ### Looking ahead
 
