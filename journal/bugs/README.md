@@ -10,7 +10,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
-| contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](silent-witnesses.md) |
@@ -29,7 +28,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
-| sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 | roster-1 | [A read error under a very large roster kills the agent](large-roster-on-disk.md) |
 
 ## Fixed
@@ -97,6 +95,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | committee-24 | [A traitor's repeated answers kept a restarted member busy](repeated-recovery-answers.md) |
 | committee-25, committee-26 | [A block did not carry its vouchers, and a voucher did not keep its evidence](../decisions/abstention.md) |
 | committee-70 | [Old evidence passes with members as its reporters](members-back-old-evidence.md) |
+| contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | contain-2, contain-4 | [A confirmed use after free could show the attacker the freed block](freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](wide-streams.md) |
 | contain-5 | [A stopped request that ran on could act on the zeros that it was given](running-on-zeros.md) |
@@ -268,6 +267,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | servers-9 | [Random numbers hide an exploit from the guard](exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](blocked-for-want-of-state.md) |
 | servers-11 | [A detector's reports can be lost while the committee is paused](reports-lost-in-a-pause.md) |
+| sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 | sidecar-3 | [A server starts unarmed after a reboot](unarmed-after-reboot.md) |
 | storage-1 | [After an upgrade and a rollback, hosts never guarded again and said that they were ready](stale-module-load.md) |
 | storage-2 | [Disks that were lost one at a time forked the log](forgotten-votes.md) |

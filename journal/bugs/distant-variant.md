@@ -1,6 +1,6 @@
 # A distant variant is not blocked
 
-Ids: sandbox-41. Partly fixed. checks-21. Open.
+Ids: sandbox-41. Partly fixed. checks-21. Fixed, but for [a limit](#the-limit).
 
 The expected failures are in `signatures.rs`, and in the compiler's `known_bugs.rs`.
 
@@ -33,7 +33,8 @@ And if the detected variant was a wild access, a server saw no jump at its site,
 **What is left.**
 
 - A jump into a live object at a site that no signature names. Correct programs make those, and AddressSanitizer reports none.
-- A jump that another function than the access's makes. A harness sees it unless it lands in a live object.
+- A jump that another function than the access's makes, or that adds integers. A harness sees it unless it lands in a live object.
+- A jump into the signature's own object, from one that it does not name.
 
 ## False blocks
 
@@ -47,5 +48,23 @@ We had guessed that the notes could harm only a program that breaks C's rules. E
 
 Telling the first two from an attack needs the origin of every integer, so the notes were taken out of servers.
 
-**checks-21.** The older rule, that a jump at the named site itself is a fault, has the same doubt. Without it, `block[n]` with a large `n` would pass its own signature, so it stays.
-The notes had excused one such jump, by a pointer that had left the named object and came back at the site. That is blocked again, and is the expected failure.
+**checks-21.** The older rule, that a jump at the named site itself is a fault, blocked working programs too. The first two of these are valid C.
+
+| At the named site | Fix | What now gets through |
+|---|---|---|
+| A relative link that is added as integers, as an offset pointer does. Its holder was taken for the base, so every use of the site was blocked | A sum of integers has no base. An index that is added to the sum is still judged | In a server, an offset that the site adds as an integer, if it lands in valid memory |
+| A step back from the end of a weak, common or inline array, which was also the start of a checked global | It gets a byte of padding. We first let such a base count for neither, but negative indices then got through | Nothing |
+| A base such as `array - 1` that lies in a neighbour, and comes back | No jump counts that ends in the signature's object and starts in another | A variant on another object that is aimed at the signature's |
+
+The tests are `a_named_site_may_follow_a_relative_link`, and the cases of `a_far_jump_counts_only_at_a_named_site`.
+
+## The limit
+
+A server blocks no jump that C allows, if `cordon cc` laid out its globals. It still blocks pointer arithmetic that leaves its object at a named site, as in `a[b - a]`, even where the program means it.
+A harness also blocks a sum of integers there that leads to memory of which it has no record, such as a mapped file.
+
+No design can pass all of those and stop the variants. Take a server that gives clients `b - a` as a handle, and later stores to `a[handle]` unchecked. The client that was given the handle and an attacker
+who guessed it send the same bytes to the same state, so they get the same answer. Even with no handle, the distance may have been worked out while the server was dormant, which leaves no trace.
+
+So one of the two must give way. We kept the block, because passing turns every signed index into a write to any live object, and because such a request really makes the out-of-bounds access that the signature names.
+Like any other real fault, it is tolerated once `benign/` has an example, which the replay's `building.rs` tests. The cases named `far_jump` hold the other side of the bound.

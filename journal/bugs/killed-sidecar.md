@@ -1,6 +1,6 @@
 # A server whose sidecar was killed got no more signatures or revocations
 
-Ids: sidecar-1. Fixed. Ids: sidecar-2. Open.
+Ids: sidecar-1. Fixed. Ids: sidecar-2. Fixed as far as it can be, and a stated limit.
 
 **How it showed.** After SIGKILL to its sidecar, a server kept the signatures that it had. It let a newly confirmed exploit through, and went on blocking a revoked one, until it was restarted.
 
@@ -18,8 +18,11 @@ We built only that. The objections to the other options are reasoning.
 | The server notices, and starts a new sidecar | A worker that has dropped its privileges or changed its root cannot reach the agent, and seccomp may kill it for trying |
 | The server notices, and exits so that it is restarted | It loses whatever it keeps in memory |
 
-**Still open (sidecar-2).** If both get SIGKILL before either has forked again, nothing can write the table. They used to share a command line, a process group and a session, so one kill by pattern did that. Now it takes both ids, or `killall` with the program's path.
-More standbys would not help, since any set of processes can be killed, and the table above says why the server and the agent cannot take their place.
+**The limit (sidecar-2).** If both get SIGKILL before either has forked again, nothing can write the table. They used to share a command line, a process group and a session, so one kill by pattern did that. Now it takes both ids, or `killall` with the program's path.
+
+No design survives every set of kills. A worker may have no path, no privilege and a filter on its system calls, so it can neither start a helper nor find one. It may have started before any agent, in namespaces where
+the two can write no common file. An unprivileged agent cannot reach into it. So only processes that were given a way in at its start can tell it anything, and those can all be killed.
+More of them would only change the number. The server must then run on with what it knows, or end and lose its memory. It runs on.
 The agent logs `lost a server's sidecar`, and the server leaves `servers` in the status.
 
-The tests are `a_killed_sidecar_is_replaced_and_so_is_a_killed_standby` and `known_bugs` in `crates/tools/cordon/tests/sidecar`. [Arming a running server](../decisions/arming.md) explains the design.
+The tests are `a_killed_sidecar_is_replaced_and_so_is_a_killed_standby` and `a_server_that_loses_its_sidecar_and_its_standby_at_once_keeps_its_signatures`, in `crates/tools/cordon/tests/sidecar`. [Arming a running server](../decisions/arming.md) explains the design.

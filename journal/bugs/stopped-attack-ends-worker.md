@@ -1,6 +1,6 @@
 # A stopped attack ends its worker
 
-Ids: contain-1. Partly fixed.
+Ids: contain-1. Fixed as far as it can be, and a stated limit.
 
 **How it showed.** In the audit's first run with real servers, about 990 workers ended with status 86, and 1,904 of 51,567 legitimate requests were lost with them.
 
@@ -28,8 +28,12 @@ With that, seed 104 ended no worker in 8,729 attacks. In memcached 20 arrays get
 A run that also attacked globals after their own lock's release ended one worker in 9,069, on the heap. That attack had waited 0.9 s for a lock that a held request had. So as the last resort a write may also end in its heap slot's spare bytes.
 Both runs were then repeated together on eight busy cores. They ended no worker in 16,885 attacks, and lost no legitimate request to one. Each missed a deadline of 2 s, and in each the judge missed one planted breach, of S1 or S5. [The plants were wrong](../runs/review-of-native-engine.md#the-audit-afterwards), and the judge finds the corrected ones in both records.
 
-**What is left.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read past a heap block or a stack variable that has [no room](../decisions/stack-room.md). It also ends for [a read that could show a freed block](freed-block-is-shown.md).
+**The limit.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read past a heap block or a stack variable that has [no room](../decisions/stack-room.md). It also ends for [a read that could show a freed block](freed-block-is-shown.md).
 Structs and initialised globals have only 16 to 256 bytes of padding. A loop is judged and counted at each access in the padding, and another client that writes there is dropped.
-No design closes this for every program. The request cannot be undone, since the outside has seen it. It cannot be abandoned, since only the program knows how to mend its state, which is what the hook is for.
-And it cannot run on, since the attacker chooses the length, the object cannot move while pointers to it exist, and skipping its writes [crashed Redis](../decisions/containment.md#the-problem).
-The tests are in `containment/spilling.rs`, where `a_worker_survives_an_overrun_that_passes_the_room` is expected to fail.
+
+No design closes this for every program, since a stopped request can only be undone, abandoned, run on, or ended with its process.
+It cannot be undone once the outside has seen it. It cannot be abandoned, since other clients would see its work half done, and only the program knows how to mend that, which is what the hook is for.
+To run on rightly it must read back what it wrote. But the attacker chooses the length and memory is finite, so any room has an end. Skipping its writes [crashed Redis](../decisions/containment.md#the-problem).
+A freed block is the same: its bytes cannot be kept for ever, and [made-up ones are acted on](running-on-zeros.md). A design can only choose the sizes, and pays for them in memory.
+
+`containment/spilling.rs` holds the sizes from both sides, and `leaking.rs` the rule for freed blocks.

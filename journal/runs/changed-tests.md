@@ -775,8 +775,22 @@ The diffs were read, and these tests were not run for the reading.
 | Not listed: the other expected failures of sandbox-7, sandbox-23, sandbox-25, agent-4, agent-37, agent-38, checks-20 and network-43 are ordinary tests | Stricter |
 | outside-33 left the known issues | **Undone**: [it was seen again](promise-history.md#the-check-of-every-row-at-ee1b4fe5) |
 
+## 5f84dc71
+
+The diff was read, and the compiler's tests were run. They are **not** as strict as before.
+
+| Change | Verdict |
+|---|---|
+| The eight `STRAY` cases of `variants.c` became one expected failure of sandbox-41 | **Looser**, and accepted: [the mechanism blocked correct programs](../bugs/distant-variant.md#false-blocks), and the known issue says what is lost. It keeps a control, and fails if any one case is found again |
+| `straying.rs` is deleted | Its first test is **looser** in the same way, and no expected failure has a later request or a worker. Its second guarded against stale notes, which servers no longer have. `jump_to_where_another_pointer_leads` still covers that |
+| Half of `jump_and_come_back` became checks-21's expected failure | **Looser**, and undone: it must pass again, as `jump_back_at_the_named_site` |
+| `poke_variable` makes its access itself | **An easier workload**: a stray from a stack variable has no case now, not even in the expected failure. One has been added to that |
+| Three more `jump` cases, and three more `lent` cases, must not fault | Stricter |
+| Not listed: a thread that reads a stream no longer counts as resting | No test had it. checks-6's line names the loss |
+
 ## Unread
 
 | Test | Change |
 |---|---|
-| `straying.rs`, and the `STRAY` cases of `variants.c` | **Looser.** The first is deleted, and the others are an expected failure of sandbox-41, because [their mechanism blocked correct programs](../bugs/distant-variant.md#false-blocks). Half of `jump_and_come_back` is now checks-21's expected failure. `poke_variable` now makes its access itself |
+| `poke_variable` in `variants.c` | It chooses between two pointers, and no longer adds integers, [which have no base now](../bugs/distant-variant.md#false-blocks). Its assertions are the same |
+| The expected failures of contain-1 and sidecar-2 | **Looser**: they became tests of stated limits, with proofs [here](../bugs/stopped-attack-ends-worker.md) and [here](../bugs/killed-sidecar.md). No code changed |

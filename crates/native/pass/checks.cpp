@@ -267,7 +267,6 @@ unsigned Checker::flagsOf(const Access &access) const {
 
 Value *Checker::baseOf(Value *address) {
     address = withoutOffsets(address);
-    if (Value *term = baseOfSum(address)) return baseOf(term);
     if (Value *known = bases.lookup(address)) return known;
     if (const Variable *variable = variableAt(address); variable && variable->offset) {
         auto *storage = cast<Instruction>(address);

@@ -49,7 +49,7 @@ bool hasVariableOffset(Value *address) {
         Value *value = pending.pop_back_val();
         if (!seen.insert(value).second) continue;
         auto *step = dyn_cast<GetElementPtrInst>(value);
-        if (step ? !step->hasAllConstantIndices() : baseOfSum(value) != nullptr) return true;
+        if (step && !step->hasAllConstantIndices()) return true;
         if (step) pending.push_back(step->getPointerOperand());
         if (isa<PHINode, SelectInst>(value)) append_range(pending, cast<User>(value)->operands());
     }
@@ -86,12 +86,6 @@ void checkField(const Runtime &runtime, Instruction &user, Value *field) {
 
 } // namespace
 
-Value *baseOfSum(Value *address) {
-    const SmallVector<Value *> terms = termsOf(address);
-    auto *term = terms.size() == 1 ? dyn_cast<PtrToIntOperator>(terms.front()) : nullptr;
-    return term && term->getPointerOperandType() == address->getType() ? term->getPointerOperand() : nullptr;
-}
-
 bool isStep(const Use &use) {
     return isPlainPointer(*use) && leavesSight(use) && (baseOfField(use) || hasVariableOffset(use));
 }
@@ -108,7 +102,7 @@ void checkSteps(ArrayRef<Instruction *> instructions, Checker &checker) {
             }
         }
         // Only the runtime can tell which of the integers is an address.
-        if (!isPlainPointer(*instruction) || baseOfSum(instruction)) continue;
+        if (!isPlainPointer(*instruction)) continue;
         Instruction *next = instruction->getNextNode();
         for (Value *term : termsOf(instruction)) checkStep(checker.runtime, *next, term, instruction);
     }

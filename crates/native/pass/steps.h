@@ -7,9 +7,6 @@ namespace cordon {
 
 class Checker;
 
-// If `address` is a pointer to which numbers were added as integers, returns that pointer. Otherwise null.
-llvm::Value *baseOfSum(llvm::Value *address);
-
 // Whether this stores, passes on or returns a pointer to which an offset has been added.
 bool isStep(const llvm::Use &use);
 

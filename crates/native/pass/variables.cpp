@@ -37,11 +37,11 @@ Reach reachOf(const Value &address) {
     return reach;
 }
 
-// The linker may choose another definition of the others, or the program may walk their section as an array.
-bool hasKnownSize(const GlobalVariable &global) {
-    return global.hasExactDefinition() && !global.hasSection() && !global.hasImplicitSection() &&
-           !global.isThreadLocal() && !global.hasComdat() && !global.getAddressSpace() &&
-           !global.getName().starts_with("llvm.") && !global.getName().starts_with("cordon.");
+// The program may walk a section as an array.
+bool canBePadded(const GlobalVariable &global) {
+    return !global.isDeclarationForLinker() && !global.hasSection() && !global.hasImplicitSection() &&
+           !global.isThreadLocal() && !global.getAddressSpace() && !global.getName().starts_with("llvm.") &&
+           !global.getName().starts_with("cordon.");
 }
 
 GlobalVariable *withPadding(GlobalVariable &global, uint64_t paddingBytes) {
@@ -52,6 +52,7 @@ GlobalVariable *withPadding(GlobalVariable &global, uint64_t paddingBytes) {
     auto *padded =
         new GlobalVariable(module, value->getType(), global.isConstant(), global.getLinkage(), value, "", &global);
     padded->copyAttributesFrom(&global);
+    padded->setComdat(global.getComdat());
     padded->copyMetadata(&global, 0);
     padded->takeName(&global);
     padded->setAlignment(std::max(module.getDataLayout().getPreferredAlign(&global), Align(CORDON_GRANULE)));
@@ -277,7 +278,12 @@ private:
 Variables padGlobals(Module &module, Sites &sites, Unit &unit) {
     Variables variables;
     for (GlobalVariable *global : to_vector(make_pointer_range(module.globals()))) {
-        if (!hasKnownSize(*global)) continue;
+        if (!canBePadded(*global)) continue;
+        // The linker may choose another definition, so it goes unchecked. But its end must not be another's start.
+        if (!global->hasExactDefinition() || global->hasComdat()) {
+            if (global->getValueType()->isAggregateType() && !global->getName().starts_with("_ZT")) withPadding(*global, 1);
+            continue;
+        }
         Variable variable{Sites::ofGlobal(*global), module.getDataLayout().getTypeAllocSize(global->getValueType())};
         global->removeDeadConstantUsers();
         Reach reach = global->hasLocalLinkage() ? reachOf(*global) : Reach::Elsewhere;

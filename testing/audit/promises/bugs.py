@@ -9,9 +9,7 @@ ROWS_OF = {
     "agent-37": "B4",
     "checks-6": "S1",
     "checks-20": "S1",
-    "checks-21": "B4 S3",
     "committee-14": "D17",
-    "contain-1": "B4 S3 S4",
     "crowded-1": "B8 B9 D28",
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
@@ -33,7 +31,6 @@ ROWS_OF = {
     "sandbox-25": "D2",
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
-    "sidecar-2": "S1 S5",
 }
 
 

@@ -175,7 +175,9 @@ enum role {
     SITE_OF_WILD = 128,
     SITE_OF_STALE = 256,
     NAMED_FOR_STALE = 512,
+    NAMED_TOGETHER = 1024, /* Only for a `pair_key`: one overrun has both that site and that object. */
 };
+static inline uint64_t pair_key(uint64_t site, uint64_t object) { return site * 0x9e3779b97f4a7c15 ^ object; }
 
 struct name_table {
     uint64_t mask;

@@ -2,7 +2,8 @@
  *
  * An access is a fault only if it touches a byte that belongs to no live object. Correct programs keep pointers
  * that lie outside their objects, so the base pointer only says whom to blame. The exception is a site that a
- * signature names, where a jump from the base's object into any other counts too. */
+ * signature names, where a jump from the base's object into any other counts too. C forbids every jump that counts,
+ * so a sum of integers has no base. */
 #include <errno.h>
 #include <signal.h>
 #include <string.h>
@@ -109,6 +110,11 @@ static void raise_wild_jump(const struct cordon_site *site, bool write) {
     cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write, .far = true}, false);
 }
 
+/* A base such as `array - 1` may lie in a neighbour. The signature says which of the two the site is meant for. */
+static bool comes_home(const struct cordon_site *site, const struct object *from, const struct object *to) {
+    return roles_of(pair_key(site->key, to->key)) & ~roles_of(pair_key(site->key, from->key)) & NAMED_TOGETHER;
+}
+
 static __attribute__((noinline)) void look_closely(const struct cordon_site *site, const char *address, size_t bytes,
                                                    const char *base, bool write) {
     site = named_site(site);
@@ -130,6 +136,7 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     bool has_strayed = !inside && (roles & SITE_OF_BOUNDS || !known) && cordon_find_home(base, &meant) &&
                        (known ? roles_of(meant.key) & NAMED_FOR_BOUNDS : can_be_mapped(address));
     bool has_base = has_strayed || (cordon_find_object(base, &meant) && contains(&meant, base, 0));
+    if (has_base && inside && comes_home(site, &meant, &touched)) return;
     if (known && !inside) {
         enum blame blame = BLAME_OWN;
         /* A freed block that the base merely strays into is not the one that was meant. */

@@ -38,10 +38,11 @@ void cordon_names_replace(const struct cordon_fault *names, size_t count) {
         unsigned roles = name->kind == CORDON_BOUNDS  ? NAMED_FOR_BOUNDS
                          : name->kind == CORDON_FREED ? NAMED_FOR_FREED
                                                       : 0;
-        make_room(2);
+        make_room(3);
         add_roles(name->site, NAMED_SITE | roles << SITE_ROLES_SHIFT);
         if (name->kind == CORDON_WILD) add_roles(name->site, SITE_OF_WILD);
         if (name->kind == CORDON_STALE) add_roles(name->site, SITE_OF_STALE);
+        if (name->kind == CORDON_BOUNDS && name->object) add_roles(pair_key(name->site, name->object), NAMED_TOGETHER);
         add_roles(name->object, NAMED_OBJECT | roles | (name->kind == CORDON_STALE ? NAMED_FOR_STALE : 0));
     }
     for (size_t at = 0; at <= cordon_names->mask; at++) {

@@ -171,6 +171,18 @@ fn a_far_jump_counts_only_at_a_named_site() {
 }
 
 #[test]
+fn a_named_site_may_follow_a_relative_link() {
+    for level in ["-O0", "-O2"] {
+        let program = Program::build(&format!("{level} variants.c allocators.c"));
+        let armed = Armed::For(program.name_of("linked_overrun"));
+        for case in ["linked_block", "linked_global"] {
+            assert_eq!(program.run(case, armed), None, "{case} at {level}");
+        }
+        assert!(program.run("linked_far_jump", armed).is_some_and(|it| it.far), "{level}");
+    }
+}
+
+#[test]
 fn a_fault_says_how_far_outside_it_reaches() {
     let program = Program::build("-O2 bugs.c allocators.c");
     let cases = [

@@ -21,13 +21,3 @@ fn a_server_finds_a_jump_that_another_function_makes() {
     let has_any = program.cases().iter().any(is_found);
     assert!(has_any, "sandbox-41: a server misses a jump that another function makes");
 }
-
-#[test]
-#[should_panic(expected = "checks-21: a correct jump is blocked at a named site")]
-fn a_correct_jump_goes_ahead_at_a_named_site() {
-    let program = Program::build("-O2 variants.c allocators.c");
-    let case = "coming_back_at_the_named_site";
-    assert_eq!(program.run(case, Armed::Fully), None);
-    let fault = program.run(case, Armed::For(program.name_of("overrun")));
-    assert!(fault.is_none(), "checks-21: a correct jump is blocked at a named site");
-}

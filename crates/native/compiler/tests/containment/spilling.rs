@@ -33,13 +33,12 @@ fn an_object_with_no_room_absorbs_only_what_fits_its_padding() {
     }
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "contain-1: the worker ends")]
-    fn a_worker_survives_an_overrun_that_passes_the_room() {
-        let how = Server::start(&SPILLS, &[]).attack("t 40000").1;
-        assert_ne!(how, How::WorkerEnded, "contain-1: the worker ends");
-    }
+/// Any room has an end. `journal/bugs/stopped-attack-ends-worker.md` says why nothing else is then safe.
+#[test]
+fn a_worker_survives_an_overrun_of_its_whole_room_and_ends_beyond_it() {
+    let mut server = Server::start(&SPILLS, &[]);
+    let longest = 23 + (32 << 10);
+    assert_eq!(server.attack(&format!("t {longest}")), ABSORBED);
+    assert_eq!(server.connect().ask("t 5"), "2 5");
+    assert_eq!(server.attack(&format!("t {}", longest + 1)), (String::new(), How::WorkerEnded));
 }

@@ -10,6 +10,8 @@ APART static void poke(char *bytes, long at) { ((volatile char *)bytes)[at] = 1;
 APART static char peek(const char *bytes, long at) { return ((const volatile char *)bytes)[at]; }
 APART static char *make(long bytes) { return opaque(malloc(bytes)); }
 static char table[8];
+__attribute__((weak)) char unchecked[16] = {1};
+char beside_it[16] = {1};
 
 CASE(overrun) { poke(make(10), 10); }
 CASE(overrun_at_another_site) { memset(make(10), 0, number(11)); }
@@ -117,7 +119,27 @@ CASE(far_jump) {
     char *from = opaque(malloc(16)), *to = opaque(malloc(16));
     poke(from, to - from);
 }
+CASE(far_jump_between_named_blocks) {
+    char *from = make(16);
+    poke(from, make(16) - from);
+}
+CASE(far_jump_back_from_a_global) { poke(beside_it, number(unchecked - beside_it)); }
 CASE(wild_jump) { poke(make(16), 1L << 62); }
+
+/* The site of `linked_overrun` follows a relative link, which is valid C, and then adds an index. */
+APART static void poke_linked(size_t *link, long at) { ((volatile char *)((size_t)link + *link))[at] = 1; }
+static void link_and_poke(char *block, long at) {
+    size_t *link = opaque(malloc(sizeof *link));
+    *link = (size_t)block - (size_t)link;
+    poke_linked(link, at);
+}
+CASE(linked_overrun) { link_and_poke(make(16), 16); }
+CASE(linked_block) { link_and_poke(opaque(malloc(16)), 15); }
+CASE(linked_global) { link_and_poke(table, 0); }
+CASE(linked_far_jump) {
+    char *from = make(16);
+    link_and_poke(from, (char *)opaque(malloc(16)) - from);
+}
 
 /* In these, the named site is given only the sum. */
 APART static long distance_from(char *from) { return (char *)opaque(malloc(16)) - from; }
@@ -132,9 +154,10 @@ STRAY(to_a_field, poke(element(block, far) + 4, 0))
 STRAY(as_integers, poke((char *)((size_t)block + far), 0))
 STRAY(from_an_integer, poke((char *)(number((long)block) + far), 0))
 STRAY(into_a_global, poke(block + number(table - block), 0))
+STRAY(from_a_variable, char name[8]; poke(name + number(block - name), 0))
 APART static void poke_variable(long at) {
     char name[8];
-    *(volatile char *)((size_t)name + at) = 1;
+    ((volatile char *)(number(1) ? name : opaque(table)))[at] = 1;
 }
 CASE(short_hop_from_a_variable) { poke_variable(number(8)); }
 CASE(long_hop_from_a_variable) { poke_variable(number(-100000)); }
@@ -143,7 +166,7 @@ CASE(jump_and_come_back) {
     long far = distance_from(block);
     advance(&block, far), advance(&block, -far), poke(block, 0);
 }
-CASE(coming_back_at_the_named_site) {
+CASE(jump_back_at_the_named_site) {
     char *block = make(16);
     long far = distance_from(block);
     advance(&block, far), poke(block, -far);
@@ -168,6 +191,7 @@ CASE(jump_of_a_limit_that_is_only_compared) {
     EXPECT(element(block, number(next - block)) != block + 16);
     poke(next, 0);
 }
+CASE(jump_back_from_the_end_of_an_unchecked_global) { poke(unchecked + 16, -1); }
 CASE(jump_from_an_unnamed_block) {
     char *block = opaque(malloc(16));
     poke(block + distance_from(block), 0);
