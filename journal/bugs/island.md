@@ -27,6 +27,6 @@ A beat says how old its member's word from a quorum is, and the lease counts fro
 That also replaced the rule that a member's first beats are firm, by which traitors could have given an island a lease with a handover that they had held back.
 
 **Cost.** A lease usually ends 0.5 s sooner, so an agent may stand still for 3.5 s, and not 4. After a start or a handover each host checks 21 seals once, in place of 11.
-Without a quorum, a detection that is no exploit gets 429, and `check` costs a replay.
+Without a quorum, a detection of a revoked bug gets 429, and `check` costs a replay. Both calls then go by the builds that f+1 members know, so on an island they miss one that was enrolled beyond the cut.
 
 **Tests.** `testing/sim/src/adversary/island.rs`, `testing/known-bugs/run network-43`, and the model `lease`. The simulator's checker of leases is unchanged.

@@ -3,6 +3,7 @@
 It cannot tell that from an island, beyond which the exploit is confirmed. The simulator's `island.rs` has the traitors.
 Trigger: two members of four are stopped.
 Control: a signature is still enforced, and a legitimate request is still allowed, also by a service with no signature.
+A detection that needs no committee gets its usual answer.
 Before the fix: the host stayed ready, and vouched for the exploits.
 """
 
@@ -26,5 +27,8 @@ def case():
     for service in "fresh", "toy":
         assert host.verdict(HARMLESS, service) == {"verdict": "allow"}
         expect(host.check(bug(2), service)["verdict"] == "unchecked", "it vouches for no request that trips a fault")
+        assert host.detect(HARMLESS, service)[0] == 422
+    assert host.detect(bug(1), "toy")[0] == 200
+    assert host.detect(HARMLESS, "unknown")[0] == 404
     members[0].start()
     wait_for(host.is_ready)
