@@ -788,6 +788,13 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | Three more `jump` cases, and three more `lent` cases, must not fault | Stricter |
 | Not listed: a thread that reads a stream no longer counts as resting | No test had it. checks-6's line names the loss |
 
+## Two of the simulator's checkers
+
+| Change | Verdict |
+|---|---|
+| The checker of lifts (seed 45700000466) no longer takes a certificate to block a bug that the log has revoked on another build | Accepted: the guard's `basis` also puts `Services::ruling` first. The reader narrowed it, so a signature that is revoked on its own build is checked as before |
+| `settle` (seed 33700000667) excuses leavers after its 60 s as well as before | As strict as D14, which binds a 429 with `kept` only while the host stays in the fleet. A 202 follows a certificate, and every certificate is still owed |
+
 ## Unread
 
 | Test | Change |

@@ -24,8 +24,11 @@ impl Checker {
                 obeyed
                     .extend(self.decisions.revoked_in(signature, height).map(|at| (signature, at)));
             }
+            // A guard puts the log's revocation of the bug on another build before a certificate.
+            let is_barred = logged != SignatureState::Revoked
+                && chain.services().ruling(signature).is_some_and(|it| it.is_revoked);
             let is_enforced = matches!(logged, SignatureState::Ordered(_))
-                || state.confirmed().iter(chain).any(|it| it.0 == signature);
+                || (!is_barred && state.confirmed().iter(chain).any(|it| it.0 == signature));
             let blocks = is_enforced && standing.may_block && !lifts.suspends(signature);
             let bug = sandbox::number(signature);
             Promise::Lifted.holds(!blocks || obeyed.get(&signature) <= Some(&height), || {

@@ -9,7 +9,10 @@ use rand::seq::IndexedRandom;
 impl RandomRun {
     pub(super) fn settle(&mut self) -> Verdict {
         let what = "each detection that was taken is certified";
-        if let Err(broken) = self.world.expect(what, RECOVERY, World::owes_nothing) {
+        self.world.run_until(RECOVERY, World::owes_nothing)?;
+        // A leaver can say `Kept` after the faults have ended, and just before the log removes it.
+        self.excuse_leavers();
+        if let Err(broken) = self.world.expect(what, Time::ZERO, World::owes_nothing) {
             let host = self.paused_beyond_f().filter(|_| broken.promise == Promise::Progress);
             self.world.delete_mark(host.ok_or(broken)?)?;
             self.world.expect(what, RECOVERY, World::owes_nothing)?;

@@ -141,3 +141,15 @@ fn a_detection_is_covered_only_if_all_its_bugs_are() {
         RandomRun::new(4, seed).run().unwrap();
     }
 }
+
+/// A host restarts with a certificate for a bug that its log has revoked on another build.
+#[test]
+fn a_certificate_on_another_build_does_not_undo_a_revocation() {
+    RandomRun::new(4, 45_700_000_466).run().unwrap();
+}
+
+/// The detector was told to send it again.
+#[test]
+fn a_host_that_leaves_owes_no_detection_that_it_only_kept() {
+    RandomRun::new(4, 33_700_000_667).run().unwrap();
+}
