@@ -262,7 +262,7 @@ components:
         ready: { type: boolean, description: Whether this host can be relied on to block what the fleet blocks }
         not_ready_because:
           enum: [catching_up, removed, no_module, isolated, no_quorum]
-          description: A host that is catching up or removed answers 503 to any check that it would have allowed. A local override still allows it. An isolated host answers `unchecked`. While there is any reason, a detection gets only 202 or 429
+          description: A host that is catching up or removed answers 503 to any check that it would have allowed. A local override still allows it. An isolated host answers `unchecked`. For any reason but `no_quorum`, a detection gets only 202 or 429
         ready_at_us: { type: integer, description: When this host caught up after it started }
         height: { type: integer, description: "The number of entries in the log. A host shows an entry before it is saved, which means on disk at 2f+1 members. If the whole fleet loses power in between, this number can go back until the same entries are certified again" }
         head: { type: string, description: The hash of the last entry }
