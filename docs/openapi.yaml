@@ -234,7 +234,9 @@ components:
           $ref: "#/components/schemas/Hosts"
           description: >
             The members that sealed the certificate of the entry's block. For an entry of a covered block
-            (see "Cumulative certificates" in protocol.md), they are the signers of the covering certificate
+            (see "Cumulative certificates" in protocol.md), they are the signers of the covering certificate. For a signature that
+            one of them had not replayed, they are those of its voucher. Hosts may give different signers for one entry
+        signers_epoch: { type: integer, description: "The signers' committee, if it is the one before `epoch`, as a voucher's may be" }
         operators: { type: array, items: { type: string }, description: "For a command: the operators who gave it" }
         certificate: { type: integer, description: The height of the entry's block }
         epoch: { type: integer, description: The number of the committee that certified the block }

@@ -137,6 +137,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | none | [A damaged block cost a later detection](detection-behind-a-hole.md) |
 | none | [A retired committee could make a wiped host ready on a stale log](retired-committee-makes-ready.md) |
 | none | [A symbolic link in `data` let the agent overwrite its own key](link-in-data.md) |
+| none | [Hosts gave different epochs for one entry](epoch-of-an-entry.md) |
 | none | [During an activation, members could refuse each other's lists until its height ended](rival-counterparts.md) |
 | none | [Liars could keep a host from copying the old log](copy-of-log-held-up.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |

@@ -23,9 +23,11 @@ def in_the_log(h):
 
     yield "B1", log.certificates, [page], changed(signers=target["signers"][: 2 * h.f])
     yield "B1 D20", log.certificates, [page], changed(signers=[*target["signers"], 10**6])
+    yield "B1 D20", log.certificates, [page], changed(signers_epoch=target["epoch"] - 2)
     yield "B2", log.certificates, [page], changed(bug=h.names["patched/7"])
     yield "B3", log.certificates, [page], changed(reporters=target["signers"])
     yield "B5", log.one_log, [page], changed(hash="0")
+    yield "B5", log.one_log, [page], changed(epoch=target["epoch"] + 1)
     yield "B5 D21", log.one_log, [page], {"reply": {"entries": entries[1:]}}
     yield "B6", log.nothing_is_lost, [page], {"reply": {"entries": []}}
     yield "D18", log.entries_are_true, [page], changed(index=10**6)

@@ -374,6 +374,8 @@ pub struct Entry {
     pub reporters: Option<Vec<HostId>>,
     pub certificate: Option<u64>,
     pub epoch: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signers_epoch: Option<u64>,
     pub round: Option<u32>,
 }
 

@@ -10,9 +10,13 @@ def certificates(h):
         for entry in call["reply"].get("entries", []) + call["reply"].get("signatures", []):
             signers, seats = set(entry["signers"]), h.seats.get(entry.get("epoch"))
             yield Seen("B1", len(signers) > 2 * h.f, call["at"], entry)
-            if seats:
+            if "signers_epoch" in entry:
+                is_inherited = entry["kind"] == "signature" and entry["signers_epoch"] == entry["epoch"] - 1
                 for row in "B1", "D20":
-                    yield Seen(row, signers <= set(seats), call["at"], entry)
+                    yield Seen(row, is_inherited, call["at"], entry)
+            if sat := h.seats.get(entry.get("signers_epoch", entry.get("epoch"))):
+                for row in "B1", "D20":
+                    yield Seen(row, signers <= set(sat), call["at"], entry)
             if "reporters" in entry:
                 # Reports stand across one handover.
                 before = h.seats.get(entry["epoch"] - 1) if entry.get("epoch") else seats

@@ -42,7 +42,8 @@ pub fn certified(facts: &Facts, verdict: &mut Verdict) {
         let signers: BTreeSet<_> = entry.signers.iter().collect();
         // An epoch can be too short for the lab to see. Only the audit can check its signers'
         // seats.
-        let committee = committees.iter().find(|(_, epoch, _)| Some(*epoch) == entry.epoch);
+        let sat_in = entry.signers_epoch.or(entry.epoch);
+        let committee = committees.iter().find(|(_, epoch, _)| Some(*epoch) == sat_in);
         if signers.len() <= 2 * tolerated {
             breach(format!("{at} has only {} distinct signers", signers.len()));
         } else if committee.is_some_and(|(.., seated)| signers.iter().any(|s| !seated.contains(s)))

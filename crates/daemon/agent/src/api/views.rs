@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use cordon_host::committee::leaders;
 use cordon_host::{LoggedBlock, NotReady, Waiting};
-use cordon_ledger::{BuildId, Chain, Epoch, Height, HostId, LogIndex, Round, Signature};
+use cordon_ledger::{BuildId, Chain, Entry, Epoch, Height, HostId, LogIndex, Round, Signature};
 use serde::Serialize;
 
 use crate::files::overrides::{Guarded, Overrides};
@@ -145,11 +145,8 @@ struct EntryView {
     index: LogIndex,
     hash: String,
     kind: &'static str,
-    /// For an entry of a covered block, these are the signers of the covering certificate.
-    signers: Vec<HostId>,
-    certificate: Height,
-    epoch: Epoch,
-    round: Round,
+    #[serde(flatten)]
+    certification: Certification,
     /// A signature is usually enforced before it is logged, on its certificate of confirmation.
     enforced_at_us: u64,
     logged_at_us: u64,
@@ -158,6 +155,31 @@ struct EntryView {
     operators: Option<Vec<String>>,
     #[serde(flatten)]
     signature: Option<SignatureEntry>,
+}
+
+/// Hosts may hold different certificates for one block, so only `certificate` and `epoch` are the same on all.
+#[derive(Serialize)]
+struct Certification {
+    signers: Vec<HostId>,
+    /// Given if the signers are those of a voucher from the term before.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signers_epoch: Option<Epoch>,
+    certificate: Height,
+    epoch: Epoch,
+    round: Round,
+}
+
+impl Certification {
+    fn of(logged: &LoggedBlock, entry: &Entry) -> Self {
+        let (signers_epoch, signers) = logged.signers_of(entry);
+        Self {
+            signers,
+            signers_epoch: Some(signers_epoch).filter(|&it| it != logged.epoch),
+            certificate: logged.height,
+            epoch: logged.epoch,
+            round: logged.block.round,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -223,15 +245,11 @@ fn add_block(
                 timeline: lock_mutex(&agent.stage_times).of(signature, index),
             }
         });
-        let (epoch, signers) = logged.signers_of(entry);
         entries.push(EntryView {
             index,
             hash: hash.to_string(),
             kind: entry.kind(),
-            signers,
-            certificate: logged.height,
-            epoch,
-            round: logged.block.round,
+            certification: Certification::of(logged, entry),
             enforced_at_us: logged.enforced_at_us(index),
             logged_at_us: logged.logged_at_us,
             operators: entry.command().map(|signed| {
@@ -296,4 +314,59 @@ pub(crate) fn guarded(agent: &Agent) -> Guarded {
 
 fn service_name(chain: &Chain, signature: Signature) -> Option<String> {
     Some(chain.services().build(signature.build)?.module.name.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cordon_ledger::{
+        Abstentions, Batch, Block, BlockCommittee, Committee, Digest, Quorum, SeatHolder,
+        SecretKey, Voucher, decode, encode,
+    };
+    use serde_json::json;
+
+    use super::*;
+
+    fn committee_of_one(epoch: Epoch, host: HostId) -> Committee {
+        let member = SeatHolder { host, key: SecretKey::from_seed([0; 32]).public() };
+        decode(&encode(&(epoch, vec![member]))).unwrap()
+    }
+
+    #[test]
+    fn an_entry_has_one_epoch_whichever_certificate_a_host_holds() {
+        let signature = Signature { build: BuildId(0), bug: [1; 16] };
+        let shown = |abstentions: Option<Abstentions>| {
+            let (entry, abstentions) = (Entry::Signature(signature), abstentions.map(Arc::new));
+            let quorum = Quorum { signers: 1, seals: Vec::new(), abstentions };
+            let committee = committee_of_one(Epoch(4), HostId(40)).into();
+            let logged = LoggedBlock {
+                height: Height(58),
+                epoch: Epoch(4),
+                previous: (LogIndex(0), Digest::default()),
+                block: Block::new(Batch([entry.clone()].into()), Round(0), quorum),
+                signers: vec![HostId(40)],
+                logged_at_us: 0,
+                enforced_before_us: Vec::new(),
+                seats: Some(BlockCommittee { committee, successor: None }),
+            };
+            json!(Certification::of(&logged, &entry))
+        };
+        let voucher = Voucher {
+            signature,
+            epoch: Epoch(3),
+            last_ordered: None,
+            signers: 1,
+            seals: Default::default(),
+        };
+        let outgoing = committee_of_one(Epoch(3), HostId(30));
+        assert_eq!(
+            shown(None),
+            json!({"signers": [40], "certificate": 58, "epoch": 4, "round": 0})
+        );
+        assert_eq!(
+            shown(Some(Abstentions { outgoing, vouchers: vec![(1, voucher)] })),
+            json!({"signers": [30], "signers_epoch": 3, "certificate": 58, "epoch": 4, "round": 0})
+        );
+    }
 }
