@@ -43,7 +43,7 @@ def parse():
     part.add_argument("--only", nargs="+", metavar="STEP", help="run just these of its steps")
     rows = modes.add_parser("promises", help="a result for each row of docs/promises.md; needs root")
     rows.add_argument("--only", nargs="+", metavar="PART", choices=[part.name for part in promises.PARTS])
-    rows.add_argument("--slow", action="store_true", help="also run the guides and the examples' trials")
+    rows.add_argument("--no-slow", dest="slow", action="store_false", help="leave out the guides and the examples' trials")
     rows.add_argument("--write", action="store_true", help="put the results in docs/promises.md")
     rows.add_argument(
         "--spare-cores", type=cores, default=set(), metavar="A-B", help="run the parts with no deadlines on these, meanwhile"
@@ -65,6 +65,7 @@ def parse():
         mode.add_argument("--port", type=int, default=12000, help="the first UDP port; a host takes two")
     for mode in rows, row:
         mode.add_argument("--first-release", type=folder, metavar="PROGRAM", help="0.1.0, for the part `upgraded`")
+        mode.add_argument("--last-release", type=folder, metavar="PROGRAM", help="for `rolled`; by default --cordon")
     full.add_argument("--seconds", type=int, default=suites.SECONDS, help="of faults, for each fleet")
     full.add_argument("--cores", type=int, default=12, help="how many to keep busy; more makes the run shorter")
     one.add_argument("--seconds", type=int, default=900, help="0 for one each of a few faults")

@@ -51,6 +51,8 @@ def start(options, place, part):
         given["seconds"] = options.seconds
     if part.name == "upgraded":
         given["first-release"] = options.first_release
+    if part.name == "rolled" and options.last_release:
+        given["last-release"] = options.last_release
     words = [*part.words, *(f"--{name}={value}" for name, value in given.items())]
     words += ["--deadlines"] * (options.deadlines and part.words[0] == "fleet")
     (folder := options.out / part.name).mkdir()

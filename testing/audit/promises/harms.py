@@ -24,8 +24,8 @@ PENDING, JUNK_A_SECOND, LYING_SECONDS = 100_000, 20_000, 7
 
 
 class Harms:
-    def __init__(self, clients, operators, seed, servers=None):
-        self.servers = servers
+    def __init__(self, clients, operators, seed, servers=None, release=None):
+        self.servers, self.release = servers, release
         self.clients, self.operators, self.fleet, self.f = clients, operators, clients.fleet, clients.f
         self.rng, self.flooded, self.straddled = random.Random(f"{seed} faults"), iter(FLOODED), STRADDLED.start
 
@@ -173,6 +173,19 @@ class Harms:
             if host not in clients.gone:
                 await self.harm([host], "term", 0, name="rolling_restart")
                 await self.until_ready([host])
+
+    async def new_release(self):
+        """As the operating guide says: a datacenter at a time, with `status --wait` in between, and the operator last."""
+        fleet = self.fleet
+        for datacenter in sorted(set(fleet.datacenters.values())):
+            hosts = [host for host in fleet.hosts if fleet.datacenters[host] == datacenter]
+            for host in hosts:
+                fleet.lines[host][0] = self.release
+            await self.harm(hosts, "term", 0.5, name="new_release")
+            await self.operators.give("wait", "status", "--wait")
+            # The two versions must also confirm and order together.
+            await asyncio.sleep(CATCH_UP)
+        fleet.cordon = self.release
 
     async def until_ready(self, hosts):
         """It gives up once a host is late, which the judge then finds."""

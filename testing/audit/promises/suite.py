@@ -27,9 +27,9 @@ def part(name, cores):
 # Parts that check deadlines claim enough cores not to be starved.
 TIMED = [part("faults", 3), part("rapid", 3), part("liars", 6), part("31-seats", 6), part("padded", 6)]
 TIMED += [part("deadlines", 4), part("disks", 2), part("crossed", 3), part("upkeep", 3)]
-TIMED += [part("servers", 6), part("upgraded", 6)]
+TIMED += [part("servers", 6), part("upgraded", 6), part("rolled", 6)]
 UNTIMED = [part("changes", 1), part("guard", 0.5), part("commands", 0.5), part("detectors", 0.5), part("sandbox", 1)]
-UNTIMED += [part("sequences", 1), part("rollout", 1), suites.aimed("stalls")]
+UNTIMED += [part("sequences", 1), part("rollout", 1), part("founding", 1), part("containers", 1), suites.aimed("stalls")]
 UNTIMED += [each._replace(name=each.name.replace("faults", "relayed"), cores=0.5) for each in suites.SHORT]
 SLOW = [part("documents", 6), part("examples", 6)]
 PARTS = TIMED + UNTIMED + SLOW
@@ -53,8 +53,8 @@ def perform_on(cores, options, groups):
     """On Linux the cores are a property of the thread, and the processes that it starts inherit them."""
     os.sched_setaffinity(0, cores)
     options = Namespace(**vars(options) | {"cores": len(cores)})
-    limit = inf if options.slow or options.only else SECONDS_MAX
-    return [folder for group in groups for folder in suites.perform(options, group, limit)]
+    limits = (inf if options.only or any(each in SLOW for each in group) else SECONDS_MAX for group in groups)
+    return [folder for each in zip(groups, limits) for folder in suites.perform(options, *each)]
 
 
 def run_part(options):
@@ -69,9 +69,13 @@ def run_part(options):
     os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
     os.nice(-10)
     shape = under_load.SHAPES[options.part]
-    asyncio.run(under_load.record(options.cordon, options.out, shape, options.seed, options.first_release))
+    founder = {"upgraded": options.first_release, "rolled": options.last_release}.get(options.part) or options.cordon
+    asyncio.run(under_load.record(options.cordon, options.out, shape, options.seed, founder))
     events = read_record(options.out)
     covered, breaches = check_record(events)
+    for doubt in ("", judge.DOUBTFUL) * bool(shape.row):
+        kept = (row for row in breaches if row.endswith(judge.DOUBTFUL) == bool(doubt))
+        breaches[shape.row + doubt] = [f"{row}: {words}" for row in kept for words in breaches[row]]
     if options.part == "faults":
         breaches["planted_breaches_found"] = planted.missed(events)
     if shape.has_servers:

@@ -31,6 +31,8 @@ class Shape:
     flood_bytes: int = 4
     has_servers: bool = False  # Every host runs a real server, and those have faults too. Otherwise three hosts do.
     is_upgraded: bool = False  # The first release founds the fleet, and writes its first entries.
+    datacenters: int = 12
+    row: str = ""  # One that promises all the others under these harms.
 
 
 SERVER_HARMS = CRASHES + "reboots reboots cut deaf no_quorum bad_leaders junk_storm".split()
@@ -46,15 +48,18 @@ SHAPES = {
     "upkeep": Shape(24, 7, 100, UPKEEP, ["revoke", "observe", "rotate", "status"], gap=2),
     "servers": SERVER_FLEET,
     "upgraded": replace(SERVER_FLEET, seconds=100, is_upgraded=True),
+    "rolled": replace(SERVER_FLEET, seconds=40, harms=["new_release"], datacenters=4, row="D85"),
     "disks": Shape(16, 7, 30, ["disks_in_turn"], ["audit"], gap=1, outbreaks=1),
     "padded": Shape(48, 31, 30, ["flood"], [], gap=12, outbreaks=0.7, sizes=(4, 1 << 20, 4 << 20), flood_bytes=60_000),
 }
 
 
-async def record(cordon, out, shape, seed, first_release=None):
-    fleet, servers = LabFleet(first_release if shape.is_upgraded else cordon, out), None
+async def record(cordon, out, shape, seed, founder):
+    """`founder` is the program that the hosts run at first."""
+    fleet, servers = LabFleet(founder, out), None
     try:
-        await fleet.up(shape.hosts, shape.seats, ["fresh", "mailgate"], *WAN, "--rotate-every", shape.rotate_every)
+        options = *WAN, "--rotate-every", shape.rotate_every, "--datacenters", shape.datacenters
+        await fleet.up(shape.hosts, shape.seats, ["fresh", "mailgate"], *options)
         clients = Clients(fleet, shape, seed)
         operators = Operators(clients, await prepare(clients), seed)
         if shape.is_upgraded:
@@ -64,7 +69,7 @@ async def record(cordon, out, shape, seed, first_release=None):
         for rate, job in (shape.outbreaks, clients.outbreak), (CHECKS_A_SECOND, clients.traffic):
             fleet.spawn(clients.at_random(rate, job))
         trouble = asyncio.gather(
-            Harms(clients, operators, seed, servers).run(shape.harms, shape.gap),
+            Harms(clients, operators, seed, servers, cordon).run(shape.harms, shape.gap),
             operators.run(shape.commands),
             servers.run(),
         )

@@ -21,10 +21,12 @@ class Server:
         self.api, self.process, self.idle = (fleet.work / f"{host}/api.sock").resolve(), None, []
         self.starts, self.is_listening = 0, False
 
-    async def start(self, build):
+    def command(self, build):
         words = ["run", tally.NAME, "--api", self.api, *["--detect", self.detect] * bool(self.detect)]
-        line = [*DYING_WITH_PARENT, self.fleet.cordon, *words, "--", build / tally.NAME, str(self.port)]
-        sent = time.time()
+        return [self.fleet.cordon, *words, "--", build / tally.NAME, str(self.port)]
+
+    async def start(self, build):
+        line, sent = [*DYING_WITH_PARENT, *self.command(build)], time.time()
         with open(self.fleet.out / "servers.log", "a") as log:
             self.process = await asyncio.create_subprocess_exec(
                 *line, stdout=asyncio.subprocess.PIPE, stderr=log, start_new_session=True

@@ -25,7 +25,7 @@ async def no_liars_in_production(t):
 
 async def guides(t):
     await passes(t, "complete", *TRANSCRIPTS, "--no-run")
-    for rows, test in ("D82", "the_quick_start"), ("D69 D82", "the_operating_guide"), ("D69", "founders_are_gone"):
+    for rows, test in ("D82", "the_quick_start"), ("D69 D82", "the_operating_guide"):
         said = await passes(t, rows, *ISOLATED, *TRANSCRIPTS, test)
         t.expect("complete", "running 1 test" in said, f"there is no test {test}")
 

@@ -34,16 +34,19 @@ async def until_answered_by(t, row, users, number, hosts):
         t.expect("S3", await is_answered(t, server, number, 0), f"host {server.host} dropped a legitimate request")
 
 
-async def outbreak(t, users, detector, number):
+async def outbreak(t, users, detector, number, row="S7"):
     """No other server sees the bug before it has the signature. Bugs are used in order, from 0."""
 
-    async def all_have(key, value, hosts):
-        lists = [(await t.status(host)).get("servers") for host in hosts]
-        return all(listed and all(server[key] == value for server in listed) for listed in lists)
+    async def all_have_it():
+        lists = [(await t.status(host)).get("servers") for host in users.servers]
+        return all(listed and all(server["signatures"] == number + 1 for server in listed) for listed in lists)
 
-    t.expect("S7", await t.comes(lambda: all_have("detector", True, [detector])), "the server is no detector")
+    async def is_detector():
+        return any(server["detector"] for server in (await t.status(detector)).get("servers", []))
+
+    t.expect(row, await t.comes(is_detector), "the server is no detector")
     await is_answered(t, users.servers[detector], number)
-    t.expect("S7", await t.comes(lambda: all_have("signatures", number + 1, users.servers)), "no signature came")
+    t.expect(row, await t.comes(all_have_it), "no signature came")
     await t.must("status", "--wait")
 
 
