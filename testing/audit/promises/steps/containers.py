@@ -1,4 +1,4 @@
-"""An agent and its servers, each in namespaces of its own and with no capability, as docs/containers.md sets them up."""
+"""An agent and its servers, each in namespaces of its own and with no capability, as in containers."""
 
 import asyncio
 import itertools
@@ -42,7 +42,8 @@ class Contained(Server):
     def command(self, build):
         mounts = {SHARED: (self.api.parent, "ro"), BUILD: (build, "ro")}
         words = ["run", tally.NAME, "--api", f"{SHARED}/api.sock", "--detect", self.detect]
-        return container(self.fleet, SERVERS_USER, mounts, "cordon", *words, "--", f"{BUILD}/{tally.NAME}", str(self.port))
+        words += ["--", f"{BUILD}/{tally.NAME}", str(self.port)]
+        return container(self.fleet, SERVERS_USER, mounts, "cordon", *words)
 
 
 async def start_agent(t):
@@ -57,8 +58,8 @@ async def start_agent(t):
     (etc / "cordon-join").mkdir(parents=True)
     (etc / "cordon-join/token").write_text(await t.must("token", "create", "--datacenter", "dc0"))
     settings = ["CORDON_NAME=contained", "CORDON_IP=127.0.0.1", f"CORDON_PORT={PORT}"]
-    line = container(fleet, AGENTS_USER, {HOME: (home, "rw"), SHARED: (shared, "rw")}, *settings, "cordon-container", "agent")
-    fleet.add(host, shared, line, PORT, 0)
+    mounts = {HOME: (home, "rw"), SHARED: (shared, "rw")}
+    fleet.add(host, shared, container(fleet, AGENTS_USER, mounts, *settings, "cordon-container", "agent"), PORT, 0)
     await fleet.start([host])
     await fleet.ready(host)
     status = Path(f"/proc/{first_process(fleet.processes[host])}/status").read_text()
