@@ -5,7 +5,7 @@ That took `docs/` from 53,800 words to about 30,000, and the changelog from 6,30
 
 ## The problem
 
-Each fix had added a sentence to the manual, and none had removed one. An operator who wanted to remove a host met the rules for NAT, old evidence and leaving members in one paragraph.
+Fix after fix had added a sentence to the manual. An operator who wanted to remove a host met the rules for NAT, old evidence and leaving members in one paragraph.
 Earlier attempts to shorten it kept every fact and dropped the connecting words, which made it harder to read.
 
 ## The options
