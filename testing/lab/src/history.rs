@@ -329,7 +329,9 @@ pub enum Reply {
     CatchingUp,
     Allow,
     /// The guard cannot vouch for the request.
-    Unchecked,
+    Unchecked {
+        reason: String,
+    },
     /// The same, because the request waited too long for a worker.
     NotReplayed,
     /// `entry` is `None` as for `Covered`, or if the service's policy blocks a request that cannot
@@ -356,7 +358,7 @@ impl Reply {
     /// Whether the request reaches the service. The lab's clients fail open, which is the harder case for
     /// every promise about attacks.
     pub fn may_pass(&self) -> bool {
-        matches!(self, Self::Allow | Self::Unchecked | Self::NotReplayed)
+        matches!(self, Self::Allow | Self::Unchecked { .. } | Self::NotReplayed)
     }
 }
 

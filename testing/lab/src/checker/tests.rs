@@ -391,7 +391,7 @@ fn one_variant_allowed_after_a_host_claims_immunity_is_a_breach() {
     TestHistory::new().check(1159, 6, Purpose::Unseen(0), Reply::Allow).breaks(&[]);
     TestHistory::new().check(1160, 6, Purpose::Unseen(0), Reply::Allow).breaks(&[VariantsBlocked]);
     TestHistory::new()
-        .check(1160, 6, Purpose::Unseen(0), Reply::Unchecked)
+        .check(1160, 6, Purpose::Unseen(0), Reply::Unchecked { reason: "over_budget".into() })
         .breaks(&[VariantsBlocked]);
     TestHistory::new().check(5000, 6, Purpose::Unseen(0), Reply::CatchingUp).breaks(&[]);
 }
