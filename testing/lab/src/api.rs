@@ -194,7 +194,9 @@ fn classify(response: &Response<Bytes>) -> Reply {
         (StatusCode::OK, "unchecked", _) if body.reason.as_deref() == Some("busy") => {
             Reply::NotReplayed
         }
-        (StatusCode::OK, "unchecked", _) => Reply::Unchecked { reason: body.reason.unwrap_or_default() },
+        (StatusCode::OK, "unchecked", _) => {
+            Reply::Unchecked { reason: body.reason.unwrap_or_default() }
+        }
         (StatusCode::OK, "block", entry) => {
             let held = body.held.is_some() && body.unchecked.is_none();
             Reply::Block { entry, held }

@@ -95,7 +95,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn lies(&self, host: HostId) -> bool {
-        self.chain().fleet().get(host).is_some() && self.state.env.role(host) != Role::Honest
+        self.chain().fleet().has(host) && self.state.env.role(host) != Role::Honest
     }
 
     /// The other members: those that lie, and those that do not.

@@ -77,8 +77,7 @@ impl World {
     /// Gives a machine to each host that the log has just enrolled.
     pub(crate) fn add_joined_hosts(&mut self) {
         for host in (self.homes.len() as u32..self.chain().fleet().ids()).map(HostId) {
-            let record =
-                *self.chain().fleet().get(host).expect("no block both adds and removes it");
+            let record = self.chain().fleet().get(host).expect("no block both adds and removes it");
             self.add_host(record.datacenter() % self.plan.datacenters);
             if self.crowd.is_some() {
                 continue;

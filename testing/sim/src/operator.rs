@@ -105,7 +105,7 @@ impl World {
 
     /// The host keeps its address. The founders all share one, which no other host may take.
     fn command_update(&mut self, host: HostId, record: HostRecord) {
-        let address = self.chain().fleet().get(host).unwrap_or(&record).address();
+        let address = self.chain().fleet().get(host).unwrap_or(record).address();
         self.command(Command::Update { host, record: record.moved_to(address) });
     }
 

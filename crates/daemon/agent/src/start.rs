@@ -100,8 +100,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
     let listeners = workers.is_none().then(|| listen(config)).transpose()?;
-    let (roster, roster_copy) =
-        setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
+    let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public()));
     let me = me.or_else(|| keys.host()).context(
         "this host's key is not in the roster; if it joined later, set `host` to its id",
@@ -141,7 +140,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let lease = host.lease().into();
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));
-    let name = host.chain().fleet().name(me).map_or(me.default_name(), Into::into);
+    let name = host.chain().fleet().name(me).unwrap_or(me.default_name());
     let servers = Servers::new(config, secret, name, host.chain().fleet().count());
     let programs = Programs::open(config, host.chain());
     let protocol: Box<dyn Protocol> = match hooks.protocol {
@@ -202,7 +201,6 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         poll,
         net,
         disk,
-        roster_copy,
         keys: Arc::new(keys),
         renewal: Renewal::new(identities),
         peers: Arc::new(Mutex::new(peers)),

@@ -192,7 +192,7 @@ impl Repair {
     fn next_peer(&mut self, cx: Context, rng: &mut StdRng) -> HostId {
         self.peer_polls += 1;
         let peer = &mut self.peers[self.peer_polls % POLL_PEERS];
-        if self.peer_polls.is_multiple_of(REDRAW_EVERY) || cx.chain.fleet().get(*peer).is_none() {
+        if self.peer_polls.is_multiple_of(REDRAW_EVERY) || !cx.chain.fleet().has(*peer) {
             *peer = random_peer(cx, rng);
         }
         *peer

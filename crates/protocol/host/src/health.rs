@@ -36,5 +36,5 @@ impl Health {
 /// its own enrolment is not in the fleet either, but has not been removed.
 pub(crate) fn is_removed(cx: Context) -> bool {
     let fleet = cx.chain.fleet();
-    cx.me.0 < fleet.ids() && fleet.get(cx.me).is_none()
+    cx.me.0 < fleet.ids() && !fleet.has(cx.me)
 }

@@ -70,5 +70,5 @@ fn in_datacenter(chain: &Chain, host: HostId, seed: Digest) -> impl Iterator<Ite
 }
 
 fn is_other_ordinary(chain: &Chain, host: HostId, other: HostId) -> bool {
-    other != host && chain.fleet().get(other).is_some() && !chain.committee().has(other)
+    other != host && chain.fleet().has(other) && !chain.committee().has(other)
 }

@@ -46,7 +46,7 @@ impl Membership {
     }
 
     fn is_next(&self, id: u32, fleet: &Fleet) -> bool {
-        id as usize == fleet.roster().hosts().len() + self.added
+        id as usize == fleet.roster().count() + self.added
     }
 
     fn on_join(&mut self, join: &Join, fleet: &Fleet) -> Verdict {

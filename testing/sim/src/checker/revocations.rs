@@ -151,8 +151,7 @@ impl Checker {
         for (record, height, signatures) in
             self.decisions.unsynced.remove(&host).unwrap_or_default()
         {
-            let is_staying =
-                self.chain.fleet().get(host).is_some() && !self.chain.fleet().is_leaving(host);
+            let is_staying = self.chain.fleet().has(host) && !self.chain.fleet().is_leaving(host);
             if disk.holds(&record) && !self.lies(host) && is_staying {
                 let is_open =
                     |&it: &Signature| self.decisions.state_at(it, height) == SignatureState::Open;

@@ -93,7 +93,7 @@ impl World {
                     self.checker.on_reported(host, request_id.0 as u32);
                 }
                 // A host that has been removed may never learn of that, and what it keeps goes with it.
-                if reply == Reply::Kept && self.chain().fleet().get(host).is_none() {
+                if reply == Reply::Kept && !self.chain().fleet().has(host) {
                     self.checker.excuse(host);
                 }
             }

@@ -39,7 +39,7 @@ impl RandomRun {
         let running = || world.hosts().into_iter().filter_map(|host| world.host(host));
         let is_gone = running().all(|host| host.chain().height() < world.chain().height());
         let paused = running().find(|host| host.status().waiting == Some(Waiting::LogLost))?;
-        let has_left = |member| world.chain().fleet().get(member).is_none();
+        let has_left = |member| !world.chain().fleet().has(member);
         let left = paused.chain().committee().hosts().filter(|&member| has_left(member)).count();
         (is_gone && left >= world.plan.f()).then(|| paused.id())
     }

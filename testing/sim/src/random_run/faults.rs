@@ -16,7 +16,7 @@ impl RandomRun {
     /// Chooses a host for a fault. Most are members, since faults matter most there.
     fn victim(&mut self) -> HostId {
         let member = *self.world.members().choose(&mut self.rng).expect("a committee has members");
-        let enrolled = self.world.chain().fleet().get(member).is_some();
+        let enrolled = self.world.chain().fleet().has(member);
         if enrolled && self.rng.random_ratio(3, 4) { member } else { self.any_host() }
     }
 
@@ -65,7 +65,7 @@ impl RandomRun {
             }
             Fault::Blackout => {
                 victims = if rng.random() { world.hosts() } else { world.members() };
-                victims.retain(|&host| world.chain().fleet().get(host).is_some());
+                victims.retain(|&host| world.chain().fleet().has(host));
                 victims.iter().for_each(|&host| world.cut_power(host));
             }
             _ => victims.iter().for_each(|&host| self.strike(host, fault)),
@@ -97,7 +97,7 @@ impl RandomRun {
 
     /// The first time, chooses who is stranded. Later, restarts one of them where it is.
     fn strand(&mut self, victims: Vec<HostId>) -> Verdict {
-        self.stranded.retain(|&host| self.world.chain().fleet().get(host).is_some());
+        self.stranded.retain(|&host| self.world.chain().fleet().has(host));
         if let Some(&host) = self.stranded.choose(&mut self.rng) {
             self.strike(host, Fault::LostDisk);
             self.world.start(host)?;
@@ -135,7 +135,7 @@ impl RandomRun {
         island.extend(deaf.iter().chain(&victims));
         self.world.isolate(&island);
         for host in victims {
-            if self.world.chain().fleet().get(host).is_some() {
+            if self.world.chain().fleet().has(host) {
                 self.strike(host, Fault::LostDisk);
                 self.world.start(host)?;
             }

@@ -151,7 +151,7 @@ impl Hardships {
     fn may_remove(&self, world: &World) -> bool {
         let says_so = |&it: &HostId| !world.is_honest(it) || world.is_whole_member(it);
         !world.has_commands()
-            && self.leavers.iter().all(|&host| world.chain().fleet().get(host).is_none())
+            && self.leavers.iter().all(|&host| !world.chain().fleet().has(host))
             && world.members().into_iter().filter(says_so).count() > 2 * world.plan.f()
     }
 

@@ -83,7 +83,7 @@ fn the_whole_log_outlives_every_one_of_its_first_archivists() -> Verdict {
     let first = world.chain().archivists().to_vec();
     for &host in &first {
         world.command(Command::Leave(host));
-        world.expect("it has left", PATIENCE, |world| world.chain().fleet().get(host).is_none())?;
+        world.expect("it has left", PATIENCE, |world| !world.chain().fleet().has(host))?;
         world.crash(host);
         age(world, 2)?;
         world.expect_history(PATIENCE)?;

@@ -127,7 +127,7 @@ fn a_member_leaves_soon_after_the_hosts_that_could_take_its_seat_are_back() -> V
     world.command(Command::Leave(leaver));
     world.expect("the draws are given up", ms(60_000), |it| it.chain().is_rotation_stalled())?;
     world.heal();
-    world.expect("it leaves", ms(30_000), |world| world.chain().fleet().get(leaver).is_none())
+    world.expect("it leaves", ms(30_000), |world| !world.chain().fleet().has(leaver))
 }
 
 /// The disk of a member that is leaving will soon be gone, so a copy there is not safe.

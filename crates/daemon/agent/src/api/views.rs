@@ -93,7 +93,7 @@ pub(crate) fn status(agent: &Agent) -> StatusView {
     StatusView {
         version: env!("CARGO_PKG_VERSION"),
         host: host.id(),
-        name: chain.fleet().name(host.id()).map(Into::into),
+        name: chain.fleet().name(host.id()),
         address: chain.fleet().get(host.id()).map(|record| record.address()),
         record_changed_at: chain.fleet().changed_at(host.id()),
         ready: status.not_ready.is_none(),

@@ -12,4 +12,5 @@ pub mod overrides;
 pub mod peers;
 pub mod previous_agent;
 pub mod replace;
+pub(crate) mod roster_file;
 pub mod setup;

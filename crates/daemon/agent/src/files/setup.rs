@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -18,6 +19,9 @@ use cordon_link::LinkSecret;
 use cordon_sandbox::{Built, TrustedCopy};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::files::roster_file::CopyOnDisk;
+use crate::limits::ROSTER_IN_MEMORY_BYTES_MAX;
 
 /// A host's or an operator's one secret, from which its signing key and its link key derive.
 #[derive(Clone)]
@@ -128,24 +132,17 @@ pub fn load_roster(path: &Path, fleet: &str) -> Result<Roster> {
     checked_roster(path, std::fs::read(path).with_context(|| unreadable(path))?.into(), fleet)
 }
 
-/// Like [`load_roster`], but maps a copy in the code cache, which the agents of a machine share.
-pub(crate) fn load_shared_roster(
-    path: &Path,
-    fleet: &str,
-    code_cache: &Path,
-) -> Result<(Roster, SharedCopy)> {
-    let copy =
-        SharedCopy(TrustedCopy::of(path, code_cache).with_context(|| unreadable(path))?.into());
-    Ok((checked_roster(path, Bytes::from_owner(copy.clone()), fleet)?, copy))
-}
-
-#[derive(Clone)]
-pub(crate) struct SharedCopy(pub std::sync::Arc<TrustedCopy>);
-
-impl AsRef<[u8]> for SharedCopy {
-    fn as_ref(&self) -> &[u8] {
-        (*self.0).as_ref()
+/// Like [`load_roster`], but uses a copy in the code cache, which the agents of a machine share.
+pub(crate) fn load_shared_roster(path: &Path, fleet: &str, code_cache: &Path) -> Result<Roster> {
+    let copy = TrustedCopy::of(path, code_cache).with_context(|| unreadable(path))?;
+    let (bytes, digest) = (copy.as_ref().len(), copy.digest());
+    let mut roster = checked_roster(path, Bytes::from_owner(copy), fleet)?;
+    if bytes > ROSTER_IN_MEMORY_BYTES_MAX
+        && let Some(file) = CopyOnDisk::new(path, code_cache, digest)
+    {
+        roster.leave_in(Arc::new(file), bytes);
     }
+    Ok(roster)
 }
 
 fn unreadable(roster: &Path) -> String {

@@ -114,7 +114,7 @@ impl Discovery {
         }
         // A host that has a log delays its first search, because the hosts in that log nearly
         // always answer.
-        let has_log = host.chain().height().0 > 0 && host.chain().fleet().get(host.id()).is_some();
+        let has_log = host.chain().height().0 > 0 && host.chain().fleet().has(host.id());
         let first = if has_log {
             (now + SEARCH_INTERVAL_MAX, SEARCH_INTERVAL_MAX)
         } else {

@@ -94,7 +94,7 @@ impl Sockets {
             wanted,
             spare_port: None,
             other_members: Vec::new(),
-            known_as: fleet.get(me).map(HostRecord::address).or(joined_at).map(|it| it.ip()),
+            known_as: fleet.get(me).map(|it| it.address()).or(joined_at).map(|it| it.ip()),
             source: None,
             owned: Some(wanted.ip()),
         };
@@ -243,7 +243,7 @@ impl Sockets {
 /// The address to listen on: the configured one if there is one, and otherwise the log's. If the
 /// configured address or port is one that the log has since replaced, the log's new one is used.
 fn listen_address(configured: Option<SocketAddr>, fleet: &Fleet, me: HostId) -> Option<SocketAddr> {
-    let logged = fleet.get(me).or(fleet.former(me).last()).map(HostRecord::address);
+    let logged = fleet.get(me).or(fleet.former(me).last().copied()).map(|it| it.address());
     let (Some(configured), Some(logged)) = (configured, logged) else {
         return configured.or(logged);
     };

@@ -26,7 +26,7 @@ pub(crate) fn write_waiting(agent: &Agent) {
             let protocol = lock_mutex(&agent.protocol);
             let (me, chain) = (protocol.host().id(), protocol.host().chain());
             let Some(build) = chain.services().build(signature.build) else { continue };
-            (chain.fleet().name(me).map_or(me.default_name(), Into::into), build.module.clone())
+            (chain.fleet().name(me).unwrap_or(me.default_name()), build.module.clone())
         };
         let fault = agent.programs.get(module.digest).and_then(|it| it.locate(signature.bug));
         let (event, message) = match kind {

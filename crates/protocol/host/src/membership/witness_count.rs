@@ -24,7 +24,7 @@ pub(super) struct WitnessCount {
 
 impl WitnessCount {
     pub fn on_answer(&mut self, cx: Context, from: HostId) {
-        if self.ask_at.is_some() && cx.chain.fleet().get(from).is_some() {
+        if self.ask_at.is_some() && cx.chain.fleet().has(from) {
             self.running.insert(from);
         }
     }
@@ -48,7 +48,7 @@ impl WitnessCount {
             self.asked = ranks.end % count;
             let others = ranks.map(|rank| fleet.nth(order.at((rank % count) as u32)));
             let mut to = BTreeSet::from_iter(committee.hosts().chain(others).filter(is_unseated));
-            to.retain(|host| !self.running.contains(host) && fleet.get(*host).is_some());
+            to.retain(|host| !self.running.contains(host) && fleet.has(*host));
             // Any answer shows that its sender runs, so the nonce is not checked.
             out.push(Action::send(to, Message::RecoveryQuery { nonce: 0 }));
             self.ask_at = Some(cx.now + ACCEPT_EVERY);

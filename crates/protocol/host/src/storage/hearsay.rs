@@ -47,7 +47,7 @@ impl Hearsay {
             *host != cx.me
                 && !self.heard.contains_key(host)
                 && self.asked.get(host).is_none_or(|&asks| asks <= HEARSAY_PASSES)
-                && cx.chain.fleet().get(*host).is_some()
+                && cx.chain.fleet().has(*host)
         };
         self.keepers(cx).into_iter().flatten().filter(is_awaited).collect()
     }

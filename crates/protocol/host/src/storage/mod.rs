@@ -294,7 +294,7 @@ impl Storage {
 
 /// A new host whose log has yet to reach its own enrolment does not know whether it is eligible.
 fn may_prune(cx: Context) -> bool {
-    cx.chain.fleet().get(cx.me).is_some() && !cx.chain.keeps_whole_log(cx.me)
+    cx.chain.fleet().has(cx.me) && !cx.chain.keeps_whole_log(cx.me)
 }
 
 /// `cx` without the blocks that are held back, on which a state transfer must not rely.

@@ -301,7 +301,7 @@ fn a_host_that_lacks_a_new_build_checks_on_the_old_one_until_the_new_one_has_a_b
 fn a_fleets_only_ordinary_host_does_not_vouch_for_itself() {
     let usual = genesis_chain();
     let genesis = Genesis { committee: 1, ..usual.fleet().genesis().clone() };
-    let hosts = [0, 1].map(|id| *usual.fleet().get(HostId(id)).unwrap());
+    let hosts = [0, 1].map(|id| usual.fleet().get(HostId(id)).unwrap());
     let chain = Chain::new(Arc::new(Roster::draft(genesis, &hosts).unwrap()), Arc::new(Ed25519));
     let me = chain.fleet().hosts().find(|&host| !chain.committee().has(host)).unwrap();
     let (mut host, mut now) = (start(chain.clone(), me, Epoch(0)), Time::ZERO);

@@ -226,6 +226,6 @@ fn are_enough(cx: Context, hosts: &BTreeSet<HostId>) -> bool {
 /// A member that was told to leave may have been broken into. It is left out, unless too few others remain.
 fn may_see_input(cx: Context, member: HostId) -> bool {
     let (fleet, committee) = (cx.chain.fleet(), cx.chain.committee());
-    let stays = |host: &HostId| fleet.get(*host).is_some() && !fleet.is_leaving(*host);
+    let stays = |host: &HostId| fleet.has(*host) && !fleet.is_leaving(*host);
     !fleet.is_leaving(member) || committee.hosts().filter(stays).count() < committee.quorum()
 }

@@ -83,7 +83,7 @@ impl Reports {
 
     fn unchecked_candidate(&self, cx: Context) -> Option<Candidate> {
         let committee = cx.chain.committee();
-        let counts = |host: HostId| !committee.has(host) && cx.chain.fleet().get(host).is_some();
+        let counts = |host: HostId| !committee.has(host) && cx.chain.fleet().has(host);
         let reports = self.seals.iter().map(|(&host, &seal)| Report { host, seal });
         let reports: Vec<_> =
             reports.filter(|report| counts(report.host)).take(committee.weak_quorum()).collect();

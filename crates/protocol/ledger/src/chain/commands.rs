@@ -25,10 +25,10 @@ impl Chain {
                 self.services.in_force_at(*index).map(Subject::Signature)
             }
             Command::Allow(index) => self.services.revoked_at(*index).map(Subject::Signature),
-            Command::Update { host, .. } => fleet.get(*host).copied().map(Subject::Record),
+            Command::Update { host, .. } => fleet.record(*host).map(Subject::Record),
             // The address is left out, or a host could escape its removal by moving.
             Command::Leave(host) | Command::Expel(host) => {
-                fleet.get(*host).map(|it| Subject::Identity(it.identity()))
+                fleet.record(*host).map(|it| Subject::Identity(it.identity()))
             }
             Command::Operator { name, .. } => {
                 operators.named(name).and_then(|it| operators.get(it)).map(Subject::Operator)
@@ -88,7 +88,7 @@ impl Chain {
     fn check_leave(&self, host: HostId) -> Result<(), Rejection> {
         let (fleet, committee) = (self.fleet(), self.committee());
         let staying = fleet.count() - fleet.state.leaving.iter().filter(|&&it| it != host).count();
-        if fleet.get(host).is_none() {
+        if !fleet.has(host) {
             refuse("that host is not enrolled")
         } else if staying <= committee.size() + committee.weak_quorum() {
             refuse("too few hosts would be left to report; have another join first")
@@ -99,7 +99,7 @@ impl Chain {
 
     fn check_expel(&self, host: HostId) -> Result<(), Rejection> {
         self.check_leave(host)?;
-        let voters = self.committee().others(host).filter(|&other| self.fleet.get(other).is_some());
+        let voters = self.committee().others(host).filter(|&other| self.fleet.has(other));
         if voters.count() < self.committee().quorum() {
             // A host that has left cannot vote, not even for the handover that would replace it.
             refuse(

@@ -12,19 +12,19 @@ impl Chain {
     /// succeeded by an archivist. That archivist is chosen by rendezvous hashing (Thaler and
     /// Ravishankar, 1998), so a change of archivists moves the evidence of few signatures.
     pub fn evidence_replicas(&self, signature: Signature) -> [HostId; EVIDENCE_REPLICAS] {
-        let (digest, founders) = (seed_of(signature), self.fleet.roster().hosts().len() as u32);
+        let (digest, founders) = (seed_of(signature), self.fleet.roster().count() as u32);
         std::array::from_fn(|which| {
             let founder = founding_replica(signature, which, founders);
             let by_rank = |host: &HostId| rank(digest, (which as u64) << 32 | u64::from(host.0));
             let successor = || self.archivists().iter().copied().min_by_key(by_rank);
-            self.fleet.get(founder).map_or_else(successor, |_| None).unwrap_or(founder)
+            if self.fleet.has(founder) { founder } else { successor().unwrap_or(founder) }
         })
     }
 
     /// Whether `host` is among the evidence replicas of `signature`. Every host asks this about
     /// every signature, so most hosts are ruled out before the replicas are computed.
     pub fn is_evidence_replica(&self, host: HostId, signature: Signature) -> bool {
-        let founders = self.fleet.roster().hosts().len() as u32;
+        let founders = self.fleet.roster().count() as u32;
         let is_chosen = |which| founding_replica(signature, which, founders) == host;
         let may_be = (0..EVIDENCE_REPLICAS).any(is_chosen)
             || (self.fleet.changes() > 0 && self.archivists().contains(&host));

@@ -18,12 +18,9 @@ impl Archivists {
     /// Replaces the archivists that have left. It is called after each block in which a host may
     /// have left or taken a seat.
     pub fn fill(&mut self, fleet: &Fleet, committee: &Committee) {
-        self.0.retain(|&host| fleet.get(host).is_some());
+        self.0.retain(|&host| fleet.has(host));
         for host in committee.hosts() {
-            if self.0.len() < committee.size()
-                && !self.0.contains(&host)
-                && fleet.get(host).is_some()
-            {
+            if self.0.len() < committee.size() && !self.0.contains(&host) && fleet.has(host) {
                 self.0.push(host);
             }
         }

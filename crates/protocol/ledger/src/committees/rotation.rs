@@ -51,7 +51,8 @@ impl Rotation {
         let seed = fleet.genesis().seed;
         let mut hosts = drawn_hosts(fleet, seed);
         let substitutes = hosts.split_off(hosts.len().min(fleet.genesis().committee.into()));
-        let member = |&host: &HostId| Some(SeatHolder { host, key: fleet.get(host)?.first_term() });
+        let member =
+            |&host: &HostId| Some(SeatHolder { host, key: fleet.record(host)?.first_term() });
         let members = hosts.iter().filter_map(member).collect();
         let committee = Arc::new(Committee::new(Epoch(0), members));
         Self {
@@ -100,7 +101,7 @@ impl Rotation {
     /// The hosts that can still be nominated for a seat, in the order in which they would be.
     pub fn substitutes<'a>(&'a self, fleet: &'a Fleet) -> impl Iterator<Item = HostId> {
         let all = self.drawn_substitutes.as_ref().unwrap_or(&self.substitutes);
-        let is_eligible = |host| fleet.get(host).is_some_and(|record| record.eligible());
+        let is_eligible = |host| fleet.is_eligible(host);
         all.iter().copied().filter(move |&host| is_eligible(host) && !fleet.is_leaving(host))
     }
 

@@ -46,7 +46,7 @@ impl Candidate {
 
     /// Checks that the reports name f+1 distinct enrolled hosts outside the committee. It checks no seal.
     pub fn check_reporters(&self, chain: &Chain) -> Result<(), Rejection> {
-        let may_report = |host| chain.fleet().get(host).is_some() && !chain.committee().has(host);
+        let may_report = |host| chain.fleet().has(host) && !chain.committee().has(host);
         let sound = self.has_reports(chain) && self.reporters().all(may_report);
         if sound { Ok(()) } else { Err(Rejection::TooFewReports) }
     }

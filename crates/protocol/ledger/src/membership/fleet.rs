@@ -2,7 +2,6 @@
 //!
 //! Founders are read from the roster in place, so a fleet that has not changed costs no memory.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,8 +11,8 @@ use crate::limits::FORMER_RECORDS_MAX;
 use crate::membership::index::{ChangeIndex, Indexed, Key};
 use crate::membership::retired::Retired;
 use crate::{
-    Digest, Genesis, HostId, HostRecord, Installed, LinkKey, LogIndex, Operators, PublicKey,
-    Roster, Tokens,
+    Batch, Command, Digest, Entry, Genesis, HostId, HostRecord, Installed, LinkKey, LogIndex,
+    Operators, PublicKey, Roster, Tokens,
 };
 
 /// The hosts, datacenters, operators and join tokens that a fleet has now.
@@ -85,7 +84,7 @@ impl Fleet {
     pub(crate) fn new(roster: Arc<Roster>) -> Self {
         let datacenter = |name: &String| Datacenter { name: name.clone(), joined: Vec::new() };
         let state = FleetState {
-            ids: roster.hosts().len() as u32,
+            ids: roster.count() as u32,
             changes: 0,
             operators: Operators::of(roster.genesis()),
             tokens: Tokens::default(),
@@ -138,16 +137,56 @@ impl Fleet {
 
     /// How many hosts are enrolled.
     pub fn count(&self) -> usize {
-        self.roster.hosts().len() - self.state.departed_founders.len() + self.state.joined.len()
+        self.roster.count() - self.state.departed_founders.len() + self.state.joined.len()
     }
 
-    /// The record of `host`, or `None` if the host is not enrolled.
-    pub fn get(&self, host: HostId) -> Option<&HostRecord> {
-        match self.roster.hosts().get(host.0 as usize) {
-            Some(_) if self.state.departed_founders.binary_search(&host).is_ok() => None,
-            Some(founded) => self.state.updated_founders.get(&host).or(Some(founded)),
-            None => Some(&self.state.joined[self.joined_at(host)?].record),
+    /// Whether `host` is enrolled.
+    pub fn has(&self, host: HostId) -> bool {
+        match (host.0 as usize) < self.roster.count() {
+            true => self.state.departed_founders.binary_search(&host).is_err(),
+            false => self.joined_at(host).is_some(),
         }
+    }
+
+    /// The record of `host`, if it is enrolled and [the disk](crate::RosterFile) can give it now.
+    pub fn get(&self, host: HostId) -> Option<HostRecord> {
+        let id = host.0 as usize;
+        let founded = || Some(self.roster.records(id..id + 1)?[0]);
+        self.has(host).then(|| self.logged(host).copied().or_else(founded))?
+    }
+
+    /// Like [`Fleet::get`], but waits for the disk, since every host must come to the same state.
+    pub(crate) fn record(&self, host: HostId) -> Option<HostRecord> {
+        self.has(host).then(|| self.roster.patiently(|| self.get(host)))
+    }
+
+    /// Whether `batch` can be applied without such a wait. A host that puts it off can go on enforcing certificates.
+    pub fn can_read_for(&self, batch: &Batch) -> bool {
+        let can_read = |host| !self.has(host) || self.get(host).and(self.name(host)).is_some();
+        let can_search = || self.roster.prepare_index().is_some();
+        !self.roster.is_in_file()
+            || batch.entries().iter().all(|entry| match entry {
+                Entry::Join(join) => can_search() && join.applicant.host.is_none_or(can_read),
+                Entry::Command(signed) => match signed.command {
+                    Command::Join { .. } => can_search(),
+                    Command::Update { host, .. } => can_search() && can_read(host),
+                    Command::Leave(host) | Command::Expel(host) => can_read(host),
+                    _ => true,
+                },
+                _ => true,
+            })
+    }
+
+    /// The record of `host`, if the log has added or changed it.
+    fn logged(&self, host: HostId) -> Option<&HostRecord> {
+        let joined = || Some(&self.state.joined[self.joined_at(host)?].record);
+        self.state.updated_founders.get(&host).or_else(joined)
+    }
+
+    /// Whether `host` is enrolled, and may be drawn for a seat.
+    pub(crate) fn is_eligible(&self, host: HostId) -> bool {
+        let founded = || self.roster.eligible[host.0 as usize].is_some();
+        self.has(host) && self.logged(host).map_or_else(founded, HostRecord::eligible)
     }
 
     /// Whether `host` is a member that will leave the fleet when it gives up its seat.
@@ -179,7 +218,7 @@ impl Fleet {
 
     fn founders(&self) -> impl Iterator<Item = HostId> {
         let mut departed = self.state.departed_founders.iter().peekable();
-        let all = (0..self.roster.hosts().len() as u32).map(HostId);
+        let all = (0..self.roster.count() as u32).map(HostId);
         all.filter(move |host| departed.next_if_eq(&host).is_none())
     }
 
@@ -191,14 +230,14 @@ impl Fleet {
     /// How many enrolled hosts have this id or a greater one.
     pub fn count_from(&self, first: HostId) -> usize {
         let (departed, joined) = (&self.state.departed_founders, &self.state.joined);
-        let founders = self.roster.hosts().len().min(first.0 as usize);
+        let founders = self.roster.count().min(first.0 as usize);
         let founders = founders - departed.partition_point(|&host| host < first);
         self.count() - founders - joined.partition_point(|joined| joined.host < first)
     }
 
     /// The name of a founder, or of any other host that has not left.
-    pub fn name(&self, host: HostId) -> Option<Cow<'_, str>> {
-        let joined = || Some(Cow::from(&*self.state.joined[self.joined_at(host)?].name));
+    pub fn name(&self, host: HostId) -> Option<String> {
+        let joined = || Some(self.state.joined[self.joined_at(host)?].name.to_string());
         self.roster.name(host).or_else(joined)
     }
 
@@ -212,10 +251,10 @@ impl Fleet {
         let founders = self.state.updated_founders.iter().map(|(&host, it)| (host, it, None));
         let changed = founders.chain(self.state.joined.iter().map(Joined::indexed));
         self.roster.matches(key).chain(self.index.matches(key, changed)).filter(move |&host| {
-            self.get(host).is_some_and(|record| match key {
+            self.record(host).is_some_and(|record| match key {
                 Key::Address(address) => record.address() == address,
                 Key::Identity(identity) => record.identity() == identity,
-                Key::Name(name) => self.name(host).is_some_and(|own| own == name),
+                Key::Name(name) => self.roster.patiently(|| self.name(host)) == name,
             })
         })
     }
@@ -223,7 +262,7 @@ impl Fleet {
     /// The identity that `host` had when the entry at `index` was certified.
     pub fn identity_at(&self, host: HostId, index: LogIndex) -> Option<PublicKey> {
         let given_up = self.state.retired.since(index, host);
-        given_up.or_else(|| self.get(host).map(HostRecord::identity))
+        given_up.or_else(|| self.get(host).map(|it| it.identity()))
     }
 
     /// That identity, and all that `host` had before it.
@@ -262,7 +301,7 @@ impl Fleet {
     pub fn link_key(&self, peer: HostId) -> Option<LinkKey> {
         match peer.as_operator() {
             Some(operator) => Some(self.operators().get(operator)?.link),
-            None => self.get(peer).map(HostRecord::link),
+            None => self.get(peer).map(|it| it.link()),
         }
     }
 
@@ -280,7 +319,8 @@ impl Fleet {
     }
 
     pub fn datacenter_of(&self, host: HostId) -> Option<u8> {
-        self.get(host).map(HostRecord::datacenter)
+        let founded = || self.roster.datacenter_of(host);
+        self.has(host).then(|| self.logged(host).map_or_else(founded, HostRecord::datacenter))
     }
 
     pub fn datacenter_name_of(&self, host: HostId) -> Option<&str> {
@@ -339,7 +379,7 @@ impl Fleet {
     /// Saves a host's record before it is replaced or removed. `identity` is the key that the host
     /// will have from now on.
     fn retire_record(&mut self, at: LogIndex, host: HostId, identity: Option<PublicKey>) {
-        let Some(&record) = self.get(host) else { return };
+        let Some(record) = self.record(host) else { return };
         let state = &mut self.state;
         state.changes += 1;
         if identity != Some(record.identity()) {

@@ -1,16 +1,20 @@
 //! The founders' names, read in place from the roster. As separate strings, 500,000 would take 28 MB.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
-/// Finding a name skips fewer than this many others.
-const MARK_EVERY: usize = 16;
+use crate::membership::section::Section;
+
+/// Names are read in groups of this many.
+const GROUP: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(super) struct FounderNames {
     /// A list of strings, which is empty if the founders have their default names.
-    pub encoded: Bytes,
+    pub encoded: Section,
     pub count: usize,
-    /// Where some of the names begin.
+    /// Where each group begins.
     marks: Vec<usize>,
 }
 
@@ -19,22 +23,24 @@ impl FounderNames {
     pub fn split_from(bytes: &mut Bytes) -> Option<Self> {
         let ((count, mut rest), mut marks) = (postcard::take_from_bytes(bytes).ok()?, Vec::new());
         for number in 0..count {
-            marks.extend((number % MARK_EVERY == 0).then_some(bytes.len() - rest.len()));
+            marks.extend((number % GROUP == 0).then_some(bytes.len() - rest.len()));
             rest = postcard::take_from_bytes::<&str>(rest).ok()?.1;
         }
-        Some(Self { encoded: bytes.split_to(bytes.len() - rest.len()), count, marks })
+        let encoded = Section::InMemory(bytes.split_to(bytes.len() - rest.len()));
+        Some(Self { encoded, count, marks })
     }
 
-    /// The names from the founder with this number on.
-    pub fn starting_at(&self, first: usize) -> impl Iterator<Item = &str> {
-        let mut rest =
-            self.marks.get(first / MARK_EVERY).map_or(&[][..], |&at| &self.encoded[at..]);
-        let names = std::iter::from_fn(move || {
-            let name;
+    /// The names that these founders have, or `None` if they cannot be read.
+    pub fn read(&self, Range { start, end }: Range<usize>) -> Option<Vec<String>> {
+        let mark = |group| self.marks.get(group).copied().unwrap_or(self.encoded.len());
+        let bytes = self.encoded.read(mark(start / GROUP)..mark(end.div_ceil(GROUP)))?;
+        let mut rest = &bytes[..];
+        let names = std::iter::from_fn(|| {
+            let name: &str;
             (name, rest) = postcard::take_from_bytes(rest).ok()?;
             Some(name)
         });
-        names.skip(first % MARK_EVERY)
+        Some(names.skip(start % GROUP).take(end - start).map(String::from).collect())
     }
 }
 
@@ -51,7 +57,13 @@ mod tests {
             let names = FounderNames::split_from(&mut rest).unwrap();
             assert_eq!((names.count, &rest[..]), (count, &[7][..]));
             for first in 0..count + 20 {
-                assert!(names.starting_at(first).eq(all.iter().skip(first)));
+                assert!(
+                    names
+                        .read(first..first + 20)
+                        .unwrap()
+                        .iter()
+                        .eq(all.iter().skip(first).take(20))
+                );
             }
             assert!(FounderNames::split_from(&mut whole.slice(..whole.len() - 2)).is_none());
         }

@@ -56,16 +56,19 @@ fn items((host, record, name): Indexed) -> impl Iterator<Item = Item> {
 pub(super) struct FounderIndex(OnceLock<Vec<Item>>);
 
 impl FounderIndex {
-    pub fn matches<'a>(
-        &self,
-        key: Key,
-        all: impl Iterator<Item = Indexed<'a>>,
-    ) -> impl Iterator<Item = HostId> {
-        let sorted = self.0.get_or_init(|| {
-            let mut sorted = Vec::from_iter(all.flat_map(items));
+    /// Makes the index, unless that has been done. `feed` gives it each founder, and fails if it cannot read one.
+    pub fn prepare(&self, feed: impl FnOnce(&mut dyn FnMut(Indexed)) -> Option<()>) -> Option<()> {
+        if self.0.get().is_none() {
+            let mut sorted = Vec::new();
+            feed(&mut |founder| sorted.extend(items(founder)))?;
             sorted.sort_unstable();
-            sorted
-        });
+            self.0.set(sorted).ok();
+        }
+        Some(())
+    }
+
+    pub fn matches(&self, key: Key) -> impl Iterator<Item = HostId> {
+        let sorted = self.0.get().expect("it has been prepared");
         let (first, last) = key.bounds();
         let later = sorted[sorted.partition_point(|&item| item < first)..].iter();
         later.take_while(move |&&item| item <= last).map(|&item| HostId(item as u32))

@@ -12,4 +12,5 @@ pub(crate) mod positions;
 pub(crate) mod records;
 pub(crate) mod retired;
 pub(crate) mod roster;
+pub(crate) mod section;
 pub(crate) mod tokens;

@@ -2,11 +2,13 @@
 //! founder, that is, for each host that was in the fleet from the start.
 //!
 //! Host records have a fixed size and are read in place, so the processes of one machine share one
-//! mapped copy and no process has to parse 40,000 records.
+//! copy and no process has to parse 40,000 records. A very large roster stays in its file.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,10 +17,15 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::limits::{OPERATORS_MAX, SEATS_MAX};
 use crate::membership::founder_names::FounderNames;
 use crate::membership::index::{FounderIndex, Key};
+use crate::membership::section::{RosterFile, Section};
 use crate::{
     Digest, Ed25519, Format, Genesis, HostId, HostRecord, Operators, PublicKey, Seal, Statement,
     UnknownFormat, check_address, check_host_name, check_name, encode,
 };
+
+const RECORD_BYTES: usize = size_of::<HostRecord>();
+/// A pass over the founders reads this many at a time.
+const PASS_HOSTS: usize = 4096;
 
 /// Why a roster cannot be made or used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +46,9 @@ pub struct Roster {
     id: Digest,
     genesis: Genesis,
     names: FounderNames,
-    records: Bytes,
+    records: Section,
+    /// Every host's address must be of the same family as this one, the first founder's.
+    pub(super) first_address: SocketAddr,
     /// [`HostRecord::eligible_in`] for each host, so that a draw reads no record. Those may be on a disk.
     pub(super) eligible: Vec<Option<u8>>,
     /// The ids of each datacenter's hosts.
@@ -80,7 +89,7 @@ impl Roster {
         if BTreeSet::from_iter(names).len() < names.len() {
             return Err(invalid("two hosts have the same name; rename one"));
         }
-        Self::unsealed(self.genesis.clone(), names, self.hosts())
+        Self::unsealed(self.genesis.clone(), names, &self.hosts())
     }
 
     fn unsealed(
@@ -116,22 +125,33 @@ impl Roster {
         let ranges = (0..genesis.datacenters.len()).map(|dc| start(dc)..start(dc + 1)).collect();
         let eligible = hosts.iter().map(HostRecord::eligible_in).collect();
         let (start, end) = (encode(&("cordon roster", &genesis)), Digest::of_bytes(&records));
-        let id = Digest::of_bytes(&[&start[..], &names.encoded, &end.0].concat());
+        let id = Digest::of_bytes(&[&start[..], &names.encoded.whole(), &end.0].concat());
         Ok(Self {
             id,
             genesis,
             names,
             eligible,
-            records,
+            first_address: hosts[0].address(),
+            records: Section::InMemory(records),
             ranges,
             seals,
             index: FounderIndex::default(),
         })
     }
 
+    /// Frees the memory of the names and records, and reads them from `file` from now on. That must be the file of
+    /// `bytes` bytes from which this roster was read.
+    pub fn leave_in(&mut self, file: Arc<dyn RosterFile>, bytes: usize) {
+        let records = bytes - self.records.len();
+        let names = records - self.names.encoded.len();
+        self.names.encoded = Section::InFile(file.clone(), names..records);
+        self.records = Section::InFile(file, records..bytes);
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let start = encode(&(&self.seals, &self.genesis));
-        [&Self::FORMAT.heading()[..], &start, &self.names.encoded, &self.records].concat()
+        [&Self::FORMAT.heading()[..], &start, &self.names.encoded.whole(), &self.records.whole()]
+            .concat()
     }
 
     /// Adds an operator's seal over [`Statement::Roster`].
@@ -162,31 +182,71 @@ impl Roster {
         &self.genesis
     }
 
-    pub fn hosts(&self) -> &[HostRecord] {
-        <[HostRecord]>::ref_from_bytes(&self.records).expect("checked when the roster was made")
+    /// How many founders there are.
+    pub fn count(&self) -> usize {
+        self.eligible.len()
+    }
+
+    pub fn hosts(&self) -> Cow<'_, [HostRecord]> {
+        self.patiently(|| self.records(0..self.count()))
+    }
+
+    /// The records of these founders, or `None` if the disk cannot give them now.
+    pub(super) fn records(&self, ids: Range<usize>) -> Option<Cow<'_, [HostRecord]>> {
+        fn cast(bytes: &[u8]) -> &[HostRecord] {
+            <[HostRecord]>::ref_from_bytes(bytes).expect("whole records were read")
+        }
+        Some(match self.records.read(ids.start * RECORD_BYTES..ids.end * RECORD_BYTES)? {
+            Cow::Borrowed(bytes) => cast(bytes).into(),
+            Cow::Owned(bytes) => cast(&bytes).to_vec().into(),
+        })
+    }
+
+    /// See [`Section::patiently`].
+    pub(super) fn patiently<T>(&self, read: impl Fn() -> Option<T>) -> T {
+        self.records.patiently(read)
+    }
+
+    pub(super) fn is_in_file(&self) -> bool {
+        matches!(self.records, Section::InFile(..))
+    }
+
+    pub(super) fn datacenter_of(&self, founder: HostId) -> u8 {
+        self.ranges.partition_point(|ids| ids.end <= founder.0) as u8
     }
 
     pub(crate) fn range(&self, datacenter: u8) -> Range<u32> {
         self.ranges.get(usize::from(datacenter)).cloned().unwrap_or_default()
     }
 
-    /// A founder's name.
-    pub fn name(&self, host: HostId) -> Option<Cow<'_, str>> {
-        let given = self.names.starting_at(host.0 as usize).next().map(Cow::from);
-        self.hosts().get(host.0 as usize)?;
-        Some(given.unwrap_or_else(|| host.default_name().into()))
+    /// A founder's name, if the disk can give it now.
+    pub fn name(&self, host: HostId) -> Option<String> {
+        let id = Some(host.0 as usize).filter(|&id| id < self.count())?;
+        Some(self.names.read(id..id + 1)?.pop().unwrap_or_else(|| host.default_name()))
+    }
+
+    /// Makes the index that [`Roster::matches`] needs, if the disk can give every founder now.
+    pub(super) fn prepare_index(&self) -> Option<()> {
+        self.index.prepare(|add| {
+            (0..self.count()).step_by(PASS_HOSTS).try_for_each(|first| {
+                let ids = first..self.count().min(first + PASS_HOSTS);
+                let (records, names) = (self.records(ids.clone())?, self.names.read(ids)?);
+                for (at, record) in records.iter().enumerate() {
+                    add((HostId((first + at) as u32), record, names.get(at).map(String::as_str)));
+                }
+                Some(())
+            })
+        })
     }
 
     /// The founders that may have been given `key`. The caller checks each.
     pub(super) fn matches(&self, key: Key) -> impl Iterator<Item = HostId> {
-        let mut names = self.names.starting_at(0);
-        let all = self.hosts().iter().enumerate();
-        let all = all.map(move |(id, record)| (HostId(id as u32), record, names.next()));
+        self.patiently(|| self.prepare_index());
         let by_default_name = match key {
             Key::Name(name) => name.strip_prefix("host-").and_then(|id| id.parse().ok()),
             _ => None,
         };
-        self.index.matches(key, all).chain(by_default_name.map(HostId))
+        self.index.matches(key).chain(by_default_name.map(HostId))
     }
 
     pub fn find(&self, identity: PublicKey) -> Option<HostId> {

@@ -43,7 +43,7 @@ fn a_command_is_void_in_a_log_with_other_commands() {
 #[test]
 fn an_update_cannot_undo_one_that_came_after_it_was_made() {
     let (mut chain, host) = (chain(4, 1, 12, 0), HostId(1));
-    let old = *chain.fleet().get(host).unwrap();
+    let old = chain.fleet().get(host).unwrap();
     let mut stale = chain.draft(Command::Update { host, record: old });
     let record =
         HostRecord::new(old.identity(), [1; 32], old.first_term(), old.address(), 0, false);

@@ -1,5 +1,5 @@
 //! Copies of files in the code cache, which are made once on each machine and then used by every host on
-//! it. Hosts map them from memory, and not from the disk (see [`resident`]), except for a very large roster.
+//! it. Hosts map them from memory, and not from the disk (see [`resident`]).
 //!
 //! Whoever can write to the cache can run code as the host, so it must be as private as the host's
 //! keys. The hash at the end of each file only detects damage.
@@ -11,14 +11,11 @@ use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use memmap2::{Advice, Mmap, MmapOptions, UncheckedAdvice};
+use memmap2::{Mmap, MmapOptions};
 
 use crate::Error;
 
 const HASH_BYTES: usize = blake3::OUT_LEN;
-/// A larger whole file, such as a roster of over 120,000 hosts, is mapped from the disk. A read error there kills
-/// the host, but the keys of 500,000 hosts alone would take 48 MB of its memory.
-const RESIDENT_BYTES_MAX: usize = 16 << 20;
 
 /// A file's contents as they were when they were hashed.
 ///
@@ -28,10 +25,9 @@ pub struct TrustedCopy {
     /// The contents, followed by their hash.
     map: Mmap,
     /// Other hosts can share the copy while this is open.
-    _file: File,
+    file: File,
     path: PathBuf,
     digest: blake3::Hash,
-    is_on_disk: bool,
 }
 
 impl TrustedCopy {
@@ -41,26 +37,14 @@ impl TrustedCopy {
         if !copy.map.ends_with(copy.digest.as_bytes()) {
             return Err(changed(original));
         }
-        Ok(copy.on_disk_if_large().unwrap_or(copy))
+        Ok(copy)
     }
 
-    #[expect(unsafe_code)]
-    fn on_disk_if_large(&self) -> Option<Self> {
-        let file = File::open(&self.path).ok().filter(|_| self.map.len() > RESIDENT_BYTES_MAX)?;
-        let digest = checked_hash(&file).filter(|&hash| hash == self.digest)?;
-        // SAFETY: a file of the cache is replaced by renaming, and never changed in place.
-        let map = unsafe { Mmap::map(&file) }.ok()?;
-        map.advise(Advice::NoHugePage).ok();
-        Some(Self { map, _file: file, path: self.path.clone(), digest, is_on_disk: true })
-    }
-
-    /// Gives back the pages that have been read from the disk. Each is mapped again when it is next needed.
-    #[expect(unsafe_code)]
-    pub fn release_pages(&self) {
-        if self.is_on_disk {
-            // SAFETY: the mapping is of a file that never changes, so each page comes back as it was.
-            unsafe { self.map.unchecked_advise(UncheckedAdvice::DontNeed) }.ok();
-        }
+    /// An open file that begins with the same contents, and never changes. It is the one on the disk if that is
+    /// intact, and otherwise the one in memory.
+    pub fn into_file(self) -> File {
+        let saved = File::open(&self.path).ok();
+        saved.filter(|file| checked_hash(file) == Some(self.digest)).unwrap_or(self.file)
     }
 
     /// Like [`TrustedCopy::of`], but keeps only what `part` returns. The digest is that of the whole file.
@@ -78,10 +62,10 @@ impl TrustedCopy {
             if blake3::hash(&bytes) == digest { part(bytes) } else { Err(changed(original)) }
         })?;
         let map = map(&file).map_err(Error::file(&path))?;
-        Ok(TrustedCopy { map, _file: file, path, digest, is_on_disk: false })
+        Ok(TrustedCopy { map, file, path, digest })
     }
 
-    pub(crate) fn digest(&self) -> blake3::Hash {
+    pub fn digest(&self) -> blake3::Hash {
         self.digest
     }
 
@@ -202,33 +186,6 @@ mod tests {
         fs::write(&path, b"").unwrap();
         assert_eq!(second.metadata().unwrap().len(), 4 + HASH_BYTES as u64);
         assert!(first.set_len(0).is_err() && first.write_all_at(b"x", 0).is_err());
-    }
-
-    #[test]
-    fn only_a_large_file_is_mapped_from_the_disk() {
-        let folder = tempfile::tempdir().unwrap();
-        let original = folder.path().join("roster");
-        for (size, is_on_disk) in [(100, false), (RESIDENT_BYTES_MAX, true)] {
-            fs::write(&original, vec![7; size]).unwrap();
-            let copy = TrustedCopy::of(&original, folder.path()).unwrap();
-            assert_eq!(copy._file.metadata().unwrap().nlink() > 0, is_on_disk);
-            fs::write(&original, b"").unwrap();
-            copy.release_pages();
-            assert!(copy.as_ref() == vec![7; size]);
-        }
-    }
-
-    /// A system call fails on a page for which the process itself would get SIGBUS.
-    #[test]
-    #[should_panic(expected = "roster-1")]
-    fn a_large_copy_outlasts_the_file_on_the_disk() {
-        let folder = tempfile::tempdir().unwrap();
-        let original = folder.path().join("roster");
-        fs::write(&original, vec![7; RESIDENT_BYTES_MAX]).unwrap();
-        let copy = TrustedCopy::of(&original, folder.path()).unwrap();
-        fs::write(&original, &copy).expect("the control");
-        fs::write(copy.path(), b"").unwrap();
-        fs::write(&original, &copy).expect("roster-1: the copy cannot be read");
     }
 
     #[test]

@@ -122,7 +122,7 @@ fn holders_of(
 pub(crate) fn fetch_every_copy(session: &mut Session, signature: Signature) -> Vec<Bytes> {
     let Some(index) = session.chain().services().ordered_at(signature) else { return Vec::new() };
     let mut holders = BTreeSet::from_iter(holders_of(session, signature, index, &BTreeSet::new()));
-    holders.retain(|&host| session.chain().fleet().get(host).is_some());
+    holders.retain(|&host| session.chain().fleet().has(host));
     fetch_copies_from(session, &Vec::from_iter(holders), signature).into_values().collect()
 }
 

@@ -148,7 +148,7 @@ impl History {
 
     /// The name of any host that has ever been enrolled.
     pub fn name(&self, host: HostId) -> String {
-        let enrolled = self.chain.fleet().name(host).map(String::from);
+        let enrolled = self.chain.fleet().name(host);
         enrolled.or_else(|| self.departed.get(&host).cloned()).unwrap_or(host.default_name())
     }
 

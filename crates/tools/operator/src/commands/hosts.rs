@@ -33,7 +33,7 @@ pub(crate) fn list_hosts(session: &mut Session) -> Vec<HostRow> {
     let line = |id| {
         Some(HostRow {
             id,
-            name: fleet.name(id)?.into(),
+            name: fleet.name(id)?,
             address: fleet.get(id)?.address(),
             datacenter: fleet.datacenter_name_of(id)?.into(),
             eligible: fleet.get(id)?.eligible(),
@@ -106,5 +106,5 @@ impl HostChanges {
 /// Returns `record`, unless a host other than `id` has its card or its address.
 pub(crate) fn distinct(fleet: &Fleet, id: HostId, record: HostRecord) -> Result<HostRecord> {
     let others = fleet.hosts().filter(|&other| other != id).filter_map(|other| fleet.get(other));
-    check_distinct(others.chain([&record])).map(|()| record)
+    check_distinct(others.chain([record])).map(|()| record)
 }

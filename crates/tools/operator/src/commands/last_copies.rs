@@ -35,7 +35,7 @@ pub(super) fn ensure_none_at(session: &mut Session, leaver: HostId) -> Result<()
             continue;
         }
         holders.extend(&members);
-        holders.retain(|&host| chain.fleet().get(host).is_some());
+        holders.retain(|&host| chain.fleet().has(host));
         let unknown = Vec::from_iter(holders.iter().copied().filter(|it| !is_up.contains_key(it)));
         let answers = session.query_presence(&unknown, limits::THOROUGH_PASSES);
         is_up.extend(unknown.iter().map(|it| (*it, answers.contains_key(it))));

@@ -136,7 +136,7 @@ fn await_detections(session: &mut Session, host: HostId) -> Result<()> {
     let (began, name) = (Instant::now(), session.history().name(host));
     let (mut keeps, mut has_said) = (None, false);
     let lack = format!("{name} says that it has a detection that is not confirmed");
-    while session.chain().fleet().get(host).is_some() {
+    while session.chain().fleet().has(host) {
         let answers = session.query_presence(&[host], limits::THOROUGH_PASSES);
         keeps = answers.get(&host).map(|it| it.keeps_detection).or(keeps);
         if keeps.is_none() {

@@ -213,7 +213,7 @@ fn serve_files(
     for module in &roster.genesis().services {
         files.insert(module.digest, File::open(module_path(&dir.join("modules"), module.digest))?);
     }
-    let ids = (0..roster.hosts().len() as u32).map(HostId);
+    let ids = (0..roster.count() as u32).map(HostId);
     let mut unsent: BTreeSet<_> =
         ids.flat_map(|host| files.keys().map(move |&file| (host, file))).collect();
     let mut link = Link::new(HostId::of_operator(0), operator.link(), usize::MAX, Time::ZERO);
@@ -222,7 +222,7 @@ fn serve_files(
         founders
             .answer(&datagram, operator, Some(roster.id()))
             .inspect(|answer| socket.send(source, answer));
-        let record = |host: HostId| roster.hosts().get(host.0 as usize);
+        let record = |host: HostId| roster.hosts().get(host.0 as usize).copied();
         if let Ok((host, Some(bytes))) = link.open(&mut datagram, |host| Some(record(host)?.link()))
             && let Some(Message::WantModule { digest, offset }) = Message::decode(&bytes)
             && let Some(chunk) = files.get(&digest).and_then(|file| chunk_of(file, digest, offset))
@@ -243,5 +243,5 @@ fn serve_files(
         }
     }
     let missing: BTreeSet<_> = unsent.into_iter().map(|(host, _)| host).collect();
-    Ok(missing.into_iter().filter_map(|host| Some(roster.name(host)?.into_owned())).collect())
+    Ok(missing.into_iter().filter_map(|host| roster.name(host)).collect())
 }

@@ -97,7 +97,7 @@ pub(crate) fn found_from_inventory(inventory: &Path, key: &Path, out: &Path) -> 
     let host = |host: &NewHost| Ok((host.name.clone(), host.record(base, &genesis.datacenters)?));
     let mut hosts = inventory.hosts.iter().map(host).collect::<Result<Vec<_>>>()?;
     hosts.sort_by_key(|(_, record)| record.datacenter());
-    check_distinct(hosts.iter().map(|(_, record)| record))?;
+    check_distinct(hosts.iter().map(|(_, record)| *record))?;
     prepare_folder(out)?;
     genesis.services = build_services(inventory.services.iter().map(|it| base.join(it)), out)?;
     let roster = write_roster(genesis, hosts, key, out)?;
@@ -112,7 +112,7 @@ pub(crate) fn found_from_inventory(inventory: &Path, key: &Path, out: &Path) -> 
 
 /// Refuses hosts that share a key or an address, since one machine would count as two independent
 /// reporters.
-pub(crate) fn check_distinct<'a>(hosts: impl IntoIterator<Item = &'a HostRecord>) -> Result<()> {
+pub(crate) fn check_distinct(hosts: impl IntoIterator<Item = HostRecord>) -> Result<()> {
     let (mut keys, mut addresses) = (BTreeSet::new(), BTreeSet::new());
     for host in hosts {
         let address = host.address();

@@ -31,7 +31,7 @@ pub(crate) fn hosts_lacking(chain: &Chain) -> usize {
 
 /// As [`lack_of_room`], for the fleet that the removal of `host` would leave.
 pub(crate) fn lack_of_room_without(chain: &Chain, host: HostId) -> Option<String> {
-    let stays = chain.fleet().get(host).is_some() && !chain.fleet().is_leaving(host);
+    let stays = chain.fleet().has(host) && !chain.fleet().is_leaving(host);
     lack_of_room(chain.committee().size(), staying(chain) - usize::from(stays))
 }
 

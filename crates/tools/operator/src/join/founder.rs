@@ -75,7 +75,8 @@ fn is_fleet_running(
 ) -> Result<bool> {
     let keys = KeyFolder::at(&config.keys);
     let mut peer = options.peer(token, &keys, 0)?;
-    let founders = roster.hosts().iter().map(|host| host.address());
+    let records = roster.hosts();
+    let founders = records.iter().map(|host| host.address());
     let mut seeds = founders.sample(&mut rand::rng(), limits::FOUNDER_CHECK_HOSTS);
     seeds.extend(peers::resolve(&token.seeds).into_iter().chain(keys.peers().addresses()));
     peer.bootstrap = Bootstrap::new(roster.id(), seeds);
