@@ -4,8 +4,11 @@ use crate::*;
 
 /// The host's disk and keys are from the first term. It sees nothing of the terms that have followed.
 fn told_that_its_log_is_current(kept_keys: usize) -> (Host, Time) {
+    told_after(start(genesis_chain(), ordinary::<1>()[0], Epoch(0)), kept_keys)
+}
+
+fn told_after(mut host: Host, kept_keys: usize) -> (Host, Time) {
     let (old, mut now) = (genesis_chain(), Time::ZERO);
-    let mut host = start(old.clone(), ordinary::<1>()[0], Epoch(0));
     let (asked, nonce) = let_it_ask(&mut host, &mut now);
     let statement = freshness::attestation(&old, progress_at(0), freshness::callers(&[nonce]));
     let key =
@@ -45,16 +48,18 @@ fn a_host_that_2f_plus_1_have_deceived_fetches_the_log_from_whoever_first_sends_
     }
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "network-13: it is ready on an old log")]
-    fn a_retired_committee_that_kept_its_keys_makes_no_host_ready() {
-        assert!(!told_that_its_log_is_current(2).0.is_ready(), "the control, with 2f keys");
-        assert!(
-            !told_that_its_log_is_current(3).0.is_ready(),
-            "network-13: it is ready on an old log"
-        );
-    }
+#[test]
+fn a_later_anchor_keeps_a_whole_retired_committee_from_making_a_host_ready() {
+    let mut later = genesis_chain();
+    rotate(&mut later, |host| term_key(Epoch(1), host).public());
+    let (height, committee) = (later.height().next(), later.committee().digest());
+    let later = Anchor { height, epoch: Epoch(1), committee, pruned_through: Height(0) };
+    let is_deceived = |anchor| {
+        let mut disk = Recovery::new(genesis_chain());
+        disk.trust(anchor);
+        let mut host = Host::new(Time::ZERO, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+        step(&mut host, Time::ZERO, Input::Module { digest: Digest::default(), loaded: true });
+        told_after(host, 4).0.is_ready()
+    };
+    assert_eq!([genesis_chain().anchor(), later].map(is_deceived), [true, false]);
 }
