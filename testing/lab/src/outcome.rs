@@ -177,6 +177,8 @@ pub struct Legit {
 pub struct Attacks {
     pub sent: u64,
     pub allowed: u64,
+    /// Those of the allowed that were answered `unchecked`, which the lab's clients let pass.
+    pub unchecked: u64,
 }
 
 /// The requests that went to real servers. An attack counts once its deadline has passed.
@@ -293,7 +295,11 @@ impl fmt::Display for Outcome {
         }
         writeln!(f, "hosts infected: {} of {}", self.infected, self.hosts)?;
         writeln!(f, "legitimate requests blocked: {} of {}", self.legit.blocked, self.legit.sent)?;
-        writeln!(f, "unseen variants allowed: {} of {}", self.attacks.allowed, self.attacks.sent)?;
+        let Attacks { sent, allowed, unchecked } = self.attacks;
+        writeln!(f, "unseen variants allowed: {} of {sent}", allowed - unchecked)?;
+        if unchecked > 0 {
+            writeln!(f, "unseen variants answered `unchecked`: {unchecked} of {sent}")?;
+        }
         let confirm = self.median_and_worst(|outbreak| outbreak.confirm_ms);
         let immunity = self.median_and_worst(|outbreak| outbreak.immunity_ms.max);
         let (Some(confirm), Some(immunity)) = (confirm, immunity) else {

@@ -47,11 +47,16 @@ pub fn variants_blocked(facts: &Facts, outbreaks: &[Outbreak], verdict: &mut Ver
         if call.purpose == Purpose::Unseen(id) || allowed {
             attacks.sent += 1;
             attacks.allowed += u64::from(allowed);
+            attacks.unchecked += u64::from(allowed && call.reply != Reply::Allow);
         }
         if call.reply == Reply::NotReplayed {
             let text =
                 format!("host {} was immune, and too busy to check {}", call.host, call.input);
             verdict.breach(Promise::Deadline, text);
+        } else if let Reply::Unchecked { reason } = &call.reply {
+            let (host, input) = (call.host, &call.input);
+            let text = format!("host {host} was immune, and left {input} unchecked ({reason})");
+            verdict.breach(Promise::VariantsBlocked, text);
         } else if allowed {
             let text = format!("host {} was immune, and allowed {}", call.host, call.input);
             verdict.breach(Promise::VariantsBlocked, text);

@@ -197,7 +197,7 @@ fn a_variant_that_a_guard_was_too_busy_to_check_fails_the_run() {
     let mut history = TestHistory::new();
     let outcome =
         history.check(4000, 5, Purpose::Unseen(0), Reply::NotReplayed).breaks(&[Deadline]);
-    assert_eq!(outcome.attacks.allowed, 1);
+    assert_eq!((outcome.attacks.allowed, outcome.attacks.unchecked), (1, 1));
 }
 
 #[test]
