@@ -312,6 +312,9 @@ pub const STALLED_CLIENTS_MAX: usize = 4;
 /// longer probably has no quorum, and the request is answered as unchecked.
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Checks wait for a build until this long after the first that needed it. Later ones get 503 at once.
+pub const BUILD_AWAITED_FOR: Duration = Duration::from_secs(3);
+
 /// An answer that shows a signature as lifted waits this long at most for the lift to be synced. It is
 /// half of the time within which a host must obey a revocation.
 pub const LIFT_SYNC_TIMEOUT: Duration = Duration::from_secs(1);

@@ -67,3 +67,23 @@ fn a_covered_variant_that_is_only_confirmed_is_not_observed_as_new() {
     let guard = Guard { table: table.into(), ..Guard::default() };
     assert_eq!([variant, new].map(|it| guard.is_lifted(it.build, it.bug)), [false, true]);
 }
+
+#[tokio::test]
+async fn a_check_waits_for_a_build_that_is_loading_but_not_for_one_that_is_overdue() {
+    for (time_left, has_come) in [(Time::from_secs(3600), true), (Time::ZERO, false)] {
+        let services = genesis_chain().shared_services();
+        let deadline = (Digest::default(), tokio::time::Instant::now() + time_left);
+        let guard = Guard {
+            table: SignatureTable { services, ..Default::default() }.into(),
+            awaited: BTreeMap::from([("toy".into(), deadline)]).into(),
+            ..Guard::default()
+        };
+        let is_loaded = std::cell::Cell::new(false);
+        let load = async {
+            is_loaded.set(has_come);
+            guard.changed.send_replace(());
+        };
+        let waited = tokio::join!(biased; guard.await_build("toy", |_| is_loaded.get()), load).0;
+        assert_eq!(waited, has_come);
+    }
+}
