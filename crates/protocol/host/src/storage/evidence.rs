@@ -216,6 +216,10 @@ impl EvidenceCopier {
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
+        if self.hearsay.get(&signature).is_some_and(|it| it.is_hopeless(cx)) {
+            self.hearsay.remove(&signature);
+            self.missing.remove(&signature);
+        }
         let Some(asks) = self.missing.get_mut(&signature) else { return };
         let fetcher = &mut self.fetcher;
         let mut pick = |hosts: &mut dyn Iterator<Item = HostId>| {

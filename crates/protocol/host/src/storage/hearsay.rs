@@ -2,6 +2,9 @@
 //!
 //! Any f+1 liars can seal reports on a harmless input, so the reports prove nothing here. Only the word of the
 //! evidence's *keepers* counts. They are the committee that ordered it, the present and the last one, and its replicas.
+//!
+//! The first of those, the *certifiers*, once replayed their copies. One that has lost its own takes only what f+1
+//! other certifiers have. So a correct certifier never has a false copy, and an operator's upgrade relies on that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,8 +63,24 @@ impl Hearsay {
             let support = self.support(&keepers, input);
             (support[..3].iter().any(|&it| it >= needed), support, input)
         };
+        if certifiers(cx, self.signature).contains(&cx.me) {
+            return self
+                .heard
+                .values()
+                .copied()
+                .find(|&it| self.support(&keepers, it)[0] >= needed);
+        }
         let (is_true, _, input) = self.heard.values().map(rank).max()?;
         (is_true || self.awaited(cx).is_empty()).then_some(input)
+    }
+
+    /// Whether 2f other certifiers have answered, and still no copy may be taken.
+    pub fn is_hopeless(&self, cx: Context) -> bool {
+        let certifiers = certifiers(cx, self.signature);
+        let has_answered = |host: &&HostId| **host == cx.me || self.heard.contains_key(host);
+        certifiers.iter().filter(has_answered).count() >= cx.chain.committee().quorum()
+            && self.awaited(cx).is_empty()
+            && self.choice(cx).is_none()
     }
 
     /// Returns whether to keep this copy.

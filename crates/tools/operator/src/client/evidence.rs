@@ -119,11 +119,16 @@ fn holders_of(
 }
 
 /// The input that each holder of a signature's evidence has. Nothing vouches for any of them.
-pub(crate) fn fetch_every_copy(session: &mut Session, signature: Signature) -> Vec<Bytes> {
-    let Some(index) = session.chain().services().ordered_at(signature) else { return Vec::new() };
+pub(crate) fn fetch_every_copy(
+    session: &mut Session,
+    signature: Signature,
+) -> BTreeMap<HostId, Bytes> {
+    let Some(index) = session.chain().services().ordered_at(signature) else {
+        return BTreeMap::new();
+    };
     let mut holders = BTreeSet::from_iter(holders_of(session, signature, index, &BTreeSet::new()));
     holders.retain(|&host| session.chain().fleet().has(host));
-    fetch_copies_from(session, &Vec::from_iter(holders), signature).into_values().collect()
+    fetch_copies_from(session, &Vec::from_iter(holders), signature)
 }
 
 pub(crate) fn fetch_copies_from(

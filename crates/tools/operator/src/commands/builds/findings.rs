@@ -236,7 +236,12 @@ impl Findings {
                     let native = first_native.as_ref().unwrap_or(&self.new);
                     let is_exact = |it: &Bytes| sites.is_exact(signature.bug, it, native);
                     judge_hearsay(&mut copies, judge, is_exact, || {
-                        fetch_every_copy(session, signature)
+                        let (all, chain) = (fetch_every_copy(session, signature), session.chain());
+                        let entry = chain.services().ordered_at(signature);
+                        let certifiers = entry.map_or(&[][..], |it| chain.certifiers(it)).iter();
+                        let has_true_one =
+                            certifiers.filter(|it| all.contains_key(it)).count() >= needed;
+                        (all.into_values().collect(), has_true_one)
                     })?
                 }
                 None => judge(&copies)?,
@@ -300,19 +305,21 @@ fn rulings(services: &Services, name: &str) -> impl Iterator<Item = Ruling> {
 }
 
 /// No member could replay these `copies`, so they may all be a liar's. Unless they show exactly where the bug is, those of
-/// its `other_holders` are tried too. Those add to no copy's support, since any number of such hosts may lie.
+/// its `other_holders` are tried too. Those add to no copy's support, since any number of such hosts may lie. One is
+/// surely true if f+1 of the hosts that ordered the signature have answered, which `other_holders` says too.
 fn judge_hearsay(
     copies: &mut Copies,
     judge: impl Fn(&Copies) -> Result<Finding>,
     is_exact: impl Fn(&Bytes) -> bool,
-    other_holders: impl FnOnce() -> Vec<Bytes>,
+    other_holders: impl FnOnce() -> (Vec<Bytes>, bool),
 ) -> Result<Finding> {
     let finding = judge(copies)?;
     let is_found = finding.names.values().any(|it| it.is_same);
     if is_found && copies.0.keys().all(&is_exact) {
         return Ok(finding);
     }
-    other_holders().into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
+    let (others, has_true_one) = other_holders();
+    others.into_iter().for_each(|it| _ = copies.0.entry(it).or_default());
     let mut finding = judge(copies)?;
     // A like fault elsewhere passes for the bug only while no copy shows the bug itself.
     let mut exact = copies.clone();
@@ -320,6 +327,8 @@ fn judge_hearsay(
     if !exact.0.is_empty() {
         let sure = judge(&exact)?.names;
         finding.names.iter_mut().for_each(|(bug, it)| it.is_same &= sure.contains_key(bug));
+    } else if !has_true_one {
+        finding.doubt.get_or_insert(HEARSAY);
     }
     Ok(finding)
 }
@@ -372,6 +381,8 @@ fn compare(
     Ok(finding)
 }
 
+const HEARSAY: &str = "every copy of its evidence may be a liar's, since too few of the hosts that ordered it have one";
+
 pub(super) const OTHER_FAULT: &str =
     "its exploit trips a fault that it did not, which may or may not be the same bug";
 
@@ -397,10 +408,28 @@ mod tests {
             assert!(!judge(&copies).unwrap().names.contains_key(&name), "the control");
             let is_exact = |it: &Bytes| sites.is_exact(BUG.to_be_bytes(), it, &new);
             let finding =
-                judge_hearsay(&mut copies, judge, is_exact, || vec![exploit.clone()]).unwrap();
+                judge_hearsay(&mut copies, judge, is_exact, || (vec![exploit.clone()], false))
+                    .unwrap();
             assert_eq!(finding.names[&name].evidence, exploit);
             assert!(!finding.names[&name].is_same, "one host's word must move no revocation");
         }
+    }
+
+    #[test]
+    fn a_liar_s_exploit_of_another_bug_stops_the_upgrade_once_the_true_copies_may_be_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let (sites, old, new) = mailgate_on_both(folder.path());
+        let lie = cordon_fixtures::service("mailgate").unwrap().attack("long-header", 0);
+        let follow = |bug, input: &Bytes| sites.follow_via(bug, input, None, &new);
+        let judge = |it: &Copies| compare(BUG.to_be_bytes(), it, 2, follow, (&old, &new));
+        let is_exact = |it: &Bytes| sites.is_exact(BUG.to_be_bytes(), it, &new);
+        let doubt = |has_true_one| {
+            let mut copies = Copies([(lie.clone().into(), (0..4).map(HostId).collect())].into());
+            judge_hearsay(&mut copies, judge, is_exact, || (Vec::new(), has_true_one))
+                .unwrap()
+                .doubt
+        };
+        assert_eq!([true, false].map(doubt), [None, Some(HEARSAY)]);
     }
 
     #[test]
@@ -414,8 +443,12 @@ mod tests {
         let judge = |it: &Copies| compare(bug, it, 2, follow, (&new, &new));
         let is_sure = |others| {
             let mut copies = Copies([(vec![1, 0].into(), (0..4).map(HostId).collect())].into());
-            let finding =
-                judge_hearsay(&mut copies, judge, |it| sites.is_exact(bug, it, &new), || others);
+            let finding = judge_hearsay(
+                &mut copies,
+                judge,
+                |it| sites.is_exact(bug, it, &new),
+                || (others, true),
+            );
             Vec::from_iter(finding.unwrap().names.into_values().map(|it| it.is_same))
         };
         assert_eq!(is_sure(Vec::new()), [true], "the control");
