@@ -13,10 +13,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](silent-witnesses.md) |
-| network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](kept-term-keys.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](member-waits-for-ordinary-hosts.md) |
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](lying-aggregators-and-more.md) |
-| network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](crowded-catch-up.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](backlog-isolates-hosts.md) |
@@ -24,11 +22,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
-| outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
-| roster-1 | [A read error under a very large roster kills the agent](large-roster-on-disk.md) |
 
 ## Fixed
 
@@ -119,6 +115,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | network-10 | [Two lying aggregators made an outbreak late if its replay was slow](lying-aggregators.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](old-member-made-ready.md) |
+| network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](kept-term-keys.md) |
 | network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](datagram-from-a-fast-clock.md) |
 | network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](backlog-behind-dead-witnesses.md) |
 | network-19 | [An upgrade replayed a peer's input, and not the host's own](own-input-not-carried-over.md) |
@@ -145,6 +142,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | none | [The audit waited for a detection that was not owed, and could not show its own delays](audit-waited-and-hid-losses.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
 | network-43 | [Traitors keep an island ready, even after their term](island.md) |
+| network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](leave-stops-committee.md) |
 | operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](audit-of-short-log.md) |
@@ -208,6 +206,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](stand-in-for-a-capture.md) |
 | outside-29, outside-31, storage-30 | [The agent counted blocks that it was holding back](status-ahead-of-guard.md) |
 | outside-32 | [The check of the promises reported two breaches that were its own faults](check-blamed-the-product.md) |
+| outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](proxy-evicts-the-wrong-client.md) |
 | proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](watch-loses-inputs.md) |
@@ -226,6 +225,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | replay-1 | [A raw request that faulted only after a long wait replayed as clean](long-wait.md) |
 | replay-2 | [A raw request that faults only after many silent waits replays as clean](silent-waits.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](late-live-detections.md) |
+| roster-1 | [A read error under a very large roster killed the agent](large-roster-on-disk.md) |
 | sandbox-1 | [A struct that ended in bit-fields got a false signature](bit-field-false-fault.md) |
 | sandbox-2 | [The C library gave other answers than glibc, and correct programs then faulted](library-unlike-glibc.md) |
 | sandbox-3 | [A read that began just before its object could be of any length](read-on-both-sides.md) |

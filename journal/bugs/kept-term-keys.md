@@ -1,6 +1,6 @@
 # 2f+1 members that keep their term keys can later make a host with an old disk ready
 
-Ids: network-13. Partly fixed.
+Ids: network-13. Fixed as far as it can be, and a stated limit.
 
 **How it shows.** A host starts with a disk and an anchor from some term. 2f+1 members of that term, who did not erase their keys, give it a freshness certificate for the old log.
 It is ready, and allows the attacks that have been confirmed since. With 2f keys it is not. Its polls fetch the longer log from any correct host that they reach.
@@ -28,7 +28,10 @@ what it receives are the same in both, so it becomes ready in the second too. On
 Expiry narrows the attack, as it does in proof-of-stake systems, but does not end it. `cordon rotate` can end a term at any moment, so the disk may be only seconds old.
 Asking ordinary hosts too does not tell the two fleets apart either, since any number of them may lie. Keys that evolve help only if their holders erase the old ones.
 
-**The bound.** Since the pulse, the kept keys could also seal pulses, which stop a host's polls. The host ignored true pulses, because its parent in the new term's tree was a stranger to it.
+Nor can a host leave a false history when it meets the true one. It then has two certified logs that part in the term of its disk, and so has a host on the true log to which the keys' holders show the false one.
+A rule that moved or stopped the first would let them move or stop every host that last started in that term.
+
+**The bound.** It takes 2f+1 keys of a committee that is no older than the host's anchor, and f+1 more hosts if the disk has expired. Since the pulse, the kept keys could also seal pulses, which stop a host's polls. The host ignored true pulses, because its parent in the new term's tree was a stranger to it.
 It now takes a later committee's pulse from anyone as a claim, and pulls. So it has the true log a round trip after the first such pulse, and a correct parent sends two a second. That fails if it has taken a false block first.
 
-**Tests.** `old_disks.rs` and `kept_term_keys.rs`, in `crates/protocol/host/tests/host`. The second has the expected failure.
+**Tests.** `old_disks.rs` and `kept_term_keys.rs`, in `crates/protocol/host/tests/host`. They hold each part of the bound.

@@ -799,6 +799,9 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 
 | Test | Change |
 |---|---|
+| The expected failures of network-13 and network-44 | **Looser**: they became tests of stated limits, with proofs [here](../bugs/kept-term-keys.md) and [here](../bugs/liars-old-evidence.md) |
+| `a_large_copy_outlasts_the_file_on_the_disk` | It moved to the agent's `roster_file.rs`, and passes. It reads where it used a mapping, and also damages the original. `only_a_large_file_is_mapped_from_the_disk` went with the mapping |
+| The lab's line `unseen variants allowed` | It counts only plain `allow`, and `unchecked` has a line of its own. Both breach what they did, and `attacks.allowed` in the JSON is still their sum |
 | `poke_variable` in `variants.c` | It chooses between two pointers, and no longer adds integers, [which have no base now](../bugs/distant-variant.md#false-blocks). Its assertions are the same |
 | The expected failures of contain-1 and sidecar-2 | **Looser**: they became tests of stated limits, with proofs [here](../bugs/stopped-attack-ends-worker.md) and [here](../bugs/killed-sidecar.md). No code changed |
 | The lab's and the audit's checks of an entry's `signers` | They look the signers up in `signers_epoch` where the API [now gives it](../bugs/epoch-of-an-entry.md), which is the number that `epoch` had. The audit also requires it to be the epoch before, on a signature. The checks of B3 and B5, which failed, are unchanged |
