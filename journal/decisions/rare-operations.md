@@ -7,7 +7,7 @@ In most of those a command's own message says what to do. This entry keeps what 
 
 A fleet can also be founded with no network, from [an inventory](../../packaging/inventory.toml) of the *cards* (public keys) that
 `cordon keygen` prints. `cordon roster create` signs it, and writes the `roster`, `modules` and `agent.toml` that each host needs.
-A roster of over 16 MB, or about 120,000 hosts, stays on the disk, where [a read error can kill the agent](../../docs/known-issues.md). Each host that replaces another costs every agent about 270 bytes of memory.
+A roster of over 16 MB, or about 120,000 hosts, stays on the disk. Each host that replaces another costs every agent about 270 bytes of memory.
 
 The JSON has `healthy`, the log's `height`, the number of `hosts`, how many are `current` (up to date), and
 the ids of those that are `behind`, which include those that did not answer.
