@@ -7,7 +7,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 
 | Ids | Bug |
 |---|---|
-| agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
@@ -22,8 +21,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
-| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
-| sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
+| sandbox-42 | [A harness of commit 621219d5 is judged by guesses](exploit-behind-one-value.md#stored-builds) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 
 ## Fixed
@@ -60,6 +58,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-34 | [Clients that starved some proxies let an exploit pass another in spite of `block_unchecked`](starved-proxies-fail-open.md) |
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](byte-that-changes.md) |
 | agent-36 | [A taint run did not pay for the ranges that the host copied](taint-run-copies-for-free.md) |
+| agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](no-copy-in-memory.md) |
@@ -232,6 +231,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](silent-other-path.md) |
 | sandbox-5, servers-3 | [Recursion that fits a native stack got a false signature](legal-recursion.md) |
 | sandbox-6 | [Pointers and arguments that work on x86-64 Linux got false signatures](native-pointers.md) |
+| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
 | sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](endless-recursion-missed.md) |
 | sandbox-9 | [The host's arithmetic was outside the budget](uncharged-arithmetic.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](exploit-behind-budget.md) |
@@ -246,6 +246,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-20 | [A leap of years excused a confirmed bug behind a revoked read](leap-excuses-a-suspect.md) |
 | sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](blocked-after-a-leap.md) |
 | sandbox-22 | [The watch on a pointer's top bytes ended replays that it could have followed](pointer-watch-stops-too-much.md) |
+| sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-24 | [The C library took the end of an object for the end of a text](library-stops-at-the-end.md) |
 | sandbox-26 | [Some faults still counted that needed a pointer's top bytes](top-bytes-still-counted.md) |
 | sandbox-27 | [The probes read a pointer's top bytes as no server has them](probes-read-top-bytes.md) |

@@ -1,9 +1,9 @@
 # Some correct programs faulted in the sandbox, and some crashes were called clean
 
-Ids: sandbox-23. Partly fixed.
+Ids: sandbox-23. Fixed, but for [a limit](../decisions/unknown-bytes.md#the-limits).
 
 The native engine left only files. A listing of a shared folder now counts as a miss, as does a constructor's, and `build` names every one. A crash counts only if it recurs after a start-up that finds those files, empty.
-What their contents would change [is still open](../decisions/unknown-bytes.md#the-limits). The tests are in `fidelity.rs` and `files.rs`, which has the expected failure. The rest of this file describes the twin.
+No replay can know what their contents would change. The tests are in `fidelity.rs` and `files.rs`. The rest of this file describes the twin.
 
 **How it showed.** After the fixes for [the C library](library-unlike-glibc.md) and for [pointers](native-pointers.md), more programs that run cleanly under AddressSanitizer were found to have a fault in the sandbox. Such a fault can get a signature.
 The other way round, a use after `munmap` and a division of vectors by zero were clean.

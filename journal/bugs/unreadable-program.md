@@ -14,4 +14,7 @@ Agents that take their faults from the lab lock nothing, since thousands of them
 **Cost.** The program's pages, about 40 MB in a debug build, stay in memory, once on each machine. Each agent's own memory grew from 1.41 to 1.57 MB, with 300 hosts of `cordon lab up`.
 
 **An agent that may not lock** could still be killed. It now has the kernel give it its own copy of each page, as a write would, which needs no privilege. That costs each such agent the size of the program, so the hosts that `cordon lab` starts do without.
-Under a policy that forbids writable code the agent can do neither, and warns. [`unlocked_program_fails.py`](../../testing/known-bugs/cases/disks/unlocked_program_fails.py) has the failing device.
+[`unlocked_program_fails.py`](../../testing/known-bugs/cases/disks/unlocked_program_fails.py) has the failing device.
+
+**The limit.** A page of code is safe from its disk only if it is locked, or is a copy that the process wrote. An administrator can forbid both, though the package's unit forbids neither, and then no design that obeys that can do better.
+Running a copy from a memfd would get round the policy, so we do not. The bound is that such an agent guards as usual, and warns at its start, which `program_stays_in_memory.py` holds.

@@ -76,7 +76,7 @@ A server has other bytes outside its objects than the sandbox, so a harness foll
 | One byte, and reads no other | `allow` if all 256 values are clean, and otherwise `unchecked` | Counts if all 256 values lead to it |
 | More | `unchecked`. `build` warns of a benign request that does this | A wild access or a division by zero is never signed. Any other fault is, if a detector submits it and no value that is tried avoids it. The guard reports it only if it overruns the object of an untolerated read |
 
-If all of a request's faults come after a use, it is blocked only for those that could be signed.
+If all of a request's faults come after a use, it is blocked only for those that all 256 values of one byte lead to, [with one exception](unknown-bytes.md#the-limits).
 A request that trips a confirmed bug only once the program has run for long is `unchecked`, since a replay cannot know the server's age.
 
 A harness's clock starts on 14 November 2023, so that all hosts agree. If a request trips its bug only at the present time, its evidence gets [a header](../../crates/protocol/README.md#evidence) of 24 bytes with that time.

@@ -19,12 +19,28 @@ A read that no check sees, such as one inside an unchecked call of the C library
 **A crash needs a proof, and an overrun does not.** A division by zero or a wild pointer is what a correct program does for want of a byte, and any guess spoils a pointer, so guesses say nothing of it.
 To ask the same of an overrun would leave a service with no protection, if each of its requests uses two tolerated bytes.
 
+## No answer rests on a guess
+
+Two answers still did. `check` allowed a request behind a revoked read if no guess led to a confirmed bug, and blocked an overrun if no guess avoided it. Both are now `unchecked`, unless all 256 values of one byte settle it.
+
+| Option | Result |
+|---|---|
+| Run each branch on unknown bits both ways | Reasoned. It settles the tests' `== 0x1234`, but not a table, a call or a long scan, so the same choice remains |
+| Sign no overrun that follows a use | Built, and worse. A real exploit that printed a tolerated word was called no exploit, so its service had no signature, and `check` allowed it unseen |
+| **Sign it, and block only where it is certain** | Chosen. The signature names a fault that the program really had, and blocks nothing on a guess |
+
+A revocation now lifts the block to `unchecked`, and not to `allow`, if the request uses several such bytes and the service has another signature. `block_unchecked` does not undo that. Of 40 variants of each of the 18 sample bugs,
+that is all of `blank-text`, `short-chunk` and `cut-value`, 24 of `trailing-space`, 15 of `short-body`, 5 of `long-name`, and none of the other twelve's.
+The old search also stopped at a system call, and took a replay that ran out of budget for a clean one. An atomic update's overrun was doubted for its own read, which nothing had shown until a doubt cost the block.
+
 ## The limits
 
-- **A mixture of bytes.** Take `if (f(bytes)) return; overrun();`, where `f` is any circuit. If nothing satisfies `f`, the request is an exploit on every server, and must be signed. If the server's bytes do, it is harmless, and must not be.
-  To tell these apart is to solve satisfiability within the deadline. We sign it only if it faults with the copy's own bytes and every value that is tried. `unknowns.rs` holds that.
-- **A revoked read.** Take `if (f(bytes)) overrun();`. A revocation must leave the harmless one allowed, so the same argument applies, and `unchecked` is no way out. `reads.rs` holds that any one value in all the bytes is found.
-- **A file that start-up misses.** One folder describes two fleets, of which only one has the file. The same fault is true in one and false in the other, and [the build may not be refused](../bugs/unlisted-was-required.md). `files.rs` holds that every such path is named.
+- **A mixture of bytes.** Take `if (f(bytes)) return; overrun();`, where `f` is any circuit. If nothing satisfies `f`, the request is an exploit on every server. If the server's bytes do, it is harmless. To tell these apart is to solve satisfiability within the deadline.
+  So both may be signed, and neither is blocked. The exception is a service whose start-up or benign requests use several such bytes, of which `build` warns. Its legitimate requests are `unchecked` too, so that answer would protect nothing.
+  There an overrun is blocked if it occurs with the copy's own bytes and every value that is tried, and a crash still needs a proof. `unknowns.rs` holds both sides.
+- **A file that start-up misses.** Take two fleets with the same folder, evidence and agents, whose programs run where only one has the file. The fault is true in one and false in the other, and every design answers both alike.
+  To refuse the build or the signature leaves unprotected each program that looks for an optional file, [as Redis and OpenSSL do](../bugs/unlisted-was-required.md). So only the owner can decide.
+  The bound is that such a fault is signed only if the owner named the path in `unlisted`, or took that key out of the template and was warned of the path, and no benign request has the fault. `files.rs` holds that.
 - **The server's age.** One request is harmless on a young server and an exploit on an old one, and the guard gets the same call from both. Only `unchecked` is never wrong. `clock.rs` holds that.
 
 ## Stored builds

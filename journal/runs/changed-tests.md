@@ -806,3 +806,6 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | The expected failures of contain-1 and sidecar-2 | **Looser**: they became tests of stated limits, with proofs [here](../bugs/stopped-attack-ends-worker.md) and [here](../bugs/killed-sidecar.md). No code changed |
 | The lab's and the audit's checks of an entry's `signers` | They look the signers up in `signers_epoch` where the API [now gives it](../bugs/epoch-of-an-entry.md), which is the number that `epoch` had. The audit also requires it to be the epoch before, on a signature. The checks of B3 and B5, which failed, are unchanged |
 | The audit's watchers of stalls | **Stricter.** They run at niceness -20, as an agent's most urgent thread does. At 0 they waited behind the fleet itself, and so excused misses that its own load had caused |
+| `unknowns.rs`: the expected failure of agent-37, and the overrun behind a use | **Changed.** The first asked that a request is not signed, and the second that a like one is signed and blocked. Both are now signed and `unchecked`. The second is kept whole for a service whose benign request uses the bytes |
+| `files.rs`: the expected failure of sandbox-23 | **Looser.** It is now the test of [a limit](../decisions/unknown-bytes.md#the-limits) |
+| `reads.rs`: the expected failure of sandbox-7 | Stricter. It passes, with two more cases |

@@ -99,7 +99,10 @@ private:
         }
         if (auto *call = dyn_cast<CallBase>(&instruction)) return followCall(*call);
         if (isa<AtomicRMWInst, AtomicCmpXchgInst>(instruction)) {
-            use(tell("load", {instruction.getOperand(0), sizeOf(instruction.getOperand(1))}));
+            // The update's own fault does not depend on what it reads.
+            Value *mask = tell("load", {instruction.getOperand(0), sizeOf(instruction.getOperand(1))});
+            builder.SetInsertPoint(instruction.getNextNode());
+            use(mask);
         } else if (auto *load = dyn_cast<LoadInst>(&instruction); load && !load->getPointerAddressSpace()) {
             builder.SetInsertPoint(load->getNextNode());
             give(load, tell("load", {load->getPointerOperand(), sizeOf(load)}));

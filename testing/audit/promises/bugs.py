@@ -27,6 +27,7 @@ ROWS_OF = {
     "sandbox-25": "D2",
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
+    "sandbox-42": "B4 D2",
 }
 
 

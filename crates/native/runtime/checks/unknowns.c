@@ -54,7 +54,10 @@ void cordon_weigh_write(const struct object *meant, const char *address, size_t 
     cordon_write_is_harmless = bytes - 1 < GUESSED_BYTES_MAX && cordon_find_object(address, &first) &&
                                cordon_find_object(address + bytes - 1, &last) && first.start == last.start &&
                                (first.start == meant->start || address >= first.start + first.bytes);
-    writes[write_count++ % WRITES_MAX] = (struct range){address, bytes};
+    struct range *latest = &writes[(write_count - 1) % WRITES_MAX];
+    if (address == latest->start + latest->bytes) latest->bytes += bytes;
+    else if (address + bytes == latest->start) *latest = (struct range){address, latest->bytes + bytes};
+    else writes[write_count++ % WRITES_MAX] = (struct range){address, bytes};
 }
 
 static void put_guess(const char *at, bool is_near_object) {

@@ -22,6 +22,8 @@ pub struct Outcome {
     /// an over-read. Their signatures do not block the request, but it is unchecked unless
     /// they are revoked or overridden.
     pub doubtful: Vec<Tripped>,
+    /// Whether there are some of those, and all its faults come after a use of bytes from outside an object.
+    pub has_guessed_fault: bool,
     /// The further bugs that the request trips if its faulting reads return other bytes. Only
     /// [`Program::screen`](crate::Program::screen) finds these.
     pub guesses: Vec<BugId>,
@@ -42,7 +44,7 @@ pub struct Outcome {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tripped {
-    bug: BugId,
+    pub(crate) bug: BugId,
     /// The signature that decides it. This is `bug`, unless [`Outcome::match_signatures`] has found another.
     signature: BugId,
 }
@@ -119,20 +121,9 @@ impl Outcome {
         self.reportable.retain(|bug| self.bugs.contains(bug));
     }
 
-    /// Adds to `suspects` the signatures among `known` that cover one of them.
-    pub fn match_suspects(
-        &self,
-        suspects: &mut BTreeSet<BugId>,
-        known: impl FnOnce() -> Vec<BugId>,
-    ) {
-        if !suspects.is_empty() {
-            let known: BTreeSet<_> = known().into_iter().collect();
-            let undecided: Vec<_> =
-                suspects.difference(&known).filter_map(|id| BugName::from_id(*id)).collect();
-            let covers_one = |name: BugName| undecided.iter().any(|fault| name.covers(*fault));
-            suspects
-                .extend(known.iter().filter(|id| BugName::from_id(**id).is_some_and(covers_one)));
-        }
+    /// Whether the request trips a fault that is not tolerated, or may for the bytes that it reads outside an object.
+    pub fn has_faults(&self) -> bool {
+        !self.bugs.is_empty() || self.has_guessed_fault
     }
 
     /// Returns the bugs that [`Outcome::match_signatures`] left to a signature with another name, each

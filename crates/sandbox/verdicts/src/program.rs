@@ -1,6 +1,5 @@
 //! A loaded build of a service: a real server (`server.rs`), or a libFuzzer harness (`harness/`).
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -50,7 +49,7 @@ impl Program {
         }
         let server = Server::load(module, code_cache)?;
         Ok(Program(match server.sandbox().bundle().harness().cloned() {
-            Some(settings) => Kind::Harness(Harness { server, settings }.into()),
+            Some(settings) => Kind::Harness(Harness::new(server, settings).into()),
             None => Kind::Server(server.into()),
         }))
     }
@@ -201,10 +200,18 @@ impl Program {
         self.harness().map_or(Ok(None), Harness::tolerated_request)
     }
 
-    /// The bugs that a request to a harness may go on to trip, if its faults go ahead. This can take hundreds
+    /// Those of the `known` signatures whose bugs a request to a harness may go on to trip, if its faults go ahead.
+    /// It is `None` if they may be any, as when it uses several bytes from outside its objects. This can take hundreds
     /// of replays, so it is for a request whose own bugs are all revoked or overridden.
-    pub fn suspects(&self, request: &[u8]) -> Result<BTreeSet<BugId>, Error> {
-        self.harness().map_or(Ok(BTreeSet::new()), |it| it.suspects(request))
+    pub fn suspects(&self, request: &[u8], known: &[BugId]) -> Result<Option<Vec<BugId>>, Error> {
+        let Some(harness) = self.harness() else { return Ok(Some(Vec::new())) };
+        let Some(faults) = harness.suspects(request)? else { return Ok(None) };
+        // A fault's own name decides first.
+        let (mut suspects, others): (Vec<_>, Vec<_>) =
+            faults.into_iter().map(BugName::id).partition(|bug| known.contains(bug));
+        let covers_one = |id: &&BugId| others.iter().any(|bug| BugName::id_covers(**id, *bug));
+        suspects.extend(known.iter().filter(covers_one));
+        Ok(Some(suspects))
     }
 }
 

@@ -246,8 +246,8 @@ fn a_leap_of_years_does_not_excuse_a_bug_behind_a_revoked_read() {
     let overflow = program.run(&[190, 0]).unwrap().bugs[0];
     let outcome = program.screen(&[190]).unwrap();
     assert!(outcome.bugs.len() == 1 && outcome.bugs != [overflow] && !outcome.over_budget);
-    assert!(program.suspects(&[190]).unwrap().contains(&overflow));
-    assert!(!program.suspects(&[100]).unwrap().contains(&overflow));
+    assert!(common::suspects(&program, &[190], overflow));
+    assert!(!common::suspects(&program, &[100], overflow));
 }
 
 /// Each variant is clean at the fixed time, as a request that faults only after a leap of years is. The

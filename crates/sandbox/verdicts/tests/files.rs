@@ -138,20 +138,24 @@ fn every_path_that_start_up_misses_is_named_and_a_crash_that_needs_one_is_no_evi
     assert!(common::bugs(&program, b"x").is_empty() && !program.proves(b"x", crash).unwrap());
 }
 
-mod known_bugs {
-    use super::*;
+/// Only the owner knows whether the servers have the file, so this is as far as any build can go.
+#[test]
+fn a_fault_that_a_missed_file_avoids_is_signed_only_if_the_owner_was_told_and_no_benign_request_has_it()
+ {
+    let source = r#"static int limit;
+        int LLVMFuzzerInitialize(int *count, char ***words) {
+            FILE *file = fopen("/etc/app/conf", "r");
+            return file && !fscanf(file, "limit %d", &limit);
+        }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size == 1 ? 1000 / limit : 0; }"#;
+    let listed = service(source, "'/etc/app/conf' = 'conf'");
+    assert!(common::bugs(&common::load(listed.path()), b"x").is_empty());
 
-    #[test]
-    #[should_panic(expected = "sandbox-23: the fault is reported")]
-    fn a_fault_that_the_contents_of_a_missed_file_avoid_is_no_evidence() {
-        let source = r#"static int limit;
-            int LLVMFuzzerInitialize(int *count, char ***words) {
-                FILE *file = fopen("/etc/app/conf", "r");
-                return file && !fscanf(file, "limit %d", &limit);
-            }
-            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size == 1 ? 1000 / limit : 0; }"#;
-        let bugs = |files| common::bugs(&common::load(service(source, files).path()), b"x");
-        assert!(bugs("'/etc/app/conf' = 'conf'").is_empty());
-        assert!(bugs("").is_empty(), "sandbox-23: the fault is reported");
-    }
+    let [silent, strict, sampled] = [(); 3].map(|()| service(source, ""));
+    assert!(build(silent.path()).unwrap().warnings.concat().contains("/etc/app/conf"));
+    assert_eq!(common::bugs(&common::load(silent.path()), b"x").len(), 1);
+    common::configure(strict.path(), "\nunlisted = []");
+    assert!(build(strict.path()).unwrap_err().to_string().contains("/etc/app/conf"));
+    fs::write(sampled.path().join("benign/x"), "x").unwrap();
+    assert!(build(sampled.path()).unwrap_err().to_string().contains("it crashes"));
 }

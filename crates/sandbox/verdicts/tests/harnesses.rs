@@ -185,8 +185,8 @@ fn a_bug_is_found_behind_a_harmless_write_and_suspected_behind_any_other() {
     let hidden = program.run(b"!").unwrap().bugs[0];
     assert!(program.proves(b"!234", hidden).unwrap());
     assert!(!blocks(&program, &[hidden], b"!2345"));
-    assert!(program.suspects(b"!2345").unwrap().contains(&hidden));
-    assert!(!program.suspects(b"12345").unwrap().contains(&hidden));
+    assert!(common::suspects(&program, b"!2345", hidden));
+    assert!(!common::suspects(&program, b"12345", hidden));
 }
 
 #[test]
@@ -304,7 +304,7 @@ fn a_read_outside_an_object_neither_hides_a_bug_nor_invents_one() {
         assert!(program.screen(b"!").unwrap().unreported_read(|_| false).is_some());
         let [certain] = program.detect_request(b"!").unwrap().reportable[..] else { panic!() };
         assert!(program.proves(b"!", certain).unwrap());
-        assert!(program.suspects(b"h").unwrap().contains(&certain));
+        assert!(common::suspects(&program, b"h", certain));
         assert_eq!(blocks(&program, &[certain], b"h"), benign.is_empty());
         if !benign.is_empty() {
             for harmless in [b"x", b"m"] {

@@ -93,7 +93,7 @@ fn a_read_whose_value_cannot_matter_leaves_a_request_checked() {
 
 fn suspects_the_overflow(letter: u8, value: i64) -> bool {
     let overflow = PROGRAM.run(&request(b'o', 0, 400)).unwrap().bugs[0];
-    PROGRAM.suspects(&request(letter, value, 400)).unwrap().contains(&overflow)
+    common::suspects(&PROGRAM, &request(letter, value, 400), overflow)
 }
 
 #[test]
@@ -224,19 +224,23 @@ fn a_bug_behind_a_mixture_of_tolerated_bytes_is_not_taken_for_a_clean_request() 
     assert!(is_doubted(b'E', 0x2100));
 }
 
-/// This is as far as the search can go, since a revocation must leave a harmless request allowed.
 #[test]
-fn a_bug_is_suspected_if_any_one_value_in_all_the_revoked_bytes_leads_to_it() {
-    assert!([0, 0x2121, 0x5555, 0xfefe].into_iter().all(|both| suspects_the_overflow(b'E', both)));
+fn any_bug_is_suspected_behind_a_use_of_several_revoked_bytes() {
+    let mut values = [0, 0x2121, 0x5555, 0xfefe, 0x2100].into_iter();
+    assert!(values.all(|both| suspects_the_overflow(b'E', both)));
+    assert!(b"NC".iter().all(|letter| suspects_the_overflow(*letter, 10)));
 }
 
-mod known_bugs {
-    use super::*;
+#[test]
+fn a_system_call_hides_no_value_of_a_revoked_byte() {
+    assert!(suspects_the_overflow(b'K', 254));
+}
 
-    #[test]
-    #[should_panic(expected = "sandbox-7: the bug is not suspected")]
-    fn a_bug_behind_one_value_of_several_revoked_bytes_is_suspected() {
-        assert!(suspects_the_overflow(b'E', 0x5555));
-        assert!(suspects_the_overflow(b'E', 0x2100), "sandbox-7: the bug is not suspected");
+#[test]
+fn no_bug_is_suspected_behind_revoked_bytes_that_decide_nothing_or_whose_values_were_all_tried() {
+    let known = PROGRAM.run(&request(b'o', 0, 400)).unwrap().bugs;
+    for letter in *b"eKLP" {
+        let suspects = PROGRAM.suspects(&request(letter, 3, 8), &known).unwrap();
+        assert_eq!(suspects, Some(Vec::new()), "{}", letter as char);
     }
 }

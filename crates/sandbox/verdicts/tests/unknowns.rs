@@ -22,51 +22,60 @@ fn a_request_is_allowed_only_if_no_bytes_outside_its_objects_could_lead_it_to_a_
 }
 
 /// Every request makes a tolerated read of two bytes, and its own second byte says how far to overrun `name`.
-fn with_a_tolerated_read() -> common::Loaded {
+fn with_a_tolerated_read(benign: &[u8]) -> common::Loaded {
     let source = "static volatile long sink;
         int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
             volatile char name[8];
-            unsigned unknown = *(uint16_t *)(data + size);
+            unsigned unknown = *(uint16_t *)(data + size - (*data == 'o'));
+            if (*data == 'o' && unknown >> 8 == 7) sink++;
             if (*data == 'u' && unknown == 0x1234) sink++;
             if (*data == 'r' && unknown == 0x2121) return 0;
             if (*data == 'm' && unknown == 0x1234) return 0;
             sink = 1000 / data[1];
             return name[data[1]] = 1;
         }";
-    common::load_with(source, &[b"-\x01"], "")
+    common::load_with(source, &[benign], "")
 }
 
 #[test]
 fn a_true_signature_blocks_no_request_whose_fault_a_guess_avoids_or_whose_crash_is_unproven() {
-    let program = with_a_tolerated_read();
-    let signatures = [b"-\x08", b"-\0"].map(|exploit| program.run(exploit).unwrap().bugs[0]);
-    for request in [b"r\x08", b"r\0", b"m\0"] {
-        assert_eq!(common::verdict(&program, &signatures, request), Verdict::Unchecked);
-        assert!(common::bugs(&program, request).is_empty());
+    for benign in [b"-\x01", b"u\x01"] {
+        let program = with_a_tolerated_read(benign);
+        let signatures = [b"-\x08", b"-\0"].map(|exploit| program.run(exploit).unwrap().bugs[0]);
+        for request in [b"r\x08", b"r\0", b"m\0"] {
+            assert_eq!(common::verdict(&program, &signatures, request), Verdict::Unchecked);
+            assert!(common::bugs(&program, request).is_empty());
+        }
+        assert!(!program.proves(b"m\0", signatures[1]).unwrap());
     }
-    assert!(!program.proves(b"m\0", signatures[1]).unwrap());
+}
+
+/// Nothing tells `m` from `u`, which overruns on every server. Without a signature, that would get a plain `allow`.
+#[test]
+fn an_overrun_that_a_mixture_of_bytes_may_avoid_is_signed_but_only_a_certain_one_is_blocked() {
+    let program = with_a_tolerated_read(b"-\x01");
+    let signatures = Vec::from_iter(common::bugs(&program, b"u\x08"));
+    for request in [b"m\x08", b"u\x08"] {
+        assert_eq!(common::verdict(&program, &signatures, request), Verdict::Unchecked);
+    }
+    assert_eq!(common::verdict(&program, &signatures, b"m\x07"), Verdict::Unchecked);
+    assert!(common::is_blocked(&program, &signatures, b"-\x09"));
 }
 
 #[test]
-fn an_overrun_behind_a_use_of_unknown_bytes_is_signed_and_blocked_but_the_guard_does_not_report_it()
-{
-    let program = with_a_tolerated_read();
+fn an_overrun_that_every_value_of_one_byte_leads_to_is_blocked() {
+    let program = with_a_tolerated_read(b"-\x01");
+    assert!(common::blocks(&program, b"o\x08", b"o\x09"));
+}
+
+/// Every such request is unchecked, so a service like this would otherwise have no protection.
+#[test]
+fn if_benign_requests_use_unknown_bytes_an_overrun_behind_those_is_signed_and_blocked() {
+    let program = with_a_tolerated_read(b"u\x01");
     let [bug] = program.detect_request(b"u\x08").unwrap().bugs[..] else { panic!() };
     assert!(
         program.proves(b"u\x08", bug).unwrap() && common::is_blocked(&program, &[bug], b"u\x09")
     );
     assert_eq!(common::verdict(&program, &[], b"u\x08"), Verdict::Unchecked);
     assert_eq!(common::verdict(&program, &[], b"-\x08"), Verdict::Hold);
-}
-
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "agent-37: the fault is reported")]
-    fn a_detector_reports_no_overrun_that_a_mixture_of_bytes_avoids() {
-        let program = with_a_tolerated_read();
-        assert!(common::bugs(&program, b"r\x08").is_empty());
-        assert!(common::bugs(&program, b"m\x08").is_empty(), "agent-37: the fault is reported");
-    }
 }

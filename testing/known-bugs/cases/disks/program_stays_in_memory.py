@@ -7,12 +7,18 @@ Before the fix: none is locked. `disk_fails_every_read.py` shows what follows fr
 
 import os
 import re
+import sys
 from pathlib import Path
 
 from rig.fleet import FoundedFleet
 from rig.program import CORDON, wait_for
 from rig.services import bug
 from rig.verdict import expect, fixed_bug, say
+
+NO_LOCKING = ["prlimit", "--memlock=0", "setpriv", "--bounding-set=-ipc_lock", "--inh-caps=-ipc_lock"]
+# It runs a program under PR_SET_MDWE, if the kernel has that, which Linux 6.3 added.
+NO_WRITABLE_CODE = [sys.executable, "-c", "import ctypes, os, sys; ctypes.CDLL(None).prctl(65, 1, 0, 0, 0); "
+                    "os.execvp(sys.argv[1], sys.argv[1:])"]
 
 
 def on_disk(host):
@@ -34,6 +40,11 @@ def case():
     expect(not on_disk(host), "no page of the agent depends on a disk")
 
     host.stop()
-    host.start(prefix=["prlimit", "--memlock=0", "setpriv", "--bounding-set=-ipc_lock", "--inh-caps=-ipc_lock"])
+    host.start(prefix=NO_LOCKING)
     wait_for(lambda: host.blocks(bug(1)))
     expect(not on_disk(host), "nor does one of an agent that may lock nothing")
+
+    host.stop()
+    host.start(prefix=NO_LOCKING + NO_WRITABLE_CODE)
+    wait_for(lambda: host.blocks(bug(1)))
+    expect(bool(on_disk(host)) == ("raise `ulimit -l`" in host.said()), "one that may do neither guards, and warns")

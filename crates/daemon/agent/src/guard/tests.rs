@@ -1,8 +1,8 @@
 //! Tests the moment between a signature's confirmation and its entry, which a real fleet passes too quickly.
 
 use cordon_ledger::{
-    Batch, Block, Chain, Command, Digest, Ed25519, Entry, Genesis, Module, Observers, Phase, Round,
-    Time,
+    Batch, Block, Chain, Command, Digest, Ed25519, Entry, Genesis, LogIndex, Module, Observers,
+    Phase, Round, Time,
 };
 use cordon_native::{Class, SiteKey};
 
@@ -86,4 +86,34 @@ async fn a_check_waits_for_a_build_that_is_loading_but_not_for_one_that_is_overd
         let waited = tokio::join!(biased; guard.await_build("toy", |_| is_loaded.get()), load).0;
         assert_eq!(waited, has_come);
     }
+}
+
+#[test]
+fn an_input_with_a_revoked_bug_is_covered_if_a_signature_blocks_its_other_bug() {
+    let source = "int LLVMFuzzerTestOneInput(const unsigned char *data, unsigned long size) {
+        volatile char read[8], written[8];
+        char first = read[data[0]];
+        if (data[1]) written[data[1]] = 1;
+        return written[data[2]] = first;
+    }";
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("harness.c"), source).unwrap();
+    let settings = "name = 'toy'\nsources = ['harness.c']\nmax_request_bytes = 9\nbudget = { steps = 500_000_000, steps_per_byte = 0 }";
+    std::fs::write(folder.path().join("service.toml"), settings).unwrap();
+    let built = cordon_sandbox::build(folder.path()).unwrap();
+    let program = cordon_sandbox::Program::load(&built.path, folder.path()).unwrap();
+
+    let (mut chain, build) = (genesis_chain(), BuildId(0));
+    for exploit in [[8, 0, 0], [0, 8, 0]] {
+        let bug = program.detect_request(&exploit).unwrap().bugs[0];
+        append(&mut chain, Entry::Signature(Signature { build, bug }));
+    }
+    let mut command = chain.draft(Command::Revoke(LogIndex(1)));
+    command.approve(chain.fleet().id(), 0, &OPERATOR.signing(), Time::MAX);
+    append(&mut chain, Entry::Command(command.into()));
+    let table = SignatureTable { services: chain.shared_services(), ..Default::default() };
+    let guard = Guard { table: table.into(), ..Guard::default() };
+    let mut both = program.detect_request(&[8, 0, 8]).unwrap();
+    assert_eq!(both.bugs.len(), 2);
+    assert_eq!(guard.drop_covered(build, &mut both), Some(Reply::Covered(Some(LogIndex(2)))));
 }

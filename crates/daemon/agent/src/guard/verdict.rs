@@ -1,6 +1,5 @@
 //! The guard's verdicts, and the result of a replay from which it reaches them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,7 +106,7 @@ pub(crate) struct Replay {
     pub(super) program: Arc<Program>,
     pub(super) outcome: Outcome,
     /// See [`Program::suspects`]. There are none unless the request's own bugs are all excused.
-    pub(super) suspects: BTreeSet<BugId>,
+    pub(super) suspects: Option<Vec<BugId>>,
 }
 
 impl Replay {

@@ -25,6 +25,8 @@ pub struct Called {
     pub start_up_depends_on_date: bool,
     /// Why it stopped, unless it returned, ended the program, or tripped a fault that cannot go ahead.
     pub unfinished: Option<Abstention>,
+    /// Whether it stopped at a limit or a file of the sandbox's, where a server would have gone on.
+    pub was_cut_short: bool,
     /// Set by a caller whose further replay of the request was unfinished.
     pub may_hide_more: bool,
     pub unknown: Unknown,
@@ -63,8 +65,10 @@ impl Sandbox {
             let called = call(request)?;
             let faults =
                 matches!(&called.verdict, Verdict::Faulted(all) if all.iter().any(|it| !it.far));
-            let has_doubt =
-                if faults { !called.doubted.is_empty() } else { called.unknown != Unknown::Unused };
+            let has_doubt = match faults && request.mode != Mode::PastWrites {
+                true => !called.doubted.is_empty(),
+                false => called.unknown != Unknown::Unused,
+            };
             if !has_doubt || request.guess.is_some() || !called.follows_unknowns {
                 return Ok(called);
             }
@@ -191,6 +195,8 @@ impl Called {
                 (_, Some(Stop::OverBudget)) => Some(Abstention::OverBudget),
                 (_, Some(_)) => Some(Abstention::Inconclusive),
             },
+            was_cut_short: matches!(outcome.stop, Some(Stop::OverBudget))
+                || !heard.unknown_paths.is_empty(),
             verdict,
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,

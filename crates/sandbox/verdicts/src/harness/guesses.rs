@@ -4,10 +4,11 @@
 //! is a proof only for [`Unknown::OneByte`]. A guess can withhold a signature or a plain `allow`. It never brings
 //! about a signature, and it blocks only a request that really faults.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use cordon_native::{BugName, Class};
-use cordon_replay::{Called, Mode, Request, Unknown};
+use cordon_replay::{Called, Mode, Request, Unknown, evidence};
 
 use super::{Harness, excuse};
 use crate::program::present;
@@ -110,17 +111,46 @@ impl Harness {
         Ok(called)
     }
 
-    /// The bugs that a request may trip, if its faulting writes go ahead and its faulting reads return a guess.
-    pub fn suspects(&self, bytes: &[u8]) -> Result<BTreeSet<BugId>, Error> {
+    /// Whether the guard should block this request only for a fault that is proven. If start-up or a benign request
+    /// uses several unknown bytes, that would leave the service with no protection, so guesses have to do.
+    pub(super) fn needs_proof_to_block(&self, called: &Called) -> Result<bool, Error> {
+        Ok(called.follows_unknowns
+            && !called.start_up_has_unknown
+            && !self.benign_uses_unknowns()?)
+    }
+
+    fn benign_uses_unknowns(&self) -> Result<bool, Error> {
+        if let Some(&known) = self.benign_uses_unknowns.get() {
+            return Ok(known);
+        }
+        let mut uses = false;
+        for (bytes, date) in self.sandbox().bundle().benign().into_iter().map(evidence::split) {
+            let called = self.sandbox().call(self.request(bytes, date, Role::Member))?;
+            uses = called.unknown == Unknown::Several && called.unfinished.is_none();
+            if uses {
+                break;
+            }
+        }
+        Ok(*self.benign_uses_unknowns.get_or_init(|| uses))
+    }
+
+    /// The faults that a request may trip, if its faulting writes go ahead and its faulting reads return anything.
+    /// It is `None` if they cannot be listed.
+    pub fn suspects(&self, bytes: &[u8]) -> Result<Option<BTreeSet<BugName>>, Error> {
         let request =
             Request { mode: Mode::PastWrites, ..self.request(bytes, present(), Role::Witness) };
+        let suspects = RefCell::new(BTreeSet::new());
+        let is_whole = |called: &Called| {
+            suspects.borrow_mut().extend(names(called));
+            !called.was_cut_short && called.unknown != Unknown::Several
+        };
         let called = self.sandbox().call(request)?;
-        let mut suspects: BTreeSet<_> = names(&called).map(BugName::id).collect();
-        if called.unknown != Unknown::Unused {
-            suspects.append(&mut self.guessed_bugs(request)?);
-            suspects.extend(self.sandbox().sweep(request)?.iter().flat_map(names).map(BugName::id));
-        }
-        Ok(suspects)
+        let may_hold = is_whole(&called) || !called.follows_unknowns;
+        let are_all = match called.unknown {
+            Unknown::Unused => is_whole(&called),
+            _ => may_hold && self.sandbox().holds_for_every_guess(request, is_whole)?,
+        };
+        Ok(are_all.then(|| suspects.into_inner()))
     }
 }
 

@@ -5,6 +5,7 @@
 mod guesses;
 
 use std::ops::Deref;
+use std::sync::OnceLock;
 
 use cordon_native::{Abstention, BugName, Class, Fault as NativeFault, Tolerated, Verdict};
 use cordon_replay::{Called, FIXED_DATE, Mode, Request, Unknown, evidence};
@@ -16,6 +17,7 @@ use crate::{BugId, Error, Fault, Outcome, REQUEST_BYTES_MAX};
 pub(crate) struct Harness {
     pub server: Server,
     pub settings: cordon_replay::Harness,
+    benign_uses_unknowns: OnceLock<bool>,
 }
 
 /// A harness is packed, loaded and described as a server is.
@@ -28,6 +30,10 @@ impl Deref for Harness {
 }
 
 impl Harness {
+    pub fn new(server: Server, settings: cordon_replay::Harness) -> Self {
+        Self { server, settings, benign_uses_unknowns: OnceLock::new() }
+    }
+
     /// Confirms that start-up and the benign requests trip every fault that the build tolerates.
     pub fn check_tolerance(&self) -> Result<(), Error> {
         match self.sandbox().earns_its_tolerance()? {
@@ -138,13 +144,18 @@ impl Harness {
         let may_lack_file = called.start_up_missed_files && guesses::crash_of(&called).is_some();
         let is_evidence = called.ran_plainly && called.doubted.is_empty() && !may_lack_file;
         // Such a request may be legitimate, so a signature blocks it only for a fault that could have earned one.
-        let may_be_clean = called.depends_on_date
-            || faults(&called.verdict, false).all(|it| called.doubted.contains(&it.name));
+        let all_doubted =
+            faults(&called.verdict, false).all(|it| called.doubted.contains(&it.name));
+        let may_be_clean = called.depends_on_date || all_doubted;
         if !may_be_clean && (is_decided || is_evidence || seen.reportable.is_empty()) {
             return Ok(Outcome { date: evidence::escaping_date(bytes), ..seen });
         }
         // Other hosts would take this one for a liar, if it reported a fault that they do not find.
-        let (agreed, _) = self.as_evidence(bytes, date)?;
+        let (mut agreed, _) = self.as_evidence(bytes, date)?;
+        if all_doubted && self.needs_proof_to_block(&called)? {
+            self.keep_proven(&mut agreed.bugs, request, &called)?;
+            agreed.faults.retain(|it| agreed.bugs.contains(&it.bug));
+        }
         seen.reportable.retain(|bug| agreed.bugs.contains(bug));
         if may_be_clean {
             // A fault that only the leap, or the bytes beside an object, bring about may not occur on a server.
@@ -152,6 +163,7 @@ impl Harness {
             let doubtful =
                 seen.faults.iter().filter(|it| may_differ && !agreed.faults.contains(it));
             seen.doubtful = doubtful.copied().collect();
+            seen.has_guessed_fault = all_doubted && !seen.doubtful.is_empty();
             (seen.bugs, seen.faults) = (agreed.bugs, agreed.faults);
             seen.over_budget |= agreed.over_budget;
         }

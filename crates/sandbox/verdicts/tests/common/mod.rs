@@ -114,6 +114,11 @@ pub fn blocks(program: &Program, detected: &[u8], request: &[u8]) -> bool {
     is_blocked(program, &program.detect_request(detected).unwrap().bugs, request)
 }
 
+/// Returns whether the guard doubts a request for this signature, once the request's own bugs are revoked.
+pub fn suspects(program: &Program, request: &[u8], signature: BugId) -> bool {
+    program.suspects(request, &[signature]).unwrap().is_none_or(|it| it.contains(&signature))
+}
+
 pub fn is_blocked(program: &Program, signatures: &[BugId], request: &[u8]) -> bool {
     covers(signatures, &guarded(program, signatures, request))
 }

@@ -95,7 +95,8 @@ pub(crate) fn explain_request(
     let entry = |bug| rulings.get(&bug).map(|it| it.entry);
     let is_in_force = |bug: &_| rulings.get(bug).is_some_and(|it| !it.is_revoked);
     let mut outcome = program.screen(request)?;
-    outcome.match_signatures(|| rulings.keys().copied().collect(), |bug| is_in_force(&bug));
+    let known = || Vec::from_iter(rulings.keys().copied());
+    outcome.match_signatures(known, |bug| is_in_force(&bug));
     let mut faults = program.explain(outcome.evidence(request).as_deref().unwrap_or(request))?;
     for (bug, signature) in outcome.covered() {
         faults.iter_mut().filter(|it| it.bug == bug).for_each(|it| it.bug = signature);
@@ -117,11 +118,15 @@ pub(crate) fn explain_request(
         }
     }
     let enforces = rulings.keys().any(is_in_force) && !service.observe_only;
+    let suspects = match enforces && outcome.has_faults() {
+        true => program.suspects(request, &known())?,
+        false => Some(Vec::new()),
+    };
     let unchecked = enforces
         && (outcome.over_budget
             || outcome.depends_on_guess
             || outcome.possible_bugs().any(is_in_force)
-            || program.suspects(request)?.iter().any(is_in_force)
+            || suspects.iter().flatten().any(is_in_force)
             || outcome.unreported_read(|bug| entry(*bug).is_some()).is_some());
     let blocks = entries.iter().any(|entry| entry.row.state == Some("in_force"))
         || (!unordered.is_empty() && !service.observe_only)
@@ -130,7 +135,7 @@ pub(crate) fn explain_request(
     let verdict = Some(match (blocks, holds) {
         (true, _) => "block",
         (false, true) => "hold",
-        (false, false) if unchecked => "unchecked",
+        (false, false) if unchecked || suspects.is_none() => "unchecked",
         (false, false) => "allow",
     });
     Ok(Explanation { verdict, entries, unordered, uncertified: faults })
