@@ -810,3 +810,4 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | `unknowns.rs`: the expected failure of agent-37, and the overrun behind a use | **Changed.** The first asked that a request is not signed, and the second that a like one is signed and blocked. Both are now signed and `unchecked`. The second is kept whole for a service whose benign request uses the bytes |
 | `files.rs`: the expected failure of sandbox-23 | **Looser.** It is now the test of [a limit](../decisions/unknown-bytes.md#the-limits) |
 | `reads.rs`: the expected failure of sandbox-7 | Stricter. It passes, with two more cases |
+| The audit's relays, and the recorder of a `fleet` | They run at niceness -20 and -10. At 0 they waited behind the agents, and one fleet's relays lost 2.5 million datagrams that its plan did not ask for. No limit, load or seed has changed |

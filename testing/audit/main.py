@@ -21,6 +21,7 @@ from history import read_record
 from plan import GUARDED, PRUNING, SERVICES, Plan
 from promises import page
 from promises import suite as promises
+from relay import RECORDERS_NICENESS, go_ahead_of_hosts
 
 
 def folder(text):
@@ -116,6 +117,7 @@ def drive(options):
     if (options.out / "record.jsonl").exists() != options.resume:
         sys.exit("a new run needs an --out with no record, and --resume needs the one that has it")
     options.work.mkdir(parents=True, exist_ok=True)
+    go_ahead_of_hosts(RECORDERS_NICENESS)
     asyncio.run(Run(plan, options).run())
     return plan
 

@@ -5,17 +5,19 @@ import ctypes
 import heapq
 import json
 import multiprocessing
+import os
 import random
 import select
 import signal
 import socket
 import struct
 import time
+from contextlib import suppress
 
 from plan import DATACENTERS
 from tap import Tap
 
-HOSTS_A_PROCESS = 12
+HOSTS_A_PROCESS, RECORDERS_NICENESS = 12, -10
 JOINED, CUT, MUTE = range(3)
 # A hostile network holds back this share of datagrams, and copies as many. A replay can outlast its receiver's restart.
 MEDDLED, REORDERED_SECONDS, REPLAYED_SECONDS = 0.15, 0.03, 15
@@ -25,6 +27,13 @@ SO_MEMINFO, MEMINFO = 55, struct.Struct("9I")
 
 def die_with_parent():
     ctypes.CDLL(None).prctl(1, signal.SIGKILL)
+
+
+def go_ahead_of_hosts(niceness=-20):
+    """Agents raise their priority, up to -20, and would starve the rig. They do not inherit this one."""
+    os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, niceness)
 
 
 class Network:
@@ -86,6 +95,7 @@ class Network:
 
     def forward(self, sockets, tap):
         die_with_parent()
+        go_ahead_of_hosts()
         poll, routes, operators, held = select.epoll(), {}, {host: {} for host in sockets.values()}, []
         for udp, host in sockets.items():
             poll.register(udp, select.EPOLLIN)

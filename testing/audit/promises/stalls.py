@@ -5,7 +5,7 @@ import multiprocessing
 import os
 import time
 
-from relay import die_with_parent
+from relay import die_with_parent, go_ahead_of_hosts
 
 PERIOD, NOTICED = 0.02, 0.025
 
@@ -13,8 +13,8 @@ PERIOD, NOTICED = 0.02, 0.025
 def watch(folder, core):
     """Sleeps on one core, or with no core syncs a file, and notes each time that this took too long."""
     die_with_parent()
-    # Agents raise their priority. A watcher below them would take the fleet's own work for a stall, and excuse it.
-    os.setpriority(os.PRIO_PROCESS, 0, -20)
+    # Otherwise it would take the fleet's own work for a stall, and excuse it.
+    go_ahead_of_hosts()
     if core is not None:
         os.sched_setaffinity(0, {core})
     with open(folder / "stalls.jsonl", "a", buffering=1) as record, open(folder / "synced", "ab", buffering=0) as file:

@@ -12,6 +12,7 @@ from math import inf
 import suites
 import verdict
 from history import read_record
+from relay import RECORDERS_NICENESS, go_ahead_of_hosts
 from steps import Stuck
 from suites import Part
 
@@ -65,9 +66,7 @@ def run_part(options):
     if options.part not in under_load.SHAPES:
         return directed(options)
     stalls.watch_machine(options.out)
-    # The recorder goes ahead of busy hosts. They do not inherit its priority.
-    os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
-    os.nice(-10)
+    go_ahead_of_hosts(RECORDERS_NICENESS)
     shape = under_load.SHAPES[options.part]
     founder = {"upgraded": options.first_release, "rolled": options.last_release}.get(options.part) or options.cordon
     asyncio.run(under_load.record(options.cordon, options.out, shape, options.seed, founder))
