@@ -30,6 +30,8 @@ FIXED_FLEET += "variants_blocked no_false_block revocation explicit_busy progres
 MIXED_INPUTS = [check for check in FIXED_FLEET if check != "verified"]
 RELAYED = "confirmed_soundly lists_grow confirmed_first nothing_returns reaches_the_log".split()
 RELAYED += ["candidates_synced", "never_lifted"]
+# A host gives each of these once it has waited for a core, for its peers or for a sync.
+PASSING = "busy", "isolated", "disk_failing"
 
 
 class Trial(Steps):
@@ -172,9 +174,9 @@ class Trial(Steps):
         return bug, max([await self.answer(host, bug, "entry") for host in self.fleet.hosts])
 
     async def verdict(self, ask):
-        """The guard's reply to `await ask()`. A slow machine can make a host busy or isolated, so this waits that out."""
+        """The guard's reply to `await ask()`. It waits out the reasons that a slow machine can cause."""
         end = time.time() + PATIENCE
-        while (reply := (await ask())["reply"]).get("reason") in ("busy", "isolated") and time.time() < end:
+        while (reply := (await ask())["reply"]).get("reason") in PASSING and time.time() < end:
             await asyncio.sleep(0.05)
         return reply
 
