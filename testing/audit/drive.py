@@ -87,7 +87,7 @@ class Run:
             episodes = faults.WITHIN_F + faults.BEYOND_F * options.beyond if options.seconds else faults.SHORT
         jobs = [load.outbreaks(), load.traffic(), liars.run(), self.pull_for_ever()]
         tasks = [fleet.spawn(job) for job in jobs + ([load.operate()] if self.plan.place == 0 else [])]
-        self.end = options.seconds and load.start + options.seconds
+        self.end = options.seconds and (options.start or time.time()) + options.seconds
         await harmer.run(episodes, self.end, options.start and SLOT)
         for task in tasks:
             task.cancel()

@@ -39,6 +39,8 @@ class Pair:
         await t.until("a handover ends", lambda: not t.fleet.newest()["nominees"])
         await asyncio.gather(*map(t.copied, t.members()))
         self.member, self.outsider = t.rng.choice(t.members()), t.rng.choice(t.outsiders())
+        # It is chosen now, since in a power cut no host can say who sits.
+        self.spared = next((host for host in t.outsiders() if host != self.outsider), None)
         self.before, self.harming, self.names = len(await t.follow()), asyncio.Lock(), names
 
     async def command(self, operator, kind, argument, *words):
@@ -48,7 +50,7 @@ class Pair:
 
     async def detect(self, _):
         """At the hosts that the other operation may remove or wipe, and at one that it spares."""
-        t, spared = self.t, next(host for host in self.t.outsiders() if host != self.outsider)
+        t, spared = self.t, self.spared
         for host in self.member, self.outsider, spared:
             answer = await t.load.report(host, bug := self.patched.next_bug())
             lost = {self.member: {"wipe"}, self.outsider: {"remove_host"}, spared: set()}[host] & set(self.names)
