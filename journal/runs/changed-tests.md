@@ -813,3 +813,4 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | The audit's relays, and the recorder of a `fleet` | They run at niceness -20 and -10. At 0 they waited behind the agents, and one fleet's relays lost 2.5 million datagrams that its plan did not ask for. No limit, load or seed has changed |
 | The aimed parts of the audit, which judge no time | They ask again after `disk_failing`, as after `busy`. A host gives it if a sync takes over 1 s, which one did in `transfer` with seed 1. The verdict that must follow is the same |
 | The audit's `pairs`, and its fleets with `--races` | `pairs` chooses its third detector before the pair starts, since with seed 7 it asked during a power cut and crashed. A fleet's seconds count from the end of its set-up, which on busy cores had used them all |
+| The audit's `forgery_refused` | If the forged block is one that the host's snapshot covers, the snapshot is put aside for that start. With seed 7 it was block 256 under a snapshot of 257, which no start reads. The same disk is now refused |
