@@ -197,6 +197,8 @@ async def damaged_caches(t):
         done = await t.fleet.run_command("log", "--json")
         shown = done.returncode == 0 and re.findall(r'"hash": ?"(\w+)"', done.stdout)
         t.expect("data_is_not_trusted", shown == true, f"with a damaged cache: {done.stderr or done.stdout[:300]}")
+    done = await t.fleet.run_command("audit")
+    t.expect("data_is_not_trusted", done.returncode == 0, f"an audit with a damaged cache: {done.stdout[-300:]}")
 
 
 async def get(opening, request):

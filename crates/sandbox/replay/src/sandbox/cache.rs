@@ -114,12 +114,14 @@ pub fn inside(root: &Path, path: &str) -> PathBuf {
     root.join(path.trim_start_matches('/'))
 }
 
-/// Notices files that a cleaner of old files has deleted, which would silently change verdicts.
+/// Notices files that another program has deleted or written to, which would silently change verdicts.
 fn is_whole(copy: &Path, launch: &Launch) -> bool {
-    let root = copy.join("root");
+    let (root, modified) = (copy.join("root"), SystemTime::UNIX_EPOCH + MODIFIED);
     launch.entries.iter().all(|entry| {
-        let status = fs::symlink_metadata(inside(&root, &entry.path));
-        status.is_ok_and(|it| it.is_file().then_some(it.len()) == entry.size)
+        fs::symlink_metadata(inside(&root, &entry.path)).is_ok_and(|it| {
+            it.is_file().then_some(it.len()) == entry.size
+                && (!it.is_file() || it.modified().is_ok_and(|at| at == modified))
+        })
     })
 }
 

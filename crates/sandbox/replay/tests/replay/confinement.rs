@@ -307,4 +307,10 @@ fn sandboxes_share_one_unpacked_copy_and_mend_it() {
     fs::remove_file(copies[0].join("root/service/page")).unwrap();
     another();
     assert!(server.trips("traces 0") && !of_another_boot.exists());
+
+    let page = copies[0].join("root/service/page");
+    let original = fs::read(&page).unwrap();
+    fs::write(&page, Vec::from_iter(original.iter().map(|byte| !byte))).unwrap();
+    another();
+    assert_eq!(fs::read(&page).unwrap(), original);
 }
