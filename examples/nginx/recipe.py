@@ -9,7 +9,8 @@ PACKAGES = ["nginx"]
 SANITIZER_FLAGS = "-DNGX_DEBUG_PALLOC=1"
 SETTINGS = {
     "max_request_bytes": 65536,
-    "allocators": [{"function": name, "size": 2} for name in ["ngx_palloc", "ngx_pnalloc", "ngx_pcalloc"]],
+    "allocators": [{"function": name, "size": 2, "uninitialised": name != "ngx_pcalloc"}
+                   for name in ["ngx_palloc", "ngx_pnalloc", "ngx_pcalloc"]],
 }
 PORT = 8080
 PROBE = b"HEAD / HTTP/1.0\r\n\r\n"

@@ -90,6 +90,11 @@ void keepOnHeap(CallBase &call) {
                             {&call, none, none, builder.getInt32(0), none});
 }
 
+struct Pool {
+    Argument *bytes;
+    bool isUninitialised;
+};
+
 class Marker {
 public:
     Marker(Module &module, Sites &sites)
@@ -111,11 +116,12 @@ public:
     }
 
 private:
-    // `cordon cc` passes service.toml's `allocators` as lines of a size's position, a space and a name.
+    // `cordon cc` passes service.toml's `allocators` as lines of `size`, `uninitialised` and `function`, with spaces.
     void findListed() {
         const char *list = getenv("CORDON_ALLOCATORS");
         for (StringRef line : split(list ? list : "", '\n')) {
-            auto [number, name] = line.split(' ');
+            auto [number, rest] = line.split(' ');
+            auto [isUninitialised, name] = rest.split(' ');
             unsigned position = 0;
             if (!to_integer(number, position) || !position) continue;
             for (Function &function : module) {
@@ -124,7 +130,7 @@ private:
                     !function.getArg(position - 1)->getType()->isIntegerTy()) {
                     continue;
                 }
-                listed[&function] = function.getArg(position - 1);
+                listed[&function] = {function.getArg(position - 1), isUninitialised == "true"};
                 sites.publishAllocator(name);
             }
         }
@@ -191,8 +197,8 @@ private:
 
     void mark(Function &function, ArrayRef<CallBase *> calls) {
         const SmallVector<CallBase *> passedOn = forwarded.lookup(&function);
-        Argument *poolBytes = listed.lookup(&function);
-        Value *inherited = poolBytes || !passedOn.empty() ? originAtEntry(function) : nullptr;
+        const Pool pool = listed.lookup(&function);
+        Value *inherited = pool.bytes || !passedOn.empty() ? originAtEntry(function) : nullptr;
         for (CallBase *call : calls) {
             if (isLibraryAllocator(call->getCalledOperand()->getName())) keepOnHeap(*call);
             if (is_contained(passedOn, call)) {
@@ -205,16 +211,16 @@ private:
                 keys.push_back(sites.publish(sites.of(*call).front()));
             }
         }
-        if (poolBytes) hookReturns(function, poolBytes, inherited);
+        if (pool.bytes) hookReturns(function, pool, inherited);
     }
 
-    void hookReturns(Function &function, Value *bytes, Value *number) {
+    void hookReturns(Function &function, const Pool &pool, Value *number) {
         for (BasicBlock &block : function) {
             auto *exit = dyn_cast<ReturnInst>(block.getTerminator());
             if (!exit || block.getTerminatingMustTailCall()) continue;
             IRBuilder<> builder(exit);
-            Value *arguments[] = {exit->getReturnValue(), builder.CreateZExtOrTrunc(bytes, builder.getInt64Ty()),
-                                  number};
+            Value *arguments[] = {exit->getReturnValue(), builder.CreateZExtOrTrunc(pool.bytes, builder.getInt64Ty()),
+                                  builder.CreateOr(number, pool.isUninitialised ? CORDON_UNINITIALISED : 0)};
             exit->setOperand(0, runtime.call(builder, PoolHook, arguments, builder.getPtrTy()));
         }
     }
@@ -223,7 +229,7 @@ private:
     Sites &sites;
     Runtime runtime;
     TargetLibraryInfoImpl library;
-    DenseMap<Function *, Argument *> listed;
+    DenseMap<Function *, Pool> listed;
     DenseMap<Function *, SmallVector<CallBase *>> forwarded;
     std::vector<uint64_t> keys;
 };

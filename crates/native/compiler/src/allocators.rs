@@ -15,6 +15,9 @@ pub struct Allocator {
     pub function: String,
     /// Which argument is the size of the block, counting from 1. In C++, `this` is the first.
     pub size: usize,
+    /// Whether callers may assume nothing of a new block's bytes, as with `malloc`. They are then not copied to its stand-in.
+    #[serde(default)]
+    pub uninitialised: bool,
 }
 
 /// `cordon service build` judges the file's other keys.

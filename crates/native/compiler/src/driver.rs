@@ -94,7 +94,8 @@ pub fn command(
     let mut plugin = OsString::from("-fpass-plugin=");
     plugin.push(parts::pass()?);
     let allocators = allocators::listed(folder)?;
-    let allocators = allocators.iter().map(|each| format!("{} {}\n", each.size, each.function));
+    let allocators =
+        allocators.iter().map(|it| format!("{} {} {}\n", it.size, it.uninitialised, it.function));
 
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).env("CORDON_ALLOCATORS", allocators.collect::<String>());

@@ -198,8 +198,8 @@ struct slot cordon_one_way_take(size_t padded_bytes) {
     /* The next slot is not in the processor's cache, and its block will probably be like this one. */
     struct slot next = {region, slot.index + 1};
     size_t fetched = smaller(padded_bytes, PREFETCHED_BYTES_MAX);
-    for (size_t at = 0; at < fetched; at += 64) __builtin_prefetch(slot_start(next) + at, 0, 0);
-    __builtin_prefetch(slot_start(next) + region->slot_bytes - 1, 0, 0);
+    for (size_t at = 0; at < fetched; at += 64) __builtin_prefetch(slot_start(next) + at);
+    __builtin_prefetch(slot_start(next) + region->slot_bytes - 1);
     __builtin_prefetch(slot_tag(next));
     for (size_t at = 0; at < fetched; at += 64UL * CORDON_GRANULE) __builtin_prefetch(shadow_of(slot_start(next) + at));
     return slot;

@@ -116,7 +116,8 @@ static bool is_recycled(struct slot slot, struct allocation parent, const char *
     return block == parent.start && fits && (is_annex(slot) || *last_byte(slot) == STAND_IN_SIGN);
 }
 
-static FLAT __attribute__((noinline)) void *stand_in_for(char *block, size_t bytes, uint32_t origin, bool is_plain) {
+static FLAT __attribute__((noinline)) void *stand_in_for(char *block, size_t bytes, uint32_t origin, bool is_plain,
+                                                         bool has_contents) {
     if (!bytes || bytes > BLOCK_BYTES_MAX || (uintptr_t)block < NULL_BYTES) return block;
     size_t kept = bytes;
     char *copy = NULL;
@@ -139,19 +140,22 @@ static FLAT __attribute__((noinline)) void *stand_in_for(char *block, size_t byt
         if (wants_room) copy = cordon_annex_add(block, bytes, origin);
     }
     if (UNLIKELY(!copy) && !(kept && (copy = add_heap_block(block, kept, bytes, origin)))) return block;
-    cordon_copy(copy, block, kept);
+    if (has_contents) cordon_copy(copy, block, kept);
     return copy;
 }
 
 /* A listed allocator returns this function's result in place of `block`. */
 FLAT void *cordon_pool_block(char *block, size_t bytes, uint32_t origin) {
+    const bool has_contents = !(origin & CORDON_UNINITIALISED);
+    origin &= ~CORDON_UNINITIALISED;
     if (cordon_mode) {
         size_t added = cordon_undo_enlargement(origin_key(origin));
         if (UNLIKELY(added == CORDON_UNDO_REFUSED)) return NULL;
-        if (added || cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin)) return stand_in_for(block, bytes, origin, false);
+        if (added || cordon_mode & WATCHES_EVERYTHING || *origin_roles(origin))
+            return stand_in_for(block, bytes, origin, false, has_contents);
     }
     char *copy = cordon_annex_add(block, bytes, origin);
-    if (UNLIKELY(!copy)) return stand_in_for(block, bytes, origin, true);
-    if (copy != block) cordon_copy(copy, block, bytes);
+    if (UNLIKELY(!copy)) return stand_in_for(block, bytes, origin, true, has_contents);
+    if (has_contents && copy != block) cordon_copy(copy, block, bytes);
     return copy;
 }

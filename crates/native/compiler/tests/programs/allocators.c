@@ -8,6 +8,8 @@ void *pool_alloc(struct pool *pool, size_t bytes) {
     return pool->start + pool->used - bytes;
 }
 
+void *pool_raw(struct pool *pool, size_t bytes) { return pool->start + (pool->used += bytes) - bytes; }
+
 void *pool_zeroed(struct pool *pool, size_t bytes) { return memset(pool_alloc(pool, bytes), 0, bytes); }
 
 void *checked_malloc(size_t bytes) {

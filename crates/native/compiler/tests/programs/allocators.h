@@ -10,6 +10,7 @@ struct pool {
 };
 
 void *pool_alloc(struct pool *pool, size_t bytes);
+void *pool_raw(struct pool *pool, size_t bytes);
 void *pool_zeroed(struct pool *pool, size_t bytes);
 void *checked_malloc(size_t bytes);
 void *counted_malloc(size_t bytes);

@@ -44,6 +44,13 @@ static char *older_pool_block(void) {
 LATE_CASE(overrun_of_an_older_pool_block) { poke(older_pool_block(), 8); }
 CASE(pool_overrun) { poke(older_pool_block(), 8); }
 LATE_CASE(pool_overrun_of_an_older_block_at_another_site) { memset(older_pool_block(), 0, number(9)); }
+/* Only an allocator that is listed as `uninitialised` loses what its pool's memory held. */
+CASE(pool_overrun_of_an_uninitialised_block) {
+    struct pool pool = {memset(opaque(malloc(256)), 7, 256), 0};
+    char *raw = pool_raw(&pool, 8);
+    EXPECT(peek(raw, 7) != 7 && peek(pool_alloc(&pool, 8), 7) == 7);
+    poke(raw, 8);
+}
 static void overrun_older(char *memory, long earlier_blocks) {
     struct pool pool = {memory, 0};
     while (earlier_blocks--) opaque(pool_alloc(&pool, 1));
