@@ -156,13 +156,15 @@ impl Certificates {
         if std::mem::take(&mut self.is_unsent)
             && let Some(newest) = cx.confirmed.newest(cx.chain)
         {
-            let to = self.progress.flood(overlay, grafts.are_in_use(cx.now), newest.sequence());
-            out.push(Output::Send(to, Message::Certificate(newest.clone())));
+            let news = (newest.sequence(), Message::Certificate(newest.clone()));
+            self.progress.flood(cx.now, (overlay, grafts), news, out);
         }
+        self.progress.widen(cx.now, overlay, out);
     }
 
     /// `Time::ZERO` is always past, so it asks for a tick as soon as the host has read its socket.
     pub fn next_tick(&self) -> Option<Time> {
-        (self.is_unsent || self.is_pull_due || !self.waiting.is_empty()).then_some(Time::ZERO)
+        let is_due = self.is_unsent || self.is_pull_due || !self.waiting.is_empty();
+        is_due.then_some(Time::ZERO).or(self.progress.next_tick())
     }
 }

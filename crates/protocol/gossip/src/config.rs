@@ -19,6 +19,10 @@ pub const NEAR_RINGS: u32 = 8;
 /// datagrams, and starts a wide flood wherever the tree has failed.
 pub const NARROW_FLOOD: usize = 6;
 
+/// The tree has failed if the parent's copy is this much later than a neighbour's. It allows for a parent that
+/// has to wait for a core.
+pub const WIDEN_FLOOD_AFTER: Time = Time::from_millis(20);
+
 /// A near neighbour is at most this many positions away, which is a few racks.
 pub const NEAR_DISTANCE_MAX: u32 = 128;
 

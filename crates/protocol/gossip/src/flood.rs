@@ -56,14 +56,18 @@ impl Flood {
             return out.push(Output::Send(to, Message::have(cx)));
         };
         for (first, block) in (height.next().0 - fresh.len() as u64..).map(Height).zip(fresh) {
-            // Other blocks are rare, and a host that missed a handover could check no certificate.
-            let is_wide = grafts.are_in_use(cx.now) || !block.batch.has_only_signatures();
-            let to = match is_urgent {
-                true => self.progress.flood(overlay, is_wide, first),
-                false => self.progress.tell(&grafts.granted(cx.now), first),
-            };
+            let has_only_signatures = block.batch.has_only_signatures();
             let message = Message::Blocks { first, blocks: vec![block], more: false };
-            out.push(Output::Send(to, message));
+            let to = match (is_urgent, has_only_signatures) {
+                (false, _) => &grafts.granted(cx.now),
+                // Such blocks are rare, and a host that missed a handover could check no certificate.
+                (true, false) => overlay.near(),
+                (true, true) => {
+                    self.progress.flood(cx.now, (overlay, grafts), (first, message), out);
+                    continue;
+                }
+            };
+            out.push(Output::Send(self.progress.tell(to, first), message));
         }
     }
 

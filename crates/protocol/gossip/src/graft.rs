@@ -36,12 +36,9 @@ impl Grafts {
         self.granted.iter().filter(|(_, until)| now < **until).map(|(&peer, _)| peer).collect()
     }
 
-    /// Whether this host has lately asked for a graft, or granted one. One that has just ended may be about to be renewed.
-    pub fn are_in_use(&self, now: Time) -> bool {
-        self.granted
-            .values()
-            .chain(&self.asked)
-            .any(|&until| !until.is_zero() && now < until + 2 * SLOT)
+    /// Whether this host has lately asked for a graft. One that has just ended may be about to be renewed.
+    pub fn has_asked(&self, now: Time) -> bool {
+        self.asked.iter().any(|&until| !until.is_zero() && now < until + 2 * SLOT)
     }
 
     pub fn on_tick(

@@ -445,6 +445,7 @@ impl Gossip {
         if self.flood.next_tick().is_some_and(|due| due <= cx.now) {
             self.flood.send(cx, &self.overlay, &self.grafts, out);
         }
+        self.flood.progress.widen(cx.now, &self.overlay, out);
         self.check_pulses(cx, out);
         self.grafts.on_tick(cx.now, &self.overlay, &self.pulses, out);
         self.repair.on_tick(cx, &mut self.pulses, &mut self.rng, out);
@@ -455,6 +456,7 @@ impl Gossip {
         let others = [
             self.certificates.next_tick(),
             self.flood.next_tick(),
+            self.flood.progress.next_tick(),
             self.grafts.next_tick(&self.pulses),
             self.pulses.next_tick(now),
             self.puller.next_tick(),

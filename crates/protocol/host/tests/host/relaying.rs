@@ -88,6 +88,40 @@ fn relays_that_fall_silent_at_an_outbreak_delay_no_host() {
 }
 
 #[test]
+fn a_leaf_floods_its_other_neighbours_only_once_its_parents_copy_is_overdue() {
+    let chain = genesis(1200, HOUR);
+    let (leaf, parent, neighbour) = chain
+        .fleet()
+        .hosts()
+        .filter_map(|host| {
+            let overlay = gossip::Overlay::derive(&chain, host);
+            let all = [host, overlay.parent?, overlay.near()[4]];
+            let are_ordinary = all.iter().all(|&it| !chain.committee().has(it));
+            (are_ordinary && all[1] != all[2]).then_some(all.into())
+        })
+        .last()
+        .unwrap();
+    for (is_parent_silent, copies) in [(false, [0, 0]), (true, [0, 1])] {
+        let mut world = World::start(&chain, |it| it != neighbour);
+        let sent = Rc::new(RefCell::new(0));
+        let seen = sent.clone();
+        record(&mut world, move |_, _, to, from, message| {
+            let is_copy = matches!(message, gossip::Message::Certificate(_));
+            *seen.borrow_mut() += usize::from(is_copy && (from, to) == (leaf, neighbour));
+        });
+        world.run(ms(8000));
+        world.hosts.retain(|&it, _| !is_parent_silent || it != parent);
+        world.ordinary().into_iter().take(11).for_each(|it| world.detect(it, input(1, 1, 100)));
+        world.wait(ms(1000), |it| it.enforces(leaf, 1));
+        let counts = [5, 25].map(|millis| {
+            world.run(ms(millis));
+            *sent.borrow()
+        });
+        assert_eq!(counts, copies);
+    }
+}
+
+#[test]
 fn a_leaf_gets_a_block_of_confirmed_signatures_together_with_a_pulse() {
     let chain = genesis(600, HOUR);
     let is_leaf = |&it: &HostId| {
