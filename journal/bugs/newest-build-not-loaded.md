@@ -23,4 +23,4 @@ Making the build the newest in a second command would not help, since exploits a
 
 **The bound.** It lasts until the host has the build. `large_modules.rs` of `cordon-host` holds that to 12 s for 50 MB, and to 5 s for 4 MB with a third of the fleet silent. Only what is over 3 s gets 503.
 
-**Tests.** `tests/host/health.rs` of `cordon-host`, and `guard/tests.rs` of `cordon-agent`. The first sight was in `testing/audit/run promise crossed --seed 206`.
+**Tests.** `testing/known-bugs/run outside-33`, `tests/host/health.rs` of `cordon-host`, and `guard/tests.rs` of `cordon-agent`. The first sight was in `testing/audit/run promise crossed --seed 206`.

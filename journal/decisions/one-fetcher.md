@@ -2,7 +2,7 @@
 
 Modules, evidence, old blocks and state transfers now share one `Fetcher`, with a window for each peer and a fixed budget for timeouts.
 A host passes a module on while it is still arriving, so the members send a few copies and not one for each host.
-Pages of the log, the committee's pool and the operator's search for evidence keep their own rules.
+Pages of the log, the committee's pool and the operator's first sweep for evidence keep their own rules.
 
 ## The problem
 
@@ -41,8 +41,8 @@ In `power_cuts.rs`, 10,000 hosts that start at once are ready in 0.39 s. Neither
 | Fetches | Why it stays |
 |---|---|
 | Pages of the log, certificates and later committees | They ask a second peer after 30 to 100 ms, before any timeout, because they have a deadline. Where a page ends is known only once it has come |
-| The operator's evidence | It must work over a link that loses all of any burst, and probes are a burst. A holder that lacks a candidate is silent, so its window would shrink to one, and a search for 16 lost candidates would take 32 timeouts |
-| The operator's pages, and the roster at a join | Not tried |
+| The operator's first sweep for evidence | A holder that lacks a candidate is silent, so its window would shrink to one, and a search for 16 lost candidates would take 32 timeouts. The retries after it have moved: a budget of one probe is no burst |
+| The operator's pages | Not tried |
 | The committee's pool | Windows of one at 21 late members would bring about 590 copies where `backlogs.rs` allows 240, by calculation. The rule that prevents this is most of the pool's own code |
 
 ## Counts
@@ -59,8 +59,11 @@ The aim was one fetcher, and far fewer messages and constants. We missed both.
 
 A kind of message is a variant of a `Message` enum that wraps no other. Each of the four `Limits` counts as one constant, and holds six numbers.
 One file went, the host's download of modules, and so did the lists of requests and of liars in the other three users. Four came: the crate's three, and the relay.
-Six sets of rules remain beside the fetcher: gossip's `pull.rs` and `certificates.rs`, the host's `lookahead.rs`, the pool's `fetcher.rs`, and the operator's `retries.rs` and `peer.rs`. The operator's pages and intake's claims also retry by themselves.
+The operator's `retries.rs` and `peer.rs` have moved since. Six sets of rules remain beside the fetcher: gossip's `pull.rs` and `certificates.rs`, the host's `lookahead.rs`, the pool's `fetcher.rs`, and the operator's `evidence.rs` and `copies.rs`. The operator's pages and intake's claims also retry by themselves.
 
 `PresentWithUnordered`, `WantExtent` and `Extent` have since become fields of `Present`, which leaves 86 kinds. One `Want` that wrapped all the requests would lower the count, and delete nothing.
+
+A release must also [answer the one before it](../../docs/formats.md#changing-the-wire), so a kind can be deleted only a release after its last use. Going through all 86 for those that an older host can do without, we found seven, by reasoning:
+`Poll`, `Graft`, `ModuleExtent`, `WantHistory` with `History`, and restoration's `Wanted` and `Report`. Each would slow an older host during a rollout, and leave its place in the list behind. That makes 79, so none was retired.
 
 Whether a host is current does have one owner. `Host::lease` puts it together from the recovery query, the pulse, the modules and the lifts, and the agent only reads its copy. The probes, the sweep and the announcements are deleted.

@@ -108,8 +108,15 @@ pub const SWEEP_HOLDERS_MAX: usize = 8;
 /// How often a sweep asks each holder before it gives up, since datagrams can be lost.
 pub const SWEEP_REQUESTS_PER_HOLDER: usize = 3;
 
-/// The most candidates that retries have in flight: half of what failed in the sweep.
-pub const RETRY_WINDOW_MAX: usize = 16;
+/// Retries have at most half as many candidates in flight as failed in the sweep, and try silent holders one by one.
+pub const RETRY_FETCH: cordon_fetch::Limits = cordon_fetch::Limits {
+    first_window: 1,
+    window_max: 16,
+    requests_max: 16,
+    margin: Duration::ZERO,
+    timeouts_burst: 1,
+    timeout_cost: Duration::from_millis(100),
+};
 
 /// Retries end when no candidate has arrived for this long. It outlasts a pause of some seconds.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(10);

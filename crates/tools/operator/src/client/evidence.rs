@@ -38,23 +38,18 @@ pub(crate) fn fetch_candidates(
     mut accept: impl FnMut(Candidate) -> bool,
 ) {
     let began = Instant::now();
-    let mut retries =
-        Retries::new(sweep_for_candidates(session, entries, &mut accept), began.elapsed());
-    while let Some(requests) = retries.next_requests(began.elapsed(), &mut rand::rng()) {
+    let missing = sweep_for_candidates(session, entries, &mut accept);
+    let mut retries = Retries::new(missing, began.elapsed(), 2 * session.reply_timeout());
+    while let Some((requests, until)) = retries.advance(began.elapsed()) {
         for (holder, signature) in requests {
             session.send([holder], Message::WantEvidence(signature));
         }
-        let until = Instant::now() + 2 * session.reply_timeout();
-        while retries.is_waiting()
-            && let Some((from, message)) = session.receive(until)
+        if let Some((from, Message::Evidence(candidate))) = session.receive(began + until)
+            && let signature = candidate.signature
+            && retries.wants(signature)
+            && accept(candidate)
         {
-            if let Message::Evidence(candidate) = message
-                && let signature = candidate.signature
-                && retries.wants(signature)
-                && accept(candidate)
-            {
-                retries.on_accepted(from, signature, began.elapsed());
-            }
+            retries.on_accepted(from, signature, began.elapsed());
         }
     }
 }

@@ -1,88 +1,59 @@
 //! The second phase of fetching candidates, for those that the sweep in `evidence.rs` missed.
 //!
 //! Silence does not show that evidence is lost: the link may be congested, or the hosts paused. So
-//! each round asks only one holder for each candidate. As in TCP's congestion avoidance, the window
-//! of candidates in flight grows by one after a complete round, and halves after a loss. This
-//! module does no I/O, so its tests run in virtual time.
+//! only one holder at a time is asked for each candidate, within a [`Fetcher`]'s windows.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
+use cordon_fetch::Fetcher;
 use cordon_ledger::{HostId, Signature, Time};
-use rand::Rng;
-use rand::seq::IteratorRandom;
 
 use crate::limits;
 
 pub(crate) struct Retries {
-    holders: BTreeMap<Signature, VecDeque<HostId>>,
-    /// The order in which candidates are requested. It may still hold some that have arrived.
-    queue: VecDeque<Signature>,
-    in_flight: BTreeSet<Signature>,
-    window: usize,
-    /// The last host to deliver. It is asked first, once, for each candidate.
-    helpful: Option<HostId>,
-    /// The requests that have gone to a host because it was `helpful`.
-    asked: BTreeSet<(HostId, Signature)>,
+    /// Each with its holders. One that has been asked for goes to the back.
+    wanted: VecDeque<(Signature, VecDeque<HostId>)>,
+    fetcher: Fetcher<Signature>,
     progressed_at: Time,
 }
 
 impl Retries {
-    pub fn new(missing: Vec<(Signature, VecDeque<HostId>)>, now: Time) -> Self {
-        Self {
-            queue: missing.iter().map(|(signature, _)| *signature).collect(),
-            holders: missing.into_iter().collect(),
-            in_flight: BTreeSet::new(),
-            window: 0,
-            helpful: None,
-            asked: BTreeSet::new(),
-            progressed_at: now,
-        }
+    pub fn new(missing: Vec<(Signature, VecDeque<HostId>)>, now: Time, timeout: Time) -> Self {
+        let fetcher = Fetcher::new(limits::RETRY_FETCH, timeout);
+        Self { wanted: missing.into(), fetcher, progressed_at: now }
     }
 
-    /// Starts a round, and returns which holder to ask for which candidate. `None` means that
-    /// retries are over. Call it again once all of the round's replies have arrived or timed out.
-    pub fn next_requests(
-        &mut self,
-        now: Time,
-        rng: &mut impl Rng,
-    ) -> Option<Vec<(HostId, Signature)>> {
-        if self.holders.is_empty() || now > self.progressed_at + limits::RETRY_TIMEOUT {
-            return None;
+    /// Which holder to ask for which candidate, and when to call again if none arrives. `None` ends the retries.
+    pub fn advance(&mut self, now: Time) -> Option<(Vec<(HostId, Signature)>, Time)> {
+        self.fetcher.expire(now);
+        let mut requests = Vec::new();
+        while let Some((signature, holders)) = self.wanted.front()
+            && !self.fetcher.is_asking_for(signature)
+            && let Some(holder) = self.fetcher.choose(now, holders.iter().copied())
+        {
+            self.fetcher.ask(now, holder, *signature);
+            requests.push((holder, *signature));
+            self.wanted.rotate_left(1);
         }
-        let window = if self.is_waiting() { self.window / 2 } else { self.window + 1 };
-        self.window = window.clamp(1, limits::RETRY_WINDOW_MAX);
-        self.queue.retain(|signature| self.holders.contains_key(signature));
-        self.in_flight = self.queue.iter().copied().take(self.window).collect();
-        self.queue.rotate_left(self.in_flight.len());
-        let ask = |&signature: &Signature| {
-            let holders = self.holders.get(&signature)?.iter().copied();
-            let helpful = self.helpful.filter(|&host| self.asked.insert((host, signature)));
-            Some((helpful.or_else(|| holders.choose(rng))?, signature))
-        };
-        Some(self.in_flight.iter().filter_map(ask).collect())
-    }
-
-    /// Whether any candidate of this round has yet to arrive.
-    pub fn is_waiting(&self) -> bool {
-        !self.in_flight.is_empty()
+        let is_over = self.wanted.is_empty() || now > self.progressed_at + limits::RETRY_TIMEOUT;
+        (!is_over)
+            .then(|| (requests, self.fetcher.next_expiry().unwrap_or(self.fetcher.next_probe())))
     }
 
     pub fn wants(&self, signature: Signature) -> bool {
-        self.holders.contains_key(&signature)
+        self.wanted.iter().any(|it| it.0 == signature)
     }
 
     pub fn on_accepted(&mut self, from: HostId, signature: Signature, now: Time) {
-        self.holders.remove(&signature);
-        self.in_flight.remove(&signature);
-        (self.helpful, self.progressed_at) = (Some(from), now);
+        self.wanted.retain(|it| it.0 != signature);
+        self.fetcher.on_answer(now, from, |it| *it == signature);
+        self.progressed_at = now;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use cordon_ledger::BuildId;
-    use rand::SeedableRng;
-    use rand::rngs::StdRng;
 
     use super::*;
 
@@ -95,9 +66,8 @@ mod tests {
         let signatures = (0..300).map(|number| Signature { build: BuildId(0), bug: bug(number) });
         let missing = signatures.map(|signature| (signature, (0..7).map(HostId).collect()));
         let (mut now, mut arrived) = (Time::ZERO, 0);
-        let mut retries = Retries::new(missing.collect(), now);
-        let mut rng = StdRng::seed_from_u64(1);
-        while let Some(requests) = retries.next_requests(now, &mut rng) {
+        let mut retries = Retries::new(missing.collect(), now, WAIT);
+        while let Some((requests, _)) = retries.advance(now) {
             now += WAIT;
             for &(holder, signature) in &requests {
                 if delivers(now, holder, requests.len()) {
