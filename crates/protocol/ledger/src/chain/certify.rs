@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use crate::log::excerpt::check_run;
 use crate::{
-    Batch, Block, BlockCommittee, Chain, Command, Committee, Digest, Entry, Installed, Phase,
-    Rejection, Round, SealClaim, Statement, encode,
+    Batch, Block, BlockCommittee, Chain, Command, Committee, Digest, Entry, Height, Installed,
+    Phase, Rejection, Round, Statement, encode,
 };
 
 /// A block whose certificate this host has checked. Only [`Chain::certify`] returns one to other
@@ -86,18 +86,23 @@ impl Chain {
     /// blocks that are returned, and then calls again with the rest. `blocks` must not end in the
     /// middle of a run.
     pub fn certify(&self, blocks: &[Block]) -> Result<Vec<CertifiedBlock>, Rejection> {
-        let (certified, claims) = self.unpack(blocks)?;
+        let mut claims = Vec::new();
+        let certified = self.unpack(blocks, |cover, height, hash| {
+            claims.extend(self.seats(&cover.batch).block_claims(self, height, hash, cover)?);
+            Ok(())
+        })?;
         if self.verify(&claims) { Ok(certified) } else { Err(Rejection::BadSeal) }
     }
 
-    /// Makes all the checks of [`Chain::certify`] except that of the seals, which the caller must
-    /// verify.
+    /// Makes all the checks of [`Chain::certify`] except those of the certificates. `on_cover` is given each
+    /// block that has one, with its height and the hash of its last entry.
     pub(super) fn unpack(
         &self,
         blocks: &[Block],
-    ) -> Result<(Vec<CertifiedBlock>, Vec<SealClaim>), Rejection> {
+        mut on_cover: impl FnMut(&Block, Height, Digest) -> Result<(), Rejection>,
+    ) -> Result<Vec<CertifiedBlock>, Rejection> {
         let (mut height, mut last) = (self.height, self.last);
-        let (mut claims, mut certified) = (Vec::new(), Vec::new());
+        let mut certified = Vec::new();
         for run in blocks.split_inclusive(|block| !block.is_covered()) {
             check_run(run)?;
             let cover = &run[run.len() - 1];
@@ -112,15 +117,14 @@ impl Chain {
                 };
                 certified.push(CertifiedBlock { block, previous, hash: last.1, signers });
             }
-            let seats = self.seats(&cover.batch);
-            claims.extend(seats.block_claims(self, height, last.1, cover)?);
+            on_cover(cover, height, last.1)?;
             let keeps_seats =
                 |entry: &Entry| matches!(entry, Entry::Signature(_) | Entry::Checkpoint(_));
             if !cover.batch.entries().iter().all(keeps_seats) {
                 break;
             }
         }
-        Ok((certified, claims))
+        Ok(certified)
     }
 
     /// As [`Chain::certify`], but continues across changes of committee, and returns the blocks

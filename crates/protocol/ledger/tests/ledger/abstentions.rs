@@ -85,3 +85,26 @@ fn so_does_its_seal_on_a_list() {
     }
     assert!(decode::<Certificate>(&encode(&good)).unwrap().verify(&chain).is_ok());
 }
+
+#[test]
+fn a_start_checks_the_vouchers_of_the_last_block_only() {
+    let (start, vouchers) = two_terms();
+    let mut chain = start.clone();
+    let batch = Batch([1, 2].map(|bug| Entry::Signature(signature(bug))).into());
+    let vote = chain.vote(Round(0), Phase::Precommit, Some(chain.head(&batch)));
+    let good = Block::new(batch, Round(0), on_vouchers(&chain, &vote, &vouchers));
+    let forged = tampered(&chain, &good.certificate);
+    let certified = chain.certify(std::slice::from_ref(&good)).unwrap().remove(0);
+    chain.install(certified);
+    let next = append(&mut chain, &[Entry::Signature(signature(3))]);
+    let is_proved = |blocks: &[&Block]| {
+        let mut loader = LogLoader::new(start.clone());
+        blocks.iter().all(|&it| loader.add(vec![it.clone()], loader.unproved().last()))
+            && loader.prove().is_ok()
+    };
+    assert!(is_proved(&[&good]));
+    for certificate in forged {
+        let block = Block { certificate, ..good.clone() };
+        assert!(!is_proved(&[&block]) && is_proved(&[&block, &next]));
+    }
+}
