@@ -118,6 +118,10 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     }
     let verifier = Arc::new(MemberKeyVerifier::default());
     let genesis_chain = Chain::new(Arc::new(roster), verifier.clone());
+    // A member has much more to read than other hosts, and after a power cut they all wait for it.
+    if keys.suggests_a_seat() {
+        Urgency::Member.assume();
+    }
     let (store, mut recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
 
@@ -134,6 +138,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     };
     let host = Host::new(Time::ZERO, setup.clone(), recovery)
         .with_context(|| forged_log_advice(config))?;
+    Urgency::Usual.assume();
     verifier.warm_up(host.chain());
     let guard = Guard::default();
     guard.follow_log(&host);

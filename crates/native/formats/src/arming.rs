@@ -45,7 +45,7 @@ impl Table {
             return self;
         }
         self.certified.retain(|name| !earlier.revoked.contains(name));
-        self.certified.extend(&earlier.certified);
+        self.certified.extend(&earlier.certified - &self.certified);
         self.revoked.retain(|name| !earlier.certified.contains(name));
         self.revoked.extend(&earlier.revoked);
         self.observed_names.retain(|name| !earlier.certified.contains(name));

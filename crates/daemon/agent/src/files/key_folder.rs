@@ -147,6 +147,11 @@ impl KeyFolder {
         Ok(File::open(&self.path)?.sync_all()?)
     }
 
+    /// A guess that needs no log: the host has voted, and has not erased all its term keys.
+    pub(crate) fn suggests_a_seat(&self) -> bool {
+        self.path.join(LAST_VOTE).exists() && self.term_keys().is_ok_and(|keys| !keys.is_empty())
+    }
+
     /// The host's id, if a renewal has saved it.
     pub fn host(&self) -> Option<HostId> {
         fs::read_to_string(self.path.join(HOST)).ok()?.trim().parse().ok().map(HostId)

@@ -29,7 +29,7 @@ impl LoggedNames {
             *self = Self { services, lifts, local, tables: BTreeMap::new() };
         }
         let make = || {
-            let rulings = from.services.rulings(build).into_iter();
+            let rulings = from.services.each_ruling(build);
             let bugs =
                 rulings.map(|(bug, it)| (bug, from.basis_of(build, bug, Some(it)).is_some()));
             from.names(overrides, build, bugs)

@@ -123,11 +123,16 @@ impl Services {
 
     /// Every name that has a [`Services::ruling`] for `build`.
     pub fn rulings(&self, build: BuildId) -> BTreeMap<BugId, Ruling> {
+        self.each_ruling(build).collect()
+    }
+
+    /// The same in no order, and with repeats.
+    pub fn each_ruling(&self, build: BuildId) -> impl Iterator<Item = (BugId, Ruling)> {
         let lists = self.sharing(build).flat_map(|(_, it)| [&it.ordered, &it.revoked]);
         let family = self.family(build).into_iter();
         let others = family.flat_map(|it| it.first_names.keys());
         let names = lists.flat_map(BugTable::keys).chain(others);
-        names.filter_map(|&bug| Some((bug, self.ruling(Signature { build, bug })?))).collect()
+        names.filter_map(move |&bug| Some((bug, self.ruling(Signature { build, bug })?)))
     }
 
     /// The revocation that holds for this bug under all its names, if its build is shared.
