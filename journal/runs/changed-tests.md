@@ -800,6 +800,7 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | Test | Change |
 |---|---|
 | The operator's `retries.rs` | Its driver has no seed any more, since the fetcher draws nothing. The workloads and assertions are the same |
+| The lab's clocks | **Stricter.** An outbreak also starts when the lab's test of a guard reports it first. Hosts start with the lab's priority, so that a crowd starts together, and those of a resumed machine count from their own start |
 | The expected failures of network-13 and network-44 | **Looser**: they became tests of stated limits, with proofs [here](../bugs/kept-term-keys.md) and [here](../bugs/liars-old-evidence.md) |
 | `a_large_copy_outlasts_the_file_on_the_disk` | It moved to the agent's `roster_file.rs`, and passes. It reads where it used a mapping, and also damages the original. `only_a_large_file_is_mapped_from_the_disk` went with the mapping |
 | The lab's line `unseen variants allowed` | It counts only plain `allow`, and `unchecked` has a line of its own. Both breach what they did, and `attacks.allowed` in the JSON is still their sum |

@@ -54,8 +54,7 @@ fn wall_us() -> i64 {
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     // Raise the priority. Among thousands of busy hosts the lab would otherwise be seconds late
     // with its faults and detections, which makes a scenario gentler than it says. Only root may do
-    // this, and `lab_late_ms` shows the effect. Hosts do not inherit the priority, because the
-    // threads that start them already exist.
+    // this, and `lab_late_ms` shows the effect. Hosts do not keep the priority.
     let _ = rustix::process::nice(-20);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads((cores() / 8).clamp(2, 4)).enable_all().build()?;

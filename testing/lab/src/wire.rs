@@ -20,6 +20,7 @@ use cordon_ledger::{HostId, Time};
 use cordon_liars::Liar;
 use nix::sys::signal::Signal;
 
+use crate::fleet::processes::NICENESS;
 use crate::liar_environment::LabEnvironment;
 use crate::trace::Trace;
 
@@ -37,6 +38,9 @@ pub fn hooks(config: &Config, dir: &Path) -> Result<Hooks> {
         // Set the signal before checking the parent, so that no death of the lab is missed.
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         ensure!(std::os::unix::process::parent_id() == lab, "the lab has gone");
+    }
+    if let Ok(niceness) = std::env::var(NICENESS) {
+        rustix::process::setpriority_process(None, niceness.parse()?)?;
     }
     let control_block = Arc::new(control_block);
     let trace = Trace::new(me, Arrivals::open(dir)?);

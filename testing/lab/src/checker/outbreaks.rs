@@ -37,7 +37,7 @@ struct TimedDetection<'a> {
 impl<'a> Outbreak<'a> {
     pub fn all(facts: &Facts<'a>) -> Vec<Self> {
         let mut detections = BTreeMap::<u32, Vec<TimedDetection>>::new();
-        let mut names = BTreeMap::new();
+        let (mut names, mut detected) = (BTreeMap::new(), BTreeSet::new());
         for line in facts.lines {
             match &line.record {
                 Record::Outbreak { outbreak, service, bug, .. } => {
@@ -48,7 +48,11 @@ impl<'a> Outbreak<'a> {
                     // is of a variant that was blocked, so immunity does not wait for its
                     // signature.
                     let by_guard = call.live || matches!(call.reply, Reply::Block { .. });
-                    if let Purpose::Outbreak(id) = call.purpose
+                    if let Purpose::Outbreak(id) = call.purpose {
+                        detected.insert(id);
+                    }
+                    // The lab's test of a guard is a report too, if it comes before a detector's.
+                    if let Purpose::Outbreak(id) | Purpose::Unseen(id) = call.purpose
                         && !(by_guard && detections.contains_key(&id))
                     {
                         detections.entry(id).or_default().push(TimedDetection {
@@ -61,6 +65,7 @@ impl<'a> Outbreak<'a> {
                 _ => {}
             }
         }
+        detections.retain(|id, _| detected.contains(id));
         let mut outbreaks = Vec::new();
         for (id, detections) in detections {
             let (service, bug) = names.get(&id).copied().unwrap_or_default();

@@ -352,6 +352,17 @@ fn only_an_outbreak_that_was_covered_before_it_began_has_times_of_zero() {
 }
 
 #[test]
+fn a_guard_that_reports_a_variant_before_any_detector_starts_the_clock() {
+    let immunity = |ms| {
+        let call = call(5, Purpose::Unseen(0), Reply::Block { entry: None, held: true });
+        let mut history = TestHistory::new();
+        history.at(ms, Record::Detection { call, needs: vec!["b1".into()] });
+        history.breaks(&[]).outbreaks[0].immunity_ms.max
+    };
+    assert_eq!([900, 1050].map(immunity), [Some(270.0), Some(170.0)]);
+}
+
+#[test]
 fn catch_up_takes_five_seconds_at_most_given_a_quorum() {
     let back = |caught_up: Option<Micros>| {
         let mut history = TestHistory::new();

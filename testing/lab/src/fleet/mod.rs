@@ -58,7 +58,7 @@ impl Fleet {
         fs::create_dir_all(&sockets)?;
         let api = Api::new(sockets);
         let (id, founders) = founding::found(scenario, &layout, &api, services)?;
-        let (processes, program) = (Processes::new()?, std::env::current_exe()?);
+        let (processes, program) = (Processes::new(on_control_block)?, std::env::current_exe()?);
         Ok(Self { layout, api, processes, id, founders, program, on_control_block })
     }
 

@@ -11,16 +11,21 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
-use rustix::process::setpriority_pgrp;
+use rustix::process::{getpriority_process, setpriority_pgrp, setpriority_process};
 
 use super::sandboxes::Sandboxes;
 use crate::history::HostId;
+
+/// The environment variable that tells a host its niceness.
+pub const NICENESS: &str = "CORDON_LAB_NICENESS";
 
 /// Ends its processes when dropped.
 pub struct Processes {
     /// The threads that start hosts. The kernel's parent-death signal fires when the parent
     /// *thread* exits, so these threads last as long as the fleet.
     parents: rayon::ThreadPool,
+    /// The niceness with which the lab was started.
+    niceness: i32,
     children: Mutex<BTreeMap<HostId, Child>>,
     dying: Mutex<Vec<Child>>,
     /// The CPU time of hosts that the lab has killed.
@@ -31,10 +36,15 @@ pub struct Processes {
 }
 
 impl Processes {
-    pub fn new() -> Result<Self> {
-        let parents = rayon::ThreadPoolBuilder::new().num_threads(4).build()?;
+    /// Processes that `have_hooks` are started with the highest priority, which [`crate::hooks`] gives up. A start
+    /// would otherwise queue behind every host that is already running, and a whole machine's would take many seconds.
+    pub fn new(have_hooks: bool) -> Result<Self> {
+        let niceness = getpriority_process(None)?;
+        let raise = move |_| _ = setpriority_process(None, if have_hooks { -20 } else { niceness });
+        let parents =
+            rayon::ThreadPoolBuilder::new().num_threads(4).start_handler(raise).build()?;
         let (children, dying, spent_us, sandboxes, closed) = Default::default();
-        Ok(Self { parents, children, dying, spent_us, sandboxes, closed })
+        Ok(Self { parents, niceness, children, dying, spent_us, sandboxes, closed })
     }
 
     /// Starts `hosts` several at a time. `command` is called just before each starts, and gives
@@ -51,7 +61,7 @@ impl Processes {
             let mut command = Command::new(&argv[0]);
             command.args(&argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?);
             // Thousands of hosts cannot each have their own copy of the program in memory.
-            command.env("CORDON_LAB_HOST", "1");
+            command.env("CORDON_LAB_HOST", "1").env(NICENESS, self.niceness.to_string());
             // In its own process group, a host does not get the terminal's Ctrl-C, and the kernel
             // sends it SIGHUP if it is orphaned while paused.
             let child = command.stderr(log).process_group(0).spawn();

@@ -45,7 +45,7 @@ pub enum Served {
 
 impl Servers {
     pub fn new() -> Result<Self> {
-        Ok(Self { processes: Processes::new()?, clients: OnceLock::new() })
+        Ok(Self { processes: Processes::new(false)?, clients: OnceLock::new() })
     }
 
     /// Starts `program` on each of `hosts`, and waits until their agents know of it.

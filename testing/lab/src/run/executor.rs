@@ -39,7 +39,7 @@ impl Executor {
 
     /// Carries out events until the run is over, and returns whether every promise held. The first
     /// `missed` events were announced before this process began, as after a power cut. They only
-    /// update the state.
+    /// update the state, and the history's faults.
     pub async fn run(mut self, missed: usize) -> Result<bool> {
         let (machine, mut next) = (self.machine.clone(), 0);
         loop {
@@ -50,7 +50,11 @@ impl Executor {
                 } else if next > missed {
                     self.execute(event).await?;
                 } else {
-                    self.apply(&event)?;
+                    for (cause, hosts) in self.enter(&event).await? {
+                        if let Cause::Step(_) = cause {
+                            machine.healed(cause, &hosts);
+                        }
+                    }
                     if next == missed {
                         self.resume().await?;
                     }
@@ -59,20 +63,24 @@ impl Executor {
         }
     }
 
+    async fn enter(&mut self, event: &RunEvent) -> Result<Ended> {
+        if let RunEvent::Start { step, hosts, .. } = event {
+            self.before(*step, hosts).await;
+        }
+        if let RunEvent::End { step, .. } = event
+            && let Some(stopper) = self.stoppers.remove(step)
+        {
+            stopper.await?;
+        }
+        self.apply(event)
+    }
+
     async fn execute(&mut self, event: RunEvent) -> Result<()> {
         let machine = self.machine.clone();
         if let RunEvent::Start { at, .. } | RunEvent::End { at, .. } = event {
             machine.sleep_until(at).await;
         }
-        if let RunEvent::Start { step, hosts, .. } = &event {
-            self.before(*step, hosts).await;
-        }
-        if let RunEvent::End { step, .. } = &event
-            && let Some(stopper) = self.stoppers.remove(step)
-        {
-            stopper.await?;
-        }
-        let ended = self.apply(&event)?;
+        let ended = self.enter(&event).await?;
         match event {
             RunEvent::Boot => self.boot().await?,
             RunEvent::Begin => self.meter.start(),
@@ -124,7 +132,12 @@ impl Executor {
         if machine.state.lock().view.committee.is_empty() {
             return self.boot().await;
         }
-        block_in_place(|| machine.fleet.start(&machine.local(RunState::answers), |_| Ok(())))?;
+        // Place 0 announces this too, but only after some hosts would have had a head start.
+        let place = machine.fleet.layout.place;
+        self.apply(&RunEvent::Found { place })?;
+        let (cause, hosts) = (Cause::Machine(place), machine.local(RunState::answers));
+        machine.healed(cause, &machine.local(|state, host| !state.answers(host)));
+        block_in_place(|| self.restart(cause, hosts, None))?;
         self.meter.start();
         for step in machine.state.lock().active.clone() {
             self.stream(step);
@@ -251,7 +264,9 @@ impl Executor {
         let selected: Vec<_> = ended.into_iter().flat_map(|(_, hosts)| hosts).collect();
         let hosts = machine.fleet.layout.only_local(&selected);
         match &machine.scenario.steps[step].action {
-            Action::Crash(crash) => block_in_place(|| self.restart(step, hosts, crash.disk))?,
+            Action::Crash(crash) => {
+                block_in_place(|| self.restart(cause, hosts, Some((step, crash.disk))))?
+            }
             Action::Pause(_) => {
                 machine.begin_catch_up(cause, &hosts);
                 machine.fleet.processes.signal(&hosts, Signal::SIGCONT);
@@ -268,19 +283,22 @@ impl Executor {
 
     /// Restarts crashed hosts, members first. Each host's time to catch up counts from its own
     /// start.
-    fn restart(&self, step: usize, hosts: Vec<HostId>, disk: Disk) -> Result<()> {
+    fn restart(&self, cause: Cause, hosts: Vec<HostId>, disk: Option<(usize, Disk)>) -> Result<()> {
         let (machine, runtime) = (&self.machine, tokio::runtime::Handle::current());
         let crowd = hosts.len();
         let groups: (Vec<_>, Vec<_>) = hosts.iter().partition(|&&h| machine.state.lock().member(h));
         [groups.0, groups.1].iter().try_for_each(|hosts| {
             machine.fleet.start(hosts, |host| {
-                let synced = machine.control_block.counter(host, Counter::SyncedBytes);
-                let rng = &mut machine.scenario.rng(&format!("disk of {host}"), step as u64);
-                let earlier = self.marks.get(&host).map_or(&[][..], Vec::as_slice);
-                let data = machine.fleet.layout.data(host);
-                synced.store(disk::harm(&data, disk, synced.load(SeqCst), earlier, rng)?, SeqCst);
+                if let Some((step, disk)) = disk {
+                    let synced = machine.control_block.counter(host, Counter::SyncedBytes);
+                    let rng = &mut machine.scenario.rng(&format!("disk of {host}"), step as u64);
+                    let earlier = self.marks.get(&host).map_or(&[][..], Vec::as_slice);
+                    let data = machine.fleet.layout.data(host);
+                    synced
+                        .store(disk::harm(&data, disk, synced.load(SeqCst), earlier, rng)?, SeqCst);
+                }
                 let _runtime = runtime.enter();
-                let healing = machine.healed(Cause::Step(step), &[host]);
+                let healing = machine.healed(cause, &[host]);
                 machine.tasks.spawn(machine.clone().await_catch_up(host, healing, crowd));
                 Ok(())
             })
