@@ -17,3 +17,15 @@ A report still waits for one replay of each before it, and for a search if four 
 **Rejected.** Telling the sidecar that a signature may follow, and searching afterwards, needs no new message. But every hold of a fault that cannot be reproduced would then run to its end.
 
 **Tests.** `a_report_does_not_wait_behind_a_long_search`, the lying server in `tests/servers`, and `a_server_that_is_slow_to_start_is_kept_warm_on_any_host`.
+
+## A request of many reads
+
+OpenSSL's `stale-responders` took 795 ms, of which the detector's minimiser took 626. OpenSSL took its two hellos in 54 reads, each an event, and all 24 replays that tried to leave some out were in vain.
+
+| Option | Result |
+|---|---|
+| Fewer replays, or a deadline | Reasoned. A proxy's connection would give away more of its other clients' requests, and the more so on a busy host |
+| Try only whole requests, which end at a reply or any pause | 8 replays in place of 26, but one loaded run still took 534 ms. A busy server records pauses within a request |
+| **The same, with pauses of 10 ms or more** | Chosen. Requests that draw no reply are then dropped from the front, which costs one replay if none can go |
+
+An attacker who waits 10 ms between reads still gets the 24 replays. A request that draws no reply now stays if it comes just after a needed one of that kind.

@@ -50,7 +50,7 @@ The second runs of nginx, gearmand and dnsmasq, and Redis's `contain`, had the c
 | gearmand | 100 to 519 | 60 to 178 |
 | dnsmasq | 126 to 271 | 64 to 189 |
 
-OpenSSL's `stale-responders` took over 500 ms in all three of its runs. Its attack trips several more names on the detector, but we have not shown that this is the cause.
+OpenSSL's `stale-responders` took over 500 ms in all three of its runs. We blamed the further names that it trips on the detector, but [the cause was the minimiser](../bugs/late-live-detections.md#a-request-of-many-reads).
 No legitimate input was blocked, and `contain` lost no request. Three trials failed by [mistakes of their own](changed-tests.md), and the mended ones let no variant through.
 The 19 blind bugs were stopped and contained. The four suites had no false fault, and nor had the 902 of 1,000 programs from Csmith that end within a second.
 

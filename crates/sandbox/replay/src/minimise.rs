@@ -3,19 +3,23 @@
 //! The recording holds other clients' plaintext, and the result goes to other hosts. So an event of any
 //! connection but the faulting one stays only if a replay without it has failed to fault.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, BugName, Clock, Event, Fault, Transcript, Verdict};
 
 use crate::Sandbox;
-use crate::sandbox::is_answer;
+use crate::sandbox::{Progress, is_answer};
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
 /// The most replays that are spent on the faulting connection's own events. An attacker who sends one
 /// byte at a time must not be able to delay the report.
 const OWN_REPLAYS_MAX: usize = 24;
+/// A shorter pause between two reads may be only the time that a busy server took.
+const REQUEST_GAP_NS: u64 = 10_000_000;
 
 /// A client with more events than this is replayed only if the fault does not come without it.
 const QUIET_EVENTS_MAX: usize = 32;
@@ -59,6 +63,8 @@ struct Search<'a> {
     clock: Clock,
     is_wanted: &'a dyn Fn(&Fault) -> bool,
     deadline: Instant,
+    /// The positions of the events that the server has answered in some replay.
+    answered: RefCell<BTreeSet<usize>>,
 }
 
 /// Returns `None` if the fault does not come again, or if the deadline passes while the transcript may
@@ -81,9 +87,8 @@ pub(crate) fn minimise_for(
     deadline: Instant,
 ) -> Option<Transcript> {
     let events = &with_prompt_answers(&recording.events);
-    let owners = owners(events);
-    let mut search =
-        Search { sandbox, events, owners, clock: Clock::default(), is_wanted, deadline };
+    let (owners, clock, answered) = (owners(events), Clock::default(), RefCell::default());
+    let mut search = Search { sandbox, events, owners, clock, is_wanted, deadline, answered };
     let kept = search.run(recording.clock, clients).ok()??;
     Some(search.transcript(&kept).0)
 }
@@ -210,7 +215,7 @@ impl Search<'_> {
     fn drop_others(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
         let mut clients = BTreeMap::<_, Kept>::new();
         kept.iter().for_each(|at| clients.entry(self.owners[*at]).or_default().push(*at));
-        self.reduce(kept, clients.into_values().collect(), usize::MAX)?;
+        self.reduce(kept, clients.into_values().collect(), &mut (0..usize::MAX))?;
 
         let clock = std::mem::take(&mut self.clock);
         if clock != self.clock && !self.reproduces(kept)? {
@@ -220,15 +225,60 @@ impl Search<'_> {
         // Pauses that have become neighbours are played as one, so they go or stay as one.
         let runs = kept.chunk_by(|one, next| self.is_pause(*one) && self.is_pause(*next));
         let parts = runs.filter(|run| Some(self.owners[run[0]]) != own && !self.opens(run[0]));
-        self.reduce(kept, parts.map(<[_]>::to_vec).collect(), usize::MAX)
+        self.reduce(kept, parts.map(<[_]>::to_vec).collect(), &mut (0..usize::MAX))
     }
 
     /// A connection from a proxy carries many clients' requests, so its earlier events should go too.
+    ///
+    /// A server may take one request in dozens of reads. So reads with no reply or pause between them go
+    /// as one, or else from the front, in case they are requests that need no reply.
     fn drop_own(&self, kept: &mut Kept) -> Result<(), GaveUp> {
         let own = self.faulting_owner(kept);
-        let is_own = |at: &&usize| Some(self.owners[**at]) == own && !self.opens(**at);
-        let parts: Vec<_> = kept.iter().filter(is_own).map(|at| vec![*at]).collect();
-        if parts.len() > 1 { self.reduce(kept, parts, OWN_REPLAYS_MAX) } else { Ok(()) }
+        let is_own = |at: &usize| Some(self.owners[*at]) == own && !self.opens(*at);
+        let goes_on = |at: &usize, next: &usize| self.is_one_request(*at, *next);
+        let events = Vec::from_iter(kept.iter().copied().filter(is_own));
+        let mut requests = Vec::from_iter(events.chunk_by(goes_on).map(<[_]>::to_vec));
+        let replays = &mut (0..OWN_REPLAYS_MAX);
+        if requests.len() > 1 {
+            self.reduce(kept, requests.clone(), replays)?;
+        }
+        requests.retain(|request| kept.binary_search(&request[0]).is_ok());
+        for mut reads in requests.iter().map(Vec::as_slice) {
+            let mut step = 1;
+            while step > 0 {
+                if step < reads.len() && self.try_without(kept, &reads[..step], replays)? {
+                    (reads, step) = (&reads[step..], step * 2);
+                } else {
+                    step /= 2;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_one_request(&self, read: usize, next: usize) -> bool {
+        let pause_ns = |event: &Event| if let Event::Pause { ns } = event { *ns } else { 0 };
+        let gap_ns = self.events[read..next].iter().map(pause_ns).fold(0, u64::saturating_add);
+        [read, next].iter().all(|at| matches!(self.events[*at], Event::Data { .. }))
+            && gap_ns < REQUEST_GAP_NS
+            && !self.answered.borrow().contains(&read)
+    }
+
+    /// Takes some events out of `kept` if the fault comes without them. That uses up one of `replays`.
+    fn try_without(
+        &self,
+        kept: &mut Kept,
+        events: &[usize],
+        replays: &mut Range<usize>,
+    ) -> Result<bool, GaveUp> {
+        replays.next().ok_or(GaveUp)?;
+        let gone = BTreeSet::from_iter(events);
+        let rest: Kept = kept.iter().copied().filter(|it| !gone.contains(it)).collect();
+        let reproduces = self.reproduces(&rest)?;
+        if reproduces {
+            *kept = rest;
+        }
+        Ok(reproduces)
     }
 
     /// Delta debugging: removes ever smaller runs of `parts`, until no single one can be removed.
@@ -236,18 +286,14 @@ impl Search<'_> {
         &self,
         kept: &mut Kept,
         mut parts: Vec<Kept>,
-        mut replays: usize,
+        replays: &mut Range<usize>,
     ) -> Result<(), GaveUp> {
         let mut size = parts.len().div_ceil(2);
         while !parts.is_empty() {
             let (mut at, mut removed_late) = (0, false);
             while at < parts.len() {
                 let run = at..parts.len().min(at + size);
-                let gone: BTreeSet<_> = parts[run.clone()].iter().flatten().collect();
-                let rest: Kept = kept.iter().copied().filter(|it| !gone.contains(it)).collect();
-                replays = replays.checked_sub(1).ok_or(GaveUp)?;
-                if self.reproduces(&rest)? {
-                    *kept = rest;
+                if self.try_without(kept, &parts[run.clone()].concat(), replays)? {
                     parts.drain(run);
                     // A part that had to stay earlier in this pass may have been needed only by these.
                     removed_late |= at > 0;
@@ -296,8 +342,10 @@ impl Search<'_> {
         let left = self.deadline.checked_duration_since(Instant::now()).ok_or(GaveUp)?;
         let (transcript, positions) = self.transcript(kept);
         let cpu = left.min(REPLAY_PROCESSOR_MAX);
-        let (verdict, played) = self.sandbox.replay_and_count(&transcript, cpu);
-        let last = played.and_then(|played| positions.get(played.checked_sub(1)?)).copied();
+        let (verdict, Progress { played, answered }) =
+            self.sandbox.replay_with_progress(&transcript, cpu);
+        self.answered.borrow_mut().extend(answered.into_iter().map(|nth| positions[nth]));
+        let last = played.checked_sub(1).and_then(|nth| positions.get(nth)).copied();
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
                 Trial::Reproduced(last.unwrap_or(usize::MAX))

@@ -34,7 +34,7 @@ use crate::{Bundle, Error};
 pub use calls::Called;
 pub use confine::check_machine;
 pub(crate) use jail::Jail;
-pub(crate) use player::is_answer;
+pub(crate) use player::{Progress, is_answer};
 pub(crate) use readings::each_reading;
 pub use requests::{Mode, Request};
 pub(crate) use snapshot::{Outcome, Snapshot};
@@ -183,21 +183,20 @@ impl Sandbox {
 
     /// `cpu` limits the processor time of all the server's threads and processes together.
     pub fn replay(&self, transcript: &Transcript, cpu: Duration) -> Verdict {
-        self.replay_and_count(transcript, cpu).0
+        self.replay_with_progress(transcript, cpu).0
     }
 
-    /// Also returns how many events the server was given, unless it took them all and fell idle.
-    pub(crate) fn replay_and_count(
+    /// Also returns how far the replay got. It counts no event as played if the server took them all and fell idle.
+    pub(crate) fn replay_with_progress(
         &self,
         transcript: &Transcript,
         cpu: Duration,
-    ) -> (Verdict, Option<usize>) {
-        match self.outcome(transcript, cpu) {
-            Some(outcome) => {
-                (verdict(&self.0.bundle, &outcome), outcome.stop.map(|_| outcome.played))
-            }
-            None => (Verdict::Abstained(Abstention::Unavailable), None),
-        }
+    ) -> (Verdict, Progress) {
+        let Some(outcome) = self.outcome(transcript, cpu) else {
+            return (Verdict::Abstained(Abstention::Unavailable), Progress::default());
+        };
+        let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
+        (verdict(&self.0.bundle, &outcome), Progress { played, ..outcome.progress })
     }
 
     /// Every fault that the transcript trips, however its replay ends.

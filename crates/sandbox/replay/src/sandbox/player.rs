@@ -24,26 +24,35 @@ pub struct Outlook {
     pub silent_events: usize,
 }
 
-/// `played` counts the events that the server was given, so it tells which one stopped it.
-///
+/// How far a replay got.
+#[derive(Default)]
+pub struct Progress {
+    /// How many events the server was given, which tells the one that stopped it.
+    pub played: usize,
+    /// The position of each event that drew a reply, or left a thread asleep in the middle of its work.
+    pub answered: Vec<usize>,
+}
+
 /// The end of a transcript means that the clients have no more to say. A server may act on a request
 /// only after a short wait, or only at the end of the stream, and any client can bring about both. So
 /// some time passes, every client closes, and some more time passes.
 pub fn play(
     watch: &mut Watch,
     transcript: &Transcript,
-    played: &mut usize,
+    progress: &mut Progress,
     outlook: &mut Outlook,
 ) -> Result<(), Stop> {
     outlook.takes_datagrams = watch.peers.takes_datagrams();
     set_clock(watch, transcript.clock)?;
     watch.world.set(Word::Dozing, 1)?;
     for events in transcript.events.chunk_by(|_, next| is_answer(next)) {
-        *played += events.len();
+        let position = progress.played;
+        progress.played += events.len();
         prepare_answers(watch, events)?;
         deliver(watch, &events[0])?;
         let is_silent =
             !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
+        progress.answered.extend((!is_silent).then_some(position));
         outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
         watch.check_budget_if_due()?;
     }

@@ -35,8 +35,7 @@ pub struct Outcome {
     pub heard: Heard,
     /// The faults that come only if a call succeeds which a real machine might refuse.
     pub doubtful: Vec<BugName>,
-    /// How many events the server was given.
-    pub played: usize,
+    pub progress: player::Progress,
     pub has_listener: bool,
     pub outlook: player::Outlook,
     /// Whether the server wrote to a process that replays lack, which might have found a fault.
@@ -192,13 +191,13 @@ impl Snapshot {
     pub fn replay(&self, transcript: &Transcript, processor: Duration) -> io::Result<Outcome> {
         let mut first = None;
         let outcome = self.in_fork(processor, |watch| {
-            let (mut played, mut outlook) = Default::default();
-            let end = player::play(watch, transcript, &mut played, &mut outlook);
-            first.get_or_insert((played, outlook));
+            let (mut progress, mut outlook) = Default::default();
+            let end = player::play(watch, transcript, &mut progress, &mut outlook);
+            first.get_or_insert((progress, outlook));
             end
         })?;
-        let (played, outlook) = first.unwrap_or_default();
-        Ok(Outcome { played, outlook, ..outcome })
+        let (progress, outlook) = first.unwrap_or_default();
+        Ok(Outcome { progress, outlook, ..outcome })
     }
 
     /// If a fault follows a call that a real machine might refuse, this plays again and refuses it.

@@ -41,6 +41,18 @@ fn one_connection_keeps_only_its_last_request() {
 }
 
 #[test]
+fn a_request_of_many_reads_stays_as_one_and_earlier_ones_go_though_they_drew_no_reply() {
+    let (server, quiet) = (Running::shaped("epoll"), |count| vec![data(1, "quiet"); count]);
+    let first = [vec![open(1)], quiet(30), vec![data(1, "arm")]].concat();
+    let last = [quiet(30), vec![data(1, "heard 60")]].concat();
+    let attack = [&first[..], &[data(1, "secret")], &last].concat();
+    assert_eq!(minimised(&server, &[&attack]), Some(transcript(&[first, last].concat())));
+
+    let attack = [vec![open(1)], quiet(100), vec![data(1, "boom")]].concat();
+    assert_eq!(minimised(&server, &[&attack]), Some(transcript(&[open(1), data(1, "boom")])));
+}
+
+#[test]
 fn another_connection_keeps_only_what_is_needed_and_earlier_attacks_go() {
     let first = [open(1), data(1, "secret"), data(1, "other"), data(1, "arm"), close(1)];
     let parts: [&[_]; 3] = [&first, &[open(2), data(2, "other")], &[open(3), data(3, "fire")]];

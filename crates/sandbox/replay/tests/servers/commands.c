@@ -18,6 +18,7 @@
 static volatile size_t block_bytes = 16;
 static bool armed;
 static time_t armed_at;
+static long quiet_lines;
 static char *shared;
 static int log_file, config_file, notes[2], counter;
 
@@ -241,6 +242,7 @@ static bool condition(const char *name, const char *argument, long number) {
     char bytes[4] = {0};
     if (!strcmp(name, "boom")) return true;
     if (!strcmp(name, "fire")) return armed && time(NULL) - armed_at >= number;
+    if (!strcmp(name, "heard")) return armed && quiet_lines >= number;
     if (!strcmp(name, "traces")) return count_traces() == number;
     if (!strcmp(name, "exists")) return access(argument, F_OK) == 0;
     if (!strcmp(name, "differs")) return !acts_as_linux(number);
@@ -269,6 +271,7 @@ void run_command(char *line) {
     if (!strcmp(line, "crash")) crash(argument);
     if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
+    if (!strcmp(line, "quiet")) quiet_lines++;
     if (!strcmp(line, "leave")) leave_traces();
     if (!strcmp(line, "wait")) wait_ms(number);
     if (!strcmp(line, "sleep")) sleep(number);

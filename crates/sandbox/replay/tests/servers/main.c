@@ -28,7 +28,8 @@ static bool serve_once(int client) {
     if (size <= 0) return close(client), false;
     if (size == WHOLE_READ_BYTES) overflow();
     run_lines(text, size);
-    return send(client, text, size, MSG_NOSIGNAL), true;
+    if (strcmp(text, "quiet") != 0) send(client, text, size, MSG_NOSIGNAL);
+    return true;
 }
 
 static void *serve(void *client) {
