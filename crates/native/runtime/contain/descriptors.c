@@ -10,6 +10,7 @@
 
 #include "cordon_runtime.h"
 #include "recorder.h"
+#include "undo.h"
 
 enum { PAGE_ENTRIES = 1024, PAGES = 4096 };
 
@@ -122,14 +123,33 @@ bool cordon_is_sender(const void *address, socklen_t bytes) {
     return bytes >= sizeof *six && IN6_ARE_ADDR_EQUAL(&six->sin6_addr, &sender_six->sin6_addr);
 }
 
-bool cordon_current_client(struct sockaddr_storage *address) {
+/* Returns null if the source of this thread's last input has been closed. */
+static const struct descriptor *served_entry(void) {
     const struct descriptor *entry = cordon_descriptor(cordon_serving.descriptor);
-    if (!entry || !cordon_serving.connection || entry->connection != cordon_serving.connection) return false;
+    return entry && cordon_serving.connection && entry->connection == cordon_serving.connection ? entry : NULL;
+}
+
+/* Unlike `getpeername`, this works after the client has reset its connection. It fails if `bytes` is too many. */
+static bool get_peer(struct sockaddr_storage *address, socklen_t bytes) {
+    int saved_errno = errno;
+    bool has_peer = getsockopt(cordon_serving.descriptor, SOL_SOCKET, SO_PEERNAME, address, &bytes) == 0;
+    errno = saved_errno;
+    return has_peer;
+}
+
+bool cordon_current_client(struct sockaddr_storage *address) {
+    const struct descriptor *entry = served_entry();
+    /* Once that client's handler has returned, the work may be anyone's, and an address in a record can get a ban. */
+    if (!entry || !cordon_undo.owned) return false;
     if (entry->role == ROLE_DATAGRAM) {
         *address = cordon_serving.sender;
         return cordon_serving.sender_bytes != 0;
     }
-    socklen_t bytes = sizeof *address;
     return entry->role == ROLE_CLIENT &&
-           getpeername(cordon_serving.descriptor, (struct sockaddr *)address, &bytes) == 0;
+           (get_peer(address, sizeof(struct sockaddr_in6)) || get_peer(address, sizeof(struct sockaddr_in)));
+}
+
+bool cordon_is_serving_dropped(void) {
+    const struct descriptor *entry = served_entry();
+    return cordon_serving.is_dropped || (entry && entry->dropped);
 }

@@ -131,8 +131,10 @@ void cordon_undo_failing(void);
 bool cordon_contain_wind_down(void);
 /* Writes the recent input as a transcript, and returns its length, or 0 if it does not fit. */
 size_t cordon_record_copy(void *buffer, size_t capacity);
-/* Gives the address of the client that this thread last read from, or returns false. */
+/* Gives the address of the client that this thread's running handler has read from, or returns false. */
 bool cordon_current_client(struct sockaddr_storage *address);
+/* Whether this thread's last input has been stopped already, and its request runs on. */
+bool cordon_is_serving_dropped(void);
 /* The optional hook, which a program calls. It calls `work(argument)`. If a fault inside is stopped, and
  * rewinding to a read cannot contain it, `work` is abandoned and `recover(argument, undone)` is called.
  *

@@ -18,6 +18,8 @@ static const uint64_t HOLD_NS = SECOND_NS;
 static const uint64_t HOLD_COST = 10, HOLD_MIN_NS = SECOND_NS / 10;
 /* A fault that could not be reproduced is reported again, since other input may reproduce it. */
 static const uint64_t REPORT_AGAIN_NS = 2ULL * SECOND_NS;
+/* Five attacks a second wake the sidecar, which is half of what the agent gives records to. */
+static const uint64_t RING_COST_NS = SECOND_NS / 5;
 
 static uint64_t now_ns(void) {
     struct timespec now = {0};
@@ -51,14 +53,27 @@ static struct cordon_tally *tally_of(const struct cordon_fault *fault) {
     return NULL;
 }
 
-/* The sidecar reads the counts each second, so only the first of each kind needs to wake it. */
+/* Whether this process is within its allowance of rings for stopped attacks. */
+static bool may_ring(void) {
+    static _Atomic uint64_t paid_at_ns;
+    uint64_t now = now_ns(), paid_at = paid_at_ns;
+    if (paid_at > now + SECOND_NS) return false;
+    paid_at_ns = (paid_at > now ? paid_at : now) + RING_COST_NS;
+    return true;
+}
+
+/* The sidecar reads the counts each second. It is woken for the first of each kind, and for each stopped attack
+ * short of a flood, which thus gets a record with its own time and client. */
 void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome) {
     struct cordon_tally *tally = tally_of(fault);
     if (!tally) return;
     struct sockaddr_storage client = {0};
     bool is_stopped = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
-    if (is_stopped && cordon_current_client(&client)) memcpy(tally->client, &client, sizeof tally->client);
-    if (tally->counts[outcome]++ == 0) ring();
+    if (is_stopped) {
+        cordon_current_client(&client);
+        memcpy(tally->client, &client, sizeof tally->client);
+    }
+    if (tally->counts[outcome]++ == 0 || (is_stopped && may_ring())) ring();
 }
 
 static bool is_being_reported(const struct cordon_fault *fault) {
