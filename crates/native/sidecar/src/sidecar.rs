@@ -125,6 +125,15 @@ fn close_inherited_descriptors() {
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
 }
 
+/// Whether the agent has read all that it was sent, and is still connected.
+#[expect(unsafe_code)]
+fn has_read_all(mut stream: &UnixStream) -> bool {
+    let mut unread: libc::c_int = 0;
+    // SAFETY: This request writes one integer.
+    unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &mut unread) };
+    unread == 0 && stream.write(&[]).is_ok()
+}
+
 impl Shared {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no thread panics")
@@ -208,7 +217,7 @@ impl Shared {
             self.receive(&stream)?;
             self.await_catching_up(&stream)?;
             // The agent's status thus has the server by the time that it listens.
-            let (_, news) = self.news(&mut 0);
+            let (_, news) = self.news(&mut 0, false);
             news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;
             stream.set_read_timeout(None).map(|()| stream)
         });
@@ -340,7 +349,7 @@ impl Shared {
         loop {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
             self.free_abandoned_slots(&mut unfinished_since);
-            let (stream, mut messages) = self.news(&mut last_slot);
+            let (stream, mut messages) = self.news(&mut last_slot, has_ended);
             let is_done = has_ended && !self.mailbox.has_report();
             messages.extend(is_done.then_some(ToAgent::Ended));
             if let Some(stream) = stream {
@@ -367,7 +376,11 @@ impl Shared {
     }
 
     /// What the agent has not been told. The mailbox is read without the lock, which arming needs.
-    fn news(&self, last_slot: &mut usize) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
+    fn news(
+        &self,
+        last_slot: &mut usize,
+        has_ended: bool,
+    ) -> (Option<Arc<UnixStream>>, Vec<ToAgent>) {
         let mut messages = Vec::new();
         let mut state = self.state();
         state.armed.pid = self.mailbox.main_process(state.armed.pid);
@@ -392,8 +405,11 @@ impl Shared {
         drop(state);
 
         messages.extend(wanted.map(|it| ToAgent::Transcript(self.mailbox.transcript(it.slot))));
-        let counts = self.mailbox.new_counts();
-        messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
+        // A stuck agent is likely to be killed, with all that it has not read. So counts wait in the mailbox.
+        if has_ended || has_read_all(&stream) {
+            let counts = self.mailbox.new_counts();
+            messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
+        }
         (Some(stream), messages)
     }
 }

@@ -235,6 +235,22 @@ fn a_server_that_is_taken_over_cannot_change_its_table_or_send_more_than_the_lim
 }
 
 #[test]
+fn what_is_stopped_while_the_agent_is_stuck_is_told_to_the_next_one() {
+    let host = Host::new();
+    let (mut server, mut stuck) = host.linked("", &certified([name(1, 2)]));
+    let (listener, table) = (host.listen(), certified([name(1, 2), name(3, 4)]));
+    stuck.publish(&table, false);
+    // The rest of the sidecar's answer stays unread.
+    std::io::Read::read_exact(&mut stuck.0, &mut [0]).unwrap();
+    assert!((0..20).all(|_| server.stops(write(1, 2))));
+    drop(stuck);
+
+    let mut agent = Agent::accept(&listener);
+    agent.publish(&table, false);
+    assert_eq!(agent.counts()[0].times, 20);
+}
+
+#[test]
 fn run_becomes_only_a_program_that_it_can_protect() {
     assert_eq!(Host::new().start("").child.wait().unwrap().code(), Some(42));
     for (program, error) in [("true", "not built with `cordon cc`"), ("./none", "cannot find")] {
