@@ -6,7 +6,7 @@ groups:
         expr: up{job="cordon"} == 0
         for: 2m
         labels: { severity: ticket }
-        annotations: { summary: "The agent on {{ $labels.instance }} is down, so its servers are unguarded or refusing requests" }
+        annotations: { summary: "The agent on {{ $labels.instance }} is down, so its servers get no new signatures" }
       - alert: CordonPaused
         expr: count(cordon_paused == 1) > count(cordon_member == 1) / 3
         for: 30s
@@ -39,6 +39,15 @@ groups:
           and sum by (service, bug) (instance:signature_blocks:increase5m) > 10
         labels: { severity: page }
         annotations: { summary: "Bug {{ $labels.bug }} blocks {{ $value | humanizePercentage }} of requests to {{ $labels.service }}: a worm, or a wrong signature" }
+      # A server's requests are not counted, so this takes a number and not a share.
+      - alert: CordonStoppingMuch
+        expr: sum by (service, bug) (instance:signature_blocks:increase5m) > 100 and on (service) cordon_servers_running > 0
+        labels: { severity: page }
+        annotations: { summary: "Bug {{ $labels.bug }} has stopped {{ $value | humanize }} requests to {{ $labels.service }} in 5 minutes: a worm, or a wrong signature" }
+      - alert: CordonWorkerEnded
+        expr: increase(cordon_server_faults_total{outcome="worker_ended"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A process of {{ $labels.service }} on {{ $labels.instance }} was ended to stop an attack" }
       - alert: CordonRefusingUnchecked
         expr: >
           sum by (service) (rate(cordon_checks_total{verdict="unchecked_block"}[5m]))

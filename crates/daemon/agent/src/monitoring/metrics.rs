@@ -176,6 +176,8 @@ impl Metrics {
             count(&by_signature, service, ("bug", &signature.short_name()), *blocked);
         }
         registry.register("signature_blocks", "Requests that a signature blocked", by_signature);
+        // Prometheus would miss a first ended worker, if the series began with it.
+        services.iter().for_each(|(name, _)| self.on_server_fault(name, "worker_ended", 0));
         register_protocol(&mut registry, status, member);
         register_servers(&mut registry, services, census);
         let mut text = String::new();
