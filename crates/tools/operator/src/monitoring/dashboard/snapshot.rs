@@ -1,14 +1,15 @@
 //! Collects everything that the dashboard shows at one moment, and searches it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use cordon_agent::wall_clock;
 use cordon_fixtures::fresh;
 use cordon_host::Tally;
-use cordon_ledger::{HostId, LogIndex, Signature};
+use cordon_ledger::{BugId, HostId, LogIndex, Signature};
+use cordon_native::BugName;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -33,6 +34,9 @@ struct HostRow {
 struct SignatureRow {
     #[serde(skip)]
     signature: Signature,
+    /// A bug that an upgrade has moved has a row for each of its names, and they share this.
+    #[serde(skip)]
+    first_name: BugId,
     service: String,
     bug: String,
     /// Absent while the signature is confirmed and not yet in the log.
@@ -41,6 +45,8 @@ struct SignatureRow {
     fault: Option<String>,
     source: Option<String>,
     blocks: u64,
+    /// The faulting accesses that hosts have only observed.
+    observed: u64,
     last_seen_us: u64,
 }
 
@@ -118,6 +124,7 @@ impl Collector {
             if self.session.is_confirmed(signature) {
                 let total = self.totals.entry(signature).or_default();
                 total.blocks = total.blocks.saturating_add(new.blocks);
+                total.observed = total.observed.saturating_add(new.observed);
                 total.last_us = total.last_us.max(new.last_us);
             }
         }
@@ -129,19 +136,28 @@ impl Collector {
             (self.session.chain().services(), list_unordered(&self.session));
         let mut rows = Vec::new();
         for (name, service) in services.iter() {
-            let in_force = if service.observe_only { "observed" } else { "in_force" };
+            let state = |Signature { bug, .. }| {
+                let signature = Signature { build: service.active, bug };
+                let observers = services.observing_groups(signature, BugName::id_covers);
+                if service.observe_only || observers.is_some() { "observed" } else { "in_force" }
+            };
             let rulings = services.rulings(service.active).into_iter();
             let logged = rulings.filter(|(bug, it)| it.signature.bug == *bug).map(|(_, it)| {
-                (it.signature, Some(it.entry), if it.is_revoked { "revoked" } else { in_force })
+                (
+                    it.signature,
+                    Some(it.entry),
+                    if it.is_revoked { "revoked" } else { state(it.signature) },
+                )
             });
             let is_ours =
                 |it: &Signature| services.sharing(service.active).any(|(id, _)| id == it.build);
             let confirmed = unordered.iter().map(|it| it.signature).filter(is_ours);
-            for (signature, entry, state) in logged.chain(confirmed.map(|it| (it, None, in_force)))
+            for (signature, entry, state) in logged.chain(confirmed.map(|it| (it, None, state(it))))
             {
                 let total = self.totals.get(&signature).copied().unwrap_or_default();
                 rows.push(SignatureRow {
                     signature,
+                    first_name: services.first_name(signature),
                     service: name.to_owned(),
                     bug: signature.short_name(),
                     entry,
@@ -149,6 +165,7 @@ impl Collector {
                     fault: None,
                     source: None,
                     blocks: total.blocks,
+                    observed: total.observed,
                     last_seen_us: total.last_us,
                 });
             }
@@ -219,6 +236,7 @@ impl Snapshot {
         });
         let status = &self.status;
         let versions = status.versions.iter().map(|(version, hosts)| (version, hosts.len()));
+        let in_force = self.signatures.iter().filter(|row| row.state == "in_force");
         json!({
             "taken_us": self.taken_us,
             "problems": status.problems,
@@ -228,7 +246,7 @@ impl Snapshot {
             "protected": status.hosts - status.unprotected.len(),
             "paused": status.paused,
             "epoch": status.epoch,
-            "in_force": self.signatures.iter().filter(|row| row.state == "in_force").count(),
+            "in_force": BTreeSet::from_iter(in_force.map(|row| (&row.service, row.first_name))).len(),
             "blocks": self.signatures.iter().fold(0, |sum, row| row.blocks.saturating_add(sum)),
             "hosts": first_rows(hosts),
             "signatures": first_rows(signatures),
