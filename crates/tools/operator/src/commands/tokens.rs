@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::client::session::Session;
 use crate::commands::approvers::Approvers;
+use crate::founding::settings::check_spelling;
 use crate::join::token::{JoinToken, Trust};
 use crate::limits;
 
@@ -37,6 +38,9 @@ pub struct TokenOptions {
 pub(crate) fn draft_token(session: &Session, terms: &TokenOptions) -> Result<(JoinToken, Command)> {
     let TokenOptions { uses, expires, eligible, .. } = *terms;
     let datacenter = terms.datacenter.clone();
+    if session.chain().fleet().datacenter_named(&datacenter).is_none() {
+        check_spelling(&datacenter, session.chain().fleet().datacenter_names())?;
+    }
     ensure!(
         !expires.is_zero() && expires <= limits::TOKEN_LIFETIME_MAX,
         "--expires must be above 0, and 100 years at most"

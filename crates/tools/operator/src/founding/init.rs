@@ -24,7 +24,7 @@ use crate::client::peer::Socket;
 use crate::founding::keys::make_operator_key;
 use crate::founding::recovery;
 use crate::founding::roster::{build_services, describe_roster, prepare_folder, write_roster};
-use crate::founding::settings::Settings;
+use crate::founding::settings::{Settings, check_spelling};
 use crate::join::token::{JoinToken, Trust, founding_id};
 use crate::output::print;
 use crate::{file, limits};
@@ -142,6 +142,7 @@ pub(crate) fn run(options: Options) -> Result<String> {
     ensure!(name != recovery::NAME, "fix --operator: that is the name of the recovery key");
     let names: Vec<String> = datacenters.iter().map(|(name, _)| name.clone()).collect();
     ensure!(BTreeSet::from_iter(&names).len() == names.len(), "name each datacenter once");
+    names.iter().try_for_each(|name| check_spelling(name, names.iter().map(String::as_str)))?;
     prepare_folder(&dir)?;
     let key = dir.join(format!("{name}.key"));
     make_operator_key(&key)?;

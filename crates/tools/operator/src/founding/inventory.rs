@@ -13,7 +13,7 @@ use serde::Deserialize;
 
 use crate::founding::keys::read_operator_card;
 use crate::founding::roster::{build_services, describe_roster, prepare_folder, write_roster};
-use crate::founding::settings::Settings;
+use crate::founding::settings::{Settings, check_spelling};
 
 const AGENT_TOML: &str = include_str!("../../../../../packaging/agent.toml");
 
@@ -48,6 +48,9 @@ impl Inventory {
         };
         let operators = self.operators.iter().chain(&self.viewers).enumerate().map(operator);
         let names: BTreeSet<&String> = self.hosts.iter().map(|host| &host.datacenter).collect();
+        names
+            .iter()
+            .try_for_each(|name| check_spelling(name, names.iter().map(|it| it.as_str())))?;
         Ok(self.settings.genesis(
             operators.collect::<Result<_>>()?,
             self.operators_needed.unwrap_or(1),

@@ -93,7 +93,8 @@ pub(crate) fn describe_roster(roster: &Roster) -> Result<String> {
     let eligible = hosts.iter().filter(|host| host.eligible());
     let mut text = format!("fleet {}\n", roster.id());
     let (count, f) = (eligible.clone().count(), seats / 3);
-    writeln!(text, "{} hosts in {datacenters} datacenters, {count} eligible", hosts.len())?;
+    let plural = if datacenters == 1 { "" } else { "s" };
+    writeln!(text, "{} hosts in {datacenters} datacenter{plural}, {count} eligible", hosts.len())?;
     let substitutes = hosts_per_draw(genesis.committee) - seats;
     writeln!(
         text,

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, bail};
 use cordon_ledger::{Digest, Genesis, Names, Operator, Retention};
 use serde::Deserialize;
 
@@ -59,5 +60,28 @@ impl Settings {
             services: Vec::new(),
             names: Names { operators: names },
         }
+    }
+}
+
+/// Refuses a datacenter that is one of `others` misspelt. Each gets the same share of the seats, so a few
+/// hosts under a second spelling would sit on every committee.
+pub(crate) fn check_spelling<'a>(
+    name: &str,
+    others: impl IntoIterator<Item = &'a str>,
+) -> Result<()> {
+    let plain = |name: &str| name.trim_matches(['.', '-', '_']).to_lowercase();
+    match others.into_iter().find(|other| *other != name && plain(other) == plain(name)) {
+        Some(other) => bail!("`{name}` and `{other}` would be two datacenters; spell them alike"),
+        None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_second_spelling_of_a_datacenter_is_refused() {
+        let names = ["East", "east.", "east", "east-2", "dc11"];
+        let is_taken = names.map(|name| super::check_spelling(name, ["east", "dc1-1"]).is_ok());
+        assert_eq!(is_taken, [false, false, true, true, true]);
     }
 }
