@@ -92,7 +92,9 @@ class Protected(prepare.Example):
         folder.mkdir()
         for index in range(prepare.BENIGN_REQUESTS):
             (folder / f"{index:03}").write_bytes(b"".join(self.generate(self.inputs.legitimate, rng)))
-        subprocess.run([self.cordon, "service", "build", self.service], check=True, stdout=subprocess.DEVNULL)
+        # Its warning of an empty benign/ goes to the log, since that is about to be filled.
+        build = shlex.join([str(self.cordon), "service", "build", str(self.service)])
+        self.shell("choosing benign requests", build, folder)
         replay: list[str | Path] = [self.cordon, "service", "replay", self.service, *sorted(folder.iterdir())]
         for line in subprocess.run(replay, check=True, stdout=subprocess.PIPE).stdout.splitlines():
             if (result := json.loads(line))["verdict"] != "clean":

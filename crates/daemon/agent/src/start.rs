@@ -73,6 +73,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     if let Err(error) = servers::tables::save(&agent) {
         tracing::warn!(%error, "cannot save the tables before stopping");
     }
+    servers::stops::save(&agent);
     std::fs::remove_file(&config.api).ok();
     std::fs::remove_file(socket_path(&config.api)).ok();
     tracing::info!("stopped");
@@ -146,7 +147,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));
     let name = host.chain().fleet().name(me).unwrap_or(me.default_name());
-    let servers = Servers::new(config, secret, name, host.chain().fleet().count());
+    let (event_log, hosts) = (EventLog::new(), host.chain().fleet().count());
+    let servers = Servers::new(config, secret, name, hosts, event_log.started_us);
     let programs = Programs::open(config, host.chain());
     let protocol: Box<dyn Protocol> = match hooks.protocol {
         Some(wrap) => wrap(host, &setup),
@@ -187,7 +189,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         detections: DetectionQueue::new(),
         stage_times: Mutex::new(stage_times),
         metrics,
-        event_log: EventLog::new(),
+        event_log,
         ready_at_us: 0.into(),
         lease,
         started: Instant::now(),

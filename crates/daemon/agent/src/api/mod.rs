@@ -96,7 +96,7 @@ async fn serve_connection(agent: Arc<Agent>, stream: UnixStream, keep_alive: boo
         Ok::<_, Infallible>(route(&agent, caller, keep_alive, request).await)
     });
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.auto_date_header(false).half_close(true).keep_alive(keep_alive);
+    http.half_close(true).keep_alive(keep_alive);
     let serving = http.serve_connection(TokioIo::new(caller), service);
     if keep_alive {
         serving.await.ok();

@@ -28,8 +28,8 @@ pub(super) fn answer(agent: &Agent, chain: &Chain, query: Query) -> Option<Messa
         }
         Query::Census(nonce) => Some(Message::Census(nonce, census(agent))),
         Query::Stops { started_us, first } => {
-            let page = || lock_mutex(&agent.servers.stops).page(agent.started.elapsed(), first);
-            let stops = if started_us == agent.event_log.started_us { page() } else { Vec::new() };
+            let stops =
+                lock_mutex(&agent.servers.stops).page(agent.started.elapsed(), (started_us, first));
             Some(Message::Stops { started_us, first, stops })
         }
         Query::Times(first) => Some(times(agent, chain, first)),

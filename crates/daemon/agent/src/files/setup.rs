@@ -39,10 +39,14 @@ impl Secret {
             "give the path of the key's file, and not the key"
         );
         let text = std::fs::read_to_string(path).with_context(|| {
-            format!("cannot read the key {}; make it with `cordon keygen`", path.display())
+            format!(
+                "cannot read the key {}; `cordon keygen` makes a first one, and \
+                 recovery.md says how to replace one that is lost",
+                path.display()
+            )
         })?;
-        // The decoder's own error would quote part of the file.
-        let secret = hex::FromHex::from_hex(text.trim()).ok();
+        // The decoder's own error would quote part of the file. Windows adds the byte order mark.
+        let secret = hex::FromHex::from_hex(text.trim_start_matches('\u{feff}').trim()).ok();
         Ok(Self(
             secret.with_context(|| {
                 format!("{} is not a key: expected 64 hex digits", path.display())

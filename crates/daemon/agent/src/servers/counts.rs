@@ -115,6 +115,7 @@ fn keep_stop(agent: &Agent, group: &Group, server: Option<u64>, bug: BugName, co
         Stop { at_us: wall_clock_us(), service: signature.build, count: count.times, detail };
     let origin = server.map(|server| (server, count.fault.name));
     lock_mutex(&agent.servers.stops).add(agent.started.elapsed(), origin, stop);
+    agent.servers.has_new_stop.notify_one();
 }
 
 pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why: &str) {

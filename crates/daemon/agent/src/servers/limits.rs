@@ -60,6 +60,9 @@ pub const TABLE_SAVE_RETRY: Duration = Duration::from_secs(1);
 /// How many records of stopped attacks are kept, which takes about 1 MB.
 pub const STOPS_KEPT_MAX: usize = 4096;
 
+/// How long after a new record they are saved. An agent that is killed loses the later ones.
+pub const STOPS_SAVED_AFTER: Duration = Duration::from_secs(2);
+
 /// How long such a record waits to hear how the fault was contained. A sidecar reports each second.
 pub const STOP_OPEN_FOR: Duration = Duration::from_millis(1500);
 

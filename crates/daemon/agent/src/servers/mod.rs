@@ -11,7 +11,7 @@ mod limits;
 mod link;
 mod queue;
 mod reports;
-mod stops;
+pub mod stops;
 pub mod tables;
 mod unsaved;
 
@@ -24,7 +24,7 @@ use cordon_native::Table;
 use cordon_native::link::{Armed, Detect, tables_path, unsaved_path};
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::files::config::Config;
 use crate::files::setup::Secret;
@@ -88,6 +88,9 @@ pub(crate) struct Servers {
     unsaved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
     pub stops: Mutex<stops::Stops>,
+    has_new_stop: Notify,
+    /// Held while their file is replaced.
+    saving_stops: Mutex<()>,
     /// Signalled when the tables may have changed for a reason that the guard does not know.
     changed: watch::Sender<()>,
     replays: Lane,
@@ -106,7 +109,13 @@ pub(crate) struct ServerView {
 }
 
 impl Servers {
-    pub fn new(config: &Config, secret: &Secret, host_name: String, hosts: usize) -> Self {
+    pub fn new(
+        config: &Config,
+        secret: &Secret,
+        host_name: String,
+        hosts: usize,
+        started_us: u64,
+    ) -> Self {
         Self {
             host_name,
             linked: Mutex::default(),
@@ -116,7 +125,9 @@ impl Servers {
             saving: Mutex::default(),
             groups: Mutex::default(),
             log_lines: Mutex::default(),
-            stops: Mutex::default(),
+            stops: Mutex::new(stops::Stops::load(config.data.join("stops"), started_us)),
+            has_new_stop: Notify::new(),
+            saving_stops: Mutex::default(),
             saved: Mutex::new(tables::load(&tables_path(&config.api))),
             unsaved: Mutex::new(tables::load(&unsaved_path(&config.api))),
             saves: watch::Sender::default(),
@@ -185,7 +196,8 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
     tokio::join!(
         async { log_failure(start_thread.await) },
         unsaved::keep_noting(agent.clone()),
-        tables::keep_saving(agent.clone())
+        tables::keep_saving(agent.clone()),
+        stops::keep_saving(agent.clone())
     );
 }
 

@@ -1,32 +1,74 @@
-//! The latest records of the attacks that this host's servers have stopped, numbered from 0.
+//! The latest records of the attacks that this host's servers have stopped. Each start of the agent numbers
+//! its own from 0. They are copied to `data/stops`, with no sync, and do without that file if it is lost.
 //!
 //! A server counts a stopped fault first, and how it was contained afterwards. So a record stays open for
 //! a moment, and operators get it only once it is closed.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use cordon_host::{Containment, Stop};
-use cordon_ledger::Time;
+use cordon_ledger::{Time, decode, encode};
 use cordon_native::BugName;
 
-use crate::servers::limits::{STOP_OPEN_FOR, STOPS_KEPT_MAX};
+use crate::files::replace::replace;
+use crate::guard::lanes::Lane;
+use crate::locks::lock_mutex;
+use crate::servers::limits::{STOP_OPEN_FOR, STOPS_KEPT_MAX, STOPS_SAVED_AFTER};
+use crate::shared::Agent;
 
 /// A server's number on this host, and its fault.
 type Origin = (u64, BugName);
+/// When the agent that made a record started, and the record's number.
+type Id = (u64, u64);
 
 struct Kept {
+    id: Id,
     closes: Time,
     origin: Option<Origin>,
     stop: Stop,
 }
 
-#[derive(Default)]
 pub(crate) struct Stops {
-    dropped: u64,
+    file: PathBuf,
+    next: Id,
     kept: VecDeque<Kept>,
 }
 
+/// Saves the records a moment after each new one, until the process ends.
+pub(super) async fn keep_saving(agent: Arc<Agent>) {
+    let lane = Lane::new(1);
+    loop {
+        agent.servers.has_new_stop.notified().await;
+        tokio::time::sleep(STOPS_SAVED_AFTER).await;
+        let agent = agent.clone();
+        lane.turn().await.run(move || save(&agent)).await;
+    }
+}
+
+pub(crate) fn save(agent: &Agent) {
+    let _alone = lock_mutex(&agent.servers.saving_stops);
+    let Some((file, bytes)) = lock_mutex(&agent.servers.stops).to_save() else { return };
+    // A failing disk has its own alert, and the log has had a line for each record.
+    replace(&file, &[&bytes], false).ok();
+}
+
 impl Stops {
+    /// Begins with the records that earlier agents left in `file`.
+    pub(super) fn load(file: PathBuf, started_us: u64) -> Self {
+        let saved: Vec<(Id, Stop)> =
+            std::fs::read(&file).ok().and_then(|it| decode(&it)).unwrap_or_default();
+        let closed = |(id, stop)| Kept { id, closes: Time::ZERO, origin: None, stop };
+        let kept = saved.into_iter().take(STOPS_KEPT_MAX).map(closed).collect();
+        Self { file, next: (started_us, 0), kept }
+    }
+
+    fn to_save(&self) -> Option<(PathBuf, Vec<u8>)> {
+        let records = || Vec::from_iter(self.kept.iter().map(|it| (it.id, &it.stop)));
+        (self.next.1 > 0).then(|| (self.file.clone(), encode(&records())))
+    }
+
     /// A record with no `origin` is of a flood, and joins any such record of its service that is open.
     pub(super) fn add(&mut self, now: Time, origin: Option<Origin>, stop: Stop) {
         let sums_up = |it: &&mut Kept| it.origin.is_none() && it.stop.service == stop.service;
@@ -38,9 +80,9 @@ impl Stops {
         }
         if self.kept.len() == STOPS_KEPT_MAX {
             self.kept.pop_front();
-            self.dropped += 1;
         }
-        self.kept.push_back(Kept { closes: now + STOP_OPEN_FOR, origin, stop });
+        self.kept.push_back(Kept { id: self.next, closes: now + STOP_OPEN_FOR, origin, stop });
+        self.next.1 += 1;
     }
 
     pub(super) fn contain(&mut self, now: Time, origin: Origin, how: Containment) {
@@ -59,14 +101,14 @@ impl Stops {
 
     /// How many records have been closed since the agent started.
     pub fn closed(&self, now: Time) -> u64 {
-        self.dropped + self.kept.partition_point(|it| it.closes <= now) as u64
+        self.next.1 - self.kept.iter().rev().take_while(|it| it.closes > now).count() as u64
     }
 
-    /// The closed records from the number `first` on, or none if that one has been dropped.
-    pub fn page(&self, now: Time, first: u64) -> Vec<Stop> {
-        let get = |number: u64| self.kept.get(number.checked_sub(self.dropped)? as usize);
-        let numbers = (first..self.closed(now)).take(Stop::PAGE_MAX);
-        numbers.map_while(get).map(|it| it.stop.clone()).collect()
+    /// One agent's closed records from `first` on, or none if that one has been dropped.
+    pub fn page(&self, now: Time, first: Id) -> Vec<Stop> {
+        let from_first = self.kept.iter().skip_while(|it| it.id != first);
+        let closed = from_first.take_while(|it| it.id.0 == first.0 && it.closes <= now);
+        closed.take(Stop::PAGE_MAX).map(|it| it.stop.clone()).collect()
     }
 }
 
@@ -76,15 +118,37 @@ mod tests {
 
     use super::*;
 
+    fn flood(count: u32) -> Stop {
+        Stop { at_us: 0, service: BuildId(0), count, detail: None }
+    }
+
     #[test]
     fn a_flood_is_summed_up_and_only_the_latest_records_are_kept() {
-        let (mut stops, records) = (Stops::default(), STOPS_KEPT_MAX as u32 + 1);
+        let (mut stops, records) = (Stops::load(PathBuf::new(), 7), STOPS_KEPT_MAX as u32 + 1);
         for now in (0..records).flat_map(|it| [it * STOP_OPEN_FOR; 3]) {
-            stops.add(now, None, Stop { at_us: 0, service: BuildId(0), count: 2, detail: None });
+            stops.add(now, None, flood(2));
         }
         let (end, last) = (records * STOP_OPEN_FOR, u64::from(records) - 1);
         assert_eq!([end - STOP_OPEN_FOR, end].map(|now| stops.closed(now)), [last, last + 1]);
-        let counts = |first| Vec::from_iter(stops.page(end, first).iter().map(|it| it.count));
+        let counts = |first| Vec::from_iter(stops.page(end, (7, first)).iter().map(|it| it.count));
         assert_eq!([0, 1, last, u64::MAX].map(counts), [&[][..], &[6; Stop::PAGE_MAX], &[6], &[]]);
+    }
+
+    #[test]
+    fn records_keep_their_ids_through_a_restart_unless_their_file_is_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut stops = Stops::load(folder.path().join("stops"), 7);
+        stops.add(Time::ZERO, None, flood(1));
+        let (file, bytes) = stops.to_save().unwrap();
+        std::fs::write(&file, &bytes).unwrap();
+
+        let mut stops = Stops::load(file.clone(), 8);
+        stops.add(Time::ZERO, None, flood(2));
+        assert_eq!([Time::ZERO, STOP_OPEN_FOR].map(|now| stops.closed(now)), [0, 1]);
+        let pages = [7, 8].map(|started_us| stops.page(STOP_OPEN_FOR, (started_us, 0)));
+        assert_eq!(pages, [[flood(1)], [flood(2)]]);
+
+        std::fs::write(&file, &bytes[..bytes.len() - 1]).unwrap();
+        assert_eq!(Stops::load(file, 9).page(Time::ZERO, (7, 0)), []);
     }
 }

@@ -11,6 +11,8 @@ pub struct Census {
     pub version: String,
     /// A service whose newest build is a server has a row even if none runs.
     pub rows: Vec<CensusRow>,
+    /// One of the names under which servers run, and which no service has.
+    pub stray: Option<String>,
 }
 
 impl Census {

@@ -102,9 +102,12 @@ impl Config {
         if !(1..=REQUEST_BYTES_MAX).contains(&(self.max_request_bytes as usize)) {
             return Err(format!("max_request_bytes must be from 1 to {REQUEST_BYTES_MAX}"));
         }
-        let stray = keys.keys().find(|key| !SERVER_KEYS.contains(&key.as_str()));
-        if let Some(key) = stray.filter(|_| keys.contains_key("command")) {
-            return Err(format!("unknown field `{key}` for a service with a `command`"));
+        let strays = keys.keys().map(String::as_str).filter(|key| !SERVER_KEYS.contains(key));
+        let strays = Vec::from_iter(strays).join("`, `");
+        if !strays.is_empty() && keys.contains_key("command") {
+            return Err(format!(
+                "unknown field `{strays}` for a service with a `command`; remove what is only for a harness"
+            ));
         }
         if let Some(source) = self.sources.iter().find(|source| !folder.join(source).is_file()) {
             return Err(format!("`sources` names {source}, which is not a file"));

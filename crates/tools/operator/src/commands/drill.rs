@@ -94,7 +94,7 @@ fn drill_build(session: &mut Session) -> Result<BuildId> {
         submit_command(session, Command::Retire { service: fresh::NAME.into() })?;
     }
     if session.chain().services().get(fresh::NAME).is_none() {
-        eprintln!("enrolling `{}`, the service that drills attack", fresh::NAME);
+        eprintln!("compiling and enrolling `{}`, the service that drills attack", fresh::NAME);
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
         let built = build_service(&fresh::SERVICE.unpack(folder.path())?).context(
             "cannot build the drills' service here. Run the first drill where `cordon cc` works, or \

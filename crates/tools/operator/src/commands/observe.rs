@@ -39,6 +39,12 @@ pub struct Observe {
 impl Observe {
     pub(crate) fn submit(self, session: &mut Session) -> Result<LogIndex> {
         let (observers, service) = (self.observers(session.chain().fleet())?, self.service);
+        ensure!(
+            session.chain().services().get(&service).is_some(),
+            "no service named `{service}` is enrolled; for one signature, give \
+             `cordon observe SERVICE {} --entry INDEX`",
+            self.switch
+        );
         let command = match self.entry {
             Some(name) => {
                 let entry = await_entry(session, &name)?;

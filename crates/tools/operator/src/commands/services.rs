@@ -9,6 +9,7 @@ use std::time::Instant;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
+use cordon_fixtures::fresh;
 use cordon_ledger::{Command, Module};
 use serde::Serialize;
 
@@ -65,17 +66,19 @@ pub(crate) struct Imported {
 /// Carries another fleet's signatures and revocations over to this fleet's newest builds.
 pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> {
     let (export, here) = (export.open()?, session.chain().shared_services());
-    let (theirs, mut modules) = (export.chain.services(), Vec::new());
-    for (name, service) in theirs.iter() {
+    let (theirs, mut modules, mut missing) = (export.chain.services(), Vec::new(), Vec::new());
+    // The signatures of drills protect nothing.
+    for (name, service) in theirs.iter().filter(|it| it.0 != fresh::NAME) {
         match (here.enrolled(name).next(), theirs.rulings(service.active).is_empty()) {
             (Some((id, build)), _) if on_retired_engine(session, name)?.is_empty() => {
                 modules.push((id, &build.module))
             }
             (Some(_), _) => bail!("{name} is built for a retired engine; first upgrade it"),
             (None, true) => {}
-            (None, false) => bail!("first enrol the service {name}"),
+            (None, false) => missing.push(name),
         }
     }
+    ensure!(missing.is_empty(), "first enrol the service {}", missing.join(", and "));
     let mut imported = Imported::default();
     for (build, module) in modules {
         let bytes = file::read(&module_file(session, build)?)?;

@@ -81,9 +81,9 @@ impl Attack {
         let page = fetch(session, &[id], limits::THOROUGH_PASSES).remove(&id.host);
         let page =
             page.with_context(|| format!("{name} keeps that record, and does not answer"))?;
-        page.first().and_then(|stop| Self::new(session, id, stop)).with_context(|| {
-            format!("{name} has no such record; it keeps only its latest, until its agent restarts")
-        })
+        page.first()
+            .and_then(|stop| Self::new(session, id, stop))
+            .with_context(|| format!("{name} has no such record; it keeps only its latest"))
     }
 }
 
@@ -118,30 +118,33 @@ impl AttackFeed {
         session: &mut Session,
         ends: impl Iterator<Item = AttackId>,
     ) -> (Vec<Attack>, u64) {
-        let first_wanted = |end: AttackId| {
-            let number = self.next(end).max(end.number.saturating_sub(Stop::PAGE_MAX as u64));
-            (number < end.number).then_some(AttackId { number, ..end })
+        let ends = BTreeMap::from_iter(ends.map(|end| (end.host, end)));
+        let first_wanted = |end: &AttackId| {
+            let next = *self.0.entry(end.host).or_insert(AttackId { number: 0, ..*end });
+            let number = next.number.max(end.number.saturating_sub(Stop::PAGE_MAX as u64));
+            // An agent that has restarted is first asked for the last records of the one before.
+            let has_restarted = next.started_us != end.started_us;
+            let newer = (number < end.number).then_some(AttackId { number, ..next });
+            has_restarted.then_some(next).or(newer)
         };
-        let firsts =
-            ends.filter_map(first_wanted).sample(&mut rand::rng(), limits::ATTACKED_HOSTS_PER_POLL);
+        let firsts = ends.values().filter_map(first_wanted);
+        let firsts = firsts.sample(&mut rand::rng(), limits::ATTACKED_HOSTS_PER_POLL);
         let pages = fetch(session, &firsts, limits::QUICK_PASSES);
         let (mut attacks, mut omitted) = (Vec::new(), 0_u64);
         for mut id in firsts {
             let Some(page) = pages.get(&id.host) else { continue };
-            omitted = omitted.saturating_add(id.number - self.next(id));
+            omitted = omitted.saturating_add(id.number - self.0[&id.host].number);
             for stop in page {
                 attacks.extend(Attack::new(session, id, stop));
                 id.number = id.number.saturating_add(1);
+            }
+            if id.started_us != ends[&id.host].started_us && page.len() < Stop::PAGE_MAX {
+                id = AttackId { number: 0, ..ends[&id.host] };
             }
             self.0.insert(id.host, id);
         }
         attacks.sort_by(|a, b| a.time.cmp(&b.time));
         (attacks, omitted)
-    }
-
-    /// The number of the first unread record of the agent that gave `id`.
-    fn next(&self, id: AttackId) -> u64 {
-        self.0.get(&id.host).filter(|it| it.started_us == id.started_us).map_or(0, |it| it.number)
     }
 }
 

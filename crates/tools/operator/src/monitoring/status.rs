@@ -143,7 +143,7 @@ fn survey_fleet(session: &mut Session) -> Status {
     }
     let (archive, lost_evidence) =
         (survey_archivists(session), find_lost_evidence(session, &answers));
-    let (services, stray_servers) = (service_rows(session, &census), census.strays());
+    let (services, strays) = (service_rows(session, &census), census.strays());
     let uncounted = answers.keys().filter(|&&host| census.version(host).is_none()).count();
     let (chain, fleet) = (session.chain(), session.chain().fleet());
     let is_current = |host| why_not_current(answers.get(&host), height, certificate).is_none();
@@ -193,9 +193,9 @@ fn survey_fleet(session: &mut Session) -> Status {
         datacenters,
         archive,
         lost_evidence,
-        gaps: [all_gaps(&services, &stray_servers, uncounted), observe::gaps(session)].concat(),
+        gaps: [all_gaps(session, &services, &strays, uncounted), observe::gaps(session)].concat(),
         services,
-        stray_servers,
+        stray_servers: strays.into_keys().collect(),
         versions: census.versions(),
         protected: false,
         unordered,
@@ -262,7 +262,12 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
 }
 
 /// `uncounted` is how many hosts are up, and did not say what they run.
-fn all_gaps(services: &[Service], strays: &[HostId], uncounted: usize) -> Vec<String> {
+fn all_gaps(
+    session: &Session,
+    services: &[Service],
+    strays: &BTreeMap<HostId, &str>,
+    uncounted: usize,
+) -> Vec<String> {
     let of_service = |it: &Service| gaps(&it.name, it.observe_only, it.servers.as_ref());
     let mut gaps = Vec::from_iter(services.iter().flat_map(of_service));
     // The service that drills attack protects nothing.
@@ -275,8 +280,11 @@ fn all_gaps(services: &[Service], strays: &[HostId], uncounted: usize) -> Vec<St
             it.name
         )
     }));
-    if !strays.is_empty() {
-        gaps.push("a server runs under a name that no service has".into());
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    strays.iter().for_each(|(&host, name)| by_name.entry(name).or_default().push(host));
+    for (name, hosts) in by_name.iter().take(limits::LISTED_MAX) {
+        let hosts = HostNames::of(session.history(), hosts).abridged(hosts);
+        gaps.push(format!("no service is named `{name}`, but servers run as that on {hosts}"));
     }
     if uncounted > 0 && services.iter().any(|it| it.servers.is_some()) {
         gaps.push(format!("the servers of {uncounted} of the hosts could not be counted"));
@@ -517,9 +525,6 @@ impl fmt::Display for Status {
                 "service      {name}: {signatures} in force, {revoked} revoked{mode}{staged}{builds}"
             )?;
             servers.iter().try_for_each(|servers| self.write_servers(f, servers))?;
-        }
-        if !self.stray_servers.is_empty() {
-            writeln!(f, "no service   servers on {}", self.names.abridged(&self.stray_servers))?;
         }
         Ok(())
     }
