@@ -40,7 +40,7 @@ In `power_cuts.rs`, 10,000 hosts that start at once are ready in 0.39 s. Neither
 
 | Fetches | Why it stays |
 |---|---|
-| Pages of the log, certificates and later committees | They ask a second peer after 30 to 100 ms, before any timeout, because they have a deadline. Where a page ends is known only once it has come |
+| Pages of the log, and certificates | They ask a second peer after 30 to 100 ms, before any timeout, because they have a deadline. Where a page ends is known only once it has come |
 | The operator's first sweep for evidence | A holder that lacks a candidate is silent, so its window would shrink to one, and a search for 16 lost candidates would take 32 timeouts. The retries after it have moved: a budget of one probe is no burst |
 | The operator's pages | Not tried |
 | The committee's pool | Windows of one at 21 late members would bring about 590 copies where `backlogs.rs` allows 240, by calculation. The rule that prevents this is most of the pool's own code |
@@ -59,7 +59,8 @@ The aim was one fetcher, and far fewer messages and constants. We missed both.
 
 A kind of message is a variant of a `Message` enum that wraps no other. Each of the four `Limits` counts as one constant, and holds six numbers.
 One file went, the host's download of modules, and so did the lists of requests and of liars in the other three users. Four came: the crate's three, and the relay.
-The operator's `retries.rs` and `peer.rs` have moved since. Six sets of rules remain beside the fetcher: gossip's `pull.rs` and `certificates.rs`, the host's `lookahead.rs`, the pool's `fetcher.rs`, and the operator's `evidence.rs` and `copies.rs`. The operator's pages and intake's claims also retry by themselves.
+The operator's `retries.rs` and `peer.rs`, and the host's `lookahead.rs`, have moved since. The last now asks a sender each 25 ms, where it doubled their number each 100 ms: by calculation, 27 silent ones cost 0.68 s and not 0.5.
+Five sets of rules remain beside the fetcher: gossip's `pull.rs` and `certificates.rs`, the pool's `fetcher.rs`, and the operator's `evidence.rs` and `copies.rs`. The operator's pages and intake's claims also retry by themselves.
 
 `PresentWithUnordered`, `WantExtent` and `Extent` have since become fields of `Present`, which leaves 86 kinds. One `Want` that wrapped all the requests would lower the count, and delete nothing.
 

@@ -144,6 +144,12 @@ impl<K: PartialEq> Fetcher<K> {
             && self.open.iter().filter(|it| it.peer == host).count() < peer.window
     }
 
+    /// When it is next worth finding out whether `host` may be asked, if no answer comes first.
+    pub fn may_ask_at(&self, now: Time, host: HostId) -> Option<Time> {
+        let turns = [Some(self.next_probe()).filter(|&at| at > now), self.next_expiry()];
+        if self.may_ask(now, host) { Some(now) } else { turns.into_iter().flatten().min() }
+    }
+
     /// The best of `sources` that may be asked: the quickest that is proven, or else the first that has not
     /// failed, or else the one that failed longest ago.
     pub fn choose(&self, now: Time, sources: impl IntoIterator<Item = HostId>) -> Option<HostId> {

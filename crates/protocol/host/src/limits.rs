@@ -299,9 +299,13 @@ pub const LOOKAHEAD_WAITING_MAX: usize = 32;
 /// neighbour or a member must not keep its place.
 pub const LOOKAHEAD_WAIT_MAX: Time = Time::from_secs(2);
 
-/// More senders are asked for the committee after this long, so a silent one costs little of the 2 s, and
-/// a host does not fetch the same proof from every neighbour.
-pub const LOOKAHEAD_ASK_MORE: Time = Time::from_millis(100);
-
-/// The same sender is asked again after this long, in case the question or the answer was lost.
-pub const LOOKAHEAD_ASK_AGAIN: Time = Time::from_millis(500);
+/// The senders are asked for their committee in turn, so 27 silent ones cost a third of the 2 s, and a host does not
+/// fetch the same proof from every neighbour. One is asked again after `margin`, in case a message was lost.
+pub const LOOKAHEAD_FETCH: Limits = Limits {
+    first_window: 1,
+    window_max: 1,
+    requests_max: 1,
+    margin: Time::from_millis(500),
+    timeouts_burst: 1,
+    timeout_cost: Time::from_millis(25),
+};

@@ -10,6 +10,7 @@
 
 use std::sync::Arc;
 
+use cordon_fetch::Fetcher;
 use cordon_ledger::{
     Certificate, Committee, Context, Digest, Epoch, Handover, HostId, Rejection, Sequence, Time,
     TrustedCommittees, VerifiedCertificate,
@@ -17,12 +18,10 @@ use cordon_ledger::{
 
 use crate::interface::{Message, Query};
 use crate::limits::{
-    LOOKAHEAD_ASK_AGAIN, LOOKAHEAD_ASK_MORE, LOOKAHEAD_EPOCHS_MAX, LOOKAHEAD_WAIT_MAX,
-    LOOKAHEAD_WAITING_MAX,
+    LOOKAHEAD_EPOCHS_MAX, LOOKAHEAD_FETCH, LOOKAHEAD_WAIT_MAX, LOOKAHEAD_WAITING_MAX,
 };
 use crate::outbox::Outbox;
 
-#[derive(Default)]
 pub(crate) struct Lookahead {
     /// A committee that is later than the log's, and the handovers that proved it.
     proved: Option<(Arc<Committee>, Vec<Handover>)>,
@@ -33,8 +32,7 @@ pub(crate) struct Lookahead {
     /// Certificates that are not checked yet, with one sender each, oldest first. If the queue is full,
     /// a new sender's certificate is dropped.
     waiting: Vec<Waiting>,
-    /// No sender is asked for its committee before this time.
-    ask_at: Time,
+    fetcher: Fetcher<()>,
 }
 
 struct Waiting {
@@ -42,17 +40,14 @@ struct Waiting {
     certificate: Certificate,
     /// When the certificate is dropped, if its committee has not been proved by then.
     expires: Time,
-    /// When `from` was last asked for the committee.
-    asked_at: Option<Time>,
-}
-
-impl Waiting {
-    fn may_ask_at(&self) -> Time {
-        self.asked_at.map_or(Time::ZERO, |at| at + LOOKAHEAD_ASK_AGAIN)
-    }
 }
 
 impl Lookahead {
+    pub fn new() -> Self {
+        let (proved, newest, kept, waiting) = Default::default();
+        Self { proved, newest, kept, waiting, fetcher: Fetcher::new(LOOKAHEAD_FETCH, Time::ZERO) }
+    }
+
     /// Queues a certificate whose epoch is later than the log's.
     pub fn on_certificate(&mut self, cx: Context, from: HostId, certificate: Certificate) {
         let is_near =
@@ -64,9 +59,7 @@ impl Lookahead {
             (self.waiting.len() < LOOKAHEAD_WAITING_MAX, cx.now + LOOKAHEAD_WAIT_MAX);
         match self.waiting.iter_mut().find(|waiting| waiting.from == from) {
             Some(waiting) => (waiting.certificate, waiting.expires) = (certificate, expires),
-            None if has_room => {
-                self.waiting.push(Waiting { from, certificate, expires, asked_at: None })
-            }
+            None if has_room => self.waiting.push(Waiting { from, certificate, expires }),
             None => {}
         }
     }
@@ -86,11 +79,11 @@ impl Lookahead {
         // Earlier handovers would not be checked, so they must not be kept and passed on.
         handovers.retain(|handover| handover.seats.committee.epoch() >= sitting.epoch());
         // An honest peer may have pruned or lost a handover, so a proof that falls short is no lie.
-        let is_of_use = self.waiting.iter().any(|it| it.from == from && it.asked_at.is_some())
+        let is_of_use = self.waiting.iter().any(|it| it.from == from)
             && committee.epoch() > self.epoch(cx)
             && handovers.len() as u64 <= LOOKAHEAD_EPOCHS_MAX
             && handovers.last().is_some_and(|it| it.seats.successor == Some(committee.digest()));
-        if is_of_use {
+        if is_of_use && self.fetcher.on_answer(cx.now, from, |()| true).is_some() {
             TrustedCommittees::new(sitting.epoch(), sitting.digest())
                 .extend(cx.chain, &handovers)
                 .inspect_err(|_| self.waiting.retain(|waiting| waiting.from != from))?;
@@ -137,20 +130,12 @@ impl Lookahead {
         copies.map(|waiting| waiting.from).collect()
     }
 
-    /// Asks more senders for their committee, if that is due. Each turn doubles the number who have been
-    /// asked, and new senders come first, so that silent liars cost little time.
+    /// Asks more senders for their committee, as far as the fetcher allows.
     pub fn ask(&mut self, cx: Context, out: &mut Outbox) {
-        if cx.now < self.ask_at {
-            return;
-        }
-        let asked = self.waiting.iter().filter(|waiting| waiting.asked_at.is_some()).count();
-        let mut due =
-            Vec::from_iter(self.waiting.iter_mut().filter(|it| it.may_ask_at() <= cx.now));
-        due.sort_by_key(|waiting| waiting.asked_at);
-        for waiting in due.into_iter().take(asked.max(1)) {
-            waiting.asked_at = Some(cx.now);
-            out.send(vec![waiting.from], Message::WantCommittee(cx.chain.committee().epoch()));
-            self.ask_at = cx.now + LOOKAHEAD_ASK_MORE;
+        self.fetcher.expire(cx.now);
+        while let Some(from) = self.fetcher.choose(cx.now, self.waiting.iter().map(|it| it.from)) {
+            self.fetcher.ask(cx.now, from, ());
+            out.send(vec![from], Message::WantCommittee(cx.chain.committee().epoch()));
         }
     }
 
@@ -178,9 +163,9 @@ impl Lookahead {
     /// not passed on to the peers whose copies are there.
     pub fn next_tick(&self, cx: Context) -> Option<Time> {
         let due = |waiting: &Waiting| match waiting.certificate.sequence().epoch <= self.epoch(cx) {
-            true => Time::ZERO,
-            false => waiting.may_ask_at().max(self.ask_at),
+            true => Some(Time::ZERO),
+            false => self.fetcher.may_ask_at(cx.now, waiting.from),
         };
-        self.waiting.iter().map(due).min()
+        self.waiting.iter().filter_map(due).min()
     }
 }
