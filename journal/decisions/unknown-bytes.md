@@ -33,6 +33,8 @@ A revocation now lifts the block to `unchecked`, and not to `allow`, if the requ
 that is all of `blank-text`, `short-chunk` and `cut-value`, 24 of `trailing-space`, 15 of `short-body`, 5 of `long-name`, and none of the other twelve's.
 The old search also stopped at a system call, and took a replay that ran out of budget for a clean one. An atomic update's overrun was doubted for its own read, which nothing had shown until a doubt cost the block.
 
+An upgrade also said that a signed crash looked fixed, if the new build could not prove it. It now stops there.
+
 ## The limits
 
 - **A mixture of bytes.** Take `if (f(bytes)) return; overrun();`, where `f` is any circuit. If nothing satisfies `f`, the request is an exploit on every server. If the server's bytes do, it is harmless. To tell these apart is to solve satisfiability within the deadline.

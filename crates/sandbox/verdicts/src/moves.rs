@@ -13,7 +13,7 @@ pub enum Elsewhere {
     Named(BugId),
     /// It trips a fault that it did not, and that any guard would report.
     OtherBug(BugId),
-    /// It makes a faulting read that it did not, which may be harmless.
+    /// It makes a faulting read that it did not, or a fault that hangs on such a read. That may be harmless.
     OtherRead,
     /// That build tolerates a fault like the bug's.
     Tolerated,
@@ -73,7 +73,7 @@ impl Program {
             Elsewhere::Tolerated
         } else if let Some(fault) = new.iter().find(|it| outcome.reportable.contains(&it.bug)) {
             Elsewhere::OtherBug(fault.bug)
-        } else if !new.is_empty() {
+        } else if !new.is_empty() || other.may_still_trip(bug, theirs)? {
             Elsewhere::OtherRead
         } else if outcome.over_budget {
             Elsewhere::Unfinished
@@ -82,6 +82,12 @@ impl Program {
         } else {
             Elsewhere::Gone
         })
+    }
+
+    /// A replay of evidence leaves out a crash that a missed file, or other bytes beside an object, might avoid.
+    fn may_still_trip(&self, bug: BugId, evidence: &[u8]) -> Result<bool, Error> {
+        let seen = self.harness().map(|it| it.screen(split(evidence).0)).transpose()?;
+        Ok(seen.is_some_and(|it| it.has_guessed_fault || it.bugs.contains(&bug)))
     }
 
     /// Whether this is a native build with the place in the source that `bug` names.

@@ -3,6 +3,7 @@
 mod common;
 
 use common::Verdict;
+use cordon_sandbox::Elsewhere;
 
 #[test]
 fn a_request_is_allowed_only_if_no_bytes_outside_its_objects_could_lead_it_to_a_fault() {
@@ -78,4 +79,21 @@ fn if_benign_requests_use_unknown_bytes_an_overrun_behind_those_is_signed_and_bl
     );
     assert_eq!(common::verdict(&program, &[], b"u\x08"), Verdict::Unchecked);
     assert_eq!(common::verdict(&program, &[], b"-\x08"), Verdict::Hold);
+}
+
+#[test]
+fn a_crash_that_a_new_build_cannot_prove_does_not_look_fixed() {
+    let build = |first: &str| {
+        let source = format!(
+            "static volatile long sink;
+            __attribute__((noinline)) static void peek(const uint8_t *end) {{ if (*(uint16_t *)end == 7) sink++; }}
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{ {first}; return 1000 / *data; }}"
+        );
+        common::load_with(&source, &[b"benign"], "")
+    };
+    let (old, exploit) = (build(""), vec![0].into());
+    let bug = old.run(b"\0").unwrap().bugs[0];
+    let follow = |first| old.follow(bug, &exploit, &build(first)).unwrap().0;
+    assert_eq!(follow("peek(data + size); if (!*data) return 0"), Elsewhere::Gone);
+    assert_eq!(follow("peek(data + size)"), Elsewhere::OtherRead);
 }
