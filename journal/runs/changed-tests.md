@@ -815,3 +815,4 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | The aimed parts of the audit, which judge no time | They ask again after `disk_failing`, as after `busy`. A host gives it if a sync takes over 1 s, which one did in `transfer` with seed 1. The verdict that must follow is the same |
 | The audit's `pairs`, and its fleets with `--races` | `pairs` chooses its third detector before the pair starts, since with seed 7 it asked during a power cut and crashed. A fleet's seconds count from the end of its set-up, which on busy cores had used them all |
 | The audit's `forgery_refused` | If the forged block is one that the host's snapshot covers, the snapshot is put aside for that start. With seed 7 it was block 256 under a snapshot of 257, which no start reads. The same disk is now refused |
+| The audit's `full_of_unordered` | Once confirmation has paused at its limit, a host may refuse a detection as busy, as B10 allows and as one did for two minutes with seed 7. It must accept it when the log moves again, and the same bugs must reach the log |

@@ -91,12 +91,14 @@ class Steps(Faults):
     async def ordered(self, bugs):
         return [await self.answer(self.rng.choice(self.fleet.hosts), bug, "entry") for bug in bugs]
 
-    async def report(self, host, bug, size=0):
-        """Sends it again until the host has accepted it."""
+    async def report(self, host, bug, size=0, may_refuse=lambda: False):
+        """Sends it again until the host has accepted it. Returns True if it gives up, since the host `may_refuse()`."""
         end = time.time() + PATIENCE
         while (answer := await self.load.report(host, bug, size))["code"] not in (200, 202):
             if "kept" in answer["reply"]:
                 return
+            if answer["code"] == 429 and may_refuse():
+                return True
             if time.time() > end:
                 raise Stuck(f"host {host} accepts {bug}")
             await asyncio.sleep(0.1)

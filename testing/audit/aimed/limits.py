@@ -105,10 +105,17 @@ async def full_of_unordered(t):
     await t.until("the log has all that is confirmed", t.fleet.all_ordered)
     bugs, most, wiped = [], 0, t.outsiders()[0]
     detectors = [host for host in t.fleet.hosts if host != wiped]
+    refused = []
+
+    async def report(host, bug):
+        """Once confirmation has paused, a host may say that it is busy."""
+        if await t.report(host, bug, may_refuse=lambda: t.fleet.status and t.shown("unordered", min) >= UNORDERED):
+            refused.append((host, bug))
+
     with t.dropping(Drop.VOTES):
         while most == len(bugs) <= UNORDERED:
             bugs += [t.new_bug() for _ in range(500)]
-            await asyncio.gather(*(t.report(t.rng.choice(detectors), bug) for bug in bugs[-500:]))
+            await asyncio.gather(*(report(t.rng.choice(detectors), bug) for bug in bugs[-500:]))
             while most < len(bugs) and await t.comes(
                 lambda: min(s["unordered"] for s in t.fleet.status.values()) > most, AIM
             ):
@@ -122,6 +129,7 @@ async def full_of_unordered(t):
         await t.until(
             "every host enforces them again", lambda: all(s["unordered"] >= most for s in t.fleet.status.values())
         )
+    await asyncio.gather(*(t.report(host, bug) for host, bug in refused))
     await t.ordered(bugs[::50] + bugs[-200:])
 
 
