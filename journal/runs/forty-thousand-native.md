@@ -47,3 +47,8 @@ This is 7d205cb5, once, **on other machines, which lost less time.** So the gain
 - **A host that has read its packet now finishes.** In `no-faults`, the median slowest host enforced 0.4 ms after reading, and not 299 ms. It still waited 200 ms to read.
 - **The slowest machines still set the last host.** In `thirty-bugs`, one that lost 43% of its time had 283 of the 452 slowest hosts. Their packets came at 346 ms, and were read at 1,304 ms. Seven hosts were late, and eight outbreaks reached the last log late.
 - **`power-cut-full-log` no longer times outbreaks at this size.** The lab fell 9 s behind while it restarted hosts, and all three bugs were covered before their detectors got them. We think that other machines' probes reported them first, but did not confirm it.
+
+## Real faults in a storm
+
+The question is whether the promises hold when the network itself fails under 40,000 hosts: a region is cut off, machines lose power or are destroyed, and then the fleet is split so that neither half has a quorum.
+The lab's own faults are made inside its relays and agents, and namespaces on one machine hold only 480 hosts. The same machines first repeat three scenarios, to see what a cheaper start and a higher priority while waiting gain.
