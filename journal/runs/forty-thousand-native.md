@@ -52,3 +52,8 @@ This is 7d205cb5, once, **on other machines, which lost less time.** So the gain
 
 The question is whether the promises hold when the network itself fails under 40,000 hosts: a region is cut off, machines lose power or are destroyed, and then the fleet is split so that neither half has a quorum.
 The lab's own faults are made inside its relays and agents, and namespaces on one machine hold only 480 hosts. The same machines first repeat three scenarios, to see what a cheaper start and a higher priority while waiting gain.
+
+At 044898fd, `outside-storm` cut ten machines off from second 8 to 28, cut the power of two from 10 to 16, destroyed one at 12, and split the fleet in halves from 42 to 51.
+None of 81,147 legitimate requests was blocked, and none of 73,157 variants allowed. Of 30 timed outbreaks the median reached the last host in 486 ms, and three were late: 2,007 ms at second 19, and 3,984 and 2,570 ms just after the last heal.
+The slowest of 36,124 returns took 4,255 ms. One entry, from the moment of the first cut, was never seen in the logs of 231 hosts. The lab's own links dropped and came back for 4 s after the last heal.
+Only this summary survives. We gave the machines back before we saw that the record had not been copied, and lost the three other scenarios with it.
