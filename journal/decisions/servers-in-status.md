@@ -11,11 +11,19 @@ Only the chosen options were built, and none was timed, since none is on the pat
 | How do counts reach the operator? | A question of its own, `WantCensus` | Adding them to `Presence` would put up to 1,024 rows in every answer to a recovery query |
 | Which services should have servers? | Those for which f+1 hosts say so | Fetching each build, of up to 64 MiB, to read its first bytes |
 | Is a program that is not enrolled armed? | It counts as not armed | Its sidecar has the table even if the program was built without checks |
-| Where are records of attacks kept? | The last 4,096 in each agent's memory. `Activity` says how many there are, so only attacked hosts are asked | The log would let any client add to what every host stores |
+| Where are records of attacks kept? | The last 4,096 in each agent's memory, copied to `data/stops` with no sync. `Activity` says how many there are, so only attacked hosts are asked | The log would let any client add to what every host stores |
 | When is a record given out? | After 1.5 s | At once, it may lack the containment, which a server counts after the fault |
 | What does fail2ban read? | The host's own log | With the fleet's events, one lying host could have any address banned everywhere |
 
-A server keeps one count and one address for each fault, which its sidecar reads each second. So when two clients trip one fault within a second, the record names only the last.
+A server keeps one count and one address for each fault, which its sidecar reads each second. At first two clients within a second shared a record, so each process now wakes the sidecar for five attacks a second.
+The sidecar sends counts only once the agent has read all that came before. An agent that was frozen for 12 s and killed then lost 1 of 53 attacks. Before, one that was frozen for 60 s lost 73 of 122. Acknowledgements would save that last one, but running sidecars do not expect them.
+
+## Whose attack it was
+
+A record names a client only while the handler that read from it is running. The thread's last client would name more, but in a later turn of an event loop that is whoever happened to send last, and fail2ban bans it.
+The address comes from `SO_PEERNAME`, because `getpeername` fails once the client has reset its connection.
+
+A stop counts unless the thread's last input has been dropped already. That took ten attacks on nginx's password bug from 20 counts to 11, since its access log trips the bug again. A thread that reads from no client has nothing to go by.
 
 ## A flood
 

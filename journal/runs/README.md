@@ -51,4 +51,4 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [The history of the audit's runs](promise-history.md): every earlier check of the promises, with the runs that failed.
 - [The benchmarks before the pulse](benchmarks-before-the-pulse.md).
 - [The changes in detail](changes-in-detail.md): every feature and fix that the changelog sums up, and those before 0.1.0.
-- [An operator's evaluation, repeated](operator-evaluation.md): five real servers, and which findings about 0.1.0 are gone.
+- [An operator's evaluation, repeated](operator-evaluation.md): five real servers, upgrades, systemd, Docker, Kubernetes, NAT and recovery.
