@@ -469,6 +469,41 @@ There the trial of nginx held too, but that of Redis was stopped to free the cor
 The run had further checks, which held: that no host is ready without a quorum, and that an override follows an upgrade and a rollback.
 Gossip and the agent's priorities changed after this commit.
 
+## The check of every row at 71f13541
+
+`promises --seed 313` ran once, on 32 cores. **It failed: 88 rows held, two were breached, seven were late, and six were not checked.**
+The breaches, of B3 and B5, were [one wrong field of `/v1/log`](../bugs/epoch-of-an-entry.md).
+
+**The late rows had no excuse.** They were put down to stalls of up to 1.8 s, each on one core. But the watchers ran at niceness 0, and agents raise theirs as far as -20, so a watcher also waited for the fleet itself.
+The watchers now run at -20. The three parts then ran once more, with the same seed, at a70a8a53. They ran one at a time, on eight cores that a compiler shared.
+
+| Part | Worst stall | Result |
+|---|---|---|
+| `liars` | 0.07 s | Every row held, with B7, B8, B12 and D45 |
+| `31-seats` | 0.06 s | B3 and B5 held, with 24 sightings of a voucher from the term before. **B7, B13, B15, D1 and D17 were breached**, mostly around handovers: up to 2.1 s to confirm, and 3.0 s to reach every log |
+| `padded` | 0.12 s | **B7, D1 and D17 were breached**, and B8 was late: up to 2.8 s to confirm, mostly for inputs of 1 or 4 MiB |
+
+In the last two the recorder, at niceness -10, waited for over a second, so their cores were full. That fits outside-27 and outside-20, but no run shows these two fleets on time.
+
+The six other rows held. D85 has the new part `rolled`, which went from f6e7cf17 to a70a8a53. D69 has `founding`, and D86 `containers`. D83's trials ran on f6e7cf17 with two fixes to the API.
+
+## The long runs after 71f13541
+
+`full` ran once with each seed, on eight cores that compilers shared. **All the runs failed, and every fleet missed deadlines.** None showed lost data, a fork, a false signature or a confirmed exploit that passed.
+With seed 1 the relays ran below the agents, and lost up to 7.7 million datagrams in a fleet. Four fleets were then too slow to meet many faults. With seed 7 the median confirmation took 0.27 to 0.41 s in the fleets of up to 30 hosts,
+1.2 s with 48 hosts, and 6.6 s with 72.
+
+| Seed | What else failed | Cause |
+|---|---|---|
+| 7 | `local`: `cordon audit` found no evidence for a true entry | **The product.** The step had flipped bits in the operator's unpacked build, whose files were checked only by size. Their dates are now checked too, and the copy is mended. A bit that rots on the disk still lasts until a reboot |
+| 7 | `beyond-f`: a host started on a forged block | The audit forged a block that the snapshot covered |
+| 7 | `limits`: a host said `busy` for two minutes | The audit had paused confirmation, and then B10 allows that |
+| 7 | `pairs` crashed, and `races-lossy` made no call | The audit's own set-up |
+| 1 | `transfer`: a revoked bug got `unchecked`, because a sync took over 1 s | The audit, which judges no time there, did not ask again |
+| 1 | `31-seats` and `large-inputs`: after the first fault, two minutes did not make every host current. Both `races` fleets never held the log up | Not established. The overload is the likely cause, and seed 7 had none of these |
+
+Each change to the audit is in [the list of changed tests](changed-tests.md).
+
 ## The method and the runs, as the page had them at 388460d0
 
 ### Rows that have changed

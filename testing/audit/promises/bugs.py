@@ -20,7 +20,7 @@ ROWS_OF = {
     "outside-13": "B9 D23 D31",
     "outside-20": "B7 B8 D1 D17",
     "outside-23": "B7 B8 B9 B10 D1 D17 D23",
-    "outside-27": "B7 B8 B9 D1 D17 D28 D37",
+    "outside-27": "B7 B8 B9 B13 B15 D1 D17 D28 D37",
     "outside-28": "D1 D17",
     "sandbox-7": "D2",
     "sandbox-23": "B2 B4 D2 D10",
