@@ -80,6 +80,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.
 - [From detection to certificate on crowded cores](detection-in-a-crowd.md): where a whole machine's time goes, and which threads must not wait.
+- [Thirty bugs on full cores](full-cores.md): why the flood waits for the parent, seven trials of priorities, and the collapse at ten times capacity.
 - [Starting thousands of sandboxes at once](cold-starts.md): namespaces that are made once, and no spare fork where none is needed.
 - [Arming a running server](arming.md): a sidecar copies the signatures into sealed memory, so the server needs no thread, descriptor or privilege.
 - [Choosing the detectors](choosing-detectors.md): one host in 32 by secret ticket, and a beacon so that there is at least one.
