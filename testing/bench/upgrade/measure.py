@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Times `cordon upgrade` on a service with many signatures, and the outbreaks that come before and during it.
 
-An outbreak's time runs from its detection to the answer that it is confirmed. By default, one begins every half second.
+An outbreak has two times from its detection: until another host blocks it, and until its detector is told that it is
+confirmed on every build. By default, one begins every half second.
 """
 
 import argparse
@@ -26,20 +27,35 @@ EDITS = {
 }
 
 
+def post(api: str, path: str, bug: int) -> tuple[int, bytes]:
+    call = http.client.HTTPConnection("cordon")
+    with socket.socket(socket.AF_UNIX) as call.sock:
+        call.sock.connect(api)
+        call.request("POST", f"/v1/services/fresh/{path}", b"R" + bug.to_bytes(2, "big") + b"\x10")
+        reply = call.getresponse()
+        return reply.status, reply.read()
+
+
 def confirm(api: str, bug: int) -> float:
     """Returns how many milliseconds it took."""
     began = time.monotonic()
-    while True:
-        call = http.client.HTTPConnection("cordon")
-        with socket.socket(socket.AF_UNIX) as call.sock:
-            call.sock.connect(api)
-            call.request("POST", "/v1/services/fresh/detections", b"R" + bug.to_bytes(2, "big") + b"\x10")
-            status = call.getresponse().status
-        if status in (200, 202):
-            return 1000 * (time.monotonic() - began)
-        if status != 429:
-            raise SystemExit(f"bug {bug} got the status {status}")
+    while (status := post(api, "detections", bug)[0]) == 429:
         time.sleep(0.02)
+    if status not in (200, 202):
+        raise SystemExit(f"bug {bug} got the status {status}")
+    return 1000 * (time.monotonic() - began)
+
+
+def await_block(api: str, bug: int) -> float:
+    """Returns how many milliseconds it took."""
+    began = time.monotonic()
+    while json.loads(post(api, "check?report=false", bug)[1]).get("verdict") != "block":
+        time.sleep(0.005)
+    return 1000 * (time.monotonic() - began)
+
+
+def spread(times: list[float]) -> str:
+    return f"median {statistics.median(times):.0f} ms, worst {max(times):.0f} ms"
 
 
 def measure(args: argparse.Namespace, folder: Path) -> None:
@@ -54,11 +70,16 @@ def measure(args: argparse.Namespace, folder: Path) -> None:
         return confirm(apis[bug % len(apis)], bug)
 
     def outbreaks(is_over: Callable[[int], bool]) -> str:
-        times: list[float] = []
-        while not is_over(len(times)):
-            times.append(detect(next(bugs)))
-            time.sleep(max(0, args.every - times[-1] / 1000))
-        return f"{len(times)} outbreaks, median {statistics.median(times):.0f} ms, worst {max(times):.0f} ms"
+        blocked: list[float] = []
+        answered: list[float] = []
+        while not is_over(len(blocked)):
+            bug = next(bugs)
+            with ThreadPoolExecutor() as pool:
+                answer = pool.submit(detect, bug)
+                blocked.append(await_block(apis[(bug + 1) % len(apis)], bug))
+            answered.append(answer.result())
+            time.sleep(max(0, args.every - answered[-1] / 1000))
+        return f"{len(blocked)} outbreaks, blocked in {spread(blocked)}; answered in {spread(answered)}"
 
     def upgrade() -> str:
         began, cpu = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
