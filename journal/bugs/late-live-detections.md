@@ -29,3 +29,5 @@ OpenSSL's `stale-responders` took 795 ms, of which the detector's minimiser took
 | **The same, with pauses of 10 ms or more** | Chosen. Requests that draw no reply are then dropped from the front, which costs one replay if none can go |
 
 An attacker who waits 10 ms between reads still gets the 24 replays. A request that draws no reply now stays if it comes just after a needed one of that kind.
+
+With `--seed` 4103 and 4101, debug builds took 508 to 795 ms before. A release build now takes 230 and 216 ms, and 224 with a fresh seed. The machine was busy, and the builds differ, so the count of replays is the better measure.

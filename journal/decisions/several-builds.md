@@ -73,6 +73,18 @@ So the runs with 10,000 show no gain, and the load changed too much between them
 We had guessed that the moved bugs were the whole cause. But this edit renames every function, so each new bug needs a signature on each build, and the answer waits for both.
 The second waits 100 ms for the first's certificate, even with no upgrade under way. At two outbreaks a second that makes a stream, and the median was then 213 ms. Holding the first back for the second would delay the build that was attacked.
 
+## On release builds
+
+These three runs of fc088cec had 10,000 signatures, an outbreak each second, and eight cores of a busy machine. Each cell has the median and the worst time to the detector's answer, in milliseconds.
+
+| Data on | Before | No bug moves | Every bug moves | Afterwards, with both builds |
+|---|---|---|---|---|
+| A shared disk, load about 80 | 18, 28 | 18, 40 | 117, 847 | 119, 120 |
+| A shared disk, load rising to 650 | 11, 17 | 12, 18 | 168, 3,528 | 124, 179 |
+| tmpfs, beside six compilations | 32, 53 | 22, 103 | 105, 397 | 136, 151 |
+
+An upgrade in which no bug moves delays nothing. While moved bugs are being confirmed, an outbreak takes up to 0.4 s. The answers of over a second did not come on tmpfs, so we suspect the disk, but one run does not show that.
+
 ## What is left
 
 - The two names of a bug that is found during a rollout get separate entries, since only operators can link names. Each needs its own revocation, as `cordon revoke` then says.
