@@ -28,6 +28,9 @@ With that, seed 104 ended no worker in 8,729 attacks. In memcached 20 arrays get
 A run that also attacked globals after their own lock's release ended one worker in 9,069, on the heap. That attack had waited 0.9 s for a lock that a held request had. So as the last resort a write may also end in its heap slot's spare bytes.
 Both runs were then repeated together on eight busy cores. They ended no worker in 16,885 attacks, and lost no legitimate request to one. Each missed a deadline of 2 s, and in each the judge missed one planted breach, of S1 or S5. [The plants were wrong](../runs/review-of-native-engine.md#the-audit-afterwards), and the judge finds the corrected ones in both records.
 
+**A second free.** A later trial ended a Redis just as its signature arrived, at a second free outside the hook. Only a block in quarantine could be freed again, and this one probably had its first free before that.
+A second free needs no bytes, so it is now always skipped. The test is `a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone`.
+
 **The limit.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read past a heap block or a stack variable that has [no room](../decisions/stack-room.md). It also ends for [a read that could show a freed block](freed-block-is-shown.md).
 Structs and initialised globals have only 16 to 256 bytes of padding. A loop is judged and counted at each access in the padding, and another client that writes there is dropped.
 

@@ -87,6 +87,25 @@ In the busier run of draws 101 to 106, it was armed first, and had 2.5 and 5.9 o
 | Pack the recorder's short records | | No less memory at Redis's peak |
 | Reply with `send` in place of `write` | | About 0.02 on both. It makes no check cheaper, and a server that filters its system calls could die once armed |
 
+## A second profile
+
+At f6e7cf17, on a busy machine, an armed nginx spent 22 µs more on a request than a plain one: 9 in checked code, 7.6 in the runtime, 4 in the kernel and 1 in libraries. No function of the runtime had 2% of the time.
+Redis spent 3.5 to 5.8 µs more. Its largest part is the sweep and the cold memory that it hands back.
+
+Each figure is the mean of paired differences over 10 to 14 draws, with a standard error of 0.004 to 0.012. So a gain under 0.015 is not proven.
+
+| Change | nginx, armed | Verdict |
+|---|---|---|
+| Do not copy a pool's memory to a stand-in, if the allocator is listed as `uninitialised` | +0.005, and +0.02 with no copy for any allocator. Dormant, that took 0.925 to 0.955 | Kept. It cannot be the default, since a pool may hand out zeros that it wrote long before |
+| Fetch the next one-way slot into every cache, and not only the first | +0.010 and +0.008 in two runs. Redis 0 | Kept |
+| Fetch a bin's next slot at each allocation | +0.002. Redis +0.006 | Dropped |
+| Put blocks that only an overrun names in their annex | +0.009, for 2 MB | Dropped. They would have less padding |
+| A brief quarantine of 8 KB | +0.002 | Dropped |
+| No record of small variables; no note of dangling pointers; no exact check of a named file's other copies; no recorder | +0.019; +0.006; +0.007; +0.006 | Upper bounds only, since each loses cover |
+| Copy the checked code to huge pages | -0.03. Redis -0.04, in each of four runs | We expected a gain, and do not know why it loses. These are medians of 1 to 3 draws |
+
+On an idle machine and new draws, nginx then had 0.60, 0.58 and 0.59 of a plain build's requests a second, and Redis 0.74, 0.73 and 0.75. Both miss their targets. By processor time nginx had only 0.55 to 0.57.
+
 ## What is left
 
 - Redis is about 0.6 MB over its limit on some draws. The recorder has 6 MB, one-way chunks that long-lived blocks keep 6 MB, and blocks that await a sweep 4 MB. Less of any would cover less.

@@ -60,3 +60,11 @@ Those bugs had no signature for that place yet, and one such fault ended Redis.
 **Without its hook**, Redis lost nothing to the plain attacks. The 5,000 after an evasion ended it 214 times, which lost 95,755 of 250,000 requests. No reply was wrong.
 
 **Cost.** In one profile of Redis with its bugs' signatures, the new calls for steps and waits had 1.9% of the samples. That leaves out their inline code.
+
+## Three servers at a093f37d
+
+These had seed 5101, on a busy machine. nginx and gearmand let none of 714 variants through, blocked none of 1,000 legitimate inputs, and lost no request under `trial` or `contain`. Immunity took 85 to 314 ms.
+
+**Redis failed its trial**, and it was not run again. One of 350 variants counted as missed, and [one worker ended](../bugs/stopped-attack-ends-worker.md), which lost 6 of 113,847 requests.
+Both came in the first round of `stale-name`. The first signature after its attack was for a stack overrun, and the trial goes on at any new signature. So that round began about 0.1 s before the use after free had its own.
+The missed variant's second free went ahead as `undecided`. We did not find why it was not held until then.

@@ -9,6 +9,8 @@
 enum { MALLOC_ALIGNMENT = 16, ZERO_BY_KERNEL_BYTES = 1 << 20 };
 
 __thread uint32_t cordon_origin;
+/* The block that this thread is about to free again. Another may be given its slot first. */
+static __thread const void *freed_again;
 
 static inline void *allocate(size_t bytes) {
     if (UNLIKELY(cordon_mode || !has_cached_slot(bytes))) return cordon_allocate(bytes, MALLOC_ALIGNMENT, cordon_origin);
@@ -26,6 +28,8 @@ static inline void release(void *block) {
     if (UNLIKELY(!slot.index || slot_start(slot) != block)) return;
     if (LIKELY(slot_state(slot) == BLOCK_LIVE && !cordon_mode)) {
         recycle_slot(slot);
+    } else if (UNLIKELY(block == freed_again)) {
+        freed_again = NULL;
     } else if (is_live_block(slot, block)) {
         cordon_release(slot);
     }
@@ -104,5 +108,7 @@ void cordon_check_release(const struct cordon_site *site, const char *block) {
                                  .object = object.key,
                                  .write = true};
     cordon_misused = NULL;
-    cordon_raise(fault, again && object.state == BLOCK_HELD && !(site->flags & CORDON_SITE_MOVES));
+    const bool is_skipped = again && !(site->flags & CORDON_SITE_MOVES);
+    cordon_raise(fault, is_skipped);
+    if (is_skipped) freed_again = block;
 }

@@ -120,7 +120,8 @@ extern bool cordon_contain_enabled;
 /* Whether this is in a function that `cordon cc` has compiled. */
 bool cordon_is_compiled(const char *code);
 /* Contains a fault that was judged CORDON_STOP. `intact` says that the access lies inside a freed block
- * that is still in quarantine, and that it would neither pass on that block's bytes nor read a stand-in's.
+ * that is still in quarantine, and that it would neither pass on that block's bytes nor read a stand-in's. Or it
+ * is a second free, which will be skipped.
  * It returns only if it lets an access go ahead, or if the program has been disarmed meanwhile. */
 void cordon_contain(const struct cordon_fault *fault, bool intact);
 /* Comes before a wild access is judged, and before the program gives up. If the cause may be an allocation that

@@ -60,6 +60,13 @@ fn a_job_that_reads_a_freed_block_and_sends_nothing_costs_the_next_jobs_client_n
 }
 
 #[test]
+fn a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone() {
+    let mut server = Server::start(&NOTES, &[]);
+    assert_eq!(server.attack("free twice"), ("ok\n".into(), How::Quarantined));
+    assert_eq!(server.connect().ask("hello"), "ok");
+}
+
+#[test]
 fn a_copy_past_its_source_goes_ahead_only_if_that_can_grow() {
     assert_eq!(Server::start(&NOTES, &[]).attack("cs 99"), ("8\n".into(), How::Quarantined));
     for request in ["ch 9", "ch 100000", "cs 100000", "ch 100001"] {

@@ -56,11 +56,23 @@ __attribute__((noinline)) static int copy_out(const char *way, char *reply) {
     for (size_t at = 0; at < bytes; at++) count += copy[at] != 0;
     return sprintf(reply, "%zu\n", count);
 }
+
+/* The first free comes while nothing is watched, so the block is in no quarantine. */
+__attribute__((noinline)) static int free_twice(char *reply) {
+    cordon_arm(NULL, 0, false);
+    char *volatile block = malloc(500);
+    free(block);
+    cordon_arm(NULL, 0, true);
+    save();
+    free(block);
+    return sprintf(reply, "ok\n");
+}
 // NOLINTEND
 
 static size_t answer(const char *request, char *reply) {
     if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
     if (*request == 'c') return (size_t)copy_out(request + 1, reply);
+    if (*request == 'f') return (size_t)free_twice(reply);
     close_account();
     return (size_t)(*request == 's' ? show(request, reply) : sprintf(reply, "ok\n"));
 }
