@@ -7,13 +7,16 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 
 | Ids | Bug |
 |---|---|
+| agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
+| contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](silent-witnesses.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](member-waits-for-ordinary-hosts.md) |
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](lying-aggregators-and-more.md) |
+| network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
 | outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](crowded-catch-up.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](backlog-isolates-hosts.md) |
@@ -21,8 +24,10 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
+| sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-42 | [A harness of commit 621219d5 is judged by guesses](exploit-behind-one-value.md#stored-builds) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
+| sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 
 ## Fixed
 
@@ -58,7 +63,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-34 | [Clients that starved some proxies let an exploit pass another in spite of `block_unchecked`](starved-proxies-fail-open.md) |
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](byte-that-changes.md) |
 | agent-36 | [A taint run did not pay for the ranges that the host copied](taint-run-copies-for-free.md) |
-| agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
 | agent-38 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](no-copy-in-memory.md) |
@@ -90,7 +94,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | committee-24 | [A traitor's repeated answers kept a restarted member busy](repeated-recovery-answers.md) |
 | committee-25, committee-26 | [A block did not carry its vouchers, and a voucher did not keep its evidence](../decisions/abstention.md) |
 | committee-70 | [Old evidence passes with members as its reporters](members-back-old-evidence.md) |
-| contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | contain-2, contain-4 | [A confirmed use after free could show the attacker the freed block](freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](wide-streams.md) |
 | contain-5 | [A stopped request that ran on could act on the zeros that it was given](running-on-zeros.md) |
@@ -141,7 +144,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | none | [The audit waited for a detection that was not owed, and could not show its own delays](audit-waited-and-hid-losses.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
 | network-43 | [Traitors keep an island ready, even after their term](island.md) |
-| network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](leave-stops-committee.md) |
 | operator-4 | [`audit` passed, and `status` said healthy, on a log that was cut short](audit-of-short-log.md) |
@@ -246,7 +248,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-20 | [A leap of years excused a confirmed bug behind a revoked read](leap-excuses-a-suspect.md) |
 | sandbox-21 | [A legitimate request was blocked if the leap of years made it trip a confirmed bug](blocked-after-a-leap.md) |
 | sandbox-22 | [The watch on a pointer's top bytes ended replays that it could have followed](pointer-watch-stops-too-much.md) |
-| sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-24 | [The C library took the end of an object for the end of a text](library-stops-at-the-end.md) |
 | sandbox-26 | [Some faults still counted that needed a pointer's top bytes](top-bytes-still-counted.md) |
 | sandbox-27 | [The probes read a pointer's top bytes as no server has them](probes-read-top-bytes.md) |
@@ -269,7 +270,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | servers-9 | [Random numbers hide an exploit from the guard](exploit-behind-chance.md) |
 | servers-10 | [A request that the server's state makes harmless is blocked](blocked-for-want-of-state.md) |
 | servers-11 | [A detector's reports can be lost while the committee is paused](reports-lost-in-a-pause.md) |
-| sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 | sidecar-3 | [A server starts unarmed after a reboot](unarmed-after-reboot.md) |
 | storage-1 | [After an upgrade and a rollback, hosts never guarded again and said that they were ready](stale-module-load.md) |
 | storage-2 | [Disks that were lost one at a time forked the log](forgotten-votes.md) |

@@ -1,6 +1,6 @@
 # A distant variant is not blocked
 
-Ids: sandbox-41. Partly fixed. checks-21. Fixed, but for [a limit](#the-limit).
+Ids: sandbox-41, checks-21. Partly fixed.
 
 The expected failures are in `signatures.rs`, and in the compiler's `known_bugs.rs`.
 

@@ -1,8 +1,8 @@
 # A fault that only the sandbox's guess causes could get a signature
 
-Ids: agent-37. Fixed, but for [a limit](../decisions/unknown-bytes.md#the-limits).
+Ids: agent-37. Partly fixed. [A mixture of bytes](../decisions/unknown-bytes.md#the-limits) has expected failures in `unknowns.rs`.
 
-A harness follows [unknown bytes](../decisions/unknown-bytes.md), and `check` blocks [only a fault that is proven](../decisions/unknown-bytes.md#no-answer-rests-on-a-guess). The tests are in `unknowns.rs`. The rest of this file describes the time before that.
+A harness follows [unknown bytes](../decisions/unknown-bytes.md), and `check` mostly blocks [only a fault that is proven](../decisions/unknown-bytes.md#no-answer-rests-on-a-guess). The tests are in `unknowns.rs`. The rest of this file describes the time before that.
 
 **How it shows.** A program reads outside an object, and divides by what it finds. With glibc's allocator it runs without harm. The sandbox has other bytes there, and the division gets a signature.
 

@@ -1,6 +1,6 @@
 # A server whose sidecar was killed got no more signatures or revocations
 
-Ids: sidecar-1. Fixed. Ids: sidecar-2. Fixed as far as it can be, and a stated limit.
+Ids: sidecar-1. Fixed. Ids: sidecar-2. Open, with an expected failure beside the tests below.
 
 **How it showed.** After SIGKILL to its sidecar, a server kept the signatures that it had. It let a newly confirmed exploit through, and went on blocking a revoked one, until it was restarted.
 

@@ -1,6 +1,6 @@
 # A host can copy a liar's evidence of 0.1.0
 
-Ids: network-44. Fixed as far as it can be, and a stated limit.
+Ids: network-44. Partly fixed. Its expected failure is in `hearsay.rs`.
 
 No host can replay such evidence. If no f+1 members of one committee send the same input, a host that lacks it [takes the best supported](../decisions/retired-engine.md), and then says that it lacks nothing. After some handovers, every member may have a liar's copy.
 

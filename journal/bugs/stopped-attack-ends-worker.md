@@ -1,6 +1,6 @@
 # A stopped attack ends its worker
 
-Ids: contain-1. Fixed as far as it can be, and a stated limit.
+Ids: contain-1. Partly fixed. Its expected failure is in `containment/spilling.rs`.
 
 **How it showed.** In the audit's first run with real servers, about 990 workers ended with status 86, and 1,904 of 51,567 legitimate requests were lost with them.
 

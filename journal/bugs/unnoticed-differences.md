@@ -1,6 +1,6 @@
 # Some correct programs faulted in the sandbox, and some crashes were called clean
 
-Ids: sandbox-23. Fixed, but for [a limit](../decisions/unknown-bytes.md#the-limits).
+Ids: sandbox-23. Partly fixed. [A file that start-up misses](../decisions/unknown-bytes.md#the-limits) has an expected failure in `files.rs`.
 
 The native engine left only files. A listing of a shared folder now counts as a miss, as does a constructor's, and `build` names every one. A crash counts only if it recurs after a start-up that finds those files, empty.
 No replay can know what their contents would change. The tests are in `fidelity.rs` and `files.rs`. The rest of this file describes the twin.

@@ -9,13 +9,16 @@ ROWS_OF = {
     "agent-37": "B4",
     "checks-6": "S1",
     "checks-20": "S1",
+    "checks-21": "B4 S3",
     "committee-14": "D17",
+    "contain-1": "B4 S3 S4",
     "crowded-1": "B8 B9 D28",
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
     "network-7": "D1 D45",
     "network-31": "D28 D31",
     "network-42": "D1 D17",
+    "network-44": "D66",
     "outside-7": "B7 B8 B15 D1 D17",
     "outside-13": "B9 D23 D31",
     "outside-20": "B7 B8 D1 D17",
@@ -28,6 +31,7 @@ ROWS_OF = {
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
     "sandbox-42": "B4 D2",
+    "sidecar-2": "S1 S5",
 }
 
 

@@ -159,3 +159,21 @@ fn a_fault_that_a_missed_file_avoids_is_signed_only_if_the_owner_was_told_and_no
     fs::write(sampled.path().join("benign/x"), "x").unwrap();
     assert!(build(sampled.path()).unwrap_err().to_string().contains("it crashes"));
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sandbox-23: the fault is reported")]
+    fn a_fault_that_the_contents_of_a_missed_file_avoid_is_no_evidence() {
+        let source = r#"static int limit;
+            int LLVMFuzzerInitialize(int *count, char ***words) {
+                FILE *file = fopen("/etc/app/conf", "r");
+                return file && !fscanf(file, "limit %d", &limit);
+            }
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return size == 1 ? 1000 / limit : 0; }"#;
+        let bugs = |files| common::bugs(&common::load(service(source, files).path()), b"x");
+        assert!(bugs("'/etc/app/conf' = 'conf'").is_empty());
+        assert!(bugs("").is_empty(), "sandbox-23: the fault is reported");
+    }
+}

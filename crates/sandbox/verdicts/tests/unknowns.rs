@@ -97,3 +97,23 @@ fn a_crash_that_a_new_build_cannot_prove_does_not_look_fixed() {
     assert_eq!(follow("peek(data + size); if (!*data) return 0"), Elsewhere::Gone);
     assert_eq!(follow("peek(data + size)"), Elsewhere::OtherRead);
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "agent-37: the fault is reported")]
+    fn a_detector_reports_no_overrun_that_a_mixture_of_bytes_avoids() {
+        let program = with_a_tolerated_read(b"-\x01");
+        assert!(common::bugs(&program, b"r\x08").is_empty());
+        assert!(common::bugs(&program, b"m\x08").is_empty(), "agent-37: the fault is reported");
+    }
+
+    #[test]
+    #[should_panic(expected = "agent-37: the request is blocked")]
+    fn no_such_overrun_is_blocked_if_a_benign_request_uses_the_bytes() {
+        let program = with_a_tolerated_read(b"u\x01");
+        assert!(!common::blocks(&program, b"-\x08", b"r\x08"));
+        assert!(!common::blocks(&program, b"-\x08", b"m\x08"), "agent-37: the request is blocked");
+    }
+}

@@ -42,3 +42,14 @@ fn a_worker_survives_an_overrun_of_its_whole_room_and_ends_beyond_it() {
     assert_eq!(server.connect().ask("t 5"), "2 5");
     assert_eq!(server.attack(&format!("t {}", longest + 1)), (String::new(), How::WorkerEnded));
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "contain-1: the worker ends")]
+    fn a_worker_survives_an_overrun_that_passes_the_room() {
+        let how = Server::start(&SPILLS, &[]).attack("t 40000").1;
+        assert_ne!(how, How::WorkerEnded, "contain-1: the worker ends");
+    }
+}

@@ -168,6 +168,12 @@ APART static void poke_variable(long at) {
 }
 CASE(short_hop_from_a_variable) { poke_variable(number(8)); }
 CASE(long_hop_from_a_variable) { poke_variable(number(-100000)); }
+APART static void poke_sum(char *bytes, long at) { *(volatile char *)((size_t)bytes + at) = 1; }
+CASE(short_sum) { poke_sum(make(16), 16); }
+CASE(long_sum) {
+    char *block = make(16);
+    poke_sum(block, distance_from(block));
+}
 CASE(jump_and_come_back) {
     char *block = make(16);
     long far = distance_from(block);
@@ -175,6 +181,11 @@ CASE(jump_and_come_back) {
 }
 CASE(jump_back_at_the_named_site) {
     char *block = make(16);
+    long far = distance_from(block);
+    advance(&block, far), poke(block, -far);
+}
+CASE(coming_back_to_another_block) {
+    char *block = opaque(malloc(16));
     long far = distance_from(block);
     advance(&block, far), poke(block, -far);
 }

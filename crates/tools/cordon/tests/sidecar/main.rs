@@ -399,3 +399,23 @@ fn a_server_that_loses_its_sidecar_and_its_standby_at_once_keeps_its_signatures(
     }
     assert!(server.stops(write(1, 2)) && !server.stops(write(3, 4)));
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "sidecar-2: nothing links the server to its agent again")]
+    fn a_sidecar_that_is_killed_together_with_its_standby_is_replaced() {
+        let host = Host::new();
+        let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
+        let killed = host.pair();
+        for name in ["STOP", "KILL"] {
+            killed.keys().for_each(|id| rig::signal(name, id));
+        }
+        while agent.receive().is_some() {}
+        assert!(server.stops(write(1, 2)), "it keeps the signatures that it had");
+        let is_replaced =
+            host.wait_for_processes(|_| true).keys().any(|id| !killed.contains_key(id));
+        assert!(is_replaced, "sidecar-2: nothing links the server to its agent again");
+    }
+}

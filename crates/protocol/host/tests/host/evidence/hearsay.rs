@@ -91,3 +91,18 @@ fn a_member_that_ordered_the_signature_never_takes_a_liar_s_copy() {
     assert_eq!(kept_by_certifier([lie, None, None]), (None, 1), "it says that it lacks one");
     assert_eq!(kept_by_certifier([lie, true_copy, variant]), (None, 0), "the others have enough");
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "network-44: a traitor's copy is kept")]
+    fn a_traitor_s_copy_is_not_preferred_to_the_replicas() {
+        let with = |lie| {
+            kept(|seat, _| seat.map_or(Some("exploit"), |it| Option::filter(lie, |_| it == 0)))
+        };
+        assert_eq!(with(None).unwrap(), "exploit", "the control");
+        let is_true = with(Some("harmless")).is_none_or(|it| it == "exploit");
+        assert!(is_true, "network-44: a traitor's copy is kept");
+    }
+}
