@@ -236,6 +236,31 @@ fn a_system_call_hides_no_value_of_a_revoked_byte() {
     assert!(suspects_the_overflow(b'K', 254));
 }
 
+/// A server would run the command, or wake up, and go on to the overflow.
+#[test]
+fn a_bug_is_suspected_if_a_revoked_fault_leads_where_no_replay_can_follow() {
+    let source = "int system(const char *);
+        unsigned sleep(unsigned);
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            volatile char name[8], other[8];
+            if (size == 3) other[data[2]] = 1;
+            else if (*data != '-' && data[size] != 0x21) return 0;
+            if (*data == 'c' && system(\"true\")) return 0;
+            if (*data == 's') sleep(4000000000);
+            return name[data[1]] = 1;
+        }";
+    let program = common::load_with(source, &[], "");
+    let overflow = program.run(b"-\x08").unwrap().bugs[0];
+    let other = program.run(b"-\x07\x08").unwrap().bugs;
+    assert_ne!(other, [overflow]);
+    for first_fault in [&[][..], &[8]] {
+        let suspects =
+            |it: &[u8; 2]| common::suspects(&program, &[it, first_fault].concat(), overflow);
+        let requests = [b"p\x07", b"p\x08", b"c\x08", b"s\x08"];
+        assert_eq!(requests.map(suspects), [false, true, true, true], "{first_fault:?}");
+    }
+}
+
 #[test]
 fn no_bug_is_suspected_behind_revoked_bytes_that_decide_nothing_or_whose_values_were_all_tried() {
     let known = PROGRAM.run(&request(b'o', 0, 400)).unwrap().bugs;

@@ -362,8 +362,12 @@ impl Watch {
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
-            (Kind::Exec, _) if !trusted && self.harness.is_some() => return Err(Stop::Ended),
-            (Kind::Exec, _) => self.heard.tried_exec |= !trusted,
+            (Kind::Exec, _) => {
+                self.heard.tried_exec |= !trusted;
+                if !trusted && self.harness.is_some() {
+                    return Err(Stop::Ended);
+                }
+            }
             (Kind::Plaintext, _) => self.heard.plaintext = true,
             (Kind::Listener, _) => add(&mut self.peers.listeners),
             (Kind::Datagrams, _) => add(&mut self.peers.datagram_sockets),
