@@ -28,6 +28,9 @@ OpenSSL's `stale-responders` took 795 ms, of which the detector's minimiser took
 | Try only whole requests, which end at a reply or any pause | 8 replays in place of 26, but one loaded run still took 534 ms. A busy server records pauses within a request |
 | **The same, with pauses of 10 ms or more** | Chosen. Requests that draw no reply are then dropped from the front, which costs one replay if none can go |
 
-An attacker who waits 10 ms between reads still gets the 24 replays. A request that draws no reply now stays if it comes just after a needed one of that kind.
+An attacker who waits 10 ms between reads still gets the 24 replays.
 
 With `--seed` 4103 and 4101, debug builds took 508 to 795 ms before. A release build now takes 230 and 216 ms, and 224 with a fresh seed. The machine was busy, and the builds differ, so the count of replays is the better measure.
+
+Dropping only from the front gave away whatever followed a needed request that drew no reply. So a run of reads is now trimmed from both ends, which costs up to two more replays, and up to eight reads between its needed ends are each tried.
+More than that stay, though some may be other clients' requests that drew no reply.

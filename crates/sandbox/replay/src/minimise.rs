@@ -20,6 +20,8 @@ const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
 const OWN_REPLAYS_MAX: usize = 24;
 /// A shorter pause between two reads may be only the time that a busy server took.
 const REQUEST_GAP_NS: u64 = 10_000_000;
+/// More reads than this between two needed ones are taken for pieces of one request.
+const READS_TRIED_SINGLY_MAX: usize = 8;
 
 /// A client with more events than this is replayed only if the fault does not come without it.
 const QUIET_EVENTS_MAX: usize = 32;
@@ -231,7 +233,7 @@ impl Search<'_> {
     /// A connection from a proxy carries many clients' requests, so its earlier events should go too.
     ///
     /// A server may take one request in dozens of reads. So reads with no reply or pause between them go
-    /// as one, or else from the front, in case they are requests that need no reply.
+    /// as one, or else from either end, in case they are requests that need no reply. A few are each tried.
     fn drop_own(&self, kept: &mut Kept) -> Result<(), GaveUp> {
         let own = self.faulting_owner(kept);
         let is_own = |at: &usize| Some(self.owners[*at]) == own && !self.opens(*at);
@@ -243,17 +245,36 @@ impl Search<'_> {
             self.reduce(kept, requests.clone(), replays)?;
         }
         requests.retain(|request| kept.binary_search(&request[0]).is_ok());
-        for mut reads in requests.iter().map(Vec::as_slice) {
-            let mut step = 1;
-            while step > 0 {
-                if step < reads.len() && self.try_without(kept, &reads[..step], replays)? {
-                    (reads, step) = (&reads[step..], step * 2);
-                } else {
-                    step /= 2;
-                }
+        for mut reads in requests.into_iter().filter(|it| it.len() > 1) {
+            // The last event of all is the one that faults.
+            reads.retain(|at| Some(at) != events.last());
+            let mut rest = self.trim(kept, reads, replays)?;
+            rest.reverse();
+            let between = self.trim(kept, rest, replays)?;
+            if between.len() <= READS_TRIED_SINGLY_MAX {
+                self.reduce(kept, between.into_iter().map(|at| vec![at]).collect(), replays)?;
             }
         }
         Ok(())
+    }
+
+    /// Drops `reads` in their order until one is needed, and returns those after it.
+    fn trim(
+        &self,
+        kept: &mut Kept,
+        mut reads: Kept,
+        replays: &mut Range<usize>,
+    ) -> Result<Kept, GaveUp> {
+        let mut step = 1;
+        while step > 0 {
+            if step <= reads.len() && self.try_without(kept, &reads[..step], replays)? {
+                reads.drain(..step);
+                step *= 2;
+            } else {
+                step /= 2;
+            }
+        }
+        Ok(reads.into_iter().skip(1).collect())
     }
 
     fn is_one_request(&self, read: usize, next: usize) -> bool {

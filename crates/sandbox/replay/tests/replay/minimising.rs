@@ -52,6 +52,23 @@ fn a_request_of_many_reads_stays_as_one_and_earlier_ones_go_though_they_drew_no_
     assert_eq!(minimised(&server, &[&attack]), Some(transcript(&[open(1), data(1, "boom")])));
 }
 
+/// A proxy may send several clients' requests at once.
+#[test]
+fn a_request_that_drew_no_reply_keeps_no_other_beside_it() {
+    let server = Running::shaped("epoll");
+    let [arm, secret] = ["arm", "secret"].map(|it| vec![data(1, it)]);
+    for count in [1, 30] {
+        let needed = [vec![open(1)], vec![data(1, "quiet"); count]].concat();
+        let last = [arm.clone(), vec![data(1, &format!("heard {count}"))]].concat();
+        let attack = [&needed[..], &secret, &last].concat();
+        assert_eq!(minimised(&server, &[&attack]), Some(transcript(&[needed, last].concat())));
+    }
+    let [quiet, other] = ["quiet", "quiet secret"].map(|it| data(1, it));
+    let needed = [open(1), arm[0].clone(), quiet.clone(), quiet, data(1, "heard 2")];
+    let attack = [&needed[..3], &[other], &needed[3..]].concat();
+    assert_eq!(minimised(&server, &[&attack]), Some(transcript(&needed)));
+}
+
 #[test]
 fn another_connection_keeps_only_what_is_needed_and_earlier_attacks_go() {
     let first = [open(1), data(1, "secret"), data(1, "other"), data(1, "arm"), close(1)];
