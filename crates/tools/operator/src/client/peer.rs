@@ -75,6 +75,7 @@ pub(crate) enum Received {
 pub(crate) struct Peer {
     socket: Socket,
     secret: LinkSecret,
+    public: LinkKey,
     /// `None` until [`Peer::identify`] is called.
     me: Option<HostId>,
     /// The operator's number that each discovered host has given for this key, or `None` if it does
@@ -92,6 +93,7 @@ impl Peer {
     pub fn new(socket: Socket, secret: LinkSecret, bootstrap: Bootstrap) -> Self {
         Self {
             socket,
+            public: secret.public(),
             secret,
             me: None,
             reported_numbers: BTreeMap::new(),
@@ -156,7 +158,7 @@ impl Peer {
 
     /// Asks who is at `address`.
     pub fn greet(&mut self, address: SocketAddr) {
-        self.ask(address, &Question::Hello(self.secret.public()));
+        self.ask(address, &Question::Hello(self.public));
     }
 
     /// The id, the key and the address of a host or a provisional id.

@@ -74,7 +74,7 @@ impl FleetCensus {
         let (mut presences, mut censuses) = (Vec::new(), Vec::new());
         let mut answers =
             session.survey_each(hosts, 2, |(_, it)| questions[it].clone(), passes, read);
-        answers.sort_by_key(|&(host, _)| host);
+        answers.sort_unstable_by_key(|&(host, _)| host);
         for (host, answer) in answers {
             match answer {
                 Answer::Presence(it) => presences.push((host, *it)),
