@@ -60,6 +60,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     niceness::raise_above_checks();
     let engine = assemble(config, hooks, None)?;
     let agent = engine.agent.clone();
+    niceness::stay_alert();
     // The agent goes on, since its servers still need their signatures.
     if let Err(error) = cordon_replay::check_machine(&config.code_folder()) {
         tracing::error!(%error, "this host cannot replay, so it cannot detect, check or vote");
@@ -97,6 +98,8 @@ fn start_serving(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
 /// returns. Only the host keeps them after that, and it erases each when its term is over.
 pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
+    // A start must not queue behind the hosts that are up already. After a power cut, all wait for the members'.
+    if keys.suggests_a_seat() { Urgency::Member } else { Urgency::Awaited }.assume();
     let identities = keys.identities()?;
     let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
@@ -119,10 +122,6 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     }
     let verifier = Arc::new(MemberKeyVerifier::default());
     let genesis_chain = Chain::new(Arc::new(roster), verifier.clone());
-    // A member has much more to read than other hosts, and after a power cut they all wait for it.
-    if keys.suggests_a_seat() {
-        Urgency::Member.assume();
-    }
     let (store, mut recovery) = Store::recover(disk.clone(), keys.disk_key()?, genesis_chain)
         .with_context(|| format!("cannot read the store in {}", config.data.display()))?;
 
@@ -139,7 +138,6 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     };
     let host = Host::new(Time::ZERO, setup.clone(), recovery)
         .with_context(|| forged_log_advice(config))?;
-    Urgency::Usual.assume();
     verifier.warm_up(host.chain());
     let guard = Guard::default();
     guard.follow_log(&host);
@@ -198,6 +196,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
     agent.read_overrides()?;
+    // The threads that start below inherit this.
+    Urgency::Usual.assume();
     let workers = match listeners {
         Some(listeners) => start_serving(&agent, listeners)?,
         None => workers.expect("it has no listener only if it was given workers"),
