@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use cordon_control_block::wan;
 
 use super::verdict::Verdict;
-use crate::facts::{Event, Facts};
-use crate::history::{Call, HostId, Micros, Purpose, Record, Reply, SECOND, WantedId};
+use crate::facts::{Event, Facts, Span};
+use crate::history::{Call, FaultKind, HostId, Micros, Purpose, Record, Reply, SECOND, WantedId};
 use crate::outcome::{self, Promise, SlowHost, Spread, millis};
 
 const CONFIRM_WITHIN: Micros = SECOND;
@@ -92,7 +92,12 @@ impl<'a> Outbreak<'a> {
     }
 
     fn done_at(&self, facts: &Facts, event: Event, host: HostId) -> Option<Micros> {
-        let mut times = self.signatures.iter().map(|&id| facts.log.first(event, host, id));
+        // A host on a machine that never came back may not have been asked for its times.
+        let is_gone = |it: &Span| it.kind == FaultKind::Outside && it.to == Micros::MAX;
+        let is_gone = facts.faults.spans(host).iter().any(is_gone);
+        let observed = |id| facts.log.observed(event, host, id).filter(|_| is_gone);
+        let time = |&id| facts.log.first(event, host, id).or_else(|| observed(id));
+        let mut times = self.signatures.iter().map(time);
         let first = times.next()??;
         times.try_fold(first, |last, at| Some(last.max(at?)))
     }

@@ -294,6 +294,18 @@ fn a_time_lost_in_a_power_cut_is_taken_from_when_the_lab_saw_the_guard_enforce()
 }
 
 #[test]
+fn only_a_host_whose_machine_is_gone_is_timed_by_what_the_lab_saw_alone() {
+    for (back, seen, broken) in
+        [(None, 2900, &[][..]), (None, 3100, LATE), (Some(4000), 2900, LATE)]
+    {
+        let mut history = TestHistory::new();
+        history.enforces(&[7], None).fault(3500, back, FaultKind::Outside, &[7]);
+        history.at(seen, Record::Installed { hosts: vec![7], height: 1 });
+        history.at(4100, Record::CaughtUp { host: 7 }).breaks(broken);
+    }
+}
+
+#[test]
 fn a_certificate_at_a_traitor_does_not_stop_the_clock() {
     let mut history = TestHistory::new();
     history.enforces(&EVERYONE[1..], Some(2500)).fault(0, None, lying(), &[0]).breaks(LATE);

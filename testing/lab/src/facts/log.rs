@@ -94,12 +94,17 @@ impl<'a> Log<'a> {
     /// host that reports no time gets `None`, whatever the lab observed.
     pub fn first(&self, event: Event, host: HostId, id: WantedId) -> Option<Micros> {
         let reported = self.reported(event, host, id)?;
+        Some(self.observed(event, host, id).map_or(reported, |at| at.min(reported)))
+    }
+
+    /// The time by which the lab had seen that, in the host's shared memory.
+    pub fn observed(&self, event: Event, host: HostId, id: WantedId) -> Option<Micros> {
         let enforcing = self.seen_enforcing.get(&(host, id)).filter(|_| event == Event::Enforced);
         let logging = self.seen_heights.get(&host).and_then(|heights| {
             let index = self.index_of_wanted(id)?;
             heights.iter().find(|(height, _)| *height >= index).map(|(_, by)| by)
         });
-        Some(enforcing.into_iter().chain(logging).copied().fold(reported, Micros::min))
+        enforcing.into_iter().chain(logging).copied().min()
     }
 
     /// Every host that says that it enforced, or logged, a signature, and when.

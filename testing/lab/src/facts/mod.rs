@@ -12,6 +12,7 @@ use crate::history::{
 };
 use crate::outcome::round;
 use faults::Faults;
+pub use faults::Span;
 pub use log::Event;
 use log::Log;
 

@@ -183,14 +183,14 @@ async fn run_machine(
     options: &Options,
 ) -> Result<bool> {
     let (link, place) = (machine.link.clone(), machine.fleet.layout.place);
-    let linking = tokio::spawn({
+    // The link has a thread of its own, so that a lab that is busy does not seem to be cut off.
+    let linking = tokio::task::spawn_blocking({
         let link = link.clone();
-        async move {
-            match first {
-                None => std::future::pending().await,
-                Some(address) if place == 0 => link.serve(address).await,
-                Some(address) => link.follow(address, place).await,
-            }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        move || match first {
+            None => Ok(()),
+            Some(address) if place == 0 => runtime.block_on(link.serve(address)),
+            Some(address) => runtime.block_on(link.follow(address, place)),
         }
     });
     let executing = tokio::spawn({
