@@ -30,6 +30,19 @@ A member that has just started derives a key for each host that it hears, so the
 A restart is now bound by the members' cores. Relays that gather nonces in each site would lift that, at the price of a second level of hashes and one more party that can stall a start. They were not built.
 A member also caches 2^20 link keys in place of 2^16, as the simulator assumes.
 
+Later trials did not bring a restart clearly under 5 s, and none was kept. Each ran once, with a sixteenth of the hosts, and a sixteenth of a member's buffer and speed. The simulator charges a member for a key when it
+replies, but a real one pays when it reads, so the second column charges 50 µs then.
+
+| Milliseconds | As simulated | Keys paid for on reading |
+|---|---|---|
+| Unchanged, which is 6,610 at full size | 6,830 | 6,020 |
+| A member serves its newest callers first (the branch `newest-caller-first`) | 4,790 | 5,770 |
+| That, and a first call to one member in place of two | | 5,750 |
+| That, and rounds twice as often, whose seals the model does not charge | | 5,520 |
+| All three. Four calls then no longer reach f+1 members | | 4,940 |
+
+So most of the first gain came from the model. Members drop most of each wave of calls, and a host calls only about once a second.
+
 The new timing made the simulator's seed 23,000,000,104 fail. The members' clocks had gained 2 s while a host was cut off, and a correct peer then gave it a pulse that it had held for as long, which looked new.
 A host now passes on no pulse that it has held for two slots. A liar still could, but such clocks are beyond the 100 ppm that the lease allows. The checker makes no such allowance, so other seeds may fail in the same way.
 
@@ -67,5 +80,8 @@ So an agent passes 50 MB after about eleven days of that. The cure is a state th
 | Hosts sum up their subtrees | A liar could report 15 or 255 dead hosts as healthy |
 | Keep the derived keys on the disk | Reasoned: saves about two thirds of the CPU, and leaves 500,000 secrets in the cache |
 | **A thread and a socket for each core, and both questions at once** | Each host still speaks only for itself, and a member answers three small questions |
+
+`status` still takes 11.6 s on about four free cores, of which half of the CPU is key derivation and about 3 s is waits and serial work. Counting the pause between bursts from a burst's start made it
+34 s, because the stand-ins fell behind and then overflowed the lanes' sockets. The search for hosts of another version derived the operator's public key for each silent host, which took 1 s of 500,000's survey, and now does so once.
 
 `cordon join` fetched the roster one chunk of 32 kB at a time, which is 2,150 round trips, and so past its timeout from 56 ms away. It now uses [the fetcher](one-fetcher.md).

@@ -57,3 +57,28 @@ At 044898fd, `outside-storm` cut ten machines off from second 8 to 28, cut the p
 None of 81,147 legitimate requests was blocked, and none of 73,157 variants allowed. Of 30 timed outbreaks the median reached the last host in 486 ms, and three were late: 2,007 ms at second 19, and 3,984 and 2,570 ms just after the last heal.
 The slowest of 36,124 returns took 4,255 ms. One entry, from the moment of the first cut, was never seen in the logs of 231 hosts. The lab's own links dropped and came back for 4 s after the last heal.
 Only this summary survives. We gave the machines back before we saw that the record had not been copied, and lost the three other scenarios with it.
+
+## Why the lab fell behind
+
+The lab started hosts from threads of ordinary priority, which queued behind every host that was already up. A start likewise queued behind those hosts' turns, and a member's has the most to read.
+Both now have a higher priority. These are single runs of `power-cut-full-log` with 500 hosts and only 200 signatures, on eight shared cores.
+
+| Milliseconds | The lab's lag | From the first start to the last | To the last host's being ready | The slowest host, from its own start |
+|---|---|---|---|---|
+| Before | 4,411 | 6,384 | 7,725 | 1,550 |
+| The lab starts hosts together, and members go first | 75 | 519 | 4,458 | 4,160 |
+| Every start outranks ordinary work | 9 | 599 | 3,831 | 3,345 |
+
+**So the 2,954 ms above flatters the fleet:** the lab spread the starts over many seconds, and each host counted from its own. A run of the second row took 10,076 ms while other work had over half of the cores.
+
+With 10,000 signatures, a start also checked the vouchers in every block since its snapshot, where the last block's are enough. Without that, and with cheaper tables, 26 restarts of 13 hosts
+took a mean of 36 ms of CPU in place of 44, on a busy machine. At 83 hosts to a core that is still 3 s. The rest is flat.
+
+A guard that the lab tests can report a bug before its detector does, which would explain the outbreaks that were not timed. Such a report now starts the outbreak's clock.
+
+## Real faults in a storm
+
+`outside-storm` asks whether the promises hold when real partitions and power cuts, of which the lab is not told, fall on a storm. One machine cannot give that storm's size.
+
+Four rehearsals with `testing/bench/scale/outside.py` and 480 hosts broke no safety promise, and each missed some deadline on its shared cores. In one, confirmation stalled for 25 s after a cut that had left no quorum.
+That is unexplained. The disk was deleting 500,000 files then, and the fleet may have had only four cores. The next run resumed within 0.7 s, and 18 simulated cuts at different moments of a confirmation within 0.45 s.
