@@ -1,7 +1,7 @@
 # Half a million hosts
 
 The aim was 500,000 hosts in 48 sites, with 340 ms for the longest round trip, 1% loss, 5% of the hosts down and 10,000 signatures.
-Outbreaks needed no change. A start, the roster and the operator's surveys did. [The benchmarks](../../docs/benchmarks.md#500000-hosts) have the results.
+Outbreaks needed no change. A start, the roster and the operator's surveys did. [The benchmarks](../../docs/benchmarks.md#simulated-hosts) have the results.
 All wall times here are from eight cores of a machine that ran three to eight threads on each.
 
 ## Simulating them

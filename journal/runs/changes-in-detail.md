@@ -8,7 +8,7 @@
 
 - A member's load no longer grows with the fleet while all is well. A pulse, which f+1 members seal twice a second, replaces each host's probes and the members' sweeps. An idle host receives about 7 kB a second for it.
 - A host receives fewer copies of each certificate. In a datacenter of over 16 hosts, most log a signature up to half a second later than the members, and enforce it as soon as before.
-- [Fleets of 500,000 hosts](../../docs/benchmarks.md#500000-hosts) restart sooner, and their agents keep the roster on the disk. `cordon status` uses every core, and `cordon join` fetches a large roster faster.
+- [Fleets of 500,000 hosts](../../docs/benchmarks.md#simulated-hosts) restart sooner, and their agents keep the roster on the disk. `cordon status` uses every core, and `cordon join` fetches a large roster faster.
 - A fleet that is short of cores [adds much less to its own work](../decisions/bounded-work.md), and [confirms a detection sooner](../decisions/detection-in-a-crowd.md). A detection that has long gone unconfirmed is now retried only every 8 to 16 s, or as soon as a partition heals.
 - **[Protection inside a real server](../../docs/servers.md).** Build a C or C++ server with `cordon cc` or `cordon c++`, give its `command` in `service.toml`, and start it with `cordon run`. It needs no harness and no proxy, and detects attacks by itself. `GET /v1/status` gains `version` and `servers`.
 - **[Rolling deploys](../../docs/servers.md#a-new-version).** A service's builds are enrolled side by side, and all enforce its signatures. `cordon upgrade` adds one, and `cordon retire NAME --older` retires the others.
