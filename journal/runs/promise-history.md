@@ -489,7 +489,7 @@ The six other rows held. D85 has the new part `rolled`, which went from f6e7cf17
 
 ## The long runs after 71f13541
 
-`full` ran once with each seed, on eight cores that compilers shared. **All the runs failed, and every fleet missed deadlines.** None showed lost data, a fork, a false signature or a confirmed exploit that passed.
+`full` ran once with each of the seeds 1, 7 and 9041, on eight cores that compilers shared. **All the runs failed, and every fleet that reached a verdict missed deadlines.** None showed lost data, a fork, a false signature or a confirmed exploit that passed.
 With seed 1 the relays ran below the agents, and lost up to 7.7 million datagrams in a fleet. Four fleets were then too slow to meet many faults. With seed 7 the median confirmation took 0.27 to 0.41 s in the fleets of up to 30 hosts,
 1.2 s with 48 hosts, and 6.6 s with 72.
 
@@ -502,7 +502,8 @@ With seed 1 the relays ran below the agents, and lost up to 7.7 million datagram
 | 1 | `transfer`: a revoked bug got `unchecked`, because a sync took over 1 s | The audit, which judges no time there, did not ask again |
 | 1 | `31-seats` and `large-inputs`: after the first fault, two minutes did not make every host current. Both `races` fleets never held the log up | Not established. The overload is the likely cause, and seed 7 had none of these |
 
-Each change to the audit is in [the list of changed tests](changed-tests.md).
+Each change to the audit is in [the list of changed tests](changed-tests.md). Seed 9041 ran after them, with the product of 0a870c6f. All 22 parts reached a verdict, and **only the eight checks of time failed**.
+Its median confirmation took 0.22 to 0.55 s with up to 30 hosts, 2.2 s with 48, and 6.8 s with 72. Seeds 1 and 7 were not run again.
 
 ## The method and the runs, as the page had them at 388460d0
 
