@@ -807,7 +807,7 @@ The diff was read. Each of the six expected failures that it had removed was run
 | `poke_variable` in `variants.c` no longer adds integers | **An easier workload**, since [a server now misses that jump](../bugs/distant-variant.md#false-blocks). The old form is an expected failure of sandbox-41 |
 | The expected failure of network-13 became a test of its bound | **Looser**, and accepted: it needs 2f+1 faulty members of one committee, and every promise assumes at most f |
 | That of sandbox-7 passes, with two more cases | Stricter. A revoked write that led on to another program was still allowed, which is now fixed and tested |
-| `a_large_copy_outlasts_the_file_on_the_disk` moved, and `only_a_large_file_is_mapped_from_the_disk` is gone | As strict: it reads where it used a mapping, and also damages the original. No test now crosses the 16 MB at which an agent leaves its roster on the disk |
+| `a_large_copy_outlasts_the_file_on_the_disk` moved, and `only_a_large_file_is_mapped_from_the_disk` is gone | As strict: it reads where it used a mapping, and also damages the original. That left no test with a roster of over 16 MB, so one has been added |
 | The driver in the operator's `retries.rs` has no seed | As strict. The workloads and assertions are the same |
 | The lab starts an outbreak's clock at a guard's report too | Stricter |
 | The lab starts hosts at its own priority, and a resumed machine's count from their own start | **Looser** for a host that starts late, and accepted: D28 counts from a host's start, as the lab already did after a crash. Starting together is the harder load |

@@ -88,7 +88,12 @@ impl RosterFile for CopyOnDisk {
 mod tests {
     use std::fs;
 
+    use cordon_ledger::HostRecord;
+
     use super::*;
+    use crate::files::setup::{load_shared_roster, sign_roster};
+    use crate::guard::tests::{OPERATOR, genesis_chain};
+    use crate::limits::ROSTER_IN_MEMORY_BYTES_MAX;
 
     /// A file that has been cut short fails a read, and would have raised SIGBUS if it were mapped.
     #[test]
@@ -111,5 +116,24 @@ mod tests {
         damage_copy();
         fs::write(&original, [0; 200]).unwrap();
         assert_eq!([10..12, 20..22].map(|it| file.read(it)), [Some(vec![10, 11]), None]);
+    }
+
+    #[test]
+    fn a_roster_that_is_too_large_for_memory_is_read_whole_after_its_copy_is_damaged() {
+        let (folder, small) = (tempfile::tempdir().unwrap(), genesis_chain());
+        let first = small.fleet().roster().hosts()[0];
+        let hosts = (0..=ROSTER_IN_MEMORY_BYTES_MAX / size_of::<HostRecord>())
+            .map(|id| first.moved_to(((0x0a00_0001 + id as u32).to_be_bytes(), 1).into()));
+        let hosts = Vec::from_iter(hosts);
+        let roster = sign_roster(small.fleet().genesis().clone(), &hosts, &OPERATOR).unwrap();
+        let (original, bytes) = (folder.path().join("roster"), roster.to_bytes());
+        fs::write(&original, &bytes).unwrap();
+
+        let loaded =
+            load_shared_roster(&original, &roster.id().to_string(), folder.path()).unwrap();
+        let copy = folder.path().join(format!("{}.copy", blake3::hash(&bytes)));
+        fs::write(&copy, b"").unwrap();
+        assert!(loaded.to_bytes() == bytes);
+        assert!(fs::read(copy).unwrap().starts_with(&bytes), "it is copied again");
     }
 }

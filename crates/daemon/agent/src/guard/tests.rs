@@ -9,9 +9,9 @@ use cordon_native::{Class, SiteKey};
 use super::*;
 use crate::files::setup::{HostPublicKeys, Secret, sign_roster};
 
-const OPERATOR: Secret = Secret([9; 32]);
+pub(crate) const OPERATOR: Secret = Secret([9; 32]);
 
-fn genesis_chain() -> Chain {
+pub(crate) fn genesis_chain() -> Chain {
     let record = |n: u8| {
         HostPublicKeys::new(&Secret([n; 32]), [n; 32]).record(([127, 0, 0, n], 1).into(), 0, n == 0)
     };
