@@ -795,7 +795,7 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | The checker of lifts (seed 45700000466) no longer takes a certificate to block a bug that the log has revoked on another build | Accepted: the guard's `basis` also puts `Services::ruling` first. The reader narrowed it, so a signature that is revoked on its own build is checked as before |
 | `settle` (seed 33700000667) excuses leavers after its 60 s as well as before | As strict as D14, which binds a 429 with `kept` only while the host stays in the fleet. A 202 follows a certificate, and every certificate is still owed |
 
-## From f6e7cf17 to 45330ed2
+## From f6e7cf17 to 612d13e1
 
 The diff was read. Each of the six expected failures that it had removed was run again, and still showed its bug, two of them in a narrower form.
 
@@ -822,26 +822,9 @@ The diff was read. Each of the six expected failures that it had removed was run
 | Not listed: the audit's `guides` no longer runs the test of departed founders | As strict. CI still runs it, and the part `founding` checks D69 from outside |
 | Not listed: the audit's `outbreak` needs one detector on its host, and not only detectors | The same for a host with one server, as the older parts have |
 | Not listed: `servers.md` expects a record to outlast a restart, and another wording of a stray server | The product changed, and they are as exact |
+| The lab times a host whose machine never came back by what it saw in shared memory | **Looser**, and accepted: that host could not be asked, the sighting is no earlier than the event, and a late one still breaches |
 
 ## Unread
 
 | Test | Change |
 |---|---|
-| The operator's `retries.rs` | Its driver has no seed any more, since the fetcher draws nothing. The workloads and assertions are the same |
-| The lab's times for a destroyed machine | **Looser.** A host that gave no time counted as never done, even if the lab had seen it done in shared memory. That sighting now counts if the host's machine never came back, since it could not be asked. The limits are the same |
-| The lab's clocks | **Stricter.** An outbreak also starts when the lab's test of a guard reports it first. Hosts start with the lab's priority, so that a crowd starts together, and those of a resumed machine count from their own start |
-| The expected failures of network-13 and network-44 | **Looser**: they became tests of stated limits, with proofs [here](../bugs/kept-term-keys.md) and [here](../bugs/liars-old-evidence.md) |
-| `a_large_copy_outlasts_the_file_on_the_disk` | It moved to the agent's `roster_file.rs`, and passes. It reads where it used a mapping, and also damages the original. `only_a_large_file_is_mapped_from_the_disk` went with the mapping |
-| The lab's line `unseen variants allowed` | It counts only plain `allow`, and `unchecked` has a line of its own. Both breach what they did, and `attacks.allowed` in the JSON is still their sum |
-| `poke_variable` in `variants.c` | It chooses between two pointers, and no longer adds integers, [which have no base now](../bugs/distant-variant.md#false-blocks). Its assertions are the same |
-| The expected failures of contain-1 and sidecar-2 | **Looser**: they became tests of stated limits, with proofs [here](../bugs/stopped-attack-ends-worker.md) and [here](../bugs/killed-sidecar.md). No code changed |
-| The lab's and the audit's checks of an entry's `signers` | They look the signers up in `signers_epoch` where the API [now gives it](../bugs/epoch-of-an-entry.md), which is the number that `epoch` had. The audit also requires it to be the epoch before, on a signature. The checks of B3 and B5, which failed, are unchanged |
-| The audit's watchers of stalls | **Stricter.** They run at niceness -20, as an agent's most urgent thread does. At 0 they waited behind the fleet itself, and so excused misses that its own load had caused |
-| `unknowns.rs`: the expected failure of agent-37, and the overrun behind a use | **Changed.** The first asked that a request is not signed, and the second that a like one is signed and blocked. Both are now signed and `unchecked`. The second is kept whole for a service whose benign request uses the bytes |
-| `files.rs`: the expected failure of sandbox-23 | **Looser.** It is now the test of [a limit](../decisions/unknown-bytes.md#the-limits) |
-| `reads.rs`: the expected failure of sandbox-7 | Stricter. It passes, with two more cases |
-| The audit's relays, and the recorder of a `fleet` | They run at niceness -20 and -10. At 0 they waited behind the agents, and one fleet's relays lost 2.5 million datagrams that its plan did not ask for. No limit, load or seed has changed |
-| The aimed parts of the audit, which judge no time | They ask again after `disk_failing`, as after `busy`. A host gives it if a sync takes over 1 s, which one did in `transfer` with seed 1. The verdict that must follow is the same |
-| The audit's `pairs`, and its fleets with `--races` | `pairs` chooses its third detector before the pair starts, since with seed 7 it asked during a power cut and crashed. A fleet's seconds count from the end of its set-up, which on busy cores had used them all |
-| The audit's `forgery_refused` | If the forged block is one that the host's snapshot covers, the snapshot is put aside for that start. With seed 7 it was block 256 under a snapshot of 257, which no start reads. The same disk is now refused |
-| The audit's `full_of_unordered` | Once confirmation has paused at its limit, a host may refuse a detection as busy, as B10 allows and as one did for two minutes with seed 7. It must accept it when the log moves again, and the same bugs must reach the log |
