@@ -236,10 +236,10 @@ fn a_system_call_hides_no_value_of_a_revoked_byte() {
     assert!(suspects_the_overflow(b'K', 254));
 }
 
-/// A server would run the command, or wake up, and go on to the overflow.
+/// A server would run the command, wake up or make the folders, and go on to the overflow.
 #[test]
 fn a_bug_is_suspected_if_a_revoked_fault_leads_where_no_replay_can_follow() {
-    let source = "int system(const char *);
+    let source = "int system(const char *), mkdir(const char *, unsigned), sprintf(char *, const char *, ...);
         unsigned sleep(unsigned);
         int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
             volatile char name[8], other[8];
@@ -247,6 +247,8 @@ fn a_bug_is_suspected_if_a_revoked_fault_leads_where_no_replay_can_follow() {
             else if (*data != '-' && data[size] != 0x21) return 0;
             if (*data == 'c' && system(\"true\")) return 0;
             if (*data == 's') sleep(4000000000);
+            char path[20];
+            for (int at = 0; *data == 'm' && at < 2000; at++) sprintf(path, \"/tmp/%d\", at), mkdir(path, 0700);
             return name[data[1]] = 1;
         }";
     let program = common::load_with(source, &[], "");
@@ -256,8 +258,8 @@ fn a_bug_is_suspected_if_a_revoked_fault_leads_where_no_replay_can_follow() {
     for first_fault in [&[][..], &[8]] {
         let suspects =
             |it: &[u8; 2]| common::suspects(&program, &[it, first_fault].concat(), overflow);
-        let requests = [b"p\x07", b"p\x08", b"c\x08", b"s\x08"];
-        assert_eq!(requests.map(suspects), [false, true, true, true], "{first_fault:?}");
+        let requests = [b"p\x07", b"p\x08", b"c\x08", b"s\x08", b"m\x08"];
+        assert_eq!(requests.map(suspects), [false, true, true, true, true], "{first_fault:?}");
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Called {
     pub start_up_depends_on_date: bool,
     /// Why it stopped, unless it returned, ended the program, or tripped a fault that cannot go ahead.
     pub unfinished: Option<Abstention>,
-    /// Whether it stopped for want of time, a file or another program, where a server would have gone on.
+    /// Whether it stopped for want of time, room, a file or a program, where a server would have gone on.
     pub was_cut_short: bool,
     /// Set by a caller whose further replay of the request was unfinished.
     pub may_hide_more: bool,
@@ -199,6 +199,7 @@ impl Called {
                 outcome.stop,
                 Some(Stop::OverBudget | Stop::Hung | Stop::Failed(_))
             ) || heard.tried_exec
+                || heard.gave_up
                 || !heard.unknown_paths.is_empty(),
             verdict,
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),

@@ -102,6 +102,8 @@ pub struct Heard {
     pub plaintext: bool,
     /// Whether a request made the server try to run another program, which the sandbox refuses.
     pub tried_exec: bool,
+    /// Whether a request met one of the replay library's own limits.
+    pub gave_up: bool,
     pub answer: Option<Answer>,
     /// The paths at which a harness found nothing, although a real machine may have something there.
     pub unknown_paths: BTreeSet<String>,
@@ -399,8 +401,9 @@ impl Watch {
                 self.heard.answer = Answer::decode(number);
                 return Err(Stop::Ended);
             }
-            (Kind::Exited, _) if trusted => {
-                self.heard.exit_status = Some(number as i32);
+            (Kind::Exited, _) => {
+                self.heard.exit_status = trusted.then_some(number as i32);
+                self.heard.gave_up = !trusted;
                 return Err(Stop::Ended);
             }
             _ => return Err(Stop::Ended),
