@@ -46,6 +46,8 @@ The third row also raised branches to -13, and the work that engines hand out. W
 | ... or a member's lag counts as 10 ms at most, not 50 | 505 to 581 | 194 to 269 | 1,077 to 1,455 |
 | ... or the fleet's folder is in memory, which only shows what sharing a disk costs | 317 to 494 | 156 to 191 | 796 to 1,044 |
 
+[The benchmarks](../../docs/benchmarks.md#2000-hosts-on-one-machine) have the unchanged scenario. There the hypervisor kept the cores waiting for 18, 116 and 44 s in f6e7cf17's runs, and for 2, 53 and 3 s in the others, so part of that gain is luck. A lone signature costs what it did.
+
 **The prices.** Where a parent has just failed, a host that none of its six nearer sources reaches gets the news 20 ms later. A leaf's engine now outweighs a server on its machine nine times instead of three, until its turn begins, and a witness's replay outweighs a leaf three times instead of nine.
 
 ## What is left
