@@ -26,6 +26,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-42 | [A harness of commit 621219d5 is judged by guesses](exploit-behind-one-value.md#stored-builds) |
+| sandbox-43 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 

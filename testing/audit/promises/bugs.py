@@ -31,6 +31,7 @@ ROWS_OF = {
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
     "sandbox-42": "B4 D2",
+    "sandbox-43": "B4 D2",
     "sidecar-2": "S1 S5",
 }
 

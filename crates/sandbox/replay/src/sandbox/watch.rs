@@ -102,7 +102,7 @@ pub struct Heard {
     pub plaintext: bool,
     /// Whether a request made the server try to run another program, which the sandbox refuses.
     pub tried_exec: bool,
-    /// Whether a request met one of the replay library's own limits.
+    /// Whether a request met a limit of the replay library, or a call that it lacks.
     pub gave_up: bool,
     pub answer: Option<Answer>,
     /// The paths at which a harness found nothing, although a real machine may have something there.

@@ -150,6 +150,7 @@ impl Lessons {
                 return Err(Error::service(path, problem));
             }
             (Some(Stop::OverBudget | Stop::Hung), _) => Some("it runs out of time or memory"),
+            _ if outcome.heard.gave_up => Some("it needs something that the sandbox lacks"),
             (Some(Stop::Faulted | Stop::Ended), _) => lacks.as_deref().or(Some("the server ends")),
         };
         why.inspect(|why| self.warn_unchecked(path, why));
