@@ -84,6 +84,8 @@ impl Lookahead {
             && handovers.len() as u64 <= LOOKAHEAD_EPOCHS_MAX
             && handovers.last().is_some_and(|it| it.seats.successor == Some(committee.digest()));
         if is_of_use && self.fetcher.on_answer(cx.now, from, |()| true).is_some() {
+            // Proven peers share one window, which a liar could hold for longer than a certificate waits.
+            self.fetcher.demote(cx.now, from);
             TrustedCommittees::new(sitting.epoch(), sitting.digest())
                 .extend(cx.chain, &handovers)
                 .inspect_err(|_| self.waiting.retain(|waiting| waiting.from != from))?;

@@ -191,6 +191,39 @@ fn silent_senders_delay_the_question_to_the_last_by_less_than_half_a_second() {
     assert_eq!(BTreeSet::from_iter(asked(&mut host, Time::ZERO, Time::from_millis(450))), senders);
 }
 
+#[test]
+fn a_silent_sender_that_once_answered_slowly_holds_up_no_other() {
+    let ((_, _, mut host), [honest, liar], mut new) =
+        (far_behind(None), members(), genesis_chain());
+    (100..110).for_each(|bug| drop(certify(&mut new, &[Entry::Signature(signature(bug))])));
+    let (mut copy, mut handovers, mut now) = (new.clone(), Vec::new(), Time::ZERO);
+    let send =
+        |host: &mut Host, now, from, message| step(host, now, Input::Message { from, message });
+    let news =
+        |chain: &Chain| Message::Gossip(gossip::Message::Certificate(certificate(chain, 1, &[1])));
+    for (epoch, from) in [(Epoch(1), honest), (Epoch(2), liar)] {
+        let install = |block| copy.install(copy.certify(&[block]).unwrap().remove(0)).excerpt();
+        let blocks = rotate(&mut new, |host| term_key(epoch, host).public());
+        handovers.extend(blocks.into_iter().map(install).filter_map(Excerpt::into_handover));
+        send(&mut host, now, from, news(&new));
+        assert_eq!(asked(&mut host, now, Time::from_millis(100)), [from]);
+        now += Time::from_millis(1900);
+        send(
+            &mut host,
+            now,
+            from,
+            Message::LaterCommittee(handovers.clone(), new.committee().clone()),
+        );
+        step(&mut host, now, Input::Tick);
+    }
+    rotate(&mut new, |host| term_key(Epoch(3), host).public());
+    send(&mut host, now, liar, news(&new));
+    assert_eq!(asked(&mut host, now, Time::from_millis(100)), [liar]);
+    now += Time::from_millis(100);
+    send(&mut host, now, honest, news(&new));
+    assert_eq!(asked(&mut host, now, Time::from_millis(100)), [honest]);
+}
+
 /// A host that has pruned its own copy of an early handover would serve the liar's, and be shunned for it.
 #[test]
 fn a_host_passes_on_no_handover_that_it_has_not_checked() {
