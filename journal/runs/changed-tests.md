@@ -828,3 +828,5 @@ The diff was read. Each of the six expected failures that it had removed was run
 
 | Test | Change |
 |---|---|
+| The lab's scenarios that are checked for eventual progress, in `lab.rs` and `liars.rs` | **Looser in time only.** They wait up to 120 s for a late signature or host, where the lab gave up after 6. They never checked a deadline, and their assertions are the same. [The failure](attacking-the-last-changes.md#a-fleet-that-confirmed-nothing) |
+| The planted bug `wrong-epoch` | Its patch follows a line that has changed. The bug is the same |

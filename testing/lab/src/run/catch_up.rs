@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::finish::GRACE;
+use super::clock::micros;
 use super::machine::Machine;
 use super::reader::Depth;
 use crate::api::Status;
@@ -51,7 +51,7 @@ impl Machine {
         tokio::time::sleep(pause.mul_f64(f64::from(host % 64) / 64.0)).await;
         let at = loop {
             if self.state.lock().finished {
-                give_up = give_up.min(self.now() + GRACE);
+                give_up = give_up.min(self.now() + micros(self.scenario.patience));
             }
             if !self.state.lock().healthy(host) || self.now() > give_up {
                 return;

@@ -68,13 +68,16 @@ impl Coordinator {
         let last_detection =
             machine.link.recorder.observations().last_detection.max(last_transition);
         // A detection is answered only once it is confirmed, so a late one is not among the accepted yet.
-        let released = machine.released();
-        let are_logged = |seen: &Observations| {
-            let mut exploits = released.iter().map(|&it| &machine.plan.exploits[it as usize]);
-            seen.accepted_are_logged()
-                && exploits.all(|it| it.signatures().any(|it| seen.is_logged(&it)))
-        };
-        self.wait_until(last_detection + CATCH_UP_WITHIN + SECOND, are_logged).await?;
+        let mut released = machine.released();
+        self.await_outbreaks(&released, last_detection + CATCH_UP_WITHIN + SECOND).await?;
+        // A worm with no detectors may never be found.
+        for (step, it) in machine.scenario.steps.iter().enumerate() {
+            if matches!(it.action, Action::Worm(_)) && machine.scenario.detectors(step).is_empty() {
+                let worm = &machine.plan.outbreaks[step];
+                released.retain(|it| !worm.contains(it) || self.detected.contains(it));
+            }
+        }
+        self.await_outbreaks(&released, last_detection + micros(machine.scenario.patience)).await?;
         self.await_ordering().await?;
         self.progress.say("reading every host's log");
         self.announce(RunEvent::Finish);
@@ -87,6 +90,17 @@ impl Coordinator {
         // The last readings may have revealed more confirmed signatures.
         self.await_ordering().await?;
         self.audit().await
+    }
+
+    /// Waits until these outbreaks, and every detection that was accepted, are in the log.
+    async fn await_outbreaks(&mut self, outbreaks: &[u32], deadline: Micros) -> Result<bool> {
+        let machine = self.machine.clone();
+        let are_logged = |seen: &Observations| {
+            let mut exploits = outbreaks.iter().map(|&it| &machine.plan.exploits[it as usize]);
+            seen.accepted_are_logged()
+                && exploits.all(|it| it.signatures().any(|it| seen.is_logged(&it)))
+        };
+        self.wait_until(deadline, are_logged).await
     }
 
     /// Waits until all that is confirmed now is in the log, if the committee has a quorum.

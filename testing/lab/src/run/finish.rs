@@ -6,16 +6,12 @@ use std::time::Duration;
 use cordon_control_block::{CUTS_MAX, Role};
 use nix::sys::signal::Signal;
 
+use super::clock::micros;
 use super::machine::Machine;
 use super::meter::Meter;
 use super::reader::{Depth, sweep};
 use super::state::RunState;
-use crate::checker::CATCH_UP_WITHIN;
-use crate::history::{HostId, Micros, Record, SECOND};
-
-/// How long after the scenario's end the lab waits for a late host, so that the result can say how
-/// late it was.
-pub const GRACE: Micros = CATCH_UP_WITHIN + SECOND;
+use crate::history::{HostId, Record};
 
 /// The last sweep sends at least this many variants and legitimate requests, however small the
 /// fleet.
@@ -43,7 +39,8 @@ impl Machine {
             .set_roles(flooders.map(|(host, _)| (host, Role::Honest)).collect::<Vec<_>>());
         self.tasks.close();
         self.tasks.wait().await;
-        let (hosts, give_up) = (self.local(RunState::correct), self.now() + GRACE);
+        let (hosts, give_up) =
+            (self.local(RunState::correct), self.now() + micros(self.scenario.patience));
         let height = self.state.lock().view.height;
         let behind = async |host| {
             let status = self.fleet.api.status(host).await;

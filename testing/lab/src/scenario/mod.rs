@@ -28,6 +28,9 @@ pub struct Scenario {
     pub seed: u64,
     #[serde(with = "humantime_serde")]
     pub duration: Duration,
+    /// How long after the end the lab waits for a late signature or host, so that the result can say how late it was.
+    #[serde(with = "humantime_serde")]
+    pub patience: Duration,
     pub services: Vec<PathBuf>,
     /// The hosts that really run `depot`, besides the detectors, if the scenario uses it.
     pub servers: Amount,
@@ -59,6 +62,7 @@ impl Default for Scenario {
             committee: 31,
             seed: 1,
             duration: Duration::ZERO,
+            patience: Duration::from_secs(6),
             services: Vec::new(),
             servers: Amount::Count(100),
             wan_rtt: Duration::from_millis(80),
@@ -154,6 +158,7 @@ impl Scenario {
         ensure!((1..=255).contains(&self.datacenters), "`datacenters` must be 1 to 255");
         ensure!((0.0..1.0).contains(&self.loss), "`loss` is a share of packets: 0.01 is 1%");
         ensure!(self.wan_rtt.as_secs() < 10, "`wan_rtt` must be under 10 s");
+        ensure!((6..=3600).contains(&self.patience.as_secs()), "`patience` must be 6 s to 1 h");
         ensure!(self.rotate_every.as_secs() >= 1, "`rotate_every` must be 1 s or more");
         ensure!(
             self.count(self.eligible) >= committee as usize,

@@ -26,9 +26,12 @@ pub fn json(path: &Path) -> Value {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
+/// For a scenario that [`safe_and_live`] will check. On a crowded machine a fleet's first sandboxes can take many seconds.
+pub const PATIENT: &str = "patience = \"120s\"\n";
+
 /// Runs a scenario, and checks every promise except those about time.
 pub fn play_on(fleet: &str, seconds: u32, events: &str) -> Value {
-    let dir = scenario_on(fleet, seconds, events);
+    let dir = scenario_on(&format!("{fleet}{PATIENT}"), seconds, events);
     let output = cordon(dir.path(), "lab run s.toml --out out").output().unwrap();
     assert_eq!(hosts_in(dir.path()), 0);
     safe_and_live(&dir.path().join("out"), &output)
