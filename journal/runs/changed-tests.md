@@ -795,7 +795,7 @@ The diff was read, and the compiler's tests were run. They are **not** as strict
 | The checker of lifts (seed 45700000466) no longer takes a certificate to block a bug that the log has revoked on another build | Accepted: the guard's `basis` also puts `Services::ruling` first. The reader narrowed it, so a signature that is revoked on its own build is checked as before |
 | `settle` (seed 33700000667) excuses leavers after its 60 s as well as before | As strict as D14, which binds a 429 with `kept` only while the host stays in the fleet. A 202 follows a certificate, and every certificate is still owed |
 
-## From f6e7cf17 to 612d13e1
+## From f6e7cf17 to 85bdb9e7
 
 The diff was read. Each of the six expected failures that it had removed was run again, and still showed its bug, two of them in a narrower form.
 
@@ -823,10 +823,10 @@ The diff was read. Each of the six expected failures that it had removed was run
 | Not listed: the audit's `outbreak` needs one detector on its host, and not only detectors | The same for a host with one server, as the older parts have |
 | Not listed: `servers.md` expects a record to outlast a restart, and another wording of a stray server | The product changed, and they are as exact |
 | The lab times a host whose machine never came back by what it saw in shared memory | **Looser**, and accepted: that host could not be asked, the sighting is no earlier than the event, and a late one still breaches |
+| The scenarios in `lab.rs` and `liars.rs` wait 120 s for a late signature or host, and not 6, after [two failed under load](attacking-the-last-changes.md#a-fleet-that-confirmed-nothing) | **Looser**, and accepted: they say that they judge no time, and the wait was a hidden deadline. A long stall by a liar now passes them, and is left to the simulator and the timed audit. Other scenarios still wait 6 s |
+| The patch of the planted bug `wrong-epoch` follows a changed line | The same bug |
 
 ## Unread
 
 | Test | Change |
 |---|---|
-| The lab's scenarios that are checked for eventual progress, in `lab.rs` and `liars.rs` | **Looser in time only.** They wait up to 120 s for a late signature or host, where the lab gave up after 6. They never checked a deadline, and their assertions are the same. [The failure](attacking-the-last-changes.md#a-fleet-that-confirmed-nothing) |
-| The planted bug `wrong-epoch` | Its patch follows a line that has changed. The bug is the same |
