@@ -56,6 +56,9 @@ Telling the first two from an attack needs the origin of every integer, so the n
 | A step back from the end of a weak, common or inline array, which was also the start of a checked global | It gets a byte of padding. We first let such a base count for neither, but negative indices then got through | Nothing |
 | A base such as `array - 1` that lies in a neighbour, and comes back | No jump counts that ends in the signature's object and starts in another | A variant on another object that is aimed at the signature's |
 
+We looked for a narrower fix of the first and the last. A sum could have a base if that is the signature's own object, and a jump could be excused only from nearby.
+But `linked_by_a_sum` gives the site the same base and address as the attack `long_sum`, and `jump_back_at_the_named_site` the same as `aimed_at_the_named_block`. No rule at the site can stop one of a pair and pass the other.
+
 The tests are `a_named_site_may_follow_a_relative_link`, and the cases of `a_far_jump_counts_only_at_a_named_site`.
 
 ## The limit

@@ -27,7 +27,7 @@ The table gives the variants that were let through or only `unchecked`, *togethe
 - The twin's 108 are `offsets/deep-recursion`. It also left 75 legitimate requests of that set unchecked, and the native engine none.
 - A native signature covers its site as well as its object, so 32 of the 114 independent bugs were blocked before their own report, against 18.
 - With seed 1, the native engine still lets through 2 or 3 variants of `identity/spoiled-pointer`, which the twin blocked. They overwrite part of a pointer, and we believe that it then leads to valid memory.
-- At fc088cec, `hidden` and `identity` let through 2 of 1,204 variants with the fresh seed 9002: one of `spoiled-pointer`, and one of `stored-pointer`, whose detection was also called no exploit. We take both for [distant variants](../bugs/distant-variant.md).
+- At fc088cec, `hidden` and `identity` let through 2 of 1,204 variants with the fresh seed 9002: one of `spoiled-pointer`, and one of `stored-pointer`, whose detection was also called no exploit. f6e7cf17 gives the same results. One overwrites part of a pointer inside its struct. The other and its detection are [distant variants](../bugs/distant-variant.md), at offsets of 167 and about -2.9 million on the stack.
 - One variant of `sheets` passed in one run of seed 1, and not in the later ones. We had not logged its reason.
 - **A second run of seed 4177, at 29eebc51, let 2 more through**, in `readings` alone. They trip an undetected bug first, and were held for a signature that took over a second. The machine's load was over 10 a core.
   Four sets of that run had to be started again. For half a minute every fleet answered `busy` to detections, probably because the disk stalled, and the trial does not retry.

@@ -179,6 +179,8 @@ fn a_named_site_may_follow_a_relative_link() {
             assert_eq!(program.run(case, armed), None, "{case} at {level}");
         }
         assert!(program.run("linked_far_jump", armed).is_some_and(|it| it.far), "{level}");
+        let armed = Armed::For(program.name_of("short_sum"));
+        assert_eq!(program.run("linked_by_a_sum", armed), None, "{level}");
     }
 }
 

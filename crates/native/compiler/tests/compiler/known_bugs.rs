@@ -33,6 +33,16 @@ fn a_server_finds_a_jump_that_the_named_site_makes_with_integers() {
 }
 
 #[test]
+#[should_panic(expected = "sandbox-41: a server misses a jump into the named object")]
+fn a_server_finds_a_jump_from_another_object_into_the_named_one() {
+    let program = Program::build("-O2 variants.c allocators.c");
+    let armed = Armed::For(program.name_of("overrun"));
+    assert!(program.run("far_jump", armed).is_some());
+    let fault = program.run("aimed_at_the_named_block", armed);
+    assert!(fault.is_some(), "sandbox-41: a server misses a jump into the named object");
+}
+
+#[test]
 #[should_panic(expected = "checks-21: a correct jump is blocked at a named site")]
 fn a_correct_jump_goes_ahead_at_a_named_site() {
     let program = Program::build("-O2 variants.c allocators.c");

@@ -174,6 +174,11 @@ CASE(long_sum) {
     char *block = make(16);
     poke_sum(block, distance_from(block));
 }
+/* This is valid C, and gives the site just what `long_sum` does. */
+CASE(linked_by_a_sum) {
+    char *block = make(16);
+    poke_sum(block, number((size_t)opaque(malloc(16)) - (size_t)block));
+}
 CASE(jump_and_come_back) {
     char *block = make(16);
     long far = distance_from(block);
@@ -183,6 +188,11 @@ CASE(jump_back_at_the_named_site) {
     char *block = make(16);
     long far = distance_from(block);
     advance(&block, far), poke(block, -far);
+}
+/* This attack gives the site just what that working program does. */
+CASE(aimed_at_the_named_block) {
+    char *other = opaque(malloc(16));
+    poke(other, make(16) - other);
 }
 CASE(coming_back_to_another_block) {
     char *block = opaque(malloc(16));
