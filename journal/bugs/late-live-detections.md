@@ -34,3 +34,10 @@ With `--seed` 4103 and 4101, debug builds took 508 to 795 ms before. A release b
 
 Dropping only from the front gave away whatever followed a needed request that drew no reply. So a run of reads is now trimmed from both ends, which costs up to two more replays, and up to eight reads between its needed ends are each tried.
 More than that stay, though some may be other clients' requests that drew no reply.
+
+## A name that the replay lacks
+
+A Redis with no signature for `stale-name` frees two blocks again. If the first has a new owner, it notices and reports only the second. A replay ends at the first, whose name covers the second's.
+The agent took a covering name only after a search of every client for the server's own. On busy cores that outlasted the hold by about 0.1 s, so the fault went ahead. An earlier attack in the recording left it with no signature at all.
+
+The agent now tries the last client alone for a covering name, before any search. That costs one more replay for each report that needs a search. The test is `a_fault_that_a_replay_names_otherwise_is_submitted_with_no_search`.

@@ -23,7 +23,7 @@ pub use bundle::{BUNDLE_BYTES_MAX, BUNDLE_FORMAT, Bundle};
 pub use cordon_compiler::sources_digest;
 pub use error::Error;
 pub use harness::{FIXED_DATE, Harness};
-pub use minimise::{Clients, minimise};
+pub use minimise::{Clients, last_client, minimise};
 pub use record::{Recorded, record};
 pub use sandbox::{Called, Mode, Request, Sandbox, Unknown, check_machine};
 pub use site_table::SiteTable;

@@ -95,6 +95,19 @@ pub(crate) fn minimise_for(
     Some(search.transcript(&kept).0)
 }
 
+/// The last client's input by itself, with no clock and no random bytes.
+pub fn last_client(recording: &Transcript) -> Transcript {
+    let events = plain_events_of_last(&recording.events).map(|at| recording.events[at].clone());
+    Transcript { clock: Clock::default(), events: events.collect() }
+}
+
+fn plain_events_of_last(events: &[Event]) -> impl Iterator<Item = usize> {
+    let owners = owners(events);
+    let last = owners.iter().copied().rfind(|owner| *owner != Owner::Nobody);
+    (0..events.len())
+        .filter(move |at| Some(owners[*at]) == last && !matches!(events[*at], Event::Random { .. }))
+}
+
 /// A live server takes time to get from a request to its dial, and a replay takes none. So dials and
 /// random bytes move ahead of the pauses before them.
 fn with_prompt_answers(events: &[Event]) -> Vec<Event> {
@@ -129,11 +142,12 @@ impl Search<'_> {
         let mut recent = Vec::new();
         let mut seen = BTreeSet::from([Owner::Nobody]);
         recent.extend(self.owners.iter().rev().copied().filter(|owner| seen.insert(*owner)));
-        let Some(&last) = recent.first() else { return Ok(None) };
+        if recent.is_empty() {
+            return Ok(None);
+        }
 
         // Most attacks are one connection, whatever the time and the random bytes.
-        let is_plain = |at: &usize| !matches!(self.events[*at], Event::Random { .. });
-        let mut kept: Kept = self.events_of(&[last]).filter(is_plain).collect();
+        let mut kept: Kept = plain_events_of_last(self.events).collect();
         if !self.reproduces(&kept)? {
             if clients == Clients::Last {
                 return Ok(None);

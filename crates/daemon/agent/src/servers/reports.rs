@@ -11,7 +11,7 @@ use cordon_host::{Detection, Reply};
 use cordon_ledger::BuildId;
 use cordon_native::link::ToSidecar;
 use cordon_native::{Abstention, BugName, Class, Fault, Transcript, Verdict};
-use cordon_replay::{Clients, Sandbox, minimise};
+use cordon_replay::{Clients, Sandbox, last_client, minimise};
 use cordon_sandbox::Program;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -199,7 +199,10 @@ fn prepare_on(
     };
     let (name, shortest) = match shorten(reported.name) {
         Some(found) => found,
-        None if clients == Clients::Last => return Err(Refusal::Unreproduced("it needs a search")),
+        // A search for the server's own name could outlast the hold, and another that covers it is as good.
+        None if clients == Clients::Last => {
+            shorten(other_name(sandbox, &last_client(&transcript), reported)?).ok_or(FLAKY)?
+        }
         None => shorten(other_name(sandbox, &transcript, reported)?).ok_or(FLAKY)?,
     };
     // A read of a few bytes outside gets no signature on a server's word that it was longer. The
@@ -230,7 +233,8 @@ fn is_reportable(fault: &Fault) -> bool {
 /// The replay's name for the reported fault, if the server's name was not reproduced.
 ///
 /// The two may differ in the site or the object. A server that is not a detector has only some of its
-/// checks armed, and does not know where its older objects came from.
+/// checks armed, and does not know where its older objects came from. So it may miss the write that
+/// ends a replay, and report a later one.
 fn other_name(
     sandbox: &Sandbox,
     transcript: &Transcript,

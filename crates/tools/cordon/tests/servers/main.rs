@@ -17,7 +17,9 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use cordon_native::link::{self, Count, Detect, Hello, Outcome, ToAgent, ToSidecar};
-use cordon_native::{BugName, Class, Fault, Sides, SiteKey, Sites, Table, Transcript, Verdict};
+use cordon_native::{
+    BugName, Class, Event, Fault, Sides, SiteKey, Sites, Table, Transcript, Verdict,
+};
 use cordon_sandbox::Program;
 use fleet::{Depot, Fleet, eventually, inputs};
 use serde_json::{Value, json};
@@ -229,16 +231,38 @@ fn is_submitted(stream: &mut UnixStream, fault: Fault, transcript: Vec<u8>) -> b
     }
 }
 
-#[test]
-fn a_report_gives_up_its_turn_before_it_is_confirmed() {
-    let fleet = Fleet::up();
-    let transcript = Transcript::of_connection(inputs("attack/long-value").remove(0).into());
+fn faults_of(fleet: &Fleet, transcript: &Transcript) -> Vec<Fault> {
     let mut built =
         fs::read_dir(fleet.lab.dir().join("depot/build")).unwrap().map(|it| it.unwrap().path());
     let module = built.find(|it| it.extension() == Some("module".as_ref())).unwrap();
     let program = Program::load(&module, fleet.lab.dir()).unwrap();
-    let verdict = program.native().unwrap().replay(&transcript, Duration::from_secs(60));
+    let verdict = program.native().unwrap().replay(transcript, Duration::from_secs(60));
     let Verdict::Faulted(faults) = verdict else { panic!("{verdict:?}") };
+    faults
+}
+
+/// A search would fail here, since the first client's attack ends a replay of the whole recording.
+#[test]
+fn a_fault_that_a_replay_names_otherwise_is_submitted_with_no_search() {
+    let fleet = Fleet::up();
+    let attack = |bug| inputs(bug).remove(0).into();
+    let mut fault = faults_of(&fleet, &Transcript::of_connection(attack("attack/long-value")))[0];
+    fault.name.object = SiteKey::NONE;
+    let mut recording = Transcript::of_connection(attack("attack/long-name"));
+    recording.events.extend([
+        Event::Open { connection: 1, listener: 0, tls: false },
+        Event::Data { connection: 1, bytes: attack("attack/long-value") },
+    ]);
+    fleet.wait_until_armed(&fleet.run(0, ORDINARY), 0);
+    assert!(is_submitted(&mut impostor(&fleet, 0), fault, recording.encode()));
+    fleet.operate("status --wait 1");
+}
+
+#[test]
+fn a_report_gives_up_its_turn_before_it_is_confirmed() {
+    let fleet = Fleet::up();
+    let transcript = Transcript::of_connection(inputs("attack/long-value").remove(0).into());
+    let faults = faults_of(&fleet, &transcript);
     fleet.wait_until_armed(&fleet.run(0, ORDINARY), 0);
     let server = impostor(&fleet, 0);
     let ask = |message| {
