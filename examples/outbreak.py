@@ -67,7 +67,7 @@ def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[by
 def outbreak(truth: Sanitized, detector: Guarded, others: list[Guarded], bug: str) -> bool:
     """Returns whether one attack on the detector led to every variant being stopped."""
     example, before = truth.example, others[0].signatures()
-    variants = truth.draw(example.bugs[bug], bug, faulting=True)
+    variants = truth.variants(bug)
     if (took := immunise(detector, others, variants)) is None:
         print(f"{bug}: no signature", flush=True)
         return False
@@ -93,8 +93,7 @@ def count_false_blocks(truth: Sanitized, targets: list[Guarded]) -> int:
         return sum(outcomes(server.api)[how] for server in targets for how in ("blocked", "stopped_by_detector"))
 
     example, before = truth.example, stopped()
-    legitimate = truth.draw(example.inputs.legitimate, "legit", faulting=False)
-    for messages in itertools.islice(legitimate, example.options.legitimate):
+    for messages in itertools.islice(truth.legitimate(), example.options.legitimate):
         for server in targets:
             server.send(messages)
     time.sleep(COUNTED_WITHIN_S)

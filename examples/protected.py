@@ -31,10 +31,10 @@ class Protected(prepare.Example):
         self.service, self.sanitized = self.work / "protected", self.work / "protected-sanitized"
         self.program = self.service / Path(self.recipe.PROGRAM).name
         inputs = [prepare.load(author / "inputs.py") for author in self.authors]
-        self.bugs: dict[str, Generator] = {name: bug for one in inputs for name, bug in one.BUGS.items()}
-        if unknown := set(options.bug) - set(self.bugs):
-            sys.exit(f"{self.name} has no bug named {min(unknown)}. It has {', '.join(self.bugs)}")
-        self.bugs = {name: self.bugs[name] for name in options.bug or self.bugs}
+        self.all_bugs: dict[str, Generator] = {name: bug for one in inputs for name, bug in one.BUGS.items()}
+        if unknown := set(options.bug) - set(self.all_bugs):
+            sys.exit(f"{self.name} has no bug named {min(unknown)}. It has {', '.join(self.all_bugs)}")
+        self.bugs = {name: self.all_bugs[name] for name in options.bug or self.all_bugs}
 
     def arguments(self, port: int) -> list[str]:
         return [argument.replace("PORT", str(port)) for argument in self.recipe.ARGUMENTS]

@@ -8,9 +8,11 @@ import signal
 import socket
 import subprocess
 import time
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import cached_property
+from itertools import islice
 from pathlib import Path
 from typing import Self
 
@@ -23,6 +25,7 @@ from protected import Generator, Protected
 LINGER_S = 0.03
 # A generator may be wrong about what AddressSanitizer reports, but not this many times in a row.
 MISSES_MAX = 200
+SURVEYED_INPUTS = 20
 
 
 class Server:
@@ -94,7 +97,6 @@ class Sanitized(Server):
     def __init__(self, example: Protected) -> None:
         super().__init__(example, "sanitized", [example.sanitized / example.program.name])
         self.environment["ASAN_OPTIONS"] = f"{native.SANITIZER_OPTIONS}:log_path={self.root}/reports/report"
-        self.places: defaultdict[str, Counter[str | None]] = defaultdict(Counter)
 
     def start(self) -> None:
         (self.root / "reports").mkdir(exist_ok=True)
@@ -115,22 +117,38 @@ class Sanitized(Server):
             native.wait_for(self.port, self.process)
         return " ".join(re.findall(r"\+(0x\w+)\)", text)[:2]) if "ERROR: AddressSanitizer" in text else None
 
-    def draw(self, generator: Generator, seed: str, *, faulting: bool) -> Iterator[list[bytes]]:
-        """Yields those of the generator's inputs that AddressSanitizer reports, or those that it passes.
-
-        One author's variant may trip another's bug first, so the usual place of each earlier bug does not count.
-        """
-        taken = {places.most_common()[0][0] for places in self.places.values()} | {None}
-        rng, misses = random.Random(f"{self.example.options.seed} {seed}"), 0
-        while misses < MISSES_MAX:
+    def reports(self, generator: Generator, seed: str) -> Iterator[tuple[list[bytes], str | None]]:
+        rng = random.Random(f"{self.example.options.seed} {seed}")
+        while True:
             messages = self.example.generate(generator, rng)
-            misses += 1
-            place = self.report(messages)
-            if place not in taken if faulting else place is None:
-                self.places[seed][place] += 1
-                misses = 0
+            yield messages, self.report(messages)
+
+    def draw(self, generator: Generator, seed: str, is_wanted: Callable[[str | None], bool]) -> Iterator[list[bytes]]:
+        misses = 0
+        for messages, place in self.reports(generator, seed):
+            misses = 0 if is_wanted(place) else misses + 1
+            if misses == MISSES_MAX:
+                raise RuntimeError(f"AddressSanitizer disagrees with the generator for {seed}")
+            if not misses:
                 yield messages
-        raise RuntimeError(f"AddressSanitizer disagrees with the generator for {seed}")
+
+    def legitimate(self) -> Iterator[list[bytes]]:
+        return self.draw(self.example.inputs.legitimate, "legit", lambda place: place is None)
+
+    def variants(self, bug: str) -> Iterator[list[bytes]]:
+        """One author's variant may trip another's bug first. It then says nothing about its own, and is left out."""
+        own = self.places[bug]
+        others = {place for seen in self.places.values() for place in seen if seen[place] > 2 * own[place]}
+        return self.draw(self.example.bugs[bug], bug, lambda place: place is not None and place not in others)
+
+    @cached_property
+    def places(self) -> dict[str, Counter[str]]:
+        """Where AddressSanitizer stops a sample of each bug's inputs."""
+        def survey(bug: str, generator: Generator) -> Counter[str]:
+            drawn = islice(self.reports(generator, f"{bug} survey"), MISSES_MAX)
+            return Counter(islice((place for _, place in drawn if place), SURVEYED_INPUTS))
+
+        return {bug: survey(bug, generator) for bug, generator in self.example.all_bugs.items()}
 
 
 class Guarded(Server):

@@ -65,6 +65,10 @@ Those bugs had no signature for that place yet, and one such fault ended Redis.
 
 These had seed 5101, on a busy machine. nginx and gearmand let none of 714 variants through, blocked none of 1,000 legitimate inputs, and lost no request under `trial` or `contain`. Immunity took 85 to 314 ms.
 
-**Redis failed its trial**, and it was not run again. One of 350 variants counted as missed, and [one worker ended](../bugs/stopped-attack-ends-worker.md), which lost 6 of 113,847 requests.
-Both came in the first round of `stale-name`. The first signature after its attack was for a stack overrun, and the trial goes on at any new signature. So that round began about 0.1 s before the use after free had its own.
-The missed variant's second free went ahead as `undecided`. We did not find why it was not held until then.
+**Redis failed its trial.** One of 350 variants counted as missed, and [one worker ended](../bugs/stopped-attack-ends-worker.md), which lost 6 of 113,847 requests.
+Both came in the first round of `stale-name`, and had two more causes. The same seed showed the first in each of 8 short runs, and the second in 2.
+
+- **The trial was wrong.** Its one attack with `stale-name` first tripped `range-past-end`, and was stopped there. The trial took that signature for the one it wanted, and sent variants of a bug that no detector had seen. It left out such inputs only for earlier bugs, and now does for all. `examples/test_variants.py` tests that.
+- **The product was slow.** The first server reported its second free, and held it. The signature [came just after the hold had ended](../bugs/late-live-detections.md#a-name-that-the-replay-lacks).
+
+With only the second fixed, no fault went ahead as `undecided` in 8 short runs. In one run before and one after, a server noticed no fault and lost 10 or 14 requests, as it may before any host has seen the bug.
