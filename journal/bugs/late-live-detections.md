@@ -41,3 +41,8 @@ A Redis with no signature for `stale-name` frees two blocks again. If the first 
 The agent took a covering name only after a search of every client for the server's own. On busy cores that outlasted the hold by about 0.1 s, so the fault went ahead. An earlier attack in the recording left it with no signature at all.
 
 The agent now tries the last client alone for a covering name, before any search. That costs one more replay for each report that needs a search. The test is `a_fault_that_a_replay_names_otherwise_is_submitted_with_no_search`.
+
+## A long file name
+
+nginx's `long-upload-name` got no signature with seed 6211, whose first attack stores a file with a name of 214 bytes. The sandbox refused to make a file whose whole path had 256 bytes or more, so the replay never reached the fault.
+It now takes any path that it can resolve, which is nearly Linux's 4,096. A changed file costs a page of memory. The test is `a_fault_may_need_a_file_with_a_long_path`.

@@ -39,7 +39,6 @@ static void release(int descriptor) {
 long record_change(const char *path, enum change_kind kind, int descriptor, mode_t mode) {
     struct change *change = change_of(path);
     if (!change) {
-        if (strlen(path) >= NAME_BYTES) return release(descriptor), -ENAMETOOLONG;
         change = change_at(__atomic_fetch_add(&table->count, 1, __ATOMIC_RELAXED));
         if (!change) give_up("change so many files");
         memcpy(change->path, path, strlen(path) + 1);

@@ -9,7 +9,7 @@ enum { OPEN_FOLDERS_MAX = 32 };
 static struct open_folder {
     int descriptor;
     unsigned changes_listed;
-    char path[NAME_BYTES];
+    char path[PATH_BYTES];
 } open_folders[OPEN_FOLDERS_MAX];
 static unsigned folders_opened;
 
@@ -134,9 +134,8 @@ static bool has_made_inside(const char *folder) {
 
 /* A real machine may have a folder that the bundle lacks. A server's logs thus need no entry in `files`. */
 static long check_making(const char *path) {
-    char folder[NAME_BYTES] = "/";
+    char folder[PATH_BYTES] = "/";
     struct stat status;
-    if (strlen(path) >= NAME_BYTES) return -ENAMETOOLONG;
     memcpy(folder, path, strrchr(path, '/') - path);
     const long found = stat_path(folder, &status);
     if (found == 0) return S_ISDIR(status.st_mode) ? check_access(&status, W_OK) : -ENOTDIR;
@@ -152,7 +151,7 @@ static long open_folder(const char *path, int flags) {
     if ((flags & O_TMPFILE) == O_TMPFILE) return copy_file(-1);
     if ((flags & O_ACCMODE) != O_RDONLY) return -EISDIR;
     const long descriptor = open_unchanged(packed_folder(path), flags);
-    if (descriptor < 0 || strlen(path) >= NAME_BYTES) return descriptor;
+    if (descriptor < 0) return descriptor;
     struct open_folder *folder = &open_folders[__atomic_fetch_add(&folders_opened, 1, __ATOMIC_RELAXED) % OPEN_FOLDERS_MAX];
     *folder = (struct open_folder){.descriptor = (int)descriptor};
     memcpy(folder->path, path, strlen(path) + 1);
@@ -252,7 +251,7 @@ long list_folder(int descriptor, char *entries, size_t size) {
     struct open_folder *folder = open_folder_of(descriptor);
     if (!folder) return -ENOTDIR;
     /* A real machine may have more in it. */
-    char rest[NAME_BYTES + 2];
+    char rest[PATH_BYTES + 2];
     stpcpy(stpcpy(rest, folder->path), folder->path[1] ? "/" : "");
     if (!change_of(folder->path)) note_if_missing(rest, -ENOENT);
     long listed;

@@ -191,13 +191,11 @@ const char *current_folder(void);
 
 /* ---- changes.c */
 
-enum { NAME_BYTES = 256 };
-
 struct change {
     enum change_kind { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
     int descriptor; /* For a written file, one from `store_file`. */
     mode_t mode;
-    char path[NAME_BYTES];
+    char path[PATH_BYTES];
 };
 
 /* Both return null if there is no such change. */

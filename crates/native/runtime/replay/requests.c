@@ -59,6 +59,7 @@ static void on_bus_error(int signal, siginfo_t *info, void *context) {
 }
 
 long note_if_missing(const char *path, long result) {
+    enum { NAME_BYTES = 256 };
     struct {
         struct message message;
         char path[NAME_BYTES];

@@ -229,6 +229,14 @@ fn replays_run_side_by_side() {
 }
 
 #[test]
+fn a_fault_may_need_a_file_with_a_long_path() {
+    for shape in ["epoll", "workers"] {
+        let server = Running::shaped(shape);
+        assert!(server.trips("stores 1") && server.trips("stores 14"), "{shape}");
+    }
+}
+
+#[test]
 fn calls_on_files_fail_where_linux_refuses_them() {
     let service = Service::new("epoll", "");
     fs::set_permissions(service.path().join("page"), Permissions::from_mode(0o604)).unwrap();

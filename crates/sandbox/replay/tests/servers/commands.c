@@ -177,6 +177,18 @@ static void touch_files(long count) {
     while (count--) snprintf(path, sizeof path, "/tmp/%ld", count), close(creat(path, 0600));
 }
 
+/* Makes nested folders with the longest names that Linux allows, and moves a file into the last. */
+static bool stores_deep(long depth) {
+    enum { LONGEST = 255 };
+    char path[4096] = "/tmp", *end = path + strlen(path);
+    while (depth--) {
+        *end++ = '/';
+        end = (char *)memset(end, 'a', LONGEST) + LONGEST;
+        if (depth && mkdir(path, 0700)) return false;
+    }
+    return !close(creat("/tmp/upload", 0600)) && !rename("/tmp/upload", path) && !access(path, F_OK);
+}
+
 static bool fails(int result, int error) { return result == -1 && errno == error; }
 
 static bool has_mode(const char *path, mode_t mode) {
@@ -245,6 +257,7 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "heard")) return armed && quiet_lines >= number;
     if (!strcmp(name, "traces")) return count_traces() == number;
     if (!strcmp(name, "exists")) return access(argument, F_OK) == 0;
+    if (!strcmp(name, "stores")) return stores_deep(number);
     if (!strcmp(name, "differs")) return !acts_as_linux(number);
     if (!strcmp(name, "after")) return time(NULL) >= number;
     if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
