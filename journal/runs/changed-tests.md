@@ -830,6 +830,4 @@ The diff was read. Each of the six expected failures that it had removed was run
 
 | Test | Change |
 |---|---|
-| The lab's scenarios that are checked for eventual progress, in `lab.rs` and `liars.rs` | **Looser in time only.** They wait up to 120 s for a late signature or host, where the lab gave up after 6. They never checked a deadline, and their assertions are the same. [The failure](attacking-the-last-changes.md#a-fleet-that-confirmed-nothing) |
-| The planted bug `wrong-epoch` | Its patch follows a line that has changed. The bug is the same |
 | The examples' trial leaves out an input that first trips any other bug, and not only an earlier one | [The trial was wrong](six-servers.md#three-servers-at-a093f37d). It sends as many variants, and judges them as before. A sample of 20 inputs now says which places are each bug's |
