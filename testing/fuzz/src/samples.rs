@@ -333,10 +333,7 @@ fn looking_ahead(member: HostId) -> Conversation {
         restoration::Message::Check { signature: candidate(1).signature, input: vec![1].into() }
             .into(),
         Message::WantCensus(1),
-        Message::Census(
-            1,
-            Census { version: "1".into(), rows: vec![Default::default()], stray: None },
-        ),
+        Message::Census(1, Census { version: "1".into(), rows: vec![Default::default()] }),
         Message::WantStops { started_us: 1, first: 0 },
         Message::Stops { started_us: 1, first: 0, stops: Vec::new() },
         Message::WantOriginal(Default::default()),

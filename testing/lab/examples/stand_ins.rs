@@ -75,10 +75,9 @@ fn answer(fleet: &Fleet, link: &mut Link, datagram: &mut [u8]) -> Option<Packet>
             presence: Presence { ready: true, ..Presence::default() },
             unordered: Vec::new(),
         },
-        Message::WantCensus(nonce) => Message::Census(
-            nonce,
-            Census { version: "stand-in".into(), rows: Vec::new(), stray: None },
-        ),
+        Message::WantCensus(nonce) => {
+            Message::Census(nonce, Census { version: "stand-in".into(), rows: Vec::new() })
+        }
         Message::WantActivity => Message::Activity(cordon_host::Activity {
             started_us: 1,
             tallies: Vec::new(),

@@ -265,8 +265,8 @@ pub const UNCONFIRMED_EVENTS_MAX: usize = 10;
 /// detected them. It bounds the memory that liars can use up.
 pub const UNCONFIRMED_TRACKED_MAX: usize = 4096;
 
-/// How much is shown of the version or the service's name that a host claims.
-pub const CLAIM_BYTES_MAX: usize = 64;
+/// How much of the version that a host claims is shown.
+pub const VERSION_BYTES_MAX: usize = 32;
 
 /// How many hosts `cordon events` asks for records of attacks at once. The others wait for a later turn.
 pub const ATTACKED_HOSTS_PER_POLL: usize = 256;

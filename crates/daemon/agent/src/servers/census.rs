@@ -16,7 +16,6 @@ pub(crate) fn census(agent: &Agent) -> Census {
             rows.insert((Some(service.active), Some(service.active)), row);
         }
     }
-    let mut stray = None;
     for server in lock_mutex(&agent.servers.linked).values() {
         let (name, Some(armed)) = (&server.group.service, server.armed) else { continue };
         let build = agent.builds(name, Some(server.program)).own;
@@ -27,7 +26,6 @@ pub(crate) fn census(agent: &Agent) -> Census {
         let is_native = !agent.programs.awaits_upgrade(&services, name);
         let row = rows.entry((services.get(name).map(|it| it.active), build)).or_default();
         row.running += 1;
-        stray = stray.or_else(|| services.get(name).is_none().then(|| name.clone()));
         // Any other program may have no checks at all, or other names for its bugs.
         row.armed += u16::from(build.is_some() && enforces && is_native);
         row.detecting += u16::from(build.is_some() && armed.detector);
@@ -36,6 +34,5 @@ pub(crate) fn census(agent: &Agent) -> Census {
     Census {
         version: env!("CARGO_PKG_VERSION").into(),
         rows: rows.take(Census::ROWS_MAX).collect(),
-        stray,
     }
 }

@@ -11,8 +11,6 @@ pub struct Census {
     pub version: String,
     /// A service whose newest build is a server has a row even if none runs.
     pub rows: Vec<CensusRow>,
-    /// One of the names under which servers run, and which no service has.
-    pub stray: Option<String>,
 }
 
 impl Census {
@@ -73,4 +71,24 @@ pub enum Containment {
     Recovered,
     Quarantined,
     WorkerEnded,
+}
+
+#[cfg(test)]
+mod tests {
+    use cordon_ledger::{decode, encode};
+
+    use super::*;
+    use crate::Message;
+
+    /// A host or an operator that is upgraded before the others must still understand them.
+    #[test]
+    fn a_census_keeps_its_released_bytes() {
+        let bytes = [31, 7, 1, b'2', 1, 1, 4, 0, 3, 2, 1, 0];
+        let (service, build) = (Some(BuildId(4)), None);
+        let row =
+            CensusRow { service, build, running: 3, armed: 2, detecting: 1, retired_engine: false };
+        let message = Message::Census(7, Census { version: "2".into(), rows: vec![row] });
+        assert_eq!(encode(&message), bytes);
+        assert!(matches!(decode(&bytes), Some(Message::Census(7, it)) if it.rows == [row]));
+    }
 }

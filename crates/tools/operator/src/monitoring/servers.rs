@@ -101,9 +101,10 @@ impl FleetCensus {
         self.0.iter().flat_map(|(&host, census)| census.rows.iter().map(move |&row| (host, row)))
     }
 
-    /// The hosts that run a server under a name that no service has, each with one such name.
-    pub fn strays(&self) -> BTreeMap<HostId, &str> {
-        self.0.iter().filter_map(|(&host, census)| Some((host, census.stray.as_deref()?))).collect()
+    /// The hosts that run a server under a name that no service has.
+    pub fn strays(&self) -> Vec<HostId> {
+        let rows = self.rows().filter(|(_, row)| row.service.is_none() && row.running > 0);
+        Vec::from_iter(BTreeSet::from_iter(rows.map(|it| it.0)))
     }
 
     /// Whether f+1 hosts say that the service still has a build for the retired engine.
@@ -130,11 +131,10 @@ impl FleetCensus {
 }
 
 fn read_census(message: Message, asked: u64) -> Option<Census> {
-    let Message::Census(nonce, Census { version, rows, stray }) = message else { return None };
+    let Message::Census(nonce, Census { version, rows }) = message else { return None };
     (nonce == asked).then(|| Census {
-        version: printable(&version, limits::CLAIM_BYTES_MAX),
+        version: printable(&version, limits::VERSION_BYTES_MAX),
         rows: rows[..rows.len().min(Census::ROWS_MAX)].to_vec(),
-        stray: stray.map(|name| printable(&name, limits::CLAIM_BYTES_MAX)),
     })
 }
 

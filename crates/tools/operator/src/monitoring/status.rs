@@ -195,7 +195,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         lost_evidence,
         gaps: [all_gaps(session, &services, &strays, uncounted), observe::gaps(session)].concat(),
         services,
-        stray_servers: strays.into_keys().collect(),
+        stray_servers: strays,
         versions: census.versions(),
         protected: false,
         unordered,
@@ -265,7 +265,7 @@ fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<M
 fn all_gaps(
     session: &Session,
     services: &[Service],
-    strays: &BTreeMap<HostId, &str>,
+    strays: &[HostId],
     uncounted: usize,
 ) -> Vec<String> {
     let of_service = |it: &Service| gaps(&it.name, it.observe_only, it.servers.as_ref());
@@ -280,11 +280,9 @@ fn all_gaps(
             it.name
         )
     }));
-    let mut by_name = BTreeMap::<_, Vec<_>>::new();
-    strays.iter().for_each(|(&host, name)| by_name.entry(name).or_default().push(host));
-    for (name, hosts) in by_name.iter().take(limits::LISTED_MAX) {
-        let hosts = HostNames::of(session.history(), hosts).abridged(hosts);
-        gaps.push(format!("no service is named `{name}`, but servers run as that on {hosts}"));
+    if !strays.is_empty() {
+        let hosts = HostNames::of(session.history(), strays).abridged(strays);
+        gaps.push(format!("servers on {hosts} run under a name that no service has"));
     }
     if uncounted > 0 && services.iter().any(|it| it.servers.is_some()) {
         gaps.push(format!("the servers of {uncounted} of the hosts could not be counted"));
