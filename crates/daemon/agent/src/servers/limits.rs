@@ -60,6 +60,9 @@ pub const TABLE_SAVE_RETRY: Duration = Duration::from_secs(1);
 /// How many records of stopped attacks are kept, which takes about 1 MB.
 pub const STOPS_KEPT_MAX: usize = 4096;
 
+/// How much of their file is read. A record has three texts of 160 bytes at most.
+pub const STOPS_FILE_BYTES_MAX: u64 = 1024 * STOPS_KEPT_MAX as u64;
+
 /// How long after a new record they are saved. An agent that is killed loses the later ones.
 pub const STOPS_SAVED_AFTER: Duration = Duration::from_secs(2);
 

@@ -1,11 +1,13 @@
 //! The latest records of the attacks that this host's servers have stopped. Each start of the agent numbers
-//! its own from 0. They are copied to `data/stops`, with no sync, and do without that file if it is lost.
+//! its own from 0. They are copied to `data/stops`, with no sync, and do without that file if it is damaged.
 //!
 //! A server counts a stopped fault first, and how it was contained afterwards. So a record stays open for
 //! a moment, and operators get it only once it is closed.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cordon_host::{Containment, Stop};
@@ -15,7 +17,7 @@ use cordon_native::BugName;
 use crate::files::replace::replace;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
-use crate::servers::limits::{STOP_OPEN_FOR, STOPS_KEPT_MAX, STOPS_SAVED_AFTER};
+use crate::servers::limits::{STOP_OPEN_FOR, STOPS_FILE_BYTES_MAX, STOPS_KEPT_MAX, STOPS_SAVED_AFTER};
 use crate::shared::Agent;
 
 /// A server's number on this host, and its fault.
@@ -54,19 +56,28 @@ pub(crate) fn save(agent: &Agent) {
     replace(&file, &[&bytes], false).ok();
 }
 
+/// The file begins with a hash of the rest, since damage could turn a client's address into another's.
+fn read(file: &Path) -> Option<Vec<(Id, Stop)>> {
+    let mut bytes = Vec::new();
+    File::open(file).ok()?.take(STOPS_FILE_BYTES_MAX).read_to_end(&mut bytes).ok()?;
+    let (hash, records) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+    (blake3::hash(records) == *hash).then(|| decode(records))?
+}
+
 impl Stops {
     /// Begins with the records that earlier agents left in `file`.
     pub(super) fn load(file: PathBuf, started_us: u64) -> Self {
-        let saved: Vec<(Id, Stop)> =
-            std::fs::read(&file).ok().and_then(|it| decode(&it)).unwrap_or_default();
+        let saved = read(&file).unwrap_or_default();
         let closed = |(id, stop)| Kept { id, closes: Time::ZERO, origin: None, stop };
         let kept = saved.into_iter().take(STOPS_KEPT_MAX).map(closed).collect();
         Self { file, next: (started_us, 0), kept }
     }
 
     fn to_save(&self) -> Option<(PathBuf, Vec<u8>)> {
-        let records = || Vec::from_iter(self.kept.iter().map(|it| (it.id, &it.stop)));
-        (self.next.1 > 0).then(|| (self.file.clone(), encode(&records())))
+        (self.next.1 > 0).then(|| {
+            let records = encode(&Vec::from_iter(self.kept.iter().map(|it| (it.id, &it.stop))));
+            (self.file.clone(), [blake3::hash(&records).as_bytes(), &records[..]].concat())
+        })
     }
 
     /// A record with no `origin` is of a flood, and joins any such record of its service that is open.
@@ -148,7 +159,14 @@ mod tests {
         let pages = [7, 8].map(|started_us| stops.page(STOP_OPEN_FOR, (started_us, 0)));
         assert_eq!(pages, [[flood(1)], [flood(2)]]);
 
-        std::fs::write(&file, &bytes[..bytes.len() - 1]).unwrap();
-        assert_eq!(Stops::load(file, 9).page(Time::ZERO, (7, 0)), []);
+        for at in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 2;
+            for damaged in [&flipped, &bytes[..at]] {
+                std::fs::write(&file, damaged).unwrap();
+                assert!(Stops::load(file.clone(), 9).kept.is_empty());
+            }
+        }
+        assert!(Stops::load("/dev/zero".into(), 9).kept.is_empty());
     }
 }
