@@ -30,10 +30,10 @@ int main(int count, char **words) {
 """
 
 
-def command_server(name, source):
-    """Builds a server that takes each read for one request, and returns its folder."""
+def command_server(name, source, main=MAIN):
+    """Builds a server, which by default takes each read for one request, and returns its folder."""
     (folder := WORK / "services" / name).mkdir(parents=True)
-    (folder / "server.c").write_text(commands_source(source) + MAIN)
+    (folder / "server.c").write_text(commands_source(source) + main)
     (folder / "service.toml").write_text(f'name = "{name}"\ncommand = ["./server", "7000"]\n')
     cordon("cc", "-O2", "-w", "-o", "server", "server.c", cwd=folder)
     cordon("service", "build", folder)

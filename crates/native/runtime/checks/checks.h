@@ -77,9 +77,6 @@ struct variables {
     struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */
 };
 extern __thread struct variables *cordon_variables;
-/* While a fault is being raised, the start of the freed block that it uses, or of the object that it overruns by at
- * most CORDON_ROOM_BYTES. Otherwise it is null. */
-extern __thread const char *cordon_misused;
 /* Whether a stopped request has been let store this far past the end of the global at `start`. */
 bool cordon_has_spilled(const char *start, size_t extent);
 /* Whether `address` is in the top part of the thread's own stack, of this many equal parts. */

@@ -126,6 +126,8 @@ bool cordon_undo_is_loop(const struct frame *frame) {
     return false;
 }
 
+static void end_handler(void) { cordon_undo.owned = cordon_undo.owner_awaits_reply = cordon_undo.is_handler_shared = false; }
+
 void cordon_undo_leave(struct frame *frame) {
     struct undo *undo = &cordon_undo;
     if (undo->pauses) return; /* A signal handler may run on a stack of its own. */
@@ -134,7 +136,7 @@ void cordon_undo_leave(struct frame *frame) {
     if (!logged || cordon_undo_is_loop(frame->caller)) {
         bool has_replied = undo->redo.replied || undo->redo.stage != REDO_IDLE;
         if (!logged || undo->kind != AT_CLIENT || !undo->valid || has_replied) cordon_undo_commit();
-        undo->owned = false;
+        end_handler();
     }
     if (undo->valid)
         save_frame(frame + 1, frame->caller);
@@ -153,7 +155,7 @@ void cordon_undo_leave_noted(struct frame *frame) {
 
 void cordon_undo_waiting(struct frame *frame) {
     struct undo *undo = &cordon_undo;
-    undo->owned = false;
+    end_handler();
     undo->has_refused = false;
     watch_return(NULL);
     for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {

@@ -55,9 +55,21 @@ static void drop_owner(void) {
     cordon_serving.is_dropped = true;
 }
 
+/* With no client to go by, all the uses of one freed block are one attack. */
+static __thread const char *passed_block;
+
+static const char *unowned_freed_block(const struct cordon_fault *fault) {
+    return fault->kind == CORDON_FREED && !cordon_undo.owned ? cordon_misused : NULL;
+}
+
+bool cordon_continues_attack(const struct cordon_fault *fault) {
+    return cordon_is_serving_dropped() || (passed_block && passed_block == unowned_freed_block(fault));
+}
+
 /* The access touches memory that nothing else uses. What it reads there must not reach the client. */
 static void let_pass(const struct cordon_fault *fault) {
     cordon_live_contained(fault, CORDON_QUARANTINED);
+    passed_block = unowned_freed_block(fault);
     drop_owner();
 }
 
@@ -139,7 +151,7 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
 /* Whether the open checkpoint is as good as a new one for the work that is about to start. */
 static bool is_covered(void) {
     const struct undo *undo = &cordon_undo;
-    bool blames_this_request = undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned);
+    bool blames_this_request = undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned && !undo->is_handler_shared);
     return cordon_undo_open() && blames_this_request && !undo->redo.replied && cordon_undo_is_roomy();
 }
 

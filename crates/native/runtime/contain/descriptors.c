@@ -140,7 +140,7 @@ static bool get_peer(struct sockaddr_storage *address, socklen_t bytes) {
 bool cordon_current_client(struct sockaddr_storage *address) {
     const struct descriptor *entry = served_entry();
     /* Once that client's handler has returned, the work may be anyone's, and an address in a record can get a ban. */
-    if (!entry || !cordon_undo.owned) return false;
+    if (!entry || !cordon_undo.owned || cordon_undo.is_handler_shared) return false;
     if (entry->role == ROLE_DATAGRAM) {
         *address = cordon_serving.sender;
         return cordon_serving.sender_bytes != 0;

@@ -67,6 +67,8 @@ uint32_t cordon_new_connection_number(void);
 void cordon_drop(int number, uint64_t input_ns);
 /* Whether the descriptor is still the connection that was cut. */
 bool cordon_is_dropped(int number);
+/* Whether this thread's last input has been stopped already. */
+bool cordon_is_serving_dropped(void);
 /* Whether this thread's last datagram came from this address. */
 bool cordon_is_sender(const void *address, socklen_t bytes);
 

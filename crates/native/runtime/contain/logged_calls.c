@@ -61,7 +61,7 @@ int cordon_logged_close(int descriptor) {
         opening->run = NULL;
     else
         cordon_undo_commit();
-    if (cordon_undo.owner == descriptor) cordon_undo.owned = false;
+    if (cordon_undo.owner == descriptor) cordon_undo.owned = cordon_undo.owner_awaits_reply = false;
     return close(descriptor);
 }
 

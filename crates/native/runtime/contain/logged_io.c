@@ -51,6 +51,8 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
     if (!received || !cordon_undo_wanted()) return false;
     if (!is_live_client(descriptor) && !has_role(descriptor, ROLE_DATAGRAM) && !has_role(descriptor, ROLE_BACK_END))
         return false;
+    undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner);
+    undo->owner_awaits_reply = true;
     undo->has_refused = false;
     undo->owned_by_loop = cordon_undo_is_loop(caller);
     undo->owned = true;
@@ -62,6 +64,7 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
 
 /* Many clients share a datagram socket or a back end. */
 bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
+    if (cordon_undo.owner == descriptor) cordon_undo.owner_awaits_reply = false;
     return sent && is_owner(descriptor) && is_live_client(descriptor) && take_checkpoint(descriptor, caller);
 }
 

@@ -136,6 +136,7 @@ bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t coun
 bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
     struct redo *redo = &cordon_undo.redo;
     if (sent != (ssize_t)total_bytes(parts, count)) return false;
+    cordon_undo.owner_awaits_reply = false;
     for (size_t index = 0; index < count; redo->replied += parts[index++].iov_len)
         memcpy(replies() + redo->replied, parts[index].iov_base, parts[index].iov_len);
     return true;

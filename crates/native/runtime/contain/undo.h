@@ -157,6 +157,9 @@ struct undo {
     uint32_t owner_connection;
     /* The event loop read from it directly, so no return marks the end of the handler. */
     bool owned_by_loop;
+    bool owner_awaits_reply;
+    /* The handler has read from another client too, and not answered it, so the work may be that one's. */
+    bool is_handler_shared;
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
     /* The frames that last waited for events. What they call is an event handler. */
     struct frame *loop_frames[LOOP_FRAMES_MAX];

@@ -34,6 +34,9 @@ void cordon_poll(void);
  * than `longjmp` or an exception. It can make a check miss a fault, but never invent one. */
 void cordon_stack_forget(void);
 
+/* While a fault is being raised, the start of the freed block that it uses, or of the object that it overruns by at
+ * most CORDON_ROOM_BYTES. Otherwise it is null. */
+extern __thread const char *cordon_misused;
 /* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */
 bool cordon_stack_enlarge(void);
 /* Whether the access that is being raised can go ahead, in the padding of the object that it overruns.
@@ -132,10 +135,10 @@ void cordon_undo_failing(void);
 bool cordon_contain_wind_down(void);
 /* Writes the recent input as a transcript, and returns its length, or 0 if it does not fit. */
 size_t cordon_record_copy(void *buffer, size_t capacity);
-/* Gives the address of the client that this thread's running handler has read from, or returns false. */
+/* Gives the address of the one client that this thread's running handler is serving, or returns false. */
 bool cordon_current_client(struct sockaddr_storage *address);
-/* Whether this thread's last input has been stopped already, and its request runs on. */
-bool cordon_is_serving_dropped(void);
+/* Whether the fault that is being raised belongs to an attack that has been stopped already, and runs on. */
+bool cordon_continues_attack(const struct cordon_fault *fault);
 /* The optional hook, which a program calls. It calls `work(argument)`. If a fault inside is stopped, and
  * rewinding to a read cannot contain it, `work` is abandoned and `recover(argument, undone)` is called.
  *

@@ -61,7 +61,7 @@ static __thread bool is_counted;
 
 static enum cordon_decision conclude(const struct cordon_fault *fault, enum cordon_outcome outcome) {
     bool stops = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
-    if (stops) is_counted = cordon_is_serving_dropped();
+    if (stops) is_counted = cordon_continues_attack(fault);
     if (stops && !is_counted) first_stopped = *fault;
     if (!stops || !is_counted) cordon_count(fault, outcome);
     return stops ? CORDON_STOP : CORDON_PROCEED;

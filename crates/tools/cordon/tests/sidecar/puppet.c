@@ -29,7 +29,10 @@ bool cordon_contain_wind_down(void) { return true; }
 
 size_t cordon_record_copy(void *buffer, size_t capacity) { return snprintf(buffer, capacity, "recent input"); }
 
-bool cordon_is_serving_dropped(void) { return false; }
+bool cordon_continues_attack(const struct cordon_fault *fault) {
+    (void)fault;
+    return false;
+}
 
 bool cordon_current_client(struct sockaddr_storage *address) {
     static const uint8_t client[] = {AF_INET, 0, 0, 80, 192, 0, 2, 1};
