@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs::File;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -72,6 +72,8 @@ impl Run {
         sidecar.args(["--", &self.link.name]);
         sidecar.stdin(table.try_clone()?).stdout(mailbox.try_clone()?);
         let started = sidecar.status().context("cannot start the sidecar")?;
+        let is_limited = started.signal() == Some(nix::sys::signal::Signal::SIGXFSZ as i32);
+        ensure!(!is_limited, "the sidecar needs a large sparse file. Lift `ulimit -f` or LimitFSIZE");
         ensure!(started.success(), "the sidecar failed, so the program was not started");
 
         leave_at(TABLE_DESCRIPTOR, table.into())?;

@@ -111,7 +111,8 @@ fn main() -> ExitCode {
         Err(help) => help.exit(),
     };
     let arguments = std::env::args_os().map(|argument| argument.to_string_lossy().into_owned());
-    eprint!("{}", secrets::hide(&message, arguments));
+    // `eprint!` would panic if the reader has gone.
+    std::io::stderr().write_all(secrets::hide(&message, arguments).as_bytes()).ok();
     code
 }
 
