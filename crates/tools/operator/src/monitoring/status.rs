@@ -144,7 +144,8 @@ fn survey_fleet(session: &mut Session) -> Status {
     let (archive, lost_evidence) =
         (survey_archivists(session), find_lost_evidence(session, &answers));
     let (services, strays) = (service_rows(session, &census), census.strays());
-    let uncounted = answers.keys().filter(|&&host| census.version(host).is_none()).count();
+    let counted = answers.keys().filter(|&&host| census.version(host).is_some()).count();
+    let counts = (counted, answers.len() - counted);
     let (chain, fleet) = (session.chain(), session.chain().fleet());
     let is_current = |host| why_not_current(answers.get(&host), height, certificate).is_none();
     let unprotected = |&host: &HostId| {
@@ -193,7 +194,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         datacenters,
         archive,
         lost_evidence,
-        gaps: [all_gaps(session, &services, &strays, uncounted), observe::gaps(session)].concat(),
+        gaps: [all_gaps(session, &services, &strays, counts), observe::gaps(session)].concat(),
         services,
         stray_servers: strays,
         versions: census.versions(),
@@ -266,7 +267,7 @@ fn all_gaps(
     session: &Session,
     services: &[Service],
     strays: &[HostId],
-    uncounted: usize,
+    (counted, uncounted): (usize, usize),
 ) -> Vec<String> {
     let of_service = |it: &Service| gaps(&it.name, it.observe_only, it.servers.as_ref());
     let mut gaps = Vec::from_iter(services.iter().flat_map(of_service));
@@ -284,7 +285,9 @@ fn all_gaps(
         let hosts = HostNames::of(session.history(), strays).abridged(strays);
         gaps.push(format!("servers on {hosts} run under a name that no service has"));
     }
-    if uncounted > 0 && services.iter().any(|it| it.servers.is_some()) {
+    // With too few answers, a service that has servers looks like one that has a harness.
+    let is_unsure = counted < session.chain().committee().weak_quorum();
+    if uncounted > 0 && (is_unsure || services.iter().any(|it| it.servers.is_some())) {
         gaps.push(format!("the servers of {uncounted} of the hosts could not be counted"));
     }
     gaps
