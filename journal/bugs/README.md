@@ -99,7 +99,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | contain-2, contain-4 | [A confirmed use after free could show the attacker the freed block](freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](wide-streams.md) |
 | contain-5 | [A stopped request that ran on could act on the zeros that it was given](running-on-zeros.md) |
-| contain-7 | [One use after free counted as several attacks](freed-block-counted-again.md) |
+| contain-7 | [One attack counted as several](attack-counted-again.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](data-deleted-under-agent.md) |
 | ledger-3 | [A lying nominee got the correct nominees voted out](many-acceptances.md) |

@@ -23,7 +23,7 @@ The sidecar sends counts only once the agent has read all that came before. An a
 A record names a client only while the handler that read from it is running. The thread's last client would name more, but in a later turn of an event loop that is whoever happened to send last, and fail2ban bans it.
 The address comes from `SO_PEERNAME`, because `getpeername` fails once the client has reset its connection.
 
-A stop counts unless the thread's last input has been dropped already. That took ten attacks on nginx's password bug from 20 counts to 11, since its access log trips the bug again. A thread that reads from no client [goes by the freed block](../bugs/freed-block-counted-again.md), if there is one.
+A stop counts unless the thread's last input has been dropped already. That took ten attacks on nginx's password bug from 20 counts to 11, since its access log trips the bug again. A thread that reads from no client [goes by the freed block](../bugs/attack-counted-again.md), if there is one.
 A handler that has read from two clients, and not answered the first, [names neither](../bugs/bystander-of-a-batch.md).
 
 ## A flood

@@ -63,6 +63,7 @@ static const char *unowned_freed_block(const struct cordon_fault *fault) {
 }
 
 bool cordon_continues_attack(const struct cordon_fault *fault) {
+    if (cordon_serving.is_redone) return true;
     return cordon_is_serving_dropped() || (passed_block && passed_block == unowned_freed_block(fault));
 }
 

@@ -46,6 +46,7 @@ struct serving {
     uint64_t recorded_ns;
     bool has_peeked; /* That input is still queued. */
     bool is_dropped; /* It has tripped a fault, but its handler runs on. */
+    bool is_redone;  /* It has tripped a fault, and has been run again. */
     socklen_t sender_bytes;
     struct sockaddr_storage sender; /* Only for a datagram. */
 };

@@ -49,7 +49,7 @@ static _Noreturn void run_again(void) {
     bool has_middle = redo->too_long - redo->too_short > 1;
     redo->prefix = has_middle ? redo->too_short + (redo->too_long - redo->too_short) / 2 : redo->input_bytes;
     redo->stage = REDO_REWINDING;
-    cordon_undo.owned = true;
+    cordon_undo.owned = cordon_serving.is_redone = true;
     cordon_rewind(RESUME_REPEATING);
 }
 

@@ -55,14 +55,17 @@ bool cordon_tolerates(const struct cordon_fault *fault) {
     return false;
 }
 
-/* A stopped request may run on, and trip more faults. It counts as one attack, under its first. */
+/* A stopped request may run on or run again, and trip more faults. It counts as one attack, under its first. */
 static __thread struct cordon_fault first_stopped;
-static __thread bool is_counted;
+static __thread bool is_counted, is_contained;
 
 static enum cordon_decision conclude(const struct cordon_fault *fault, enum cordon_outcome outcome) {
     bool stops = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
     if (stops) is_counted = cordon_continues_attack(fault);
-    if (stops && !is_counted) first_stopped = *fault;
+    if (stops && !is_counted) {
+        first_stopped = *fault;
+        is_contained = false;
+    }
     if (!stops || !is_counted) cordon_count(fault, outcome);
     return stops ? CORDON_STOP : CORDON_PROCEED;
 }
@@ -96,6 +99,7 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
 }
 
 void cordon_live_contained(const struct cordon_fault *fault, enum cordon_containment how) {
-    if (!cordon_mailbox || (is_counted && how != CORDON_WORKER_ENDED)) return;
+    if (!cordon_mailbox || (is_counted && is_contained && how != CORDON_WORKER_ENDED)) return;
+    is_contained = true;
     cordon_count(is_counted ? &first_stopped : fault, (enum cordon_outcome)how);
 }

@@ -73,7 +73,10 @@ impl Run {
         sidecar.stdin(table.try_clone()?).stdout(mailbox.try_clone()?);
         let started = sidecar.status().context("cannot start the sidecar")?;
         let is_limited = started.signal() == Some(nix::sys::signal::Signal::SIGXFSZ as i32);
-        ensure!(!is_limited, "the sidecar needs a large sparse file. Lift `ulimit -f` or LimitFSIZE");
+        ensure!(
+            !is_limited,
+            "the sidecar needs a large sparse file. Lift `ulimit -f` or LimitFSIZE"
+        );
         ensure!(started.success(), "the sidecar failed, so the program was not started");
 
         leave_at(TABLE_DESCRIPTOR, table.into())?;

@@ -17,7 +17,9 @@ use cordon_native::BugName;
 use crate::files::replace::replace;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
-use crate::servers::limits::{STOP_OPEN_FOR, STOPS_FILE_BYTES_MAX, STOPS_KEPT_MAX, STOPS_SAVED_AFTER};
+use crate::servers::limits::{
+    STOP_OPEN_FOR, STOPS_FILE_BYTES_MAX, STOPS_KEPT_MAX, STOPS_SAVED_AFTER,
+};
 use crate::shared::Agent;
 
 /// A server's number on this host, and its fault.
