@@ -52,3 +52,4 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [The benchmarks before the pulse](benchmarks-before-the-pulse.md).
 - [The changes in detail](changes-in-detail.md): every feature and fix that the changelog sums up, and those before 0.1.0.
 - [An operator's evaluation, repeated](operator-evaluation.md): five real servers, upgrades, systemd, Docker, Kubernetes, NAT and recovery.
+- [A new reader's check of the manual](reading-the-manual.md): what the product contradicted, and the records of attacks.
