@@ -12,14 +12,29 @@ pub fn micros(duration: Duration) -> Micros {
     duration.as_micros().try_into().unwrap_or(Micros::MAX / 2)
 }
 
-/// Pairs of a wall time and the offset that converts wall times to the run's time from then on.
-/// Clocks drift, and the lab reads a host's times minutes after they were taken, so each time is
-/// converted with the offset that was in force when it was taken.
-pub struct Clock(RwLock<Vec<(i64, i64)>>);
+/// Every setting so far. Clocks drift, and the lab reads a host's times minutes after they were
+/// taken, so each time is converted by the setting that was in force when it was taken.
+pub struct Clock(RwLock<Vec<Setting>>);
+
+/// The offset that converts wall times to the run's time, from one wall time on.
+struct Setting {
+    from: i64,
+    offset: i64,
+    /// How far the setting before it was ahead. The clock runs at half speed until that is made up:
+    /// a step back would put a request after an event that it came before.
+    ahead: i64,
+}
+
+impl Setting {
+    fn at(&self, wall_us: i64) -> Micros {
+        let ahead = (self.ahead - wall_us.saturating_sub(self.from) / 2).max(0);
+        wall_us.saturating_add(self.offset + ahead)
+    }
+}
 
 impl Clock {
     pub fn starting_now() -> Self {
-        Self(RwLock::new(vec![(i64::MIN, -wall_us())]))
+        Self(RwLock::new(vec![Setting { from: i64::MIN, offset: -wall_us(), ahead: 0 }]))
     }
 
     pub fn now(&self) -> Micros {
@@ -27,19 +42,20 @@ impl Clock {
     }
 
     pub fn at(&self, wall_us: i64) -> Micros {
-        let offsets = self.0.read();
-        let after = offsets.partition_point(|(from, _)| *from <= wall_us);
-        wall_us.saturating_add(offsets[after - 1].1)
+        let settings = self.0.read();
+        let after = settings.partition_point(|setting| setting.from <= wall_us);
+        settings[after - 1].at(wall_us)
     }
 
-    /// Sets the offset from now on. The first setting also applies to the past, because after a
-    /// power cut the hosts' disks hold times from before this process started.
-    pub fn adjust(&self, offset: i64) {
-        let mut offsets = self.0.write();
-        if let [unset] = offsets.as_mut_slice() {
-            unset.1 = offset;
+    /// Sets the offset from the wall time `from` on. The first setting also applies to the past,
+    /// because after a power cut the hosts' disks hold times from before this process started.
+    pub fn adjust(&self, from: i64, offset: i64) {
+        let mut settings = self.0.write();
+        if let [unset] = settings.as_mut_slice() {
+            unset.offset = offset;
         }
-        offsets.push((wall_us(), offset));
+        let ahead = settings.last().map_or(0, |last| last.at(from) - (from + offset));
+        settings.push(Setting { from, offset, ahead });
     }
 
     pub async fn sleep_until(&self, at: Micros) {
@@ -71,8 +87,19 @@ mod tests {
     #[test]
     fn a_time_from_before_the_lab_was_resumed_takes_the_first_offset() {
         let (clock, earlier) = (Clock::starting_now(), wall_us() - 60_000_000);
-        clock.adjust(-5);
-        clock.adjust(-7);
+        clock.adjust(wall_us(), -5);
+        clock.adjust(wall_us(), -7);
         assert_eq!(clock.at(earlier), earlier - 5);
+    }
+
+    #[test]
+    fn a_setting_that_is_behind_slows_the_clock_and_never_steps_it_back() {
+        let clock = Clock::starting_now();
+        clock.adjust(0, 0);
+        clock.adjust(1_000, -100);
+        clock.adjust(1_100, -200);
+        assert!((900..1_600).all(|wall| clock.at(wall) < clock.at(wall + 2)));
+        assert!((900..1_600).map(|wall| clock.at(wall)).is_sorted());
+        assert_eq!(clock.at(1_400), 1_200);
     }
 }

@@ -258,7 +258,7 @@ impl Follower<'_> {
             && let Some(best) = self.samples.drain(..).min_by_key(|sample| sample.error)
         {
             let recorder = &self.link.recorder;
-            recorder.clock.adjust(best.offset);
+            recorder.clock.adjust(wall_us(), best.offset);
             recorder
                 .record(Record::Clock { offset_us: best.offset + origin_us, error_us: best.error });
             self.error_us = Some(best.error);
