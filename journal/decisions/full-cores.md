@@ -29,7 +29,7 @@ The branches `outbreak-trial2` and `outbreak-trial3` have the switches and the s
 |---|---|---|---|---|
 | f6e7cf17 | 641 to 700 | 412 to 575 | 1,785 to 2,378 | 676 to 738 |
 | **Wait for the parent's copy** (chosen) | 479 to 568 | 306 to 377 | 1,187 to 1,405 | 564 to 608 |
-| ... and **leaves wait at a niceness of -10**, not -5 (chosen) | 481 to 597 | 215 to 244 | 1,022 to 1,312 | 567 to 589 |
+| ... and **leaves wait at a niceness of -10**, not -5 (chosen, and [later undone](#the-higher-priority-was-undone)) | 481 to 597 | 215 to 244 | 1,022 to 1,312 | 567 to 589 |
 | ... or engines have time slices of 0.3 ms | 544 to 580 | 265 to 285 | 1,144 to 1,450 | 582 to 606 |
 | ... or a detector's replay runs at -10, not -15 | 463 to 603 | 266 to 406 | 1,125 to 1,605 | 539 to 632 |
 | ... or checks run at 12, not 0 | 504 to 674 | 339 to 456 | 1,212 to 1,732 | 585 to 619 |
@@ -49,6 +49,21 @@ The third row also raised branches to -13, and the work that engines hand out. W
 [The benchmarks](../../docs/benchmarks.md#2000-hosts-on-one-machine) have the unchanged scenario. There the hypervisor kept the cores waiting for 18, 116 and 44 s in f6e7cf17's runs, and for 2, 53 and 3 s in the others, so part of that gain is luck. A lone signature costs what it did.
 
 **The prices.** Where a parent has just failed, a host that none of its six nearer sources reaches gets the news 20 ms later. A leaf's engine now outweighs a server on its machine nine times instead of three, until its turn begins, and a witness's replay outweighs a leaf three times instead of nine.
+
+## The higher priority was undone
+
+`thirty-bugs` ran on the same 40,000 hosts, in this order. Two times are the median and the worst outbreak, in ms.
+
+| | Confirmed | Last host | Late outbreaks of 150 | Late hosts, summed | Stolen, % |
+|---|---|---|---|---|---|
+| Both changes (5b74b12e) | 396, 1,458 | 8,275, 25,990 | 150 | 27,672 | 57 |
+| Neither (f6e7cf17) | 353, 2,333 | 3,409, 7,256 | 150 | 86,525 | 59 |
+| 5b74b12e with the old priorities | 331, 1,296 | 1,597, 2,814 | 48 | 511 | 45 |
+| Both changes, again | 392, 1,851 | 1,777, 3,338 | 44 | 7,825 | 41 |
+
+The hypervisor's share moves these more than either change does, so four runs prove little. But the higher priority won in no column that matters, and its first run is the only one in which a machine's hosts stopped answering:
+the machine that lost a third of its time left 74 calls unanswered for 10 s. We think that its waiting engines shut out the threads that serve calls and save blocks. It also costs servers and members their share of a full core.
+So we gave up its 100 ms at 2,000 hosts. Commit c4a691a2 has it.
 
 ## What is left
 

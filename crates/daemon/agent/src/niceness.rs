@@ -17,9 +17,9 @@ pub(crate) enum Urgency {
     /// The priority with which the agent was started.
     Check = -1,
     Usual,
-    /// The engine of a leaf of the tree, while it waits. Lower, it would lose its core for a third of a second in a crowd.
-    Leaf,
-    /// A detection that can still be confirmed in time is waiting for this work, or a branch's leaves are.
+    /// A branch of the tree. Its leaves would ask all their neighbours for each pulse that it passed on late.
+    Branch,
+    /// A detection that can still be confirmed in time is waiting for this work.
     Awaited,
     /// Only a certificate ends the submitters' work, so a few members must outweigh hundreds of those.
     Member,
