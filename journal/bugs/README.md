@@ -18,7 +18,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](member-waits-for-ordinary-hosts.md) |
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](lying-aggregators-and-more.md) |
 | network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
-| outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md) |
+| outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md), and [starved members nearly stop confirming](starved-members.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](crowded-catch-up.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](backlog-isolates-hosts.md) |
 | outside-20 | [An exploit of megabytes that cannot be trimmed misses the deadlines](large-exploit-is-late.md) |

@@ -56,5 +56,7 @@ This bug should stay open until `31-seats` keeps its deadlines in `testing/audit
 **With vouchers, and a core for each host,** the deadlines hold. In the simulator, with the same fleet and backlog and links of 1 Gbit/s, nine outbreaks from the moment of healing on took 69 to 186 ms to confirm. That run is too slow for CI, which has a smaller one.
 With 64 real hosts on eight cores of a busy machine the case still fails. In one run all six were confirmed within 1 s, but three took 2.1 to 4.8 s to reach the last host.
 
+**On far fewer cores** the delay becomes [a stall of a minute](starved-members.md).
+
 **Test.** [`outbreak_behind_backlog.py`](../../testing/known-bugs/cases/deadlines/outbreak_behind_backlog.py). Run `testing/known-bugs/run outside-7`. The miss is now small, so a fast machine may not show it. The tests in virtual time are in
 `crates/protocol/host/tests/host/admission/backlogs.rs`.

@@ -82,4 +82,4 @@ A guard that the lab tests can report a bug before its detector does, which woul
 
 Five rehearsals with `testing/bench/scale/outside.py` and 480 hosts broke no safety promise, and each missed some deadline on its shared cores. In two, confirmation stalled for 25 and 36 s after a cut that had left no quorum,
 and some detectors got no answer in 10 s. Our first guess was the shared disk, but the second ran in memory. Both had only about four cores, because other work took the rest, so we think that the piled-up detections overloaded them.
-That is not proved. In two other runs the first outbreak after the heal was confirmed in 0.5 and 2.1 s. After 18 simulated cuts, at different moments of a confirmation, the log resumed within 0.45 s.
+[Later runs](../bugs/starved-members.md) showed that the members were starved. In two other runs the first outbreak after the heal was confirmed in 0.5 and 2.1 s. After 18 simulated cuts, at different moments of a confirmation, the log resumed within 0.45 s.
