@@ -37,3 +37,10 @@ The simulator checks at every step that no host blocks by a log older than a rev
 
 The last was a real hole, which came to light in writing the checker. A power cut could keep a revocation's block and lose its note. The host then allowed the request, and blocked it again if its data was later restored.
 A start now notes each lift among the blocks that it reads, if the note is missing. It does not read the blocks before its snapshot.
+
+## A quorum that is one block behind
+
+Seed 9,772,000,313 found another hole. A host that became ready dropped every note that its log had not reached, on the theory that its fleet had given up those blocks.
+But a block is decided once 2f+1 members have precommitted it, and they may install it much later. The host lost the revocation's block to a power cut, three of four members answered with the height before, and it blocked again.
+
+Those members had the block before, so a ready host lacks at most one decided block. It now keeps a note of that height. If a fleet does give up exactly that block, the lift holds until the next one.

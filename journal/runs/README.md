@@ -7,6 +7,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [Confirming first, measured](confirm-first-measured.md): that design against ordering first, and delivery against gossipsub.
 - [Sweeping the joined protocol](sweeps-after-the-merge.md): what failed once the pulse, vouchers and the new intake ran together, and three costs that one liar could raise.
 - [Attacking the vouchers](attacking-the-vouchers.md): an old voucher could lose a confirmed signature, and a racy input could keep a true one out.
+- [Attacking the last changes](attacking-the-last-changes.md): a revoked signature came back for a moment, and one liar could hold up a host that was far behind.
 - [The new protocol under load](load.md): its runs on real cores, and why one burst is the slowest. [The benchmarks before it](benchmarks-before-the-pulse.md) are kept too.
 
 ## The sandbox and real servers

@@ -832,3 +832,4 @@ The diff was read. Each of the six expected failures that it had removed was run
 |---|---|
 | The lab's clock on a machine slows to half speed until it meets a setting that is behind it, and no longer steps back | [The lab was wrong](forty-thousand-native.md#the-third-run): a step of 13 ms put an allowed request after the host's immunity. Times can now be late by the step, for twice its length. No checker changed |
 | The examples' trial leaves out an input that first trips any other bug, and not only an earlier one | [The trial was wrong](six-servers.md#three-servers-at-a093f37d). It sends as many variants, and judges them as before. A sample of 20 inputs now says which places are each bug's |
+| The simulator's check that a host which has caught up blocks | **Looser in one case**, in which it contradicted `Lifted`: the host's next block is decided, and has a command. [The bug](../bugs/revoked-again-after-restart.md#a-quorum-that-is-one-block-behind) |

@@ -153,3 +153,9 @@ fn a_certificate_on_another_build_does_not_undo_a_revocation() {
 fn a_host_that_leaves_owes_no_detection_that_it_only_kept() {
     RandomRun::new(4, 33_700_000_667).run().unwrap();
 }
+
+/// A host loses a revocation's block to a power cut, and is ready again before a quorum has installed that block.
+#[test]
+fn a_quorum_that_is_one_block_behind_does_not_undo_a_revocation() {
+    RandomRun::new(4, 9_772_000_313).run().unwrap();
+}

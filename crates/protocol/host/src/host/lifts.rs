@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use cordon_ledger::Height;
-
 use super::Host;
 use crate::interface::{Action, Lift, Lifts};
 
@@ -31,11 +29,13 @@ impl Host {
         Action::NoteLift(lift)
     }
 
-    /// A host that is ready without a lift that it had obeyed belongs to a fleet that has given up the end of its log.
+    /// A ready host may lack one decided block, since a quorum can answer it before installing that. If it lacks a
+    /// later lift that it had obeyed, its fleet has given up the end of its log.
     pub(super) fn follow_lifts(&mut self) {
-        let height =
-            if self.is_ready() { Height(u64::MAX) } else { self.installed_chain().height() };
-        if let Some(later) = self.lifts.after(height) {
+        let (height, is_ready) = (self.installed_chain().height(), self.is_ready());
+        if let Some(later) =
+            self.lifts.after(|it| it == height.next() || (it > height && !is_ready))
+        {
             self.lifts = Arc::new(later);
         }
     }

@@ -75,11 +75,11 @@ impl Lifts {
             .retain(|&signature, &mut (height, _)| !lift.covers(Lift { signature, height }));
     }
 
-    /// These lifts once the log has this height, if that changes them.
-    pub(crate) fn after(&self, height: Height) -> Option<Self> {
-        self.ahead.values().any(|&it| it <= height).then(|| {
+    /// These lifts with only the notes ahead whose heights are still awaited, if that changes them.
+    pub(crate) fn after(&self, is_awaited: impl Fn(Height) -> bool) -> Option<Self> {
+        self.ahead.values().any(|&it| !is_awaited(it)).then(|| {
             let mut later = self.clone();
-            later.ahead.retain(|_, it| *it > height);
+            later.ahead.retain(|_, it| is_awaited(*it));
             later
         })
     }
