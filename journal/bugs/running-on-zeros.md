@@ -25,6 +25,10 @@ A refused access takes containment's later steps, and at worst [ends its worker]
 
 For nginx we first allowed any number to go to a call if the client was known, and so cut off. A pipelined request's client is not known, and 14 workers ended.
 
+**Under `trial`, OpenSSL still ended**, at all 71 attacks with `stale-responders`, and lost 1,015 of 81,947 requests. f6e7cf17 does the same.
+Its detector followed a freed list to its array, and on to an item, and each got a signature. Named blocks keep their bytes and get no stand-in, so every server then went as far, to a read that was refused. `contain` had missed that.
+Clean-up that only takes pointers from a freed array now always gets a stand-in for it. We did not do so for every pointer that clean-up reads, since a stand-in's numbers may not be read.
+
 **The bound.** A `…free` function that does more than clean up could act on its null pointer. An over-read that is let into an enlarged object or a global's padding finds what lies there, normally zeros, where an unprotected server would find a neighbour. Code that was built without `cordon cc` can read a stand-in.
 
 The tests are in `leaking.rs` and `enlarging.rs`, in `crates/native/compiler/tests/containment`.

@@ -73,6 +73,14 @@ bool onlyFrees(const Instruction &read) {
     });
 }
 
+bool onlyEmpties(const Instruction &read) {
+    auto takesPointer = [](const User *user) { return isa<LoadInst>(user) && user->getType()->isPointerTy(); };
+    return read.getType()->isPointerTy() && onlyFrees(read) && all_of(read.users(), [&](const User *user) {
+        auto *element = dyn_cast<GetElementPtrInst>(user);
+        return element && !element->hasAllConstantIndices() && all_of(element->users(), takesPointer);
+    });
+}
+
 bool movesBlock(const Instruction &instruction) {
     auto *call = dyn_cast<CallBase>(&instruction);
     return call && call->getCalledOperand()->getName().contains("realloc");
@@ -82,7 +90,7 @@ bool movesBlock(const Instruction &instruction) {
 
 unsigned useOf(const Instruction &read) {
     return (onlySteers(read) ? CORDON_SITE_STEERS : 0) | (onlyFrees(read) ? CORDON_SITE_FREES : 0) |
-           (movesBlock(read) ? CORDON_SITE_MOVES : 0);
+           (onlyEmpties(read) ? CORDON_SITE_EMPTIES : 0) | (movesBlock(read) ? CORDON_SITE_MOVES : 0);
 }
 
 } // namespace cordon

@@ -84,8 +84,11 @@ bool cordon_cut_dangling(void) {
     for (size_t at = 0; at < words_of(slot); at++) {
         uint64_t bit = (uint64_t)1 << at;
         if (!in_heap(words[at]) || !slot_at(words[at]).index) continue;
-        if (!(note->dangling & bit) && !is_dangling(words[at])) continue;
-        bool stays = is_recent && adopt(slot_at(words[at]), slot_origin(slot));
+        struct slot target = slot_at(words[at]);
+        /* Clean-up that finds a stand-in's null pointers goes no further, to reads that might be refused. */
+        bool empties = (char *)&words[at] == cordon_emptied && slot_state(target) == BLOCK_HELD && !cordon_is_stand_in(target);
+        if (!empties && !(note->dangling & bit) && !is_dangling(words[at])) continue;
+        bool stays = !empties && is_recent && adopt(target, slot_origin(slot));
         if (!stays) {
             char *stand_in = stand_in_for(words[at], slot_origin(slot));
             if (!stand_in) return false;

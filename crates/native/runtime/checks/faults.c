@@ -10,7 +10,7 @@
 
 #include "checks.h"
 
-__thread const char *cordon_misused;
+__thread const char *cordon_misused, *cordon_emptied;
 
 bool cordon_find_object(const char *address, struct object *found) {
     if (in_heap(address)) return cordon_find_block(address, found);
@@ -68,9 +68,10 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_misused = object->start;
+    cordon_emptied = site->flags & CORDON_SITE_EMPTIES ? address : NULL;
     bool is_held = object->state == BLOCK_HELD && contains(object, address, bytes);
     cordon_raise(fault, is_held && (write || is_harmless_read(site, address, bytes)));
-    cordon_misused = NULL;
+    cordon_misused = cordon_emptied = NULL;
     if (cordon_harness && !write) cordon_guess_bytes(address, bytes);
 }
 

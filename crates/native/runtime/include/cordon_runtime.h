@@ -37,6 +37,8 @@ void cordon_stack_forget(void);
 /* While a fault is being raised, the start of the freed block that it uses, or of the object that it overruns by at
  * most CORDON_ROOM_BYTES. Otherwise it is null. */
 extern __thread const char *cordon_misused;
+/* The field of that object which is being read, if its site has CORDON_SITE_EMPTIES. */
+extern __thread const char *cordon_emptied;
 /* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */
 bool cordon_stack_enlarge(void);
 /* Whether the access that is being raised can go ahead, in the padding of the object that it overruns.

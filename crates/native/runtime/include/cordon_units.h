@@ -73,6 +73,8 @@ enum cordon_site_flag {
     CORDON_SITE_MOVES = 512,
     /* The read's function does nothing but free the block that it reads, or is named "...free" and reads a pointer. */
     CORDON_SITE_FREES = 1024,
+    /* Clean-up reads a pointer here, and only takes other pointers from the array that it leads to. */
+    CORDON_SITE_EMPTIES = 2048,
 };
 
 /* One check, or one variable, in one function's machine code. */

@@ -67,6 +67,13 @@ fn a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone() {
 }
 
 #[test]
+fn a_second_clean_up_finds_a_freed_array_of_pointers_empty() {
+    let mut server = Server::start(&NOTES, &[]);
+    assert_eq!(server.attack("empty twice"), ("ok\n".into(), How::Quarantined));
+    assert_eq!(server.connect().ask("hello"), "ok");
+}
+
+#[test]
 fn a_copy_past_its_source_goes_ahead_only_if_that_can_grow() {
     assert_eq!(Server::start(&NOTES, &[]).attack("cs 99"), ("8\n".into(), How::Quarantined));
     for request in ["ch 9", "ch 100000", "cs 100000", "ch 100001"] {

@@ -67,11 +67,42 @@ __attribute__((noinline)) static int free_twice(char *reply) {
     free(block);
     return sprintf(reply, "ok\n");
 }
+
+struct list {
+    size_t count;
+    long **items;
+};
+
+__attribute__((noinline)) static void item_free(long *item) {
+    static volatile long last;
+    last = *item;
+    free(item);
+}
+
+__attribute__((noinline)) void list_free(struct list *list, void (*release)(long *)) {
+    for (size_t at = 0; at < list->count; at++)
+        if (list->items[at]) release(list->items[at]);
+    free(list->items);
+    free(list);
+}
+
+/* The second clean-up would be led to an item, and copy from it. */
+__attribute__((noinline)) static int empty_twice(char *reply) {
+    void (*volatile release)(long *) = item_free;
+    struct list *volatile list = malloc(sizeof *list);
+    *list = (struct list){1, malloc(sizeof *list->items)};
+    *(list->items[0] = malloc(sizeof(long))) = 123456;
+    list_free(list, release);
+    save();
+    list_free(list, release);
+    return sprintf(reply, "ok\n");
+}
 // NOLINTEND
 
 static size_t answer(const char *request, char *reply) {
     if (*request == 'n') cordon_arm(&rig_first_fault, 1, false);
     if (*request == 'c') return (size_t)copy_out(request + 1, reply);
+    if (*request == 'e') return (size_t)empty_twice(reply);
     if (*request == 'f') return (size_t)free_twice(reply);
     close_account();
     return (size_t)(*request == 's' ? show(request, reply) : sprintf(reply, "ok\n"));
