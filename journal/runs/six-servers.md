@@ -72,3 +72,14 @@ Both came in the first round of `stale-name`, and had two more causes. The same 
 - **The product was slow.** The first server reported its second free, and held it. The signature [came just after the hold had ended](../bugs/late-live-detections.md#a-name-that-the-replay-lacks).
 
 With only the second fixed, no fault went ahead as `undecided` in 8 short runs. In one run before and one after, a server noticed no fault and lost 10 or 14 requests, as it may before any host has seen the bug.
+
+## All six at 21982c74
+
+These had both of those fixes, seed 6211, a release build, and a load average of up to 1,200 on 32 cores. Redis, memcached, gearmand and dnsmasq passed `trial`, as Redis then did with seed 5101. Immunity took 68 to 352 ms. All six passed `contain`, nginx after its fix.
+
+| Failed its trial | Cause | With the fix, and the same seed |
+|---|---|---|
+| nginx: `long-upload-name` got no signature | [A replay could not store so long a name](../bugs/late-live-detections.md#a-long-file-name) | It passed |
+| OpenSSL: `stale-responders` ended 71 workers | [Clean-up followed a freed list](../bugs/running-on-zeros.md) | It passed |
+
+Only OpenSSL and gearmand were tried again after the last fix, and only with `trial`.
