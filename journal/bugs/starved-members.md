@@ -35,5 +35,17 @@ Each cell is the worst time to confirm one of the eleven outbreaks that begin af
 
 So the protocol recovers at once if the members keep up, and there is a cliff just below that. At 600 and 400 it was already late before the cut. A real member reads the other members' sockets first, which this model leaves out.
 
+**Tried on real processes.** Each ran on the same four cores, where other work came and went, so these are leads and not results. None was kept.
+
+| | The worst time to confirm an outbreak that began after the cut |
+|---|---|
+| As it is, with 3.4 to 3.5 cores where that was measured | 45 s; 58 s; a third run had logged 20 of 36 when we ended it at second 130 |
+| As it is, in a run that got 3.75 cores | 6.5 s, and none under 2.9 s |
+| Without c4a691a2, so that leaves wait at -5 and branches at -10 | 2.4 s, and under 1 s from 7 s after the cut, with 3.77 cores |
+| A host that has kept a detection for 4 s runs at -5 for 10 s | 6.2 s, in a run that had more live members |
+| A socket that has not been empty for 1 s is emptied unread (`stall-trial`) | 12 s; a second run logged nothing for 16 s, and all by second 84 |
+
+Going without c4a691a2 gives up what [it gained](../decisions/full-cores.md) in short bursts. Emptying sockets may keep large inputs from ever arriving at a slow host, which we did not test.
+
 **Not established.** Whether the same cause made outbreaks take 2.6 and 4.0 s [among 40,000 hosts](../runs/forty-thousand-native.md#real-faults-in-a-storm), or explains the [goodput at ten times capacity](../decisions/full-cores.md#ten-times-capacity).
 The expected failure of outside-7 shows only a short delay, and no test shows this stall.
