@@ -826,10 +826,24 @@ The diff was read. Each of the six expected failures that it had removed was run
 | The scenarios in `lab.rs` and `liars.rs` wait 120 s for a late signature or host, and not 6, after [two failed under load](attacking-the-last-changes.md#a-fleet-that-confirmed-nothing) | **Looser**, and accepted: they say that they judge no time, and the wait was a hidden deadline. A long stall by a liar now passes them, and is left to the simulator and the timed audit. Other scenarios still wait 6 s |
 | The patch of the planted bug `wrong-epoch` follows a changed line | The same bug |
 
+## From 85bdb9e7 to 3ecf94f4
+
+The diffs were read, and these tests were not run for the reading.
+
+| Change | Verdict |
+|---|---|
+| The lab's clock on a machine slows to half speed until it meets a setting that is behind it | The lab was wrong: a step back could reorder one machine's events. No checker changed. A time is never further ahead than it was before the setting, but stays ahead for twice the step |
+| The examples' trial leaves out an input that first trips any other bug, and not only an earlier one | **Looser**, and accepted: [the trial was wrong](six-servers.md#three-servers-at-a093f37d) to expect protection from a bug that no detector had seen. It sends as many variants, and judges them as before. But one sighting among another bug's 20 inputs excludes a place that a bug's own 20 lack, so a rare place that two bugs share counts for only one |
+| The simulator's check that a host which has caught up blocks | **Looser**, and accepted: [it contradicted `Lifted`](../bugs/revoked-again-after-restart.md#a-quorum-that-is-one-block-behind), which is unchanged. The excuse is wider than it need be, since any command in the next block excuses every signature. It ends when the host installs that block |
+| Not listed: `servers.md` no longer expects the misspelt name of a service | **Looser**, and accepted: the census no longer carries it. The host must still be named |
+| Not listed: `attack_counts_once.py` replaces `freed_block_counts_once.py`, and the test of the file of records damages every byte | Stricter |
+
+The product's changes in 6af8eb05, 3ecf94f4, c2ef2478, 71bc6ef9 and ce560b32 were read too. Two of them have a cost that no test shows:
+
+- A host keeps the note of its next block even if the fleet has [given that block up](../../docs/recovery.md#a-lost-end-of-the-log). If the note is `keys/last-lift`, the host blocks by none of its log's signatures until another block comes, and answers `catching_up` for their exploits. Any command ends that.
+- Clean-up that reads a freed array of pointers now needs a stand-in. If there can be none, as for an array of over 1 MiB, the read is refused where it used to go ahead.
+
 ## Unread
 
 | Test | Change |
 |---|---|
-| The lab's clock on a machine slows to half speed until it meets a setting that is behind it, and no longer steps back | [The lab was wrong](forty-thousand-native.md#the-third-run): a step of 13 ms put an allowed request after the host's immunity. Times can now be late by the step, for twice its length. No checker changed |
-| The examples' trial leaves out an input that first trips any other bug, and not only an earlier one | [The trial was wrong](six-servers.md#three-servers-at-a093f37d). It sends as many variants, and judges them as before. A sample of 20 inputs now says which places are each bug's |
-| The simulator's check that a host which has caught up blocks | **Looser in one case**, in which it contradicted `Lifted`: the host's next block is decided, and has a command. [The bug](../bugs/revoked-again-after-restart.md#a-quorum-that-is-one-block-behind) |
