@@ -832,7 +832,7 @@ The diffs were read, and these tests were not run for the reading.
 
 | Change | Verdict |
 |---|---|
-| The lab's clock on a machine slows to half speed until it meets a setting that is behind it | The lab was wrong: a step back could reorder one machine's events. No checker changed. A time is never further ahead than it was before the setting, but stays ahead for twice the step |
+| The lab's clock on a machine slows to half speed until it meets a setting that is behind it | The lab was wrong: [a step back](forty-thousand-native.md#the-third-run) could reorder one machine's events. No checker changed. A time is never further ahead than it was before the setting, but stays ahead for twice the step |
 | The examples' trial leaves out an input that first trips any other bug, and not only an earlier one | **Looser**, and accepted: [the trial was wrong](six-servers.md#three-servers-at-a093f37d) to expect protection from a bug that no detector had seen. It sends as many variants, and judges them as before. But one sighting among another bug's 20 inputs excludes a place that a bug's own 20 lack, so a rare place that two bugs share counts for only one |
 | The simulator's check that a host which has caught up blocks | **Looser**, and accepted: [it contradicted `Lifted`](../bugs/revoked-again-after-restart.md#a-quorum-that-is-one-block-behind), which is unchanged. The excuse is wider than it need be, since any command in the next block excuses every signature. It ends when the host installs that block |
 | Not listed: `servers.md` no longer expects the misspelt name of a service | **Looser**, and accepted: the census no longer carries it. The host must still be named |

@@ -76,10 +76,31 @@ took a mean of 36 ms of CPU in place of 44, on a busy machine. At 83 hosts to a 
 
 A guard that the lab tests can report a bug before its detector does, which would explain the outbreaks that were not timed. Such a report now starts the outbreak's clock.
 
-## Real faults in a storm
+## Rehearsing the real faults
 
 `outside-storm` asks whether the promises hold when real partitions and power cuts, of which the lab is not told, fall on a storm. One machine cannot give that storm's size.
 
 Five rehearsals with `testing/bench/scale/outside.py` and 480 hosts broke no safety promise, and each missed some deadline on its shared cores. In two, confirmation stalled for 25 and 36 s after a cut that had left no quorum,
 and some detectors got no answer in 10 s. Our first guess was the shared disk, but the second ran in memory. Both had only about four cores, because other work took the rest, so we think that the piled-up detections overloaded them.
 [Later runs](../bugs/starved-members.md) showed that the members were starved. In two other runs the first outbreak after the heal was confirmed in 0.5 and 2.1 s. After 18 simulated cuts, at different moments of a confirmation, the log resumed within 0.45 s.
+
+## The third run
+
+The question was whether the gains at 2,000 hosts hold at 40,000, and what a power cut costs when all hosts really start together. These machines had no AVX-512, and hypervisors took up to 63% of their time.
+Each row is one run. Two times are the median and the worst outbreak, in ms. [`thirty-bugs`](../decisions/full-cores.md#the-higher-priority-was-undone) has its own table.
+
+| | Build | Confirmed | Last host | Late outbreaks |
+|---|---|---|---|---|
+| `no-faults` | f6e7cf17 | 105, 158 | 614, 1,033 | 0 |
+| `no-faults` | 5b74b12e | 108, 150 | 673, 885 | 0 |
+| `storm` | 5b74b12e | 123, 172 | 821, 1,436 | 0 |
+| `all-at-once` | 5b74b12e with the old priorities | 278, 687 | 970, 5,609 | 12 of 100 |
+| `power-cut-full-log` | The same | 5,960, 6,630 | 17,894, 38,407 | All |
+| `power-cut-full-log` | 5b74b12e | 5,897, 10,072 | 14,686, 22,002 | All |
+
+In `all-at-once`, none of 451,751 legitimate requests was blocked, and none of 455,401 variants allowed. Five of 399,887 returns were late, and one of those hosts was still behind at the end.
+
+**The power cut missed its deadline on every host.** The first caught up after 8 s and about 70% by 10 s, but some had not when the run ended. 709 calls had no answer in 10 s, and no answer was wrong.
+The machines were 90% busy for 30 s, half of it in the kernel. On one machine, 667 hosts on eight cores take 7.6 s, and have no such tail.
+
+The first run of `thirty-bugs` reported that an immune host had allowed a variant. The lab's estimate of that machine's clock had stepped back by 13 ms, and the call had ended before the host enforced. Commit fc526374 fixed the lab.
