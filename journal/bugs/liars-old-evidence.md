@@ -2,7 +2,30 @@
 
 Ids: network-44. Partly fixed. Its expected failure is in `hearsay.rs`.
 
-No host can replay such evidence. If no f+1 members of one committee send the same input, a host that lacks it [takes the best supported](../decisions/retired-engine.md), and then says that it lacks nothing. After some handovers, every member may have a liar's copy.
+No host can replay such evidence. If no f+1 members of one committee sent the same input, a host that lacked it [took the best supported](../decisions/retired-engine.md), and then said that it lacked nothing. After some handovers, every member could have a liar's copy.
+
+## The fix
+
+A host no longer chooses. It keeps one copy for each *certifier*, a member that ordered the signature (`host/src/interface/copies.rs`). A later host takes that certifier's copy from the certifier itself, or from f+1 of one committee.
+One of those is correct, so a correct certifier's copy is never replaced. Liars own only their own places, so the set does not grow with the handovers.
+
+Copies of f+1 certifiers surely include a true one. With fewer, a host saves all that it was sent, but goes on asking, and says that it lacks the evidence. `cordon status` weighs the keepers' answers by the same code.
+
+| Option | Verdict |
+|---|---|
+| No host takes a copy without f+1 | Rejected by reasoning. Correct members can hold different variants, and then none would ever be copied |
+| Keep every distinct copy, or all that f+1 members have | Rejected by reasoning. Traitors add new lies in each term, until any limit pushes the true copy out |
+| Keep rivals only if no f+1 agree | Rejected by reasoning. Traitors can back a different true variant at each new member, and the next committee cannot tell those from lies |
+| **One copy for each certifier, unless 2f+1 agree** | Chosen |
+
+**Cost.** A host fetches such evidence from 2f+1 hosts, and not f+1. Its rivals take at most 4 MiB, as one liar's copy could before.
+
+**The bound.** All rivals share one message, and the smallest go first. So liars cannot crowd out a variant of up to 4 MiB / (f+1), less its reports, which is 370 KB with 31 seats. Nor can they one of any size that f+1 certifiers have.
+A message for each rival would lift that limit, at eleven times the disk for an attacker to fill. We did not build it. A guess that an earlier build saved still looks like a true copy to other hosts.
+
+The tests are `tests/host/evidence/hearsay.rs` of `cordon-host`, in which every certifier loses its disk in turn under five kinds of lie, and the transcript `old_evidence.md`.
+
+## Earlier fixes
 
 The hosts that ordered the signature keep theirs, and so do its replicas. `cordon upgrade` used to ask only the members. It now tries every keeper's copy if theirs do not show the bug. One true copy gets a reportable fault signed again, but moves no revocation, so that one stops the upgrade. The test is in `commands/builds/findings.rs` of `cordon-operator`.
 
@@ -12,13 +35,3 @@ A false copy that trips a like fault in another function could pass for a bug th
 
 A liar's exploit of another bug could still pass for the evidence once the true copies were gone, and the upgrade called the entry carried. Now a host that ordered the signature, and has lost its copy, takes only one that f+1
 of the others have. So no correct one ever has a false copy, and if f+1 of them answer, `cordon upgrade` has tried a true one. If fewer answer, and no copy shows the bug itself, it stops and says so.
-
-**Why the rest cannot be fixed.** Evidence is lost with the last disk that has it, and more copies can be made only by trusting somebody. Take one member with one input and the replicas with another, while nobody else answers.
-Either the member is the traitor, or the replicas lie. No host can replay the inputs, so both look the same, to a host and to `cordon status`.
-
-**The bound.** A liar's copy never gets an entry through an upgrade unasked, unless a true copy was tried beside it, or it trips the very bug. The tests are `tests/host/evidence/hearsay.rs` of `cordon-host`, and those in `findings.rs`.
-
-| Option | Verdict |
-|---|---|
-| No host takes a copy without f+1 | Rejected by reasoning. Correct members can hold different variants, and then no host could ever leave |
-| Keep every keeper's copy | Not built. The store and `Evidence` have one candidate for a signature |

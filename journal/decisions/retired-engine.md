@@ -37,5 +37,5 @@ The other three were stopped again 5 s after the proxy had gone.
 ## What is left
 
 - No attack is stopped between the proxy's removal and the upgrade.
-- [A lying keeper can give a member a harmless copy of old evidence](../bugs/liars-old-evidence.md), if no f+1 correct members answer with one input.
+- The best supported copy could be a liar's, so hosts now [keep each certifier's](../bugs/liars-old-evidence.md), up to a limit on their size.
 - [A revocation that is forced through can miss some variants](../bugs/old-revocation-is-narrowed.md).

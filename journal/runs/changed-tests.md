@@ -847,3 +847,4 @@ The product's changes in 6af8eb05, 3ecf94f4, c2ef2478, 71bc6ef9 and ce560b32 wer
 
 | Test | Change |
 |---|---|
+| `host/tests/host/evidence/hearsay.rs` | Each case runs its whole minute, and also checks that the host vouches for no false copy, and says so if it has no true one. Where copies differ, a host must keep the true ones among rivals, and no longer one copy or none. The expected failure passes, and a new one shows the limit on size |

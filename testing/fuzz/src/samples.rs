@@ -300,6 +300,7 @@ fn gossiping(member: HostId, entries: Vec<Entry>) -> Conversation {
         Message::RecoveryQuery { nonce: 0 },
         Message::Present { nonce: 0, presence: Presence::default(), unordered: vec![signature] },
         Message::Evidence(candidate(1)),
+        Message::Rivals(cordon_host::Rivals { all: vec![(candidate(1), 1)], is_sure: false }),
         Message::WantEvidence(signature),
         Message::WantModule { digest, offset: 0 },
         Message::Transfer(cordon_host::transfer::Message::WantModuleHashes(digest)),

@@ -22,7 +22,11 @@ impl<D: Disk> Store<D> {
                 return Some(Message::Gossip(gossip::Message::Blocks { first, blocks, more }));
             }
             Query::Evidence(height, signature) => {
-                return self.evidence(height, signature).map(Message::Evidence);
+                return self.evidence(height, signature).map(Message::Evidence).or_else(|| {
+                    let record = self.read(*self.index.candidates.get(height, signature)?).ok()?;
+                    let Record::Rivals(_, rivals) = record else { return None };
+                    Some(Message::Rivals(rivals))
+                });
             }
             Query::FindOriginal(evidence) => {
                 let &(original, _) = self.index.originals.get(&evidence)?;

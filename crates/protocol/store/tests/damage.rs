@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cordon_host::committee::{Proof, WalRecord};
-use cordon_host::{Detection, LoggedBlock, Message, Query, Record, gossip};
+use cordon_host::{Detection, LoggedBlock, Message, Query, Record, Rivals, gossip};
 use cordon_ledger::{
     Batch, Block, BuildId, Candidate, Certificate, Confirmation, Digest, Entry, Epoch, Height,
     LogIndex, Quorum, Round, Sequence, Signature,
@@ -163,6 +163,16 @@ fn only_the_candidate_for_the_certifying_block_is_served_whatever_becomes_of_the
         let records = [stale.clone(), block(1), good, second(), later.clone()];
         assert_eq!(served_after_any_damage(&records), [Some(Message::Evidence(candidate(2)))]);
     }
+}
+
+#[test]
+fn rival_copies_are_served_until_surer_ones_are_saved() {
+    let rivals = |is_sure| Rivals { all: vec![(candidate(1), 1), (candidate(3), 0)], is_sure };
+    let [doubtful, sure] = [false, true].map(|it| Record::Rivals(Height(2), rivals(it)));
+    let records = [doubtful.clone(), sure, doubtful, Record::Candidate(Height(2), candidate(2))];
+    let served = [1, 2, 3, 4].map(|count| served_after_any_damage(&records[..count])).concat();
+    assert_eq!(served[..3], [false, true, true].map(|it| Some(Message::Rivals(rivals(it)))));
+    assert_eq!(served[3], Some(Message::Evidence(candidate(2))));
 }
 
 #[test]

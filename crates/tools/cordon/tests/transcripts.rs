@@ -91,6 +91,11 @@ fn the_samples_of_every_released_version_open_whole() {
 }
 
 #[test]
+fn a_released_fleet_keeps_evidence_that_it_cannot_replay() {
+    run_isolated("crates/tools/cordon/tests/transcripts/old_evidence.md");
+}
+
+#[test]
 fn a_released_fleet_moves_a_service_to_the_native_engine() {
     run_isolated("crates/tools/cordon/tests/transcripts/to_native.md");
 }

@@ -8,7 +8,8 @@ use cordon_ledger::{Entry, HostId, Signature};
 use super::Host;
 use crate::health::is_removed;
 use crate::interface::{
-    Action, Input, Job, Message, Presence, Query, Reply, Stage, freshness, restoration, transfer,
+    Action, Copies, Input, Job, Message, Presence, Query, Reply, Stage, freshness, restoration,
+    transfer,
 };
 use crate::outbox::AfterSync;
 use crate::storage::{is_evidence_replica, may_witness};
@@ -179,9 +180,18 @@ impl Host {
                 }
             }
             Message::WantEvidence(signature) => self.serve_evidence(from, signature),
-            Message::Evidence(candidate) => {
-                self.storage.evidence.on_evidence(cx, from, candidate, &mut out.actions)
-            }
+            Message::Evidence(candidate) => self.storage.evidence.on_evidence(
+                cx,
+                from,
+                Copies::One(candidate),
+                &mut out.actions,
+            ),
+            Message::Rivals(rivals) => self.storage.evidence.on_evidence(
+                cx,
+                from,
+                Copies::Rivals(rivals),
+                &mut out.actions,
+            ),
             Message::Restoration(restoration::Message::Check { signature, input }) => {
                 if may_witness(cx, cx.me, signature) {
                     self.intake.on_restoration(cx, from, (signature, input), &mut out.intake)

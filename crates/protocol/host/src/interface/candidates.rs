@@ -5,7 +5,8 @@
 //! on the disk is consulted, so damage to the log cannot make a valid candidate look stale, or a
 //! stale one valid.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::{Height, Signature};
 
@@ -13,11 +14,14 @@ use super::record::Record;
 
 /// An index of saved candidates. The store notes where each one is. A host notes only that the disk
 /// has it, and so uses `()` as the `Place`.
-pub struct Candidates<Place>(BTreeMap<(Height, Signature), Place>);
+pub struct Candidates<Place> {
+    places: BTreeMap<(Height, Signature), Place>,
+    doubtful: BTreeSet<(Height, Signature)>,
+}
 
 impl<Place> Default for Candidates<Place> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self { places: BTreeMap::new(), doubtful: BTreeSet::new() }
     }
 }
 
@@ -26,15 +30,30 @@ impl<Place> Candidates<Place> {
     pub fn add(&mut self, record: &Record, place: Place) {
         if let Some((height, candidate)) = record.candidate() {
             self.insert(height, candidate.signature, place);
+        } else if let Record::Rivals(height, rivals) = record
+            && let Some((first, _)) = rivals.all.first()
+        {
+            if rivals.is_sure {
+                self.insert(*height, first.signature, place);
+            } else if let Entry::Vacant(vacant) = self.places.entry((*height, first.signature)) {
+                self.doubtful.insert(*vacant.key());
+                vacant.insert(place);
+            }
         }
     }
 
     pub(crate) fn insert(&mut self, height: Height, signature: Signature, place: Place) {
-        self.0.insert((height, signature), place);
+        self.places.insert((height, signature), place);
+        self.doubtful.remove(&(height, signature));
     }
 
-    /// The candidate with which the block at `height` ordered `signature`.
+    /// The candidate with which the block at `height` ordered `signature`, or the rivals that stand in for it.
     pub fn get(&self, height: Height, signature: Signature) -> Option<&Place> {
-        self.0.get(&(height, signature))
+        self.places.get(&(height, signature))
+    }
+
+    /// Whether there are only rivals, which may all be false.
+    pub(crate) fn is_doubtful(&self, height: Height, signature: Signature) -> bool {
+        self.doubtful.contains(&(height, signature))
     }
 }

@@ -13,7 +13,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Census, Stop, freshness, restoration, transfer};
+use super::{Census, Copies, Rivals, Stop, freshness, restoration, transfer};
 use crate::limits::{CHUNK_BYTES, LISTS_BYTES_MAX};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::From)]
@@ -104,6 +104,8 @@ pub enum Message {
         first: u64,
         stops: Vec<Stop>,
     },
+    /// Answers `WantEvidence` if nothing shows which input is true.
+    Rivals(Rivals<Candidate>),
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.
@@ -178,6 +180,15 @@ pub struct Tally {
 }
 
 impl Message {
+    /// The contents of an answer to `WantEvidence`.
+    pub fn into_copies(self) -> Option<Copies> {
+        match self {
+            Self::Evidence(candidate) => Some(Copies::One(candidate)),
+            Self::Rivals(rivals) => Some(Copies::Rivals(rivals)),
+            _ => None,
+        }
+    }
+
     /// The most blocks in one [`Message::Times`].
     pub const TIMES_MAX: usize = 512;
 
@@ -199,8 +210,11 @@ impl Message {
     /// kinds of message that carry a captured input may be large.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // These bytes begin `Intake`, `Evidence`, `Original`, a `Committee` message with a
-        // signature's proof, and a `Restoration` message with a `Check`.
-        let carries_input = matches!(bytes, [1 | 7 | 27, ..] | [2, 3, 0, ..] | [28, 2, ..]);
+        // signature's proof, a `Restoration` message with a `Check`, and under 256 `Rivals`.
+        let carries_input = matches!(
+            bytes,
+            [1 | 7 | 27, ..] | [2, 3, 0, ..] | [28, 2, ..] | [34, ..128, ..] | [34, _, 1, ..]
+        );
         let fits = carries_input || bytes.len() <= LISTS_BYTES_MAX;
         let message: Self = fits.then(|| cordon_ledger::decode(bytes))??;
         message.input().is_none_or(|input| input.len() <= INPUT_BYTES_MAX).then_some(message)
@@ -216,6 +230,9 @@ impl Message {
             }
             Self::Intake(Intake::Candidate(candidate)) | Self::Evidence(candidate) => {
                 Some(&candidate.input)
+            }
+            Self::Rivals(rivals) => {
+                rivals.all.iter().map(|it| &it.0.input).max_by_key(|it| it.len())
             }
             Self::Committee(Proof(_, proof)) => proof.candidate().map(|it| &it.input),
             Self::Original(input)

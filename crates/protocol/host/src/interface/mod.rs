@@ -4,10 +4,12 @@
 //! - With peers: [`message`], and the messages of three exchanges, in [`freshness`], [`transfer`] and [`restoration`].
 //! - With the disk: [`record`], the index of the evidence among the records, in [`candidates`], and
 //!   the note that shows whether votes are missing from them, in [`last_vote`].
+//! - With peers, the disk and operators alike: [`copies`] of evidence that cannot be replayed.
 //! - With operators: [`status`] and [`servers`].
 
 mod candidates;
 mod checkpoint;
+mod copies;
 pub mod freshness;
 mod io;
 mod last_vote;
@@ -23,6 +25,8 @@ pub mod transfer;
 
 pub use candidates::Candidates;
 pub use checkpoint::{KeptCheckpoint, Prune};
+pub use copies::{Copies, Rivals, Testimony};
+pub(crate) use copies::{CopyId, Kept};
 pub use io::{Action, Input, Job, Query, Reply, RequestId};
 pub use last_vote::LastVote;
 pub use lease::{Lease, NotReady, Standing};

@@ -9,6 +9,7 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::copies::Rivals;
 use super::message::TermAge;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,8 @@ pub enum Record {
     /// A candidate for which this member has sealed its part of a voucher, in this epoch. It is the evidence if that
     /// voucher orders the signature and the host has no other, but it commits the host to nothing.
     Staged(Epoch, Candidate),
+    /// Stands in for `Candidate` if nothing shows which input is true.
+    Rivals(Height, Rivals<Candidate>),
 }
 
 impl Record {

@@ -172,7 +172,8 @@ impl Recovery {
             Record::Lost(false) => (self.lost, self.has_forgotten) = (false, false),
             Record::Forgotten => (self.lost, self.has_forgotten) = (true, true),
             Record::TermAge(age) => self.term_age = age,
-            Record::Candidate(..) | Record::Detection(..) | Record::Certificate(_) => {}
+            Record::Candidate(..) | Record::Rivals(..) => {}
+            Record::Detection(..) | Record::Certificate(_) => {}
             Record::Original(..) | Record::Captured(..) | Record::Staged(..) => {}
         }
     }

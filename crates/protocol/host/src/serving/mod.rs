@@ -205,6 +205,7 @@ fn charged_bytes(message: &Message) -> usize {
             blocks.iter().map(Block::bytes).sum()
         }
         Message::Evidence(candidate) => candidate_bytes(candidate),
+        Message::Rivals(rivals) => rivals.all.iter().map(|it| candidate_bytes(&it.0)).sum(),
         Message::Committee(committee::Message::Proof(_, proof)) => {
             let voucher = proof.voucher().map_or(0, |it| it.bytes());
             proof.candidate().map_or(0, candidate_bytes) + voucher

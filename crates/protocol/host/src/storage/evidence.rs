@@ -20,7 +20,7 @@ use rand::seq::IteratorRandom;
 
 use super::hearsay::Hearsay;
 use super::modules::Modules;
-use crate::interface::{Action, Candidates, Job, Message, Record};
+use crate::interface::{Action, Candidates, Copies, Job, Message, Record};
 use crate::limits::{
     EVIDENCE_AFTER_BLOCK, EVIDENCE_AFTER_CATCH_UP, EVIDENCE_BYTES_PER_US, EVIDENCE_FETCH,
     EVIDENCE_FIRST_RETRY_AFTER, EVIDENCE_GIVES_WAY_EVERY, EVIDENCE_LISTED_MAX, EVIDENCE_PAUSE_MAX,
@@ -37,11 +37,12 @@ pub(crate) struct EvidenceCopier {
     last_asked: Option<Signature>,
     /// A candidate that answers none of its requests is accepted only if its evidence seems to be lost.
     fetcher: Fetcher<Request>,
-    /// Candidates whose reports are valid, each with its sender and the height for which it was
-    /// checked. The first is in the sandbox.
-    replaying: VecDeque<(HostId, Height, Candidate)>,
+    /// The first is in the sandbox.
+    replaying: VecDeque<Answer>,
     /// What has been heard about each of `missing` that cannot be replayed.
     hearsay: BTreeMap<Signature, Hearsay>,
+    /// Those of `hearsay` that may be holding inputs, of up to a message's size each.
+    gathering: Vec<Signature>,
     due: Time,
     /// The hosts that have just sent a candidate unasked, each with the time at which it may send another.
     /// There are no more than this host can check in that interval.
@@ -51,6 +52,15 @@ pub(crate) struct EvidenceCopier {
     gives_way_until: Time,
     /// Copying does not give way to another catch-up before this time.
     gives_way_from: Time,
+}
+
+struct Answer {
+    from: HostId,
+    request: Option<Request>,
+    /// The first of `copies`. Its reports are valid for the block at `height`.
+    candidate: Candidate,
+    height: Height,
+    copies: Copies,
 }
 
 #[derive(PartialEq)]
@@ -74,6 +84,7 @@ impl EvidenceCopier {
             fetcher: Fetcher::new(EVIDENCE_FETCH, cx.chain.fleet().genesis().round_trip),
             replaying: VecDeque::new(),
             hearsay: BTreeMap::new(),
+            gathering: Vec::new(),
             due,
             unasked: Vec::new(),
             asked_at: cx.now,
@@ -99,17 +110,24 @@ impl EvidenceCopier {
     /// stays true.
     pub fn save(&mut self, cx: Context, record: Record, out: &mut Vec<Action>) {
         self.held.add(&record, ());
-        if let Some((_, candidate)) =
-            record.candidate().filter(|(_, candidate)| self.holds(cx, candidate.signature))
-        {
+        let candidate = match &record {
+            Record::Rivals(_, rivals) => rivals.all.first().map(|it| &it.0),
+            _ => record.candidate().map(|it| it.1),
+        };
+        if let Some(candidate) = candidate.filter(|it| self.holds(cx, it.signature)) {
             self.missing.remove(&candidate.signature);
             self.hearsay.remove(&candidate.signature);
         }
         out.push(Action::Save(record));
     }
 
+    /// Copies that may all be false count only once an upgrade has left their build behind.
     fn holds(&self, cx: Context, signature: Signature) -> bool {
-        cx.chain.ordered_in(signature).is_some_and(|at| self.held.get(at, signature).is_some())
+        cx.chain.ordered_in(signature).is_some_and(|at| {
+            self.held.get(at, signature).is_some()
+                && !(self.held.is_doubtful(at, signature)
+                    && cx.chain.services().live_build(signature.build).is_some())
+        })
     }
 
     /// A member wants the evidence of every signature, and any other host only its own share.
@@ -216,7 +234,7 @@ impl EvidenceCopier {
         rng: &mut StdRng,
         out: &mut Vec<Action>,
     ) {
-        if self.hearsay.get(&signature).is_some_and(|it| it.is_hopeless(cx)) {
+        if self.holds(cx, signature) {
             self.hearsay.remove(&signature);
             self.missing.remove(&signature);
         }
@@ -238,8 +256,8 @@ impl EvidenceCopier {
         if let Some(hearsay) = &mut hearsay {
             to = hearsay.sources(cx, rng);
             to.retain(|&host| fetcher.may_ask(cx.now, host));
-            // The first few usually agree.
-            to.truncate(if *asks > 2 { to.len() } else { cx.chain.committee().weak_quorum() });
+            // The first 2f+1 usually agree.
+            to.truncate(if *asks > 2 { to.len() } else { cx.chain.committee().quorum() });
         }
         let height = cx.chain.ordered_in(signature);
         to.retain(|&host| {
@@ -301,27 +319,32 @@ impl EvidenceCopier {
         &mut self,
         cx: Context,
         from: HostId,
-        candidate: Candidate,
+        copies: Copies,
         out: &mut Vec<Action>,
     ) {
-        let is_repeat = |(sender, _, other): &(HostId, Height, Candidate)| {
-            *sender == from && other.signature == candidate.signature
-        };
-        let request =
-            self.fetcher.on_answer(cx.now, from, |it| it.signature == candidate.signature);
-        if (request.is_some() || self.takes_unasked(cx, from, candidate.signature))
+        let Some(signature) = copies.signature(cx.chain) else { return };
+        let is_repeat = |it: &Answer| it.from == from && it.candidate.signature == signature;
+        let request = self.fetcher.on_answer(cx.now, from, |it| it.signature == signature);
+        if (request.is_some() || self.takes_unasked(cx, from, signature))
             && !self.fetcher.is_banned(cx.now, from)
-            && self.missing.contains_key(&candidate.signature)
+            && self.missing.contains_key(&signature)
             && self.replaying.len() < 2 * EVIDENCE_WINDOW
             && !self.replaying.iter().any(is_repeat)
+            && let Some(candidate) = copies.first().cloned()
             && self.is_backed(cx, &candidate, request.as_ref())
-            && let Some(height) = cx.chain.ordered_in(candidate.signature)
+            && let Some(height) = cx.chain.ordered_in(signature)
         {
             // The pause is bounded from the time of the request, or liars could put the next one
             // off for ever.
-            let pause = Time::from_micros(candidate.input.len() as u64 / EVIDENCE_BYTES_PER_US);
+            let bytes: usize = copies.iter().map(|it| it.0.input.len()).sum();
+            let pause = Time::from_micros(bytes as u64 / EVIDENCE_BYTES_PER_US);
             self.due = self.due.max((self.due + pause).min(self.asked_at + EVIDENCE_PAUSE_MAX));
-            self.replaying.push_back((from, height, candidate));
+            let answer = Answer { from, request, height, candidate, copies };
+            // Every keeper answers at once, and one that the queue dropped would seem to be silent.
+            if self.hearsay.contains_key(&signature) {
+                return self.hear(cx, answer, out);
+            }
+            self.replaying.push_back(answer);
             if self.replaying.len() == 1 {
                 self.replay_next(cx, out);
             }
@@ -329,7 +352,7 @@ impl EvidenceCopier {
     }
 
     fn replay_next(&self, cx: Context, out: &mut Vec<Action>) {
-        if let Some((.., candidate)) = self.replaying.front()
+        if let Some(Answer { candidate, .. }) = self.replaying.front()
             && let Some(build) = cx.chain.services().build(candidate.signature.build)
         {
             out.push(Action::Replay {
@@ -344,12 +367,14 @@ impl EvidenceCopier {
     /// `bugs` is `None` if the sandbox could not be run, which is not the sender's fault.
     pub fn on_replayed(&mut self, cx: Context, bugs: Option<&[BugId]>, out: &mut Vec<Action>) {
         match self.replaying.pop_front().zip(bugs) {
-            Some(((_, height, candidate), bugs)) if bugs.contains(&candidate.signature.bug) => {
-                self.replaying.retain(|(.., other)| other.signature != candidate.signature);
+            Some((Answer { height, candidate, .. }, bugs))
+                if bugs.contains(&candidate.signature.bug) =>
+            {
+                self.replaying.retain(|it| it.candidate.signature != candidate.signature);
                 self.save(cx, Record::Candidate(height, candidate), out);
             }
-            Some(((liar, ..), _)) => {
-                self.replaying.retain(|(sender, ..)| *sender != liar);
+            Some((Answer { from: liar, .. }, _)) => {
+                self.replaying.retain(|it| it.from != liar);
                 self.fetcher.ban(cx.now, liar);
             }
             None => {}
@@ -358,15 +383,29 @@ impl EvidenceCopier {
     }
 
     pub fn on_unreplayable(&mut self, cx: Context, out: &mut Vec<Action>) {
-        if let Some((from, height, candidate)) = self.replaying.pop_front()
-            && let signature = candidate.signature
-            && self.missing.contains_key(&signature)
-            && let hearsay = self.hearsay.entry(signature).or_insert(Hearsay::new(signature))
-            && hearsay.on_copy(cx, from, Digest::of_bytes(&candidate.input))
-        {
-            self.save(cx, Record::Candidate(height, candidate), out);
-        }
+        self.replaying.pop_front().into_iter().for_each(|answer| self.hear(cx, answer, out));
         self.replay_next(cx, out);
+    }
+
+    fn hear(&mut self, cx: Context, answer: Answer, out: &mut Vec<Action>) {
+        let Answer { from, request, height, candidate: Candidate { signature, .. }, copies } =
+            answer;
+        if !self.missing.contains_key(&signature) {
+            return;
+        }
+        let new = || Hearsay::new(cx, signature, self.held.is_doubtful(height, signature));
+        let mut hearsay = self.hearsay.remove(&signature).unwrap_or_else(new);
+        self.gathering.retain(|it| self.hearsay.get(it).is_some_and(Hearsay::is_gathering));
+        let has_room = self.gathering.len() < EVIDENCE_WINDOW;
+        let is_backed = |it: &Candidate| self.is_backed(cx, it, request.as_ref());
+        let kept = hearsay.on_copies(cx, (from, &copies), has_room, is_backed);
+        self.gathering.push(signature);
+        self.hearsay.insert(signature, hearsay);
+        match kept {
+            Some(Copies::One(it)) => self.save(cx, Record::Candidate(height, it), out),
+            Some(Copies::Rivals(all)) => self.save(cx, Record::Rivals(height, all), out),
+            None => {}
+        }
     }
 
     /// Whether a candidate that is missing will have to be replayed on this module.

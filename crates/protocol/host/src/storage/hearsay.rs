@@ -1,109 +1,113 @@
-//! Chooses a copy of evidence that no host can replay, because its build belongs to a retired engine.
-//!
-//! Any f+1 liars can seal reports on a harmless input, so the reports prove nothing here. Only the word of the
-//! evidence's *keepers* counts. They are the committee that ordered it, the present and the last one, and its replicas.
-//!
-//! The first of those, the *certifiers*, once replayed their copies. One that has lost its own takes only what f+1
-//! other certifiers have. So a correct certifier never has a false copy, and an operator's upgrade relies on that.
+//! Asks the keepers of evidence that no host can replay, and gathers the copies that their [`Testimony`] calls for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{Context, Digest, HostId, Signature};
+use cordon_ledger::{Candidate, Context, HostId, Signature};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::evidence::certifiers;
+use crate::interface::{Copies, CopyId, Kept, Rivals, Testimony};
 use crate::limits::HEARSAY_PASSES;
 
-/// Which input each keeper has sent for one signature.
 pub(super) struct Hearsay {
-    signature: Signature,
-    heard: BTreeMap<HostId, Digest>,
+    testimony: Testimony,
     /// How often each keeper has been asked, since the first copy proved impossible to replay.
     asked: BTreeMap<HostId, u8>,
+    /// The chosen copies that have come so far.
+    gathered: BTreeMap<CopyId, Candidate>,
+    /// Whether the disk has copies that may all be false. Only a true one is then worth saving.
+    has_doubtful: bool,
 }
 
 impl Hearsay {
-    pub fn new(signature: Signature) -> Self {
-        Self { signature, heard: BTreeMap::new(), asked: BTreeMap::new() }
-    }
-
-    /// The groups of keepers, the best informed first. All but the last are committees.
-    fn keepers(&self, cx: Context) -> [Vec<HostId>; 4] {
-        [
-            certifiers(cx, self.signature).to_vec(),
-            cx.chain.committee().hosts().collect(),
-            cx.chain.outgoing().hosts().collect(),
-            cx.chain.evidence_replicas(self.signature).to_vec(),
-        ]
-    }
-
-    /// How many of each group have sent `input`.
-    fn support(&self, keepers: &[Vec<HostId>; 4], input: Digest) -> [usize; 4] {
-        let has_sent = |host: &&HostId| self.heard.get(host) == Some(&input);
-        keepers.each_ref().map(|group| group.iter().filter(has_sent).count())
+    pub fn new(cx: Context, signature: Signature, has_doubtful: bool) -> Self {
+        let testimony = Testimony::new(signature, !certifiers(cx, signature).contains(&cx.me));
+        Self { testimony, asked: BTreeMap::new(), gathered: BTreeMap::new(), has_doubtful }
     }
 
     /// The keepers that may still answer.
     fn awaited(&self, cx: Context) -> BTreeSet<HostId> {
         let is_awaited = |host: &HostId| {
             *host != cx.me
-                && !self.heard.contains_key(host)
+                && !self.testimony.heard.contains_key(host)
                 && self.asked.get(host).is_none_or(|&asks| asks <= HEARSAY_PASSES)
                 && cx.chain.fleet().has(*host)
         };
-        self.keepers(cx).into_iter().flatten().filter(is_awaited).collect()
+        self.testimony.keepers(cx.chain).into_iter().flatten().filter(is_awaited).collect()
     }
 
-    /// An input that f+1 of one committee have sent is true. But correct members can hold different inputs, or
-    /// be gone. So once no other keeper is awaited, the input with most support has to do.
-    fn choice(&self, cx: Context) -> Option<Digest> {
-        let (keepers, needed) = (self.keepers(cx), cx.chain.committee().weak_quorum());
-        let rank = |&input: &Digest| {
-            let support = self.support(&keepers, input);
-            (support[..3].iter().any(|&it| it >= needed), support, input)
-        };
-        if certifiers(cx, self.signature).contains(&cx.me) {
-            return self
-                .heard
-                .values()
-                .copied()
-                .find(|&it| self.support(&keepers, it)[0] >= needed);
+    /// Only 2f+1 of one committee can end the hearing early. With f+1, traitors could back a different true variant at each
+    /// new member, and the next committee could not tell those from lies.
+    fn choice(&self, cx: Context) -> Option<Kept> {
+        let agreed = self.testimony.vouched_by(cx.chain, cx.chain.committee().quorum());
+        agreed.map(Kept::One).or_else(|| {
+            let kept = self.awaited(cx).is_empty().then(|| self.testimony.weigh(cx.chain));
+            kept.filter(|it| (it.is_sure() || !self.has_doubtful) && !it.ids().is_empty())
+        })
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        !self.gathered.is_empty()
+    }
+
+    /// Returns what to save, once all of that has come. Unless it `has_room`, no input is held until then.
+    pub fn on_copies(
+        &mut self,
+        cx: Context,
+        (from, copies): (HostId, &Copies),
+        has_room: bool,
+        is_backed: impl Fn(&Candidate) -> bool,
+    ) -> Option<Copies> {
+        self.testimony.add(cx.chain, from, copies);
+        let mut gathered = std::mem::take(&mut self.gathered);
+        let choice = self.choice(cx)?;
+        let chosen = choice.ids();
+        gathered.retain(|id, _| chosen.contains(id));
+        for (candidate, id) in copies.iter().map(|it| (it.0, CopyId::of(it.0))) {
+            if chosen.contains(&id) && !gathered.contains_key(&id) && is_backed(candidate) {
+                gathered.insert(id, candidate.clone());
+            }
         }
-        let (is_true, _, input) = self.heard.values().map(rank).max()?;
-        (is_true || self.awaited(cx).is_empty()).then_some(input)
-    }
-
-    /// Whether 2f other certifiers have answered, and still no copy may be taken.
-    pub fn is_hopeless(&self, cx: Context) -> bool {
-        let certifiers = certifiers(cx, self.signature);
-        let has_answered = |host: &&HostId| **host == cx.me || self.heard.contains_key(host);
-        certifiers.iter().filter(has_answered).count() >= cx.chain.committee().quorum()
-            && self.awaited(cx).is_empty()
-            && self.choice(cx).is_none()
-    }
-
-    /// Returns whether to keep this copy.
-    pub fn on_copy(&mut self, cx: Context, from: HostId, input: Digest) -> bool {
-        if self.keepers(cx).concat().contains(&from) {
-            self.heard.insert(from, input);
+        if gathered.len() < chosen.len() {
+            self.gathered.extend(gathered.into_iter().filter(|_| has_room));
+            // The sender is not to blame that it must be asked again.
+            self.asked.retain(|&host, _| has_room || host != from);
+            return None;
         }
-        self.choice(cx) == Some(input)
+        self.has_doubtful = true;
+        let mut take = |(id, had_by)| Some((gathered.remove(&id)?, had_by));
+        match choice {
+            Kept::One(id) => take((id, 0)).map(|it| Copies::One(it.0)),
+            Kept::Rivals(Rivals { all, is_sure }) => {
+                let all = all.into_iter().map(take).collect::<Option<_>>()?;
+                Some(Copies::Rivals(Rivals { all, is_sure }))
+            }
+        }
     }
 
-    /// Whom to ask next, in order. No input is held meanwhile, so the chosen one is fetched again.
+    /// Whom to ask next, in order. No input is held during the hearing, so the chosen ones are fetched again.
     pub fn sources(&mut self, cx: Context, rng: &mut StdRng) -> Vec<HostId> {
         let asks = |host: &HostId| self.asked.get(host).copied().unwrap_or(0);
-        // A keeper that will not send its input again must not keep the others' from being chosen.
-        self.heard.retain(|host, _| asks(host) <= 3 * HEARSAY_PASSES);
-        let mut sources = match self.choice(cx) {
-            Some(input) => self.heard.iter().filter(|it| *it.1 == input).map(|it| *it.0).collect(),
+        // A keeper that will not send its input again must not keep the others' from being saved.
+        self.testimony.heard.retain(|host, _| asks(host) <= 3 * HEARSAY_PASSES);
+        let mut sources = match self.choice(cx).map(|it| it.ids()) {
+            Some(mut lacking) => {
+                // Only an answer ends the gathering, so one is needed even if the rest have been given up.
+                if lacking.iter().any(|id| !self.gathered.contains_key(id)) {
+                    lacking.retain(|id| !self.gathered.contains_key(id));
+                }
+                let has_one = |kept: &Kept| kept.ids().iter().any(|id| lacking.contains(id));
+                self.testimony.heard.iter().filter(|it| has_one(it.1)).map(|it| *it.0).collect()
+            }
             None => Vec::from_iter(self.awaited(cx)),
         };
+        let [certifiers, ..] = self.testimony.keepers(cx.chain);
         sources.shuffle(rng);
-        sources.sort_by_key(|host| (asks(host), !certifiers(cx, self.signature).contains(host)));
+        sources.sort_by_key(|host| (asks(host), !certifiers.contains(host)));
         if sources.is_empty() {
             self.asked.clear();
+            self.gathered.clear();
         }
         sources
     }

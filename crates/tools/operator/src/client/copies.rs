@@ -50,14 +50,19 @@ pub(crate) fn fetch_copies(
         while window.iter().any(|(it, _)| all[it].holders() < committee.quorum())
             && let Some((from, message)) = session.receive(until)
         {
-            if let Message::Evidence(candidate) = message
-                && let Some(copies) = all.get_mut(&candidate.signature)
+            if let Some(answer) = message.into_copies()
+                && let Some((signature, first)) =
+                    answer.signature(session.chain()).zip(answer.first())
+                && let Some(copies) = all.get_mut(&signature)
                 && committee.has(from)
                 && !copies.has_from(from)
-                && (copies.0.contains_key(&candidate.input)
-                    || trips(candidate.signature, &candidate.input))
+                && answer
+                    .iter()
+                    .all(|(it, _)| copies.0.contains_key(&it.input) || trips(signature, &it.input))
             {
-                copies.0.entry(candidate.input).or_default().insert(from);
+                // A member that has rival copies counts only for the first.
+                answer.iter().for_each(|it| _ = copies.0.entry(it.0.input.clone()).or_default());
+                copies.0.entry(first.input.clone()).or_default().insert(from);
                 progressed_at = Instant::now();
             }
         }

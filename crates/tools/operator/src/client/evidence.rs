@@ -13,8 +13,10 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_fetch::Download;
-use cordon_host::{Message, transfer};
-use cordon_ledger::{BugId, BuildId, Candidate, Digest, HostId, LogIndex, Module, Signature};
+use cordon_host::{Copies, Message, Testimony, transfer};
+use cordon_ledger::{
+    BugId, BuildId, Candidate, Chain, Digest, HostId, LogIndex, Module, Signature,
+};
 use cordon_sandbox::Program;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -44,7 +46,7 @@ pub(crate) fn fetch_candidates(
         for (holder, signature) in requests {
             session.send([holder], Message::WantEvidence(signature));
         }
-        if let Some((from, Message::Evidence(candidate))) = session.receive(began + until)
+        if let Some((from, candidate)) = receive_candidate(session, began + until)
             && let signature = candidate.signature
             && retries.wants(signature)
             && accept(candidate)
@@ -79,7 +81,7 @@ pub(crate) fn sweep_for_candidates(
             want.due = now + session.reply_timeout();
         }
         let Some(due) = wanted.values().map(|want| want.due).min() else { return missing };
-        if let Some((from, Message::Evidence(candidate))) = session.receive(due) {
+        if let Some((from, candidate)) = receive_candidate(session, due) {
             let signature = candidate.signature;
             if wanted.contains_key(&signature) && accept(candidate) {
                 wanted.remove(&signature);
@@ -95,6 +97,12 @@ pub(crate) fn sweep_for_candidates(
         };
         missing.extend(wanted.extract_if(.., has_failed).map(|(it, want)| (it, want.holders)));
     }
+}
+
+/// Of rival copies, this takes the best supported.
+fn receive_candidate(session: &mut Session, until: Instant) -> Option<(HostId, Candidate)> {
+    let (from, message) = session.receive(until)?;
+    Some((from, message.into_copies()?.first()?.clone()))
 }
 
 /// The hosts to ask for a candidate, in order: the entry's committee and the current one, starting
@@ -113,15 +121,16 @@ fn holders_of(
     holders.into()
 }
 
-/// The input that each holder of a signature's evidence has. Nothing vouches for any of them.
+/// What each holder of a signature's evidence says that it has.
 pub(crate) fn fetch_every_copy(
     session: &mut Session,
     signature: Signature,
-) -> BTreeMap<HostId, Bytes> {
+) -> BTreeMap<HostId, Copies> {
     let Some(index) = session.chain().services().ordered_at(signature) else {
         return BTreeMap::new();
     };
     let mut holders = BTreeSet::from_iter(holders_of(session, signature, index, &BTreeSet::new()));
+    holders.extend(session.chain().outgoing().hosts());
     holders.retain(|&host| session.chain().fleet().has(host));
     fetch_copies_from(session, &Vec::from_iter(holders), signature)
 }
@@ -130,12 +139,22 @@ pub(crate) fn fetch_copies_from(
     session: &mut Session,
     holders: &[HostId],
     signature: Signature,
-) -> BTreeMap<HostId, Bytes> {
-    let read = |_, message| match message {
-        Message::Evidence(it) if it.signature == signature => Some(it.input),
-        _ => None,
+) -> BTreeMap<HostId, Copies> {
+    let chain = session.chain().clone();
+    let read = |_, message: Message| {
+        message.into_copies().filter(|it| it.signature(&chain) == Some(signature))
     };
     session.survey(holders, &Message::WantEvidence(signature), limits::THOROUGH_PASSES, read)
+}
+
+/// Whether one of these copies is surely true, though none can be replayed.
+pub(crate) fn has_true_copy(
+    chain: &Chain,
+    mut testimony: Testimony,
+    all: &BTreeMap<HostId, Copies>,
+) -> bool {
+    all.iter().for_each(|(&host, copies)| testimony.add(chain, host, copies));
+    testimony.has_true_copy(chain)
 }
 
 /// Whether `input` may be evidence for `bug`. On a build of the retired engine, only its reports can be checked.

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use cordon_host::{Copies, Testimony};
 use cordon_ledger::HostId;
 use cordon_sandbox::Program;
 
-use crate::client::evidence::{fetch_copies_from, module_file};
+use crate::client::evidence::{fetch_copies_from, has_true_copy, module_file};
 use crate::client::session::Session;
 use crate::{file, limits};
 
@@ -43,9 +44,21 @@ pub(super) fn ensure_none_at(session: &mut Session, leaver: HostId) -> Result<()
         if !holders.contains(&leaver) {
             break;
         }
-        let copies = fetch_copies_from(session, &holders, signature);
+        let mut all = fetch_copies_from(session, &holders, signature);
+        let vouched = |(host, copies): (&HostId, &Copies)| match copies {
+            Copies::One(it) => Some((*host, it.input.clone())),
+            Copies::Rivals(_) => (*host == leaver).then(|| (leaver, Bytes::new())),
+        };
+        let copies = all.iter().filter_map(vouched).collect();
+        all.remove(&leaver);
         ensure!(
-            !may_be_last(leaver, &copies, (certifiers, &members), chain.committee().weak_quorum()),
+            has_true_copy(&chain, Testimony::new(signature, false), &all)
+                || !may_be_last(
+                    leaver,
+                    &copies,
+                    (certifiers, &members),
+                    chain.committee().weak_quorum()
+                ),
             "the command was not given: {} may have the last true evidence of entry {entry}, which only \
              0.1.0 could replay. Run `cordon upgrade` for its service. If that bug is fixed, add --force",
             session.history().name(leaver)

@@ -60,8 +60,11 @@ pub struct Status {
     pub stalled: bool,
     /// The signatures that are confirmed and in force, but not in the log yet.
     pub unordered: Vec<Unordered>,
-    /// The entries of some signatures in force whose evidence no host that answers has.
+    /// The entries of some signatures in force whose evidence no host that answers surely has.
     pub lost_evidence: Vec<LogIndex>,
+    /// Those of them that belong to the retired engine, and so cannot get new evidence.
+    #[serde(skip)]
+    pub lost_retired: Vec<LogIndex>,
     pub epoch: Epoch,
     pub committee: Vec<HostId>,
     pub members: Vec<MemberRow>,
@@ -193,7 +196,8 @@ fn survey_fleet(session: &mut Session) -> Status {
         rotation_stalled: chain.is_rotation_stalled(),
         datacenters,
         archive,
-        lost_evidence,
+        lost_retired: lost_evidence.iter().filter(|it| *it.1).map(|it| *it.0).collect(),
+        lost_evidence: lost_evidence.into_keys().collect(),
         gaps: [all_gaps(session, &services, &strays, counts), observe::gaps(session)].concat(),
         services,
         stray_servers: strays,
@@ -441,10 +445,13 @@ impl fmt::Display for Status {
             writeln!(f, "confirmed    and {more} more")?;
         }
         for entry in &self.lost_evidence {
-            writeln!(
-                f,
-                "no evidence  entry {entry}: submit any exploit for that bug as a detection"
-            )?;
+            let advice = match self.lost_retired.contains(entry) {
+                true => {
+                    "no copy is surely true; start the hosts that ordered it, and run `cordon upgrade`"
+                }
+                false => "submit any exploit for that bug as a detection",
+            };
+            writeln!(f, "no evidence  entry {entry}: {advice}")?;
         }
         writeln!(f, "hosts        {} of {} current", self.current, self.hosts)?;
         if self.hosts_lacking > 0 {

@@ -5,13 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
+use cordon_host::Testimony;
 use cordon_ledger::{BugId, BuildId, Module, Ruling, Services, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
 use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
-use crate::client::evidence::{fetch_every_copy, load_program, may_prove, module_file};
+use crate::client::evidence::{
+    fetch_every_copy, has_true_copy, load_program, may_prove, module_file,
+};
 use crate::client::originals::fetch_original;
 use crate::client::session::Session;
 use crate::file;
@@ -236,12 +239,11 @@ impl Findings {
                     let native = first_native.as_ref().unwrap_or(&self.new);
                     let is_exact = |it: &Bytes| sites.is_exact(signature.bug, it, native);
                     judge_hearsay(&mut copies, judge, is_exact, || {
-                        let (all, chain) = (fetch_every_copy(session, signature), session.chain());
-                        let entry = chain.services().ordered_at(signature);
-                        let certifiers = entry.map_or(&[][..], |it| chain.certifiers(it)).iter();
-                        let has_true_one =
-                            certifiers.filter(|it| all.contains_key(it)).count() >= needed;
-                        (all.into_values().collect(), has_true_one)
+                        let all = fetch_every_copy(session, signature);
+                        let inputs =
+                            all.values().flat_map(|it| it.iter()).map(|it| it.0.input.clone());
+                        let testimony = Testimony::new(signature, false);
+                        (inputs.collect(), has_true_copy(session.chain(), testimony, &all))
                     })?
                 }
                 None => judge(&copies)?,
@@ -306,7 +308,7 @@ fn rulings(services: &Services, name: &str) -> impl Iterator<Item = Ruling> {
 
 /// No member could replay these `copies`, so they may all be a liar's. Unless they show exactly where the bug is, those of
 /// its `other_holders` are tried too. Those add to no copy's support, since any number of such hosts may lie. One is
-/// surely true if f+1 of the hosts that ordered the signature have answered, which `other_holders` says too.
+/// surely true if they include those of f+1 hosts that ordered the signature, which `other_holders` says too.
 fn judge_hearsay(
     copies: &mut Copies,
     judge: impl Fn(&Copies) -> Result<Finding>,
