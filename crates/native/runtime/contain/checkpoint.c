@@ -30,6 +30,7 @@ static unsigned module_count;
 static uint64_t arming;
 
 void cordon_undo_arming(bool complete) {
+    if (!complete) cordon_batch_settle(); /* Dormant code reads with no commit. */
     if (complete && cordon_contain_enabled) cordon_expect_faults();
     if (complete != (__atomic_load_n(&arming, __ATOMIC_RELAXED) & 1)) __atomic_add_fetch(&arming, 1, __ATOMIC_SEQ_CST);
 }
@@ -83,7 +84,7 @@ bool cordon_undo_wanted(void) {
     return cordon_contain_enabled && __atomic_load_n(&arming, __ATOMIC_RELAXED) & 1 && !cordon_undo.pauses;
 }
 
-static void watch_return(const struct frame *frame) {
+void cordon_watch_return(const struct frame *frame) {
     cordon_undo_log.inverted_top = frame ? ~(uintptr_t)&frame->return_address : 0;
 }
 
@@ -92,7 +93,7 @@ static void save_frame(const void *low, const struct frame *frame) {
     char *start = cordon_undo_log.cursor;
     cordon_undo_save(low, (const char *)(frame + 1) - (const char *)low);
     cordon_undo.saved_frame = (struct saved_frame){low, frame, {start, cordon_undo_log.cursor}};
-    watch_return(frame);
+    cordon_watch_return(frame);
 }
 
 /* Its own frame lies below all of its caller's. */
@@ -112,7 +113,7 @@ __attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind
     if (cordon_save_registers(&undo->registers)) {
         pthread_sigmask(SIG_SETMASK, &cordon_undo.signal_mask, NULL);
         cordon_unblock_fault_signals();
-        watch_return(frame);
+        cordon_watch_return(frame);
         errno = saved_errno;
         return cordon_undo.resumption;
     }
@@ -134,14 +135,13 @@ void cordon_undo_leave(struct frame *frame) {
     bool expected = ~cordon_undo_log.inverted_top == (uintptr_t)&frame->return_address;
     bool logged = expected && is_clone(frame->return_address);
     if (!logged || cordon_undo_is_loop(frame->caller)) {
-        bool has_replied = undo->redo.replied || undo->redo.stage != REDO_IDLE;
-        if (!logged || undo->kind != AT_CLIENT || !undo->valid || has_replied) cordon_undo_commit();
+        if (!logged || undo->kind != AT_CLIENT || !undo->valid || undo->redo.replied) cordon_undo_commit();
         end_handler();
     }
     if (undo->valid)
         save_frame(frame + 1, frame->caller);
     else
-        watch_return(undo->owned ? frame->caller : NULL);
+        cordon_watch_return(undo->owned ? frame->caller : NULL);
 }
 
 void cordon_undo_leave_noted(struct frame *frame) {
@@ -157,7 +157,7 @@ void cordon_undo_waiting(struct frame *frame) {
     struct undo *undo = &cordon_undo;
     end_handler();
     undo->has_refused = false;
-    watch_return(NULL);
+    cordon_watch_return(NULL);
     for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
         undo->loop_frames[undo->loop_frame_count] = frame;
         undo->loop_returns[undo->loop_frame_count++] = frame->return_address;

@@ -2,15 +2,15 @@
  *
  * 1. Rewind to where the running handler read from its client or replied to it, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
- *    answered, redo.c runs them again.
+ *    answered, redo.c runs them again. If several clients have been read, it finds the one to drop.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. That excludes a read
  *    whose bytes the program could pass on.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
  *    in its variable's padding.
- * 5. Rewind to the last read although its handler has returned. That client may be innocent, but it would
- *    be lost anyway in the last step.
+ * 5. Rewind to the read that the fault needs, although its handler has returned. That client may be innocent,
+ *    but it would be lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
  *    Or let a read end in a global's padding, or a write in a heap block's.
  * 7. End the process.
@@ -50,6 +50,7 @@ void cordon_end_worker(const struct cordon_fault *fault) {
 
 /* A library may have closed the connection, and another thread may have given its number to a new client. */
 static void drop_owner(void) {
+    if (cordon_undo.is_handler_shared) return (void)(cordon_serving.is_redone = true);
     if (!cordon_undo.owned || cordon_descriptor(cordon_undo.owner)->connection != cordon_undo.owner_connection) return;
     cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
     cordon_serving.is_dropped = true;
@@ -131,20 +132,27 @@ static bool is_absorbed(const struct cordon_fault *fault, bool is_last_resort) {
     return !cordon_is_wound_down() && cordon_padding_absorbs(fault, is_last_resort);
 }
 
+static bool blames_owner(void) { return cordon_undo.kind == AT_CLIENT && cordon_undo.owned && !cordon_undo.is_handler_shared; }
+
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
     cordon_try_redoing(fault, intact);
     if (undo->redo.replied) cordon_undo_commit();
-    if (undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned)) try_rewinding(fault);
+    if (undo->kind == AT_ATTEMPT || (blames_owner() && !cordon_batch_count())) try_rewinding(fault);
+    if (undo->owned || undo->is_handler_shared) cordon_try_blaming(fault);
     if (intact && cordon_cut_dangling()) return let_pass(fault);
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
     if (is_absorbed(fault, false)) return let_pass(fault);
-    if (undo->kind == AT_CLIENT) try_rewinding(fault);
+    cordon_try_blaming(fault);
+    bool has_one_input = undo->kind == AT_CLIENT && !cordon_batch_count();
+    if (has_one_input && !undo->redo.clears_inputs) try_rewinding(fault);
     try_refusing_allocation(fault);
     if (is_absorbed(fault, true)) return let_pass(fault);
+    /* One byte of that input may have been enough. */
+    if (has_one_input) try_rewinding(fault);
     /* The last signature may have been lifted since the fault was judged, and the checkpoint given up with it. */
     if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }
@@ -152,7 +160,7 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
 /* Whether the open checkpoint is as good as a new one for the work that is about to start. */
 static bool is_covered(void) {
     const struct undo *undo = &cordon_undo;
-    bool blames_this_request = undo->kind == AT_ATTEMPT || (undo->kind == AT_CLIENT && undo->owned && !undo->is_handler_shared);
+    bool blames_this_request = undo->kind == AT_ATTEMPT || blames_owner();
     return cordon_undo_open() && blames_this_request && !undo->redo.replied && cordon_undo_is_roomy();
 }
 

@@ -26,6 +26,7 @@ struct descriptor {
     bool finished; /* The peer has sent all that it will. */
     bool dropped;  /* Containment has cut the connection. */
     uint32_t dropped_inode;
+    uint32_t unread; /* The bytes that the program has had from a batch, and the kernel still holds. */
     /* The listener's position, for a listener, a datagram socket and a client. */
     uint16_t listener;
     /* Tells apart the connections that have had this descriptor. */
@@ -58,6 +59,10 @@ static inline bool is_connection(const struct descriptor *entry) {
 
 /* Returns null if nothing is known. It makes no system call. */
 struct descriptor *cordon_descriptor(int number);
+static inline bool is_live_client(int number) {
+    const struct descriptor *entry = cordon_descriptor(number);
+    return entry && entry->role == ROLE_CLIENT && !entry->dropped;
+}
 /* Starts a new entry. It returns null if the number is out of range, or memory is short. */
 struct descriptor *cordon_descriptor_reset(int number, enum role role);
 /* Like `cordon_descriptor`, but asks the kernel about a descriptor whose role is unknown. */

@@ -21,6 +21,8 @@ enum {
     ENTRY_BYTES_MAX = 1 << 15,
     SIZE_SHIFT = 48,
     USUAL_SIZE = 8,
+    /* Enough to put input in a buffer and its client in a queue. */
+    FEW_ENTRIES = 32,
     MEMORY_BYTES = REPLIES_OFFSET + REPLIES_BYTES_MAX + ACTIONS_MAX * sizeof(struct action),
 };
 
@@ -49,6 +51,7 @@ void cordon_undo_commit(void) {
     struct undo *undo = &cordon_undo;
     if (undo->redo.input_bytes && !undo->pauses) cordon_redo_committing();
     cordon_undo_abandon();
+    if (!undo->pauses) cordon_batch_settle();
     if (undo->has_claims) cordon_withdraw_claims();
     undo->enlargement = (struct enlargement){0};
     if (undo->pauses || (!undo->action_count && cordon_undo_log.cursor <= undo->memory + RESIDENT_BYTES_MAX)) return;
@@ -241,6 +244,12 @@ bool cordon_undo_is_private_since(const char *cursor) {
     for (const char *at = cordon_undo_log.cursor; at > cursor; at = entry_before(at).old)
         if (!is_fresh(entry_before(at).address)) return false;
     return true;
+}
+
+bool cordon_undo_is_short_since(const char *cursor) {
+    const char *at = cordon_undo_log.cursor;
+    for (int count = 0; at > cursor && count < FEW_ENTRIES; count++) at = entry_before(at).old;
+    return at <= cursor;
 }
 
 bool cordon_undo_would_destroy(const char *address) {

@@ -59,6 +59,8 @@ int cordon_logged_close(int descriptor) {
     struct action *opening = opening_of(descriptor);
     if (opening)
         opening->run = NULL;
+    else if (cordon_redo_is_unseen())
+        return 0;
     else
         cordon_undo_commit();
     if (cordon_undo.owner == descriptor) cordon_undo.owned = cordon_undo.owner_awaits_reply = false;

@@ -20,11 +20,6 @@
 
 _Noreturn void __chk_fail(void);
 
-static bool is_live_client(int descriptor) {
-    const struct descriptor *entry = cordon_descriptor(descriptor);
-    return entry && entry->role == ROLE_CLIENT && !entry->dropped;
-}
-
 static bool has_role(int descriptor, enum role role) {
     const struct descriptor *entry = cordon_descriptor(descriptor);
     return entry && entry->role == role;
@@ -37,21 +32,24 @@ static bool take_checkpoint(int descriptor, struct frame *caller) {
     enum resumption resumption;
     do resumption = cordon_checkpoint(AT_CLIENT, caller);
     while (resumption == RESUME_REPEATING && cordon_undo.redo.stage == REDO_REWINDING);
-    if (resumption != RESUME_FAILING) return false;
     cordon_undo.owned = true;
+    if (resumption != RESUME_FAILING) return false;
+    cordon_redo_finish();
     cordon_undo.owner = descriptor;
     cordon_drop(descriptor, cordon_undo.owner_input_ns);
     return true;
 }
 
-bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
+/* Returns whether the read has made its source the handler's client. */
+static bool takes_over(int descriptor, bool received, const struct frame *caller) {
     struct undo *undo = &cordon_undo;
     cordon_poll();
     if (!is_owner(descriptor) && is_connection(cordon_descriptor(descriptor))) undo->owned = false;
     if (!received || !cordon_undo_wanted()) return false;
     if (!is_live_client(descriptor) && !has_role(descriptor, ROLE_DATAGRAM) && !has_role(descriptor, ROLE_BACK_END))
         return false;
-    undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner);
+    undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner) &&
+                               cordon_descriptor(undo->owner)->connection == undo->owner_connection;
     undo->owner_awaits_reply = true;
     undo->has_refused = false;
     undo->owned_by_loop = cordon_undo_is_loop(caller);
@@ -59,7 +57,14 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
     undo->owner = descriptor;
     undo->owner_connection = cordon_descriptor(descriptor)->connection;
     undo->owner_input_ns = cordon_serving.recorded_ns;
-    return !cordon_descriptor(descriptor)->dropped && take_checkpoint(descriptor, caller);
+    return true;
+}
+
+bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
+    if (!takes_over(descriptor, received, caller) || cordon_descriptor(descriptor)->dropped) return false;
+    bool is_rewound = take_checkpoint(descriptor, caller);
+    cordon_undo.owner_awaits_reply = !is_rewound;
+    return is_rewound;
 }
 
 /* Many clients share a datagram socket or a back end. */
@@ -79,11 +84,10 @@ char *cordon_staging_for_read(int descriptor, size_t capacity) {
     /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
     bool same_client = cordon_undo.kind == AT_CLIENT && is_owner(descriptor) && is_live_client(descriptor);
     if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
-    if (same_client && cordon_serving.has_peeked) return NULL;
+    if (same_client && (cordon_serving.has_peeked || cordon_undo.is_handler_shared || cordon_batch_count())) return NULL;
     /* Other threads wait for a claimant's commit, so it must not wait for its client. */
     if (same_client && cordon_undo.has_claims && !(fcntl(descriptor, F_GETFL) & O_NONBLOCK)) return NULL;
     if (!same_client && !cordon_opened_since_checkpoint(descriptor)) return NULL;
-    cordon_undo.repeatable &= !same_client;
     return cordon_staging(capacity);
 }
 
@@ -120,42 +124,61 @@ static void discard_peeked(int descriptor, int flags) {
     if (flags & MSG_PEEK && has_role(descriptor, ROLE_DATAGRAM)) NEXT(recv)(descriptor, NULL, 0, MSG_DONTWAIT);
 }
 
+/* Whether this read gathers another datagram, before the last has been served. */
+static bool gathers_datagrams(int descriptor) {
+    return is_owner(descriptor) && cordon_undo.owner_awaits_reply && !cordon_serving.has_peeked && cordon_has_only_read();
+}
+
+#define ONE_PART(bytes, length) (&(struct iovec){(void *)(bytes), length})
+
 /* After a rewind the call is made again. On a dropped connection it fails with ECONNRESET. */
-#define RECEIVE(descriptor, flags, call)                                                                        \
+#define RECEIVE(descriptor, parts, flags, call, caller)                                                         \
     for (;;) {                                                                                                  \
+        bool is_next_datagram = cordon_undo.owner == descriptor && has_role(descriptor, ROLE_DATAGRAM);         \
+        bool gathers = is_next_datagram && gathers_datagrams(descriptor);                                       \
         cordon_undo_commit();                                                                                   \
         ssize_t length = (call);                                                                                \
         bool received = length > 0 && !((flags) & MSG_PEEK && has_role(descriptor, ROLE_BACK_END));             \
-        if (!cordon_input_rewound(descriptor, received, CALLER)) return cordon_redo_input(length);              \
+        if (received && is_next_datagram) cordon_undo.is_handler_shared = gathers;                              \
+        if (!cordon_input_rewound(descriptor, received, caller))                                                \
+            return cordon_redo_input((flags) & MSG_TRUNC ? NULL : (parts), length);                             \
         if (!may_read_again(descriptor, flags)) return 0;                                                       \
         discard_peeked(descriptor, flags);                                                                      \
     }
 
-#define RECEIVE_STAGED(descriptor, buffer, capacity, call)                                                      \
-    char *staged = cordon_staging_for_read(descriptor, capacity);                                               \
-    if (staged) {                                                                                               \
-        ssize_t length = (call);                                                                                \
-        cordon_unstage(buffer, staged, length);                                                                 \
-        return length;                                                                                          \
+static ssize_t read_or_recv(int descriptor, void *buffer, size_t capacity, const int *flags) {
+    return flags ? recv(descriptor, buffer, capacity, *flags) : read(descriptor, buffer, capacity);
+}
+
+/* `given_flags` is null for `read`. */
+static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int *given_flags, struct frame *caller) {
+    int flags = given_flags ? *given_flags : 0;
+    ssize_t result;
+    if (cordon_batch_read(descriptor, buffer, capacity, flags, &result)) {
+        if (takes_over(descriptor, result > 0, caller)) cordon_watch_return(caller);
+        return result;
     }
+    char *staged = flags & MSG_TRUNC ? NULL : cordon_staging_for_read(descriptor, capacity);
+    if (staged) {
+        result = read_or_recv(descriptor, staged, capacity, given_flags);
+        if (is_owner(descriptor) && (result >= 0 || errno != EAGAIN)) cordon_undo.repeatable = false;
+        cordon_unstage(buffer, staged, result);
+        return result;
+    }
+    RECEIVE(descriptor, ONE_PART(buffer, capacity), flags, read_or_recv(descriptor, buffer, capacity, given_flags), caller)
+}
 
 ssize_t cordon_logged_read(int descriptor, void *buffer, size_t capacity) {
-    RECEIVE_STAGED(descriptor, buffer, capacity, read(descriptor, staged, capacity))
-    RECEIVE(descriptor, 0, read(descriptor, buffer, capacity))
+    return receive(descriptor, buffer, capacity, NULL, CALLER);
 }
 
 ssize_t cordon_logged_readv(int descriptor, const struct iovec *parts, int count) {
-    if (count == 1) {
-        RECEIVE_STAGED(descriptor, parts->iov_base, parts->iov_len, read(descriptor, staged, parts->iov_len))
-    }
-    RECEIVE(descriptor, 0, readv(descriptor, parts, count))
+    if (count == 1) return receive(descriptor, parts->iov_base, parts->iov_len, NULL, CALLER);
+    RECEIVE(descriptor, parts, 0, readv(descriptor, parts, count), CALLER)
 }
 
 ssize_t cordon_logged_recv(int descriptor, void *buffer, size_t capacity, int flags) {
-    if (!(flags & MSG_TRUNC)) {
-        RECEIVE_STAGED(descriptor, buffer, capacity, recv(descriptor, staged, capacity, flags))
-    }
-    RECEIVE(descriptor, flags, recv(descriptor, buffer, capacity, flags))
+    return receive(descriptor, buffer, capacity, &flags, CALLER);
 }
 
 /* The kernel overwrites the lengths that it is given, so each further call needs them afresh. */
@@ -168,34 +191,32 @@ static ssize_t receive_from(int descriptor, void *buffer, size_t capacity, int f
 ssize_t cordon_logged_recvfrom(int descriptor, void *buffer, size_t capacity, int flags, struct sockaddr *sender,
                                socklen_t *sender_bytes) {
     socklen_t room = sender && sender_bytes ? *sender_bytes : 0;
-    RECEIVE(descriptor, flags, receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room))
+    RECEIVE(descriptor, ONE_PART(buffer, capacity), flags,
+            receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room), CALLER)
 }
 
 /* Code that was built with _FORTIFY_SOURCE calls these, and passes the size of the buffer too. */
 ssize_t cordon_logged___read_chk(int descriptor, void *buffer, size_t capacity, size_t size) {
     if (capacity > size) __chk_fail();
-    RECEIVE_STAGED(descriptor, buffer, capacity, read(descriptor, staged, capacity))
-    RECEIVE(descriptor, 0, read(descriptor, buffer, capacity))
+    return receive(descriptor, buffer, capacity, NULL, CALLER);
 }
 
 ssize_t cordon_logged___recv_chk(int descriptor, void *buffer, size_t capacity, size_t size, int flags) {
     if (capacity > size) __chk_fail();
-    if (!(flags & MSG_TRUNC)) {
-        RECEIVE_STAGED(descriptor, buffer, capacity, recv(descriptor, staged, capacity, flags))
-    }
-    RECEIVE(descriptor, flags, recv(descriptor, buffer, capacity, flags))
+    return receive(descriptor, buffer, capacity, &flags, CALLER);
 }
 
 ssize_t cordon_logged___recvfrom_chk(int descriptor, void *buffer, size_t capacity, size_t size, int flags,
                                      struct sockaddr *sender, socklen_t *sender_bytes) {
     if (capacity > size) __chk_fail();
     socklen_t room = sender && sender_bytes ? *sender_bytes : 0;
-    RECEIVE(descriptor, flags, receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room))
+    RECEIVE(descriptor, ONE_PART(buffer, capacity), flags,
+            receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room), CALLER)
 }
 
 ssize_t cordon_logged_recvmsg(int descriptor, struct msghdr *message, int flags) {
     struct msghdr given = *message;
-    RECEIVE(descriptor, flags, (*message = given, recvmsg(descriptor, message, flags)))
+    RECEIVE(descriptor, given.msg_iov, flags, (*message = given, recvmsg(descriptor, message, flags)), CALLER)
 }
 
 /* A fault cannot be traced to one datagram of a batch, so the program gets them one at a time. It may take a
@@ -237,8 +258,6 @@ static bool answers_dropped_datagram(int descriptor, const void *to, socklen_t t
     if (keeps && cordon_redo_keep(reply, count, sent)) return sent;                                             \
     if (keeps) cordon_undo_commit();                                                                            \
     return after_write(descriptor, sent, CALLER);
-
-#define ONE_PART(bytes, length) (&(struct iovec){(void *)(bytes), length})
 
 ssize_t cordon_logged_write(int descriptor, const void *bytes, size_t length) {
     SEND(descriptor, ONE_PART(bytes, length), 1, write(descriptor, bytes, length))

@@ -24,10 +24,26 @@ char *cordon_staging(size_t capacity); /* For a read that consumes nothing. */
 void cordon_unstage(void *buffer, const char *staged, ssize_t length);
 bool cordon_opened_since_checkpoint(int descriptor);
 
+/* ---- batch.c */
+
+/* Reads with no commit, and returns true, if the read can join the checkpoint's batch. */
+bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *length);
+/* Whether the thread has done too little since its last read to have run a request. */
+bool cordon_has_only_read(void);
+/* The second drops the client of an input, in the batch as it was at the first. */
+void cordon_batch_remember(void);
+void cordon_batch_drop(size_t index);
+
 /* ---- redo.c */
 
 /* Follows a read's checkpoint, and returns how many of its bytes the program is to get. */
-ssize_t cordon_redo_input(ssize_t length);
+ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length);
+/* How many of an input's bytes a repeated run gets. The checkpoint's input has index 0. */
+size_t cordon_redo_allowance(size_t index, size_t bytes);
+/* Ends the search, if there is one. */
+void cordon_redo_finish(void);
+/* Whether this run will be undone, whatever it does. */
+bool cordon_redo_is_unseen(void);
 /* If the reply is the next of those that were sent before a rewind, returns its length. Otherwise returns -1. */
 ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count);
 /* Whether the last run, on the whole input, has just given its last reply. */

@@ -27,12 +27,17 @@ static int receive(reader *call, void *session, void *buffer, int capacity, stru
     char *staged = cordon_staging_for_read(descriptor, capacity);
     if (staged) {
         int length = read_paused(call, session, staged, capacity);
+        cordon_undo.repeatable = false;
         cordon_unstage(buffer, staged, length);
         return length;
     }
     cordon_undo_commit();
     int length = read_paused(call, session, buffer, capacity);
-    if (!cordon_input_rewound(descriptor, length > 0, caller)) return length;
+    if (!cordon_input_rewound(descriptor, length > 0, caller)) {
+        /* OpenSSL could not explain a read that fails for now. */
+        ssize_t allowed = cordon_redo_input(&(struct iovec){buffer, capacity}, length);
+        return length > 0 && allowed < 0 ? 1 : (int)allowed;
+    }
     /* Reading on to the reset leaves OpenSSL in a state that makes `SSL_get_error` report it. */
     do length = read_paused(call, session, buffer, capacity);
     while (length > 0);

@@ -2,8 +2,8 @@
  *
  * A thread has at most one checkpoint, and never keeps it past anything that the outside could have seen,
  * but for the replies that redo.c can make true again.
- * Nothing that the program asks for is delayed, except the reuse of freed memory. So a request that trips no
- * fault runs as it would have, and the log can be given up at any moment. */
+ * Nothing that the program asks for is delayed, except the reuse of freed memory, and what batch.c leaves queued.
+ * So a request that trips no fault runs as it would have, and the log can be given up at any moment. */
 #ifndef CORDON_CONTAIN_UNDO_H
 #define CORDON_CONTAIN_UNDO_H
 
@@ -95,14 +95,19 @@ struct kept_lock {
 /* See redo.c. */
 struct redo {
     enum { REDO_IDLE, REDO_REWINDING, REDO_RUNNING } stage;
-    /* What the checkpoint's read returned. Zero if the checkpoint is at anything else. */
+    /* The length of the latest input. Zero unless the checkpoint is at a read. */
     size_t input_bytes;
     /* The bytes of replies since the checkpoint: in this run, and in the run that sent them. */
     size_t replied;
     size_t acknowledged;
+    /* The inputs of the run that had the fault: the checkpoint's, and then its batch's. */
+    size_t input_count;
+    /* The search is over bytes of the last input, or if nothing was acknowledged, over whole inputs. */
     size_t prefix;
     size_t too_short;
     size_t too_long;
+    bool leaves_a_byte;  /* Of each input that is withheld. */
+    bool clears_inputs; /* The fault comes without any of them. */
     struct cordon_fault fault;
     sigset_t signal_mask;
     struct kept_lock kept[LOCKS_MAX];
@@ -194,6 +199,8 @@ bool cordon_undo_is_roomy(void);
 /* Whether every store since the log was at `cursor` went to memory that is newer than the checkpoint. No other
  * thread can know of such memory, unless a store to older memory has told it. */
 bool cordon_undo_is_private_since(const char *cursor);
+/* Whether the thread has made only a few stores since the log was at `cursor`. */
+bool cordon_undo_is_short_since(const char *cursor);
 /* Whether a rewind would free or overwrite the object at this address. */
 bool cordon_undo_would_destroy(const char *address);
 /* Undoes the whole log. It must run on another stack than the thread's own. */
@@ -210,6 +217,8 @@ bool cordon_undo_wanted(void);
 /* Takes a checkpoint in the function of `frame`, which logs its stores from now on. Only the runtime's own
  * frames may lie below that one. It returns again after a rewind. */
 enum resumption cordon_checkpoint(enum checkpoint_kind kind, struct frame *frame);
+/* Has this frame's return call `cordon_undo_leave`, and so each outer one's. */
+void cordon_watch_return(const struct frame *frame);
 /* Compiled code calls this before it returns to a frame that has not run since the checkpoint. */
 void cordon_undo_leave(struct frame *frame);
 /* The same, from a frame with variables that other threads may have changed since it was saved. */
@@ -234,10 +243,19 @@ void cordon_undo_print(FILE *stream);
 
 _Noreturn void cordon_end_worker(const struct cordon_fault *fault);
 
+/* ---- batch.c */
+
+/* How many inputs have followed the checkpoint's. */
+size_t cordon_batch_count(void);
+/* Takes those from the kernel, and so gives up the checkpoint. */
+void cordon_batch_settle(void);
+
 /* ---- redo.c */
 
 /* Returns only if the fault is left to the other means. */
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact);
+/* Finds the input that the fault needs, and drops its client. It returns only if it cannot search, or has done so. */
+void cordon_try_blaming(const struct cordon_fault *fault);
 /* Comes first in a commit. It does not return if a repeated run has not yet given all the earlier replies. */
 void cordon_redo_committing(void);
 /* Whether `cordon_contain_wind_down` has succeeded since the last `cordon_allow_redos`. */

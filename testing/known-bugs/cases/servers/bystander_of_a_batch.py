@@ -1,8 +1,8 @@
-"""A server that reads from several clients before it runs their requests drops the last of them for another's attack.
+"""A server that reads from several clients before it runs their requests dropped the last of them for another's attack.
 
 Trigger: an exploit and a harmless request arrive in one turn of the event loop, and the exploit is read first.
 Control: no line of the log names either client. With the hook, only the attacker is dropped.
-Expected failure: without the hook, the harmless request is dropped.
+Expected: without the hook too, only the attacker is dropped.
 """
 
 import fcntl
@@ -14,7 +14,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import PATIENCE, wait_for
 from rig.servers import MAIN, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = """
 static void do_NAME(char *s) { char name[8]; sink = *strcpy(name, s); } /* The planted bug. */
@@ -85,7 +85,7 @@ def is_stopped(pid):
         return stat.read().split()[2] == "T"
 
 
-@open_bug("contain-6")
+@fixed_bug("contain-6")
 def case():
     assert answers_in_one_turn("hooked", "cordon_attempt(run, drop, ") == [False, True]
-    expect(answers_in_one_turn("plain", "run(")[1], "the other client is answered")
+    expect(answers_in_one_turn("plain", "run(") == [False, True], "only the other client is answered")

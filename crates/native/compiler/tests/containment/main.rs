@@ -1,5 +1,6 @@
 //! Tests of `runtime/contain`, on small servers with planted bugs.
 
+mod batching;
 mod enlarging;
 mod leaking;
 mod recording;

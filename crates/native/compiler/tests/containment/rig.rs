@@ -131,6 +131,10 @@ impl Client {
 
     pub fn ask(&mut self, request: &str) -> String {
         self.send(request);
+        self.line()
+    }
+
+    pub fn line(&mut self) -> String {
         (&mut self.0).lines().next().expect("the connection was dropped").unwrap()
     }
 
