@@ -1,16 +1,33 @@
 # An attack drops the last client of a batch
 
-Ids: contain-6. Partly fixed.
+Ids: contain-6. Fixed.
 
 **How it showed.** A small server polls, reads from every ready client, and then runs their requests, all in one function. An exploit and a harmless request arrived in one turn.
 The harmless client was dropped, and the record of the attack had its address, so fail2ban would have banned it. The exploit then ran on in an enlarged array, was answered, and got a second record.
 
 **Cause.** A fault is blamed on the last client that the running handler has read from. That is right for a loop that reads and serves each client in turn, and the two loops make the same calls until the fault.
 
-**What is fixed.** A handler that reads from a second client while the first is open and unanswered is *shared* until it returns or waits. Its records name no client, and `cordon_attempt` takes a checkpoint of its own in it, where it used to rely on the last read's.
+**The first fix.** A handler that reads from a second client while the first is open and unanswered is *shared* until it returns or waits. Its records name no client, and `cordon_attempt` takes a checkpoint of its own in it, where it used to rely on the last read's.
 So with the hook only the attacker is dropped. The cost is that a loop which serves each client in turn loses an address if an earlier client of that turn had sent half a request, or one that gets no reply.
 
-**What is open.** Without the hook, the last client is still dropped. A shared handler could skip the first step of [containment](../decisions/containment.md), as one that has returned does.
-That was not tried on real servers. An attacker could then keep the commoner kind of loop from rewinding, by sending half a request on a second connection, and the later steps end more workers.
+**Without the hook,** the runtime has to find out whose input the fault needs. Only the last option was built.
 
-**Test.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`. Its controls hold the fixed parts.
+| Option | Verdict |
+|---|---|
+| A shared handler does not rewind | An attacker could stop the commoner kind of loop from rewinding, by sending half a request on a second connection |
+| Blame the client whose buffer was touched last | Most code is not checked unless the server is a detector, and requests are copied |
+| Keep copies of the later reads, and hand them out again after a rewind | The kernel would not call those clients ready. If the program then took another path, they would hang |
+| **The later reads only peek, and the batch runs again with inputs withheld** | One more system call for each such read |
+
+The checkpoint stays at the first read, and the commit takes the other bytes from the kernel. At a fault, the binary search that finds a pipelined attack finds the first input that the fault needs.
+Each of its runs is undone at the fault or just before its first commit. That client is dropped, and the rest run again.
+
+- A withheld read fails with `EAGAIN`. A program with blocking sockets may give up that client, and the commit would end the run as if the client were guilty. So a second run gives it one byte, and the input is cleared if the fault comes in either.
+- A read in a function of its own ends its handler. It still joins the batch if at most 32 stores were logged since the last read, which is too few to have run a request.
+- A loop that gathers datagrams is shared by the same measure.
+
+**Where the attacker's read cannot be undone,** the search clears the later clients, nobody is dropped, and [the later steps](../decisions/containment.md) contain the attack. That is so once another client of the batch has been answered.
+It is also so for TLS, datagrams, `recvmsg` and processes with threads, whose checkpoint moves to each new read: another thread could be handed a client whose bytes are still queued.
+A last client that cannot be cleared, because it was read through a `FILE` or has had its reply, is dropped only at step 5, when [the worker would otherwise end](stopped-attack-ends-worker.md).
+
+**Tests.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`, and `containment/batching.rs` for the shapes of loop.

@@ -12,7 +12,6 @@ ROWS_OF = {
     "checks-21": "B4 S3",
     "committee-14": "D17",
     "contain-1": "B4 S3 S4",
-    "contain-6": "S3 S4",
     "crowded-1": "B8 B9 D28",
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",

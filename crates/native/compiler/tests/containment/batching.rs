@@ -28,7 +28,15 @@ fn turn(clients: &mut [Client; 4], attackers: &[usize], attack: &str) -> Vec<usi
 
 #[test]
 fn only_the_attackers_of_a_batch_are_undone_and_dropped() {
-    let cases = [("l", "a 40"), ("l", "w 0"), ("ld", "a 40"), ("lr", "w 0"), ("lh", "w 0"), ("lhd", "w 0"), ("lhe", "a 40")];
+    let cases = [
+        ("l", "a 40"),
+        ("l", "w 0"),
+        ("ld", "a 40"),
+        ("lr", "w 0"),
+        ("lh", "w 0"),
+        ("lhd", "w 0"),
+        ("lhe", "a 40"),
+    ];
     for (habits, attack) in cases {
         let (mut server, mut clients) = start(habits);
         let mut counts = 1..;
@@ -64,7 +72,11 @@ fn half_a_request_from_another_client_does_not_shield_an_attack_that_follows_a_r
         for (at, request) in [(1, "a 1\nw 0"), (2, "a 1"), (3, "a 1")] {
             clients[at].send(request);
         }
-        assert_eq!((clients[1].rest(), server.contained()), ("1\n".into(), How::Rewound), "{habits}");
+        assert_eq!(
+            (clients[1].rest(), server.contained()),
+            ("1\n".into(), How::Rewound),
+            "{habits}"
+        );
         assert_eq!([clients[2].line(), clients[3].line()], ["2", "3"]);
         for at in [0, 2, 3] {
             clients[at].send("4");
