@@ -11,7 +11,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
 | contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
-| contain-6 | [An attack drops the last client of a batch](bystander-of-a-batch.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](silent-witnesses.md) |
@@ -99,6 +98,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | contain-2, contain-4 | [A confirmed use after free could show the attacker the freed block](freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](wide-streams.md) |
 | contain-5 | [A stopped request that ran on could act on the zeros that it was given](running-on-zeros.md) |
+| contain-6 | [An attack drops the last client of a batch](bystander-of-a-batch.md) |
 | contain-7 | [One attack counted as several](attack-counted-again.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](data-deleted-under-agent.md) |

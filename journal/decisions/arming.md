@@ -75,7 +75,7 @@ moments, ten of them with its data deleted. None of 1,738 attacks got through, a
 
 ## What is left
 
-- [A standby replaces a killed sidecar](../bugs/killed-sidecar.md), unless both are killed at once.
+- [A standby replaces a killed sidecar](../bugs/killed-sidecar.md). If both are killed at once the server does, unless it has confined itself.
 - `blocked` counts faults and not requests, so one request can count several times.
 - The agent works out a service's whole table at each change. We have not timed that with thousands of signatures.
 - An attacker who can trip many unconfirmed faults can use up a server's budget for holds. Its next new fault then goes ahead at once, though it is still reported.

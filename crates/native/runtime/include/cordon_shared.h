@@ -2,7 +2,7 @@
  * descriptors, and every process that the server forks inherits the mappings.
  *
  * The crate `cordon-sidecar` declares the same layouts in `layout.rs`, which documents each field.
- * A test compares the two. Any change needs a new CORDON_SHARED_FORMAT. */
+ * A test compares the two. A change needs a new CORDON_SHARED_FORMAT, unless each side works without it. */
 #ifndef CORDON_SHARED_H
 #define CORDON_SHARED_H
 
@@ -31,7 +31,7 @@ struct cordon_rules {
     uint32_t lifted;
     uint32_t observed;
     uint32_t enforced;
-    uint32_t unused;
+    uint32_t encoded_bytes;
     struct cordon_fault entries[CORDON_TABLE_ENTRIES_MAX];
 };
 
@@ -39,7 +39,8 @@ struct cordon_rules {
 struct cordon_table {
     _Atomic uint64_t generation;
     char format[16];
-    uint8_t unused[4072];
+    _Atomic uint32_t standby;
+    char command[4068];
     struct cordon_rules halves[2];
 };
 

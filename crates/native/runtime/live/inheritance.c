@@ -38,6 +38,11 @@ void cordon_keep_descriptors(void) {
     set_flags(FD_CLOEXEC);
 }
 
+void cordon_keep_instead(int descriptor, int file) {
+    kernel(SYS_dup3, file, descriptor, O_CLOEXEC, 0);
+    kernel(SYS_fstat, descriptor, (long)&files[descriptor - FIRST], 0, 0);
+}
+
 WRAPPER int close_range(unsigned first, unsigned last, int flags) {
     for (unsigned kept = FIRST; kept <= LAST; kept++) {
         if (kept < first || kept > last || !cordon_live_keeps((int)kept)) continue;

@@ -3,6 +3,7 @@
 #define CORDON_LIVE_H
 
 #include <sys/syscall.h>
+#include <time.h>
 
 #include "cordon_runtime.h"
 #include "cordon_shared.h"
@@ -23,6 +24,11 @@ bool cordon_hold(const struct cordon_fault *fault, uint64_t generation);
 bool cordon_await_recorder(const struct cordon_fault *fault);
 /* Notes which files the two descriptors are, and has them closed when another program is executed. */
 void cordon_keep_descriptors(void);
+void cordon_keep_instead(int descriptor, int file);
+/* The second makes a new table and mailbox, and waits for their sidecar to start. It does not try if the process has
+ * been confined further since the first. A file that it has not made is negative. */
+void cordon_note_confinement(void);
+void cordon_start_sidecar(int files[2]);
 /* Tells the sidecar that this process belongs to the server. */
 void cordon_announce_process(void);
 
@@ -37,6 +43,14 @@ static inline long kernel(long number, long a, long b, long c, long d) {
                      : "D"(a), "S"(b), "d"(c), "r"(fourth)
                      : "rcx", "r11", "memory");
     return number;
+}
+
+enum { SECOND_NS = 1000000000 };
+
+static inline uint64_t now_ns(void) {
+    struct timespec now = {0};
+    kernel(SYS_clock_gettime, CLOCK_MONOTONIC, (long)&now, 0, 0);
+    return (uint64_t)now.tv_sec * SECOND_NS + now.tv_nsec;
 }
 
 static inline bool same_name(const struct cordon_fault *a, const struct cordon_fault *b) {

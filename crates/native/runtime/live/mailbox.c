@@ -10,7 +10,6 @@
 
 #include "live.h"
 
-enum { SECOND_NS = 1000000000 };
 /* The fleet promises to confirm a signature within a second. */
 static const uint64_t HOLD_NS = SECOND_NS;
 /* One request can trip dozens of names. So beyond its first second, a server spends at most a tenth of its
@@ -20,12 +19,6 @@ static const uint64_t HOLD_COST = 10, HOLD_MIN_NS = SECOND_NS / 10;
 static const uint64_t REPORT_AGAIN_NS = 2ULL * SECOND_NS;
 /* Five attacks a second wake the sidecar, which is half of what the agent gives records to. */
 static const uint64_t RING_COST_NS = SECOND_NS / 5;
-
-static uint64_t now_ns(void) {
-    struct timespec now = {0};
-    kernel(SYS_clock_gettime, CLOCK_MONOTONIC, (long)&now, 0, 0);
-    return (uint64_t)now.tv_sec * SECOND_NS + now.tv_nsec;
-}
 
 static void ring(void) {
     cordon_mailbox->doorbell++;

@@ -1,5 +1,6 @@
 /* Maps the table and the mailbox, and arms the checks as the table says. */
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <string.h>
@@ -13,6 +14,8 @@
 /* `cordon run` looks for this section, to see that the program can be protected. */
 __attribute__((used, retain, section(CORDON_SHARED_SECTION)))
 static const char shared_format[] = CORDON_SHARED_FORMAT;
+
+static const uint64_t RELINK_PAUSE_NS_MAX = 30ULL * SECOND_NS;
 
 const struct cordon_table *cordon_table;
 struct cordon_mailbox *cordon_mailbox;
@@ -35,10 +38,65 @@ static void *map_sealed(int descriptor, size_t bytes, int protection) {
     return start;
 }
 
+static bool has_own_format(const struct cordon_table *table) {
+    return table && memcmp(table->format, shared_format, sizeof shared_format) == 0;
+}
+
 /* Another thread may have been arming at the fork, and does not exist in the child. */
 static void after_fork(void) {
     if (atomic_exchange(&arming_thread, 0) != 0) armed_generation = 0;
     cordon_announce_process();
+}
+
+/* Other threads go on using the old address. */
+static void move(const void *from, const volatile void *to, size_t bytes) {
+    if (from && mremap((void *)from, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to) != MAP_FAILED) return;
+    static const char failure[] = "cordon: cannot map the table of signatures\n";
+    kernel(SYS_write, 2, (long)failure, sizeof failure - 1, 0);
+    kernel(SYS_exit_group, 126, 0, 0, 0);
+}
+
+static void *map_first_page(int table) {
+    void *page = mmap(NULL, sizeof cordon_generation_page, PROT_READ, MAP_SHARED, table, 0);
+    return page == MAP_FAILED ? NULL : page;
+}
+
+static bool has_lost_sidecar(uint64_t generation) { return generation >> 32 & FUTEX_OWNER_DIED; }
+
+static void take_new_files(const int files[2]) {
+    struct cordon_table *table = map_sealed(files[0], sizeof *table, PROT_READ);
+    struct cordon_mailbox *mailbox = map_sealed(files[1], sizeof *mailbox, PROT_READ | PROT_WRITE);
+    void *page = map_first_page(files[0]);
+    if (mailbox && page && has_own_format(table) && table->generation >> 32) {
+        for (int at = 0; at < 2; at++)
+            if (cordon_live_keeps(CORDON_TABLE_DESCRIPTOR + at)) cordon_keep_instead(CORDON_TABLE_DESCRIPTOR + at, files[at]);
+        move(mailbox, cordon_mailbox, sizeof *mailbox);
+        move(table, cordon_table, sizeof *table);
+        return move(page, cordon_generation_page, sizeof cordon_generation_page);
+    }
+    if (table) munmap(table, sizeof *table);
+    if (mailbox) munmap(mailbox, sizeof *mailbox);
+    if (page) munmap(page, sizeof cordon_generation_page);
+}
+
+/* It also comes before a fork, so that a master which takes no input has a sidecar for its new workers. */
+static void relink(void) {
+    /* A child may inherit its parent's id here, from a thread that it lacks. */
+    static _Atomic long relinking_process;
+    static uint64_t retry_at_ns, pause_ns;
+    if (!has_lost_sidecar(cordon_table->generation) || cordon_table->standby & FUTEX_TID_MASK) return;
+    long process = kernel(SYS_getpid, 0, 0, 0, 0);
+    if (atomic_exchange(&relinking_process, process) == process) return;
+    if (has_lost_sidecar(cordon_table->generation) && now_ns() >= retry_at_ns) {
+        int files[2];
+        cordon_start_sidecar(files);
+        if (files[0] >= 0) take_new_files(files);
+        for (int at = 0; at < 2; at++) kernel(SYS_close, files[at], 0, 0, 0);
+        pause_ns = has_lost_sidecar(cordon_table->generation) ? 2 * pause_ns + SECOND_NS : 0;
+        if (pause_ns > RELINK_PAUSE_NS_MAX) pause_ns = RELINK_PAUSE_NS_MAX;
+        retry_at_ns = now_ns() + pause_ns;
+    }
+    relinking_process = 0;
 }
 
 void cordon_live_start(void) {
@@ -47,22 +105,18 @@ void cordon_live_start(void) {
         return;
     }
     const struct cordon_table *table = map_sealed(CORDON_TABLE_DESCRIPTOR, sizeof *table, PROT_READ);
-    if (!table || memcmp(table->format, shared_format, sizeof shared_format) != 0) return;
+    if (!has_own_format(table)) return;
     struct cordon_mailbox *mailbox =
         map_sealed(CORDON_TABLE_DESCRIPTOR + 1, sizeof *mailbox, PROT_READ | PROT_WRITE);
     names = mmap(NULL, sizeof table->halves[0].entries, PROT_READ | PROT_WRITE,
                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (!mailbox || names == MAP_FAILED ||
-        mmap((void *)cordon_generation_page, sizeof cordon_generation_page, PROT_READ,
-             MAP_SHARED | MAP_FIXED, CORDON_TABLE_DESCRIPTOR, 0) == MAP_FAILED) {
-        static const char failure[] = "cordon: cannot map the table of signatures\n";
-        kernel(SYS_write, 2, (long)failure, sizeof failure - 1, 0);
-        kernel(SYS_exit_group, 126, 0, 0, 0);
-    }
+    void *page = mailbox && names != MAP_FAILED ? map_first_page(CORDON_TABLE_DESCRIPTOR) : NULL;
+    move(page, cordon_generation_page, sizeof cordon_generation_page);
     cordon_table = table;
     cordon_mailbox = mailbox;
     cordon_keep_descriptors();
-    pthread_atfork(NULL, NULL, after_fork);
+    cordon_note_confinement();
+    pthread_atfork(relink, NULL, after_fork);
     cordon_announce_process();
     cordon_live_refresh();
 }
@@ -90,8 +144,8 @@ static void arm(void) {
     }
 }
 
-uint64_t cordon_live_refresh(void) {
-    if (!cordon_table || cordon_table->generation == armed_generation) return armed_generation;
+static uint64_t follow_table(void) {
+    if (cordon_table->generation == armed_generation) return armed_generation;
     long me = kernel(SYS_gettid, 0, 0, 0, 0);
     for (long other = 0; !atomic_compare_exchange_strong(&arming_thread, &other, me); other = 0) {
         /* A signal's handler cannot wait for the code that it interrupted. */
@@ -102,4 +156,12 @@ uint64_t cordon_live_refresh(void) {
     arm();
     arming_thread = 0;
     return armed_generation;
+}
+
+/* The standby may yet be killed before it takes over. Zero is no generation, so each input looks again. */
+uint64_t cordon_live_refresh(void) {
+    if (!cordon_table) return 0;
+    relink();
+    uint64_t generation = follow_table();
+    return has_lost_sidecar(generation) ? 0 : generation;
 }

@@ -21,6 +21,7 @@ pub const TABLE_DESCRIPTOR: RawFd = 220;
 pub const MAILBOX_DESCRIPTOR: RawFd = TABLE_DESCRIPTOR + 1;
 
 pub const TABLE_ENTRIES_MAX: usize = 1 << 17;
+pub const COMMAND_BYTES: usize = 4068;
 pub const PIDS: usize = 64;
 pub const TALLIES: usize = 2048;
 /// A slot takes only as much memory as the transcript that it holds.
@@ -35,7 +36,7 @@ pub const FREE: u32 = 0;
 pub const READY: u32 = 2;
 
 #[repr(C)]
-pub struct SharedBytes<const N: usize>([AtomicU8; N]);
+pub struct SharedBytes<const N: usize>(pub [AtomicU8; N]);
 
 impl<const N: usize> SharedBytes<N> {
     pub fn get(&self) -> [u8; N] {
@@ -52,16 +53,22 @@ pub struct Rules {
     pub flags: AtomicU32,
     /// How many of `entries` are tolerated faults, and then lifted, observed and enforced names.
     pub counts: [AtomicU32; 4],
-    unused: AtomicU32,
+    /// The length of the encoded `Table` that ends `entries`, for the sidecar's successor. It is 0
+    /// if that did not fit.
+    pub encoded_bytes: AtomicU32,
     pub entries: [SharedBytes<FAULT_BYTES>; TABLE_ENTRIES_MAX],
 }
 
 #[repr(C)]
 pub struct TableFile {
-    /// The rules in force are `halves[generation % 2]`.
+    /// The rules in force are `halves[generation % 2]`. The upper 32 bits are the sidecar's process
+    /// id, which the kernel replaces with `FUTEX_OWNER_DIED` at its death.
     pub generation: AtomicU64,
     pub format: SharedBytes<16>,
-    unused: SharedBytes<4072>,
+    /// The same for the standby.
+    pub standby: AtomicU32,
+    /// The words that start another sidecar. A zero ends each, and an empty one ends the list.
+    pub command: SharedBytes<COMMAND_BYTES>,
     pub halves: [Rules; 2],
 }
 
@@ -189,8 +196,10 @@ mod tests {
             ("offsetof(struct cordon_rules, enforced)", offset_of!(Rules, counts) + 12),
         ];
         let equalities = (constants.into_iter().map(|(c, rust)| (c.to_owned(), rust)))
-            .chain(offsets!("cordon_rules", Rules: flags, entries))
-            .chain(offsets!("cordon_table", TableFile: generation, format, halves))
+            .chain(offsets!("cordon_rules", Rules: flags, encoded_bytes, entries))
+            .chain(
+                offsets!("cordon_table", TableFile: generation, format, standby, command, halves),
+            )
             .chain(offsets!("cordon_tally", Tally: key, hold_until_ns, report_after_ns, fault))
             .chain(offsets!("cordon_tally", Tally: client, counts, has_fault))
             .chain(offsets!("cordon_report", Report: state, tally, length, fault))

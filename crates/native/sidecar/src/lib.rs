@@ -8,10 +8,9 @@
 //! A server may be idle, may have closed its descriptors, and may have given up the right to open
 //! the agent's folder, so it cannot look for an agent by itself. It only maps two files in memory, at
 //! its start. The sidecar keeps the rights that `cordon run` had, finds the agent whenever there is
-//! one, and ends with the server. A standby replaces it if it is killed. `journal/decisions/arming.md` gives the
-//! other designs.
+//! one, and ends with the server. A standby replaces it if it is killed, and the server starts another
+//! if both are. `journal/decisions/arming.md` gives the other designs.
 
-mod last_table;
 mod layout;
 mod mailbox;
 mod priority;

@@ -2,7 +2,7 @@
 //! put in its mailbox, one waits for the server to end, and the first keeps a standby.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -14,10 +14,10 @@ use anyhow::{Context, Result};
 use cordon_native::link::{self, Armed, Detect, Hello, ToAgent, ToSidecar};
 use cordon_native::{BugName, Table};
 use nix::sys::signal::SigSet;
+use nix::unistd::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 
-use crate::last_table::LastTable;
 use crate::layout::REPORTS;
 use crate::mailbox::Mailbox;
 use crate::run::{Choice, Link};
@@ -41,6 +41,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(30);
 
 /// `cordon run` starts this, with the table as its input and the mailbox as its output.
+/// So does a server that has lost its sidecar, with its last table and its process id in those.
 #[derive(clap::Args)]
 pub struct Sidecar {
     #[command(flatten)]
@@ -53,7 +54,6 @@ struct Shared {
     arguments: Sidecar,
     mailbox: Mailbox,
     state: Mutex<State>,
-    last_table: LastTable,
 }
 
 struct State {
@@ -86,23 +86,30 @@ impl Sidecar {
     /// Arms the table, and lets `cordon run` go on by leaving the rest to a detached process.
     pub fn run(self) -> Result<()> {
         close_inherited_descriptors();
-        let writer = TableWriter::new(&io::stdin().as_fd().try_clone_to_owned()?.into())?;
+        let (mut file, mut last) =
+            (File::from(io::stdin().as_fd().try_clone_to_owned()?), Vec::new());
+        file.read_to_end(&mut last)?;
+        file.set_len(0)?;
+        let writer = TableWriter::new(&file)?;
         let mailbox = File::options().read(true).write(true).open("/proc/self/fd/1");
         let mailbox = Mailbox::new(mailbox.context("cannot open the mailbox; mount /proc")?)?;
         let read = |folder: PathBuf| Table::decode(&fs::read(folder.join(&self.link.name)).ok()?);
         // The agent removes the first only after it has replaced the second.
         let unsaved = read(link::unsaved_path(&self.link.api)).unwrap_or_default();
-        let mut table = read(link::tables_path(&self.link.api)).unwrap_or_default();
+        let saved = || read(link::tables_path(&self.link.api));
+        let mut table = Table::decode(&last).or_else(saved).unwrap_or_default();
         table.lift_as(&unsaved);
-        let armed = Armed { pid: std::os::unix::process::parent_id(), ..Armed::default() };
+        let running = Some(mailbox.main_process(0)).filter(|&pid| pid != 0);
+        let pid = running.unwrap_or_else(std::os::unix::process::parent_id);
+        let armed = Armed { pid, ..Armed::default() };
         let state = Mutex::new(State { writer, table, chosen: false, armed, connection: None });
-        let shared = Shared { arguments: self, mailbox, state, last_table: LastTable::new()? };
+        let shared = Shared { arguments: self, mailbox, state };
         shared.publish(&mut shared.state());
-        let mut first = shared.meet_agent();
+        let mut first = shared.meet_agent(running.is_some());
 
         // Signals for the server's group or unit must not end the sidecar before the server.
         SigSet::all().thread_block()?;
-        nix::unistd::daemon(false, false)?;
+        detach(|| shared.state().writer.become_sidecar())?;
         let shared: &'static Shared = Box::leak(Box::new(shared));
         // Each later pass is made by a standby, in its own process.
         loop {
@@ -111,11 +118,30 @@ impl Sidecar {
                 std::process::exit(0);
             }
             shared.mailbox.set_linked(false);
-            if let Some(table) = shared.last_table.get() {
-                shared.state().table = table;
+            let mut state = shared.state();
+            state.writer.become_sidecar();
+            if let Some(table) = state.writer.last() {
+                state.table = table;
             }
         }
     }
+}
+
+/// Goes on as a daemon. The first process, for which the server waits, ends once that has run `first`.
+#[expect(unsafe_code)]
+fn detach(first: impl FnOnce()) -> Result<()> {
+    let (mut done, mut tell) = io::pipe()?;
+    // SAFETY: There is no other thread yet.
+    if unsafe { nix::unistd::fork() }?.is_parent() {
+        drop(tell);
+        std::process::exit(done.read_exact(&mut [0]).is_err().into());
+    }
+    nix::unistd::setsid()?;
+    std::env::set_current_dir("/")?;
+    let null = File::options().read(true).write(true).open("/dev/null")?;
+    [dup2_stdin, dup2_stdout, dup2_stderr].iter().try_for_each(|redirect| redirect(&null))?;
+    first();
+    Ok(tell.write_all(&[0])?)
 }
 
 /// The server may have been given listening sockets or pipes, which must close when it ends.
@@ -144,7 +170,7 @@ impl Shared {
         let mut has_threads = false;
         loop {
             let mut state = self.state();
-            match standby::split() {
+            match standby::split(&state.writer) {
                 Role::Sidecar(standby) => {
                     drop(state);
                     if !std::mem::replace(&mut has_threads, true) {
@@ -203,19 +229,20 @@ impl Shared {
             choice => choice == Detect::Always,
         };
         state.armed.detector = is_wanted && state.table.tolerated.is_some();
-        self.last_table.set(&state.table).ok();
         state.armed.signatures = state.writer.publish(&state.table, state.armed.detector);
         self.mailbox.wake_held();
         self.mailbox.ring();
     }
 
     /// The first connection, for which the server waits. Its owner is warned of what is missing.
-    fn meet_agent(&self) -> Option<Arc<UnixStream>> {
+    fn meet_agent(&self, is_server_running: bool) -> Option<Arc<UnixStream>> {
         let Link { name, api, .. } = &self.arguments.link;
         let met = self.connect().and_then(|stream| {
             stream.set_read_timeout(Some(FIRST_TABLE_TIMEOUT))?;
             self.receive(&stream)?;
-            self.await_catching_up(&stream)?;
+            if !is_server_running {
+                self.await_catching_up(&stream)?;
+            }
             // The agent's status thus has the server by the time that it listens.
             let (_, news) = self.news(&mut 0, false);
             news.iter().try_for_each(|message| stream.as_ref().write_all(&link::frame(message)))?;

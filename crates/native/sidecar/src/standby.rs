@@ -11,6 +11,7 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::wait::waitpid;
 use nix::unistd::{ForkResult, Pid, fork, getpid, getppid, setsid};
 
+use crate::table::TableWriter;
 use crate::title;
 
 /// A machine that is short of memory or processes is not asked for a standby more often than this.
@@ -27,13 +28,14 @@ pub struct Predecessor(Pid);
 
 /// Returns in both processes. Every signal must be blocked, and no other thread may hold a lock.
 #[expect(unsafe_code)]
-pub fn split() -> Role {
+pub fn split(table: &TableWriter) -> Role {
     let sidecar = getpid();
     title::restore();
     set_name(c"cordon-sidecar").ok();
     // SAFETY: The C library makes its allocator usable in the child, and the caller sees to other locks.
     match unsafe { fork() } {
         Ok(ForkResult::Child) => {
+            table.become_standby();
             // So no kill by name, command line, group or session takes both.
             setsid().ok();
             title::set(b"table-standby");

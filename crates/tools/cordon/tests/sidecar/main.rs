@@ -385,15 +385,46 @@ fn a_detector_leaves_a_crash_to_the_programs_handler_unless_it_is_confirmed() {
     agent.send(&ToSidecar::Answer { submitted: false });
 }
 
-/// `journal/bugs/killed-sidecar.md` says why nothing can take the place of both.
 #[test]
-fn a_server_that_loses_its_sidecar_and_its_standby_at_once_keeps_its_signatures() {
+fn a_sidecar_that_is_killed_together_with_its_standby_is_replaced() {
+    let (host, mut table) = (Host::new(), certified([name(1, 2)]));
+    let (mut server, mut agent) = host.linked("", &table);
+    let listener = host.listen();
+    for site in 2..4 {
+        let (old, new) = (write(site - 1, 2 * site - 2), write(site, 2 * site));
+        host.kill_both();
+        while agent.receive().is_some() {}
+        assert!(server.stops(old), "it keeps its signatures while the agent is stuck");
+
+        drop(listener.accept());
+        agent = Agent::accept(&listener);
+        agent.publish(&Table { provisional: true, ..Table::default() }, false);
+        let armed = agent.armed();
+        assert_eq!((armed.pid, armed.signatures), (server.child.id(), 1));
+        assert_eq!(agent.counts()[0].fault, old);
+        table.revoked.append(&mut table.certified);
+        agent.publish(&table, false);
+        assert_eq!(agent.armed().signatures, 0);
+        assert!(!server.stops(old));
+
+        table.certified.insert(new.name);
+        agent.publish(&table, false);
+        assert_eq!(agent.armed().signatures, 1);
+        server.ask("exec");
+        assert_eq!([server.ask("armed"), server.ask("tamper")], ["1 recording", "refused"]);
+    }
+    drop(server);
+    assert_eq!(std::iter::from_fn(|| agent.receive()).last(), Some(ToAgent::Ended));
+    host.wait_for_processes(BTreeMap::is_empty);
+}
+
+/// `journal/bugs/killed-sidecar.md` says why nothing can link such a process again.
+#[test]
+fn a_server_that_may_start_no_process_keeps_its_signatures_without_a_sidecar() {
     let host = Host::new();
     let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
-    let killed = host.pair();
-    for name in ["STOP", "KILL"] {
-        killed.keys().for_each(|id| rig::signal(name, id));
-    }
+    assert_eq!(server.ask("confine"), "done");
+    host.kill_both();
     while let Some(message) = agent.receive() {
         assert_ne!(message, ToAgent::Ended, "the agent must take the link for lost");
     }
@@ -405,17 +436,13 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "sidecar-2: nothing links the server to its agent again")]
-    fn a_sidecar_that_is_killed_together_with_its_standby_is_replaced() {
+    fn a_server_that_may_start_no_process_gets_a_new_sidecar() {
         let host = Host::new();
-        let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
-        let killed = host.pair();
-        for name in ["STOP", "KILL"] {
-            killed.keys().for_each(|id| rig::signal(name, id));
-        }
-        while agent.receive().is_some() {}
+        let (mut server, _agent) = host.linked("", &certified([name(1, 2)]));
+        assert_eq!(server.ask("confine"), "done");
+        host.kill_both();
         assert!(server.stops(write(1, 2)), "it keeps the signatures that it had");
-        let is_replaced =
-            host.wait_for_processes(|_| true).keys().any(|id| !killed.contains_key(id));
+        let is_replaced = !host.wait_for_processes(|_| true).is_empty();
         assert!(is_replaced, "sidecar-2: nothing links the server to its agent again");
     }
 }

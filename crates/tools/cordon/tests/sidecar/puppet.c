@@ -1,9 +1,12 @@
 /* A program with runtime/live and nothing else of the runtime. It answers each line on its input. */
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -60,6 +63,15 @@ static void become_worker(bool parent_waits) {
     if (getuid() == 0 && (chroot("empty") != 0 || setuid(65534) != 0)) abort();
 }
 
+static bool die_at_any_clone(void) {
+    struct sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+                                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clone, 0, 1),
+                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    return !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) &&
+           !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps});
+}
+
 static bool can_change_table(void) {
     char path[32];
     snprintf(path, sizeof path, "/proc/self/fd/%d", CORDON_TABLE_DESCRIPTOR);
@@ -100,6 +112,8 @@ int main(int count, char **arguments) {
         } else if (strcmp(line, "handler\n") == 0) {
             cordon_may_recover = true;
             puts("done");
+        } else if (strcmp(line, "confine\n") == 0) {
+            puts(die_at_any_clone() ? "done" : "failed");
         } else if (strcmp(line, "tamper\n") == 0) {
             puts(can_change_table() ? "changed" : "refused");
         } else if (strcmp(line, "scribble\n") == 0) {

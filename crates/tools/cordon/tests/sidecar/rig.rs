@@ -26,7 +26,8 @@ fn puppet() -> &'static Path {
         let mut compile = Command::new("cc");
         compile.args(["-O2", "-D_GNU_SOURCE", "-s", "-Wl,--gc-sections", "-I"]);
         compile.arg(runtime.join("include")).arg(root.join("tests/sidecar/puppet.c"));
-        let sources = ["inheritance.c", "judge.c", "mailbox.c", "table.c", "../contain/next.c"];
+        let sources =
+            ["inheritance.c", "judge.c", "mailbox.c", "relink.c", "table.c", "../contain/next.c"];
         compile.args(sources.map(|it| runtime.join("live").join(it)));
         assert!(compile.arg("-o").arg(&built).status().unwrap().success());
         let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join("puppet");
@@ -104,6 +105,18 @@ impl Host {
         }
     }
 
+    pub fn kill_both(&self) {
+        let pair = self.pair();
+        let wait_for = |id, states: &str| {
+            let state = || fs::read_to_string(format!("/proc/{id}/stat"));
+            while state().is_ok_and(|it| !states.contains(it.split(' ').nth(2).unwrap())) {}
+        };
+        for (name, states) in [("STOP", "T"), ("KILL", "ZX")] {
+            pair.keys().for_each(|id| signal(name, id));
+            pair.keys().for_each(|id| wait_for(id, states));
+        }
+    }
+
     /// Kills the sidecar or the standby, once there is one of each.
     pub fn kill(&self, name: &str) {
         let (id, _) = self.pair().into_iter().find(|(_, it)| it == name).unwrap();
@@ -112,7 +125,7 @@ impl Host {
     }
 }
 
-pub fn signal(name: &str, id: &str) {
+fn signal(name: &str, id: &str) {
     let kill = Command::new("sh").args(["-c", &format!("kill -{name} {id}")]).status();
     assert!(kill.unwrap().success());
 }
