@@ -134,7 +134,7 @@ static bool gathers_datagrams(int descriptor) {
 /* After a rewind the call is made again. On a dropped connection it fails with ECONNRESET. */
 #define RECEIVE(descriptor, parts, flags, call, caller)                                                         \
     for (;;) {                                                                                                  \
-        bool is_next_datagram = cordon_undo.owner == descriptor && has_role(descriptor, ROLE_DATAGRAM);         \
+        bool is_next_datagram = cordon_undo.owner == (descriptor) && has_role(descriptor, ROLE_DATAGRAM);       \
         bool gathers = is_next_datagram && gathers_datagrams(descriptor);                                       \
         cordon_undo_commit();                                                                                   \
         ssize_t length = (call);                                                                                \
