@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use memmap2::{Mmap, MmapOptions};
 
@@ -55,12 +56,15 @@ impl TrustedCopy {
         part: impl FnOnce(Vec<u8>) -> Result<Vec<u8>, Error>,
     ) -> Result<TrustedCopy, Error> {
         let hash = || Ok(blake3::Hasher::new().update_reader(File::open(original)?)?.finalize());
-        let digest = hash().map_err(Error::file(original))?;
+        let began = SystemTime::now();
+        let (digest, file) = find_checked(original, folder, extension, began).unzip();
+        let digest = digest.map_or_else(hash, Ok).map_err(Error::file(original))?;
         let path = folder.join(format!("{digest}.{extension}"));
-        let file = open(&path, || {
+        let make = || {
             let bytes = fs::read(original).map_err(Error::file(original))?;
             if blake3::hash(&bytes) == digest { part(bytes) } else { Err(changed(original)) }
-        })?;
+        };
+        let file = file.map_or_else(|| open(&path, (original, began), make), Ok)?;
         let map = map(&file).map_err(Error::file(&path))?;
         Ok(TrustedCopy { map, file, path, digest })
     }
@@ -84,9 +88,29 @@ impl AsRef<[u8]> for TrustedCopy {
     }
 }
 
+/// The digest of `original` and its copy, if a running host has checked them, and no file has changed since.
+fn find_checked(
+    original: &Path,
+    folder: &Path,
+    extension: &str,
+    now: SystemTime,
+) -> Option<(blake3::Hash, File)> {
+    let paths = fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == extension)).find_map(|path| {
+        let digest = path.file_stem()?.to_str()?.parse().ok()?;
+        let (copy, stamp) = resident::offered(&path)?;
+        (resident::stamp(&copy, [original, &path], now)? == stamp).then_some((digest, copy))
+    })
+}
+
 /// Opens a copy in memory of a file of the cache, and calls `make` for its contents if the file is
 /// missing or damaged. If the disk is full or read-only, the file is made again at the next start.
-fn open(path: &Path, make: impl FnOnce() -> Result<Vec<u8>, Error>) -> Result<File, Error> {
+/// The caller `began` to read the `original` at that time.
+fn open(
+    path: &Path,
+    (original, began): (&Path, SystemTime),
+    make: impl FnOnce() -> Result<Vec<u8>, Error>,
+) -> Result<File, Error> {
     if let Some(shared) = open_shared(path) {
         return Ok(shared);
     }
@@ -106,13 +130,14 @@ fn open(path: &Path, make: impl FnOnce() -> Result<Vec<u8>, Error>) -> Result<Fi
             copy.or_else(|error| load(path).ok_or(error)).map_err(Error::file(path))?
         }
     };
-    lock.and_then(|_held| resident::offer(&file, path)).ok();
+    let stamp = resident::stamp(&file, [original, path], began).unwrap_or_default();
+    lock.and_then(|_held| resident::offer(&file, path, &stamp)).ok();
     Ok(file)
 }
 
 /// Opens the copy that another host has made, if it is the same as the intact file on the disk.
 fn open_shared(path: &Path) -> Option<File> {
-    let (shared, saved) = (resident::offered(path)?, File::open(path).ok()?);
+    let (shared, saved) = (resident::offered(path)?.0, File::open(path).ok()?);
     let has_same_size = shared.metadata().ok()?.len() == saved.metadata().ok()?.len();
     (has_same_size && checked_hash(&shared)? == checked_hash(&saved)?).then_some(shared)
 }
@@ -172,7 +197,7 @@ mod tests {
     use super::*;
 
     fn open_as(path: &Path, contents: &[u8]) -> File {
-        let file = open(path, || Ok(contents.to_vec())).unwrap();
+        let file = open(path, (path, SystemTime::now()), || Ok(contents.to_vec())).unwrap();
         assert!(map(&file).unwrap().starts_with(contents));
         file
     }
@@ -189,13 +214,40 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_needs_no_hashing_only_while_it_is_open_and_its_files_are_old_and_unchanged() {
+        let later = SystemTime::now() + std::time::Duration::from_secs(86_400);
+        let is_found = |began, meddle: &dyn Fn([&Path; 2], &mut File)| {
+            let folder = tempfile::tempdir().unwrap();
+            let (original, digest) = (folder.path().join("roster"), blake3::hash(b"code"));
+            let path = folder.path().join(format!("{digest}.copy"));
+            fs::write(&original, b"code").unwrap();
+            let mut copy = open(&path, (&original, began), || Ok(b"code".into())).unwrap();
+            meddle([&original, &path], &mut copy);
+            let found = find_checked(&original, folder.path(), "copy", later);
+            found.inspect(|it| assert_eq!(it.0, digest)).is_some()
+        };
+        assert!(is_found(later, &|_, _| {}));
+        assert!(!is_found(SystemTime::now(), &|_, _| {}));
+        for file in 0..2 {
+            assert!(!is_found(later, &|files, _| fs::write(files[file], b"other").unwrap()));
+        }
+        let reuse_descriptor = |_: [&Path; 2], copy: &mut File| {
+            let other = resident::copy(&b"other"[..], 5).unwrap();
+            let mut descriptor = std::mem::replace(copy, other).into();
+            rustix::io::dup2(&*copy, &mut descriptor).unwrap();
+            *copy = descriptor.into();
+        };
+        assert!(!is_found(later, &reuse_descriptor));
+    }
+
+    #[test]
     fn a_note_that_leads_to_other_contents_or_to_nothing_is_ignored() {
         let folder = tempfile::tempdir().unwrap();
         let [a, b] = ["a.code", "b.code"].map(|name| folder.path().join(name));
         let _open = [open_as(&a, b"this"), open_as(&b, b"that")];
         for note in [fs::read(resident::note(&b)).unwrap(), b"0 0".to_vec(), vec![255]] {
             fs::write(resident::note(&a), note).unwrap();
-            let file = open(&a, || panic!("the file is intact")).unwrap();
+            let file = open(&a, (&a, SystemTime::now()), || panic!("the file is intact")).unwrap();
             assert!(map(&file).unwrap().starts_with(b"this"));
         }
     }
