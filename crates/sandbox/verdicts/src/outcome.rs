@@ -86,22 +86,31 @@ impl Outcome {
         known: impl FnOnce() -> Vec<BugId>,
         blocks: impl Fn(BugId) -> bool,
     ) {
+        self.match_names(|| known().into_iter().filter_map(BugName::from_id).collect(), blocks);
+    }
+
+    /// The same, for a caller that has the signatures' names.
+    pub fn match_names(
+        &mut self,
+        known: impl FnOnce() -> Vec<BugName>,
+        blocks: impl Fn(BugId) -> bool,
+    ) {
         if self.faults.is_empty() && self.far.is_empty() && self.possible_bugs().next().is_none() {
             return;
         }
-        let named = |id| Some((BugName::from_id(id)?, id));
-        let known: Vec<_> = known().into_iter().filter_map(named).collect();
+        let known = known();
         let is_at_named_site = |far: &&BugName| {
-            known.iter().any(|(name, ..)| (name.class, name.site) == (far.class, far.site))
+            known.iter().any(|name| (name.class, name.site) == (far.class, far.site))
         };
         self.faults.extend(self.far.iter().filter(is_at_named_site).copied().map(Tripped::new));
         let guessed: Vec<_> = self.guesses.iter().filter_map(|id| BugName::from_id(*id)).collect();
-        let covering = known.iter().filter(|(name, ..)| guessed.iter().any(|it| name.covers(*it)));
-        self.guesses = covering.map(|(_, id)| *id).collect();
+        let covering = known.iter().filter(|name| guessed.iter().any(|it| name.covers(*it)));
+        self.guesses = covering.map(|name| name.id()).collect();
         for tripped in self.faults.iter_mut().chain(&mut self.doubtful) {
             let Some(fault) = BugName::from_id(tripped.bug) else { continue };
-            let covering = known.iter().filter(|(name, ..)| name.covers(fault));
-            if let Some(&(_, id)) = covering.min_by_key(|it| (it.0 != fault, !blocks(it.1))) {
+            let covering = known.iter().filter(|name| name.covers(fault));
+            let ranks = covering.map(|name| (*name != fault, !blocks(name.id()), name.id()));
+            if let Some((.., id)) = ranks.min() {
                 tripped.signature = id;
                 self.reportable.retain(|bug| *bug != tripped.bug);
             }

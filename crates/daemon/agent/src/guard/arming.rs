@@ -6,7 +6,6 @@
 use std::sync::{Arc, Weak};
 
 use cordon_ledger::BuildId;
-use cordon_native::BugName;
 use cordon_sandbox::Program;
 use tokio::sync::watch;
 
@@ -29,8 +28,7 @@ impl Guard {
         }
         let program = Arc::downgrade(program);
         if !armed.programs.iter().any(|(known, its)| *known == build && its.ptr_eq(&program)) {
-            let bugs = self.decided_bugs(build).into_iter();
-            sandbox.arm(&bugs.filter_map(BugName::from_id).collect::<Vec<_>>());
+            sandbox.arm(&self.decided_names(build));
             armed.programs.push((build, program));
         }
     }

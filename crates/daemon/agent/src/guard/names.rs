@@ -12,29 +12,27 @@ use crate::guard::{Guard, SignatureTable};
 use crate::locks::{lock_mutex, read_lock};
 
 /// The log's part of each table, with all that it was made from. It takes milliseconds to make for a long log,
-/// and one start asks for it five times.
+/// and every attack needs it.
 #[derive(Default)]
 pub(super) struct LoggedNames {
     services: Weak<Services>,
     lifts: Weak<Lifts>,
     local: (Overrides, Option<(HostId, u8)>),
-    tables: BTreeMap<BuildId, Table>,
+    tables: BTreeMap<BuildId, Arc<Table>>,
 }
 
 impl LoggedNames {
-    fn table(&mut self, from: &SignatureTable, overrides: &Overrides, build: BuildId) -> Table {
+    fn of(
+        &mut self,
+        from: &SignatureTable,
+        overrides: &Overrides,
+    ) -> &mut BTreeMap<BuildId, Arc<Table>> {
         let (services, lifts) = (Arc::downgrade(&from.services), Arc::downgrade(&from.lifts));
         let local = (overrides.clone(), from.place);
         if !(self.services.ptr_eq(&services) && self.lifts.ptr_eq(&lifts) && self.local == local) {
             *self = Self { services, lifts, local, tables: BTreeMap::new() };
         }
-        let make = || {
-            let rulings = from.services.each_ruling(build);
-            let bugs =
-                rulings.map(|(bug, it)| (bug, from.basis_of(build, bug, Some(it)).is_some()));
-            from.names(overrides, build, bugs)
-        };
-        self.tables.entry(build).or_insert_with(make).clone()
+        &mut self.tables
     }
 }
 
@@ -75,6 +73,30 @@ impl SignatureTable {
 }
 
 impl Guard {
+    /// It holds no lock while it works, since a check may wait long for a core.
+    fn logged(&self, from: &SignatureTable, overrides: &Overrides, build: BuildId) -> Arc<Table> {
+        if let Some(table) = lock_mutex(&self.logged_names).of(from, overrides).get(&build) {
+            return table.clone();
+        }
+        let rulings = from.services.each_ruling(build);
+        let bugs = rulings.map(|(bug, it)| (bug, from.basis_of(build, bug, Some(it)).is_some()));
+        let table = Arc::new(from.names(overrides, build, bugs));
+        lock_mutex(&self.logged_names).of(from, overrides).insert(build, table.clone());
+        table
+    }
+
+    /// The names of [`Guard::decided_bugs`], in order.
+    pub(super) fn decided_names(&self, build: BuildId) -> Vec<BugName> {
+        let (overrides, signatures) = (self.overrides(), read_lock(&self.table).clone());
+        let logged = self.logged(&signatures, &overrides, build);
+        let confirmed = signatures.confirmed_for(build).flat_map(|it| it.1);
+        let mut names = Vec::from_iter(logged.certified.iter().chain(&logged.revoked).copied());
+        names.extend(confirmed.filter_map(|&bug| BugName::from_id(bug)));
+        names.sort();
+        names.dedup();
+        names
+    }
+
     /// How many single signatures this host only observes.
     pub fn observed_signatures(&self) -> usize {
         let services = self.services();
@@ -89,7 +111,8 @@ impl Guard {
         else {
             return Table::default();
         };
-        let mut table = lock_mutex(&self.logged_names).table(&signatures, &overrides, build);
+        let _alone = lock_mutex(&self.making_table);
+        let mut table = Table::clone(&self.logged(&signatures, &overrides, build));
         let confirmed = signatures.confirmed_for(build).flat_map(|it| it.1);
         let confirmed = confirmed.map(|&bug| (bug, signatures.basis(build, bug).is_some()));
         let new = signatures.names(&overrides, build, confirmed);
