@@ -47,6 +47,11 @@ pub const CALL_WAIT: Time = Time::from_millis(200);
 /// The longest wait between two requests for a freshness certificate, beyond two round trips. It
 /// is longer than a member's because all 40,000 hosts may be asking at once.
 pub const FRESHNESS_WAIT_MAX: Time = Time::from_millis(600);
+/// In a large fleet the wait grows by this much for each request that a member would get if every host made the
+/// same call. One costs a member about half of this, with the derivation of a key.
+pub const ASK_COST: Time = Time::from_micros(300);
+/// It grows no further than this, so that four calls fit in the 5 s of a catch-up.
+pub const CROWDED_WAIT_MAX: Time = Time::from_millis(1200);
 /// After a handover the next call goes out within this time, since the new committee must be asked.
 pub const CALL_AFTER_HANDOVER: Time = Time::from_millis(50);
 /// A member must hear the others twice, so it may call again without waiting. It does so at most

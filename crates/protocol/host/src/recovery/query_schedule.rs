@@ -7,8 +7,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::limits::{
-    ASKS_KEPT_FOR, CALL_AFTER_HANDOVER, CALL_DOUBLINGS_MAX, CALL_WAIT, FRESHNESS_WAIT_MAX,
-    IMMEDIATE_CALLS_MAX, MEMBERS_PER_CALL, ORDINARY_PER_CALL, SURVEY_PER_CALL,
+    ASK_COST, ASKS_KEPT_FOR, CALL_AFTER_HANDOVER, CALL_DOUBLINGS_MAX, CALL_WAIT, CROWDED_WAIT_MAX,
+    FRESHNESS_WAIT_MAX, IMMEDIATE_CALLS_MAX, MEMBERS_PER_CALL, ORDINARY_PER_CALL, SURVEY_PER_CALL,
 };
 
 /// How much of the fleet a call goes to, besides the members.
@@ -76,9 +76,19 @@ impl QuerySchedule {
     /// The members to ask for a freshness certificate.
     pub fn next_members(&mut self, cx: Context) -> Vec<HostId> {
         let members = cx.chain.committee().members();
-        let count = (MEMBERS_PER_CALL.start() + self.waits).min(*MEMBERS_PER_CALL.end());
-        let seats = self.next_in_order(members.len() as u32, count as usize);
+        let seats = self.next_in_order(members.len() as u32, self.members_per_call() as usize);
         seats.map(|seat| members[seat as usize].host).collect()
+    }
+
+    fn members_per_call(&self) -> u32 {
+        (MEMBERS_PER_CALL.start() + self.waits).min(*MEMBERS_PER_CALL.end())
+    }
+
+    /// The whole fleet may be asking too, and must not ask faster than the members can answer.
+    fn freshness_wait(&self, cx: Context) -> Time {
+        let hosts_per_member = (cx.chain.fleet().count() / cx.chain.committee().size()) as u32;
+        let crowded = (ASK_COST * hosts_per_member * self.members_per_call()).min(CROWDED_WAIT_MAX);
+        (CALL_WAIT * (2 + self.waits.min(4))).min(FRESHNESS_WAIT_MAX).max(crowded)
     }
 
     /// The next `count` of the numbers below `len`, in this host's private order.
@@ -102,7 +112,7 @@ impl QuerySchedule {
     pub fn wait(&mut self, cx: Context, rng: &mut StdRng, for_freshness_certificate: bool) {
         // Requests for a freshness certificate back off, and a member's calls do not.
         let (trips, most) = match for_freshness_certificate {
-            true => (2, (CALL_WAIT * (2 + self.waits.min(4))).min(FRESHNESS_WAIT_MAX)),
+            true => (2, self.freshness_wait(cx)),
             false => (1, CALL_WAIT),
         };
         let wait = most.mul_f32(rng.random_range(0.5..1.0));
