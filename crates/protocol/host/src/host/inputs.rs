@@ -262,6 +262,7 @@ impl Host {
     ) {
         let cx = cx!(self);
         self.membership.on_present(cx, from);
+        self.next_block.iter_mut().for_each(|it| it.on_present(cx, from, nonce, presence));
         self.storage.on_extent(cx, from, presence.archived_through, &mut self.out.actions);
         if from.as_operator().is_none()
             && self.startup.query.on_present(cx, from, nonce, (presence, unordered))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::Host;
 use crate::interface::{Action, Lift, Lifts};
+use crate::recovery::NextBlockQuery;
 
 impl Host {
     /// A shell that keeps a copy gets another pointer whenever these change.
@@ -33,10 +34,16 @@ impl Host {
     /// later lift that it had obeyed, its fleet has given up the end of its log.
     pub(super) fn follow_lifts(&mut self) {
         let (height, is_ready) = (self.installed_chain().height(), self.is_ready());
+        let may_come = !self.next_block.as_ref().is_some_and(|it| it.is_given_up(cx!(self)));
         if let Some(later) =
-            self.lifts.after(|it| it == height.next() || (it > height && !is_ready))
+            self.lifts.after(|it| (it == height.next() && may_come) || (it > height && !is_ready))
         {
             self.lifts = Arc::new(later);
+        }
+        if !is_ready || !self.lifts.is_ahead() {
+            self.next_block = None;
+        } else if self.next_block.is_none() {
+            self.next_block = Some(NextBlockQuery::new(cx!(self), &mut self.rng));
         }
     }
 }

@@ -84,6 +84,11 @@ impl Lifts {
         })
     }
 
+    /// Whether the log has yet to reach some note.
+    pub(crate) fn is_ahead(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
     /// Whether the log lacks a block that may have lifted any signature.
     pub(crate) fn suspends_all(&self) -> bool {
         self.ahead.contains_key(&None)

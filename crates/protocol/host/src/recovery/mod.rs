@@ -57,6 +57,7 @@
 mod answers;
 mod disk;
 mod freshness;
+mod next_block;
 mod old_disk;
 mod query;
 mod query_schedule;
@@ -74,6 +75,7 @@ use crate::outbox::{AfterSync, Outbox};
 use crate::storage::Modules;
 pub use disk::Recovery;
 use freshness::AttestationCollector;
+pub(crate) use next_block::NextBlockQuery;
 pub(crate) use query::EarlierRuns;
 use query::RecoveryQuery;
 use stored_blocks::StoredBlocks;

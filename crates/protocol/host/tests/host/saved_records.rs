@@ -1,7 +1,7 @@
 //! What a member makes of the records that a power cut or a damaged disk has left it.
 
 use cordon_host::committee::{self, Proof, UnsealedVote, WalRecord};
-use cordon_host::{Detection, LoggedBlock, Record, Reply, RequestId};
+use cordon_host::{Detection, Lift, LoggedBlock, Record, Reply, RequestId};
 
 use super::*;
 
@@ -141,6 +141,36 @@ fn a_sync_that_the_last_term_asked_for_seals_no_vote_of_the_next() {
         assert!(!is_sealed_after(earlier_syncs), "{heights:?}: the vote is not on the disk yet");
         assert!(is_sealed_after(4));
     }
+}
+
+#[test]
+fn a_lost_lift_holds_until_a_quorum_shows_that_its_block_was_given_up() {
+    let may_block = |last_two: Presence| {
+        let (mut disk, mut now) = (Recovery::new(genesis_chain()), Time::ZERO);
+        disk.note_lifts(vec![Lift { signature: None, height: Height(1) }]);
+        let mut host = Host::new(now, setup(ordinary::<1>()[0], Epoch(0)), disk).unwrap();
+        step(&mut host, now, Input::Module { digest: Digest::default(), loaded: true });
+        let (from, nonce) = let_it_ask(&mut host, &mut now);
+        let certificate = freshness_certificate(&genesis_chain(), nonce, [0; 3]);
+        let message = freshness::Message::FreshnessCertificate(certificate);
+        step(&mut host, now, freshness_message(from, message));
+        assert!(host.is_ready() && !host.standing().may_block);
+        for _ in 0..3 {
+            now += Time::from_secs(2);
+            let actions = step(&mut host, now, Input::Tick);
+            answer(&mut host, now, actions, |from| {
+                Some(if members::<2>().contains(&from) { Presence::default() } else { last_two })
+            });
+        }
+        host.standing().may_block
+    };
+    let idle = Presence::default();
+    let has_given_up = Presence { voting: true, forgot_vote: true, ..idle };
+    assert!(may_block(idle) && may_block(has_given_up));
+    assert!(!may_block(Presence { voting: true, ..idle }));
+    assert!(!may_block(Presence { height: Height(1), ..idle }));
+    assert!(!may_block(Presence { lost: true, ..idle }));
+    assert!(!may_block(Presence { lost: true, ..has_given_up }));
 }
 
 /// The chain that the disk begins with stands for a snapshot, so the host never reads the signature's block.
