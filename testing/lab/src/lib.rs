@@ -63,6 +63,14 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     result
 }
 
+/// Runs blocking work in a task. The runtime may shut down meanwhile, and the task's next timer would then panic.
+/// So it yields, and is dropped.
+async fn blocking<T>(work: impl FnOnce() -> T) -> T {
+    let outcome = tokio::task::block_in_place(work);
+    tokio::task::yield_now().await;
+    outcome
+}
+
 /// Waits for Ctrl-C or SIGTERM.
 async fn interrupted() -> anyhow::Error {
     match (signal(SignalKind::interrupt()), signal(SignalKind::terminate())) {

@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cordon_control_block::{Arrivals, ControlBlock};
-use tokio::task::block_in_place;
 
 use crate::api::Api;
 use crate::history::HostId;
@@ -97,7 +96,7 @@ impl Fleet {
         let (members, others): (Vec<_>, Vec<_>) =
             self.layout.local().partition(|host| self.founders.contains(host));
         for hosts in [members, others] {
-            block_in_place(|| self.start(&hosts, |_| Ok(())))?;
+            crate::blocking(|| self.start(&hosts, |_| Ok(()))).await?;
         }
         for host in self.layout.local() {
             self.await_ready(host).await?;

@@ -13,7 +13,6 @@ use cordon_fixtures::depot;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
-use tokio::task::block_in_place;
 
 use super::{BOOT_PATIENCE, Fleet, processes::Processes};
 use crate::history::HostId;
@@ -69,7 +68,7 @@ impl Servers {
                 File::create(log(host))?,
             ))
         };
-        block_in_place(|| self.processes.start(hosts, command))?;
+        crate::blocking(|| self.processes.start(hosts, command)).await?;
         let mut clients = BTreeMap::new();
         for &host in hosts {
             let since = Instant::now();

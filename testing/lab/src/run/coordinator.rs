@@ -371,6 +371,6 @@ async fn rotate(machine: &Machine) {
         return;
     }
     let (config, asked) = (machine.fleet.layout.operator(), machine.now());
-    let rotated = tokio::task::block_in_place(|| operator::rotate(&config));
+    let rotated = crate::blocking(|| operator::rotate(&config)).await;
     machine.record_at(asked, Record::Rotation { error: rotated.err().map(|e| format!("{e:#}")) });
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use anyhow::{Context, Result, anyhow};
 use cordon_control_block::{CUTS_MAX, Counter, Outbreak, Role};
 use nix::sys::signal::Signal;
-use tokio::task::{JoinHandle, block_in_place};
+use tokio::task::JoinHandle;
 
 use super::machine::Machine;
 use super::state::{Ended, RunEvent, RunState};
@@ -85,7 +85,7 @@ impl Executor {
             RunEvent::Boot => self.boot().await?,
             RunEvent::Begin => self.meter.start(),
             RunEvent::Start { step, at, hosts } => self.start(step, at, &hosts, ended),
-            RunEvent::End { step, .. } => self.end(step, ended)?,
+            RunEvent::End { step, .. } => self.end(step, ended).await?,
             RunEvent::Wave { step, first, hosts } => self.wave(step, first, hosts)?,
             RunEvent::Detected { outbreak } => {
                 machine.tasks.spawn(machine.clone().probe(outbreak, Default::default()));
@@ -137,7 +137,7 @@ impl Executor {
         self.apply(&RunEvent::Found { place })?;
         let (cause, hosts) = (Cause::Machine(place), machine.local(RunState::answers));
         machine.healed(cause, &machine.local(|state, host| !state.answers(host)));
-        block_in_place(|| self.restart(cause, hosts, None))?;
+        crate::blocking(|| self.restart(cause, hosts, None)).await?;
         self.meter.start();
         for step in machine.state.lock().active.clone() {
             self.stream(step);
@@ -259,13 +259,13 @@ impl Executor {
         }
     }
 
-    fn end(&self, step: usize, ended: Ended) -> Result<()> {
+    async fn end(&self, step: usize, ended: Ended) -> Result<()> {
         let (machine, cause) = (&self.machine, Cause::Step(step));
         let selected: Vec<_> = ended.into_iter().flat_map(|(_, hosts)| hosts).collect();
         let hosts = machine.fleet.layout.only_local(&selected);
         match &machine.scenario.steps[step].action {
             Action::Crash(crash) => {
-                block_in_place(|| self.restart(cause, hosts, Some((step, crash.disk))))?
+                crate::blocking(|| self.restart(cause, hosts, Some((step, crash.disk)))).await?
             }
             Action::Pause(_) => {
                 machine.begin_catch_up(cause, &hosts);

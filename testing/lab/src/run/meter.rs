@@ -40,7 +40,7 @@ impl Meter {
         tokio::spawn(self.stopped.clone().run_until_cancelled_owned(async move {
             loop {
                 let before = stolen_ticks();
-                tokio::task::block_in_place(|| meter.sample());
+                crate::blocking(|| meter.sample()).await;
                 tokio::time::sleep(SAMPLE_EVERY).await;
                 if let Some((before, after)) = before.zip(stolen_ticks()) {
                     let ticks = after.1.saturating_sub(before.1).max(1);

@@ -25,7 +25,7 @@ impl Machine {
             healthy.iter().map(|&host| state.times_harmed[host as usize]).collect()
         };
         let before = times_harmed();
-        let waits = tokio::task::block_in_place(|| self.core_waits(start));
+        let waits = crate::blocking(|| self.core_waits(start)).await;
         self.sleep_until(start + IMMUNE_WITHIN).await;
         let spared = before.into_iter().zip(times_harmed()).map(|(before, now)| before == now);
         let hosts = healthy.iter().copied().zip(spared).collect();

@@ -9,7 +9,6 @@ use cordon_fixtures::fresh;
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use serde::Deserialize;
-use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use super::Turnover;
@@ -63,7 +62,7 @@ impl Turnover {
             started.lock().insert(host, wall_clock());
             Ok(())
         };
-        block_in_place(|| self.fleet.start(hosts, note_start))?;
+        crate::blocking(|| self.fleet.start(hosts, note_start)).await?;
         let (started, newest) = (started.into_inner(), self.state.lock().bugs - 1);
         let catch_up = async |(&host, &began): (&HostId, &Duration)| {
             let ready = eventually(async || self.fleet.api.status(host).await?.ready_at_us).await;

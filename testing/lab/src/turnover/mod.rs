@@ -21,7 +21,6 @@ use cordon_fixtures::fresh;
 use cordon_ledger::Retention;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::task::block_in_place;
 
 use crate::fleet::layout::Layout;
 use crate::fleet::{self, Fleet};
@@ -174,7 +173,7 @@ impl Turnover {
         tokio::try_join!(self.remove(old), self.outbreak("removals"))?;
         self.fleet.processes.kill(old);
         for &host in old {
-            block_in_place(|| fs::remove_dir_all(self.fleet.layout.home(host))).ok();
+            crate::blocking(|| fs::remove_dir_all(self.fleet.layout.home(host))).await.ok();
         }
         for &host in crashed.iter().step_by(2) {
             fs::remove_dir_all(self.fleet.layout.data(host)).context("cannot wipe a host")?;
