@@ -30,12 +30,6 @@ pub const SIGNS_OF_LIFE_PER_WATCHDOG_PERIOD: u32 = 4;
 /// The agent lowers its own by as much at its start, so a member's is lowered by 20 in all.
 pub const NICENESS_PER_URGENCY: i32 = 5;
 
-/// The engine's lag is reported in whole steps, so that of a machine with cores to spare is zero. It counts as this
-/// long at most, and fades by one part in this many of the time that passes, so one stall is forgotten within a second.
-pub const LAG_STEP_MS: u64 = 5;
-pub const LAG_MAX: Duration = Duration::from_millis(50);
-pub const LAG_FADES_ONE_IN: u32 = 16;
-
 /// A page of blocks is checked at a niceness this much higher than usual. Each checked page makes more
 /// work for the engines of a machine, so this keeps their queue for a core short, and a new certificate
 /// does not wait behind a catch-up. The check still gets a twenty-fourth of a core beside a busy server.

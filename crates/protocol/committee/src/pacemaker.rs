@@ -9,7 +9,7 @@
 
 use cordon_ledger::{Context, Phase, Round, Seat, Time};
 
-use crate::config::{first_late_round, timeout};
+use crate::config::{LAG_WITHIN_TIMEOUT, first_late_round, timeout};
 
 /// A step of a round. Later steps are greater.
 pub(crate) type RoundStep = (Round, Phase);
@@ -20,6 +20,8 @@ pub(crate) struct Pacemaker {
     furthest: Vec<Option<RoundStep>>,
     /// Whether each seat has let a timeout run out, and has not sent a prevote in time since.
     slow: Vec<bool>,
+    /// See [`crate::Member::lag`].
+    pub lag: Time,
     round: Round,
     /// When this member entered the round.
     entered: Time,
@@ -104,7 +106,7 @@ impl Pacemaker {
     }
 
     fn timeout(&self, cx: Context) -> Time {
-        timeout(cx.chain, self.round)
+        timeout(cx.chain, self.round) + self.lag.saturating_sub(LAG_WITHIN_TIMEOUT)
     }
 
     /// How much longer than usual to wait for a leader's proofs. This grows in late rounds, because

@@ -16,8 +16,8 @@ use cordon_ledger::{
 };
 
 use crate::config::{
-    LAGS_PER_LONG_REPEAT, LAGS_PER_UPDATE, LEAVER_NEEDED_AFTER, Limits, REPLAYED_SEALS_MAX,
-    STAGE_EVERY, STAGED_FOR, STAGED_MAX, list_resend_wait, size_class,
+    LEAVER_NEEDED_AFTER, Limits, REPLAYED_SEALS_MAX, STAGE_EVERY, STAGED_FOR, STAGED_MAX,
+    list_resend_wait, long_repeat_delay, size_class, update_delay,
 };
 use crate::message::{Message, Proof};
 use crate::output::Output;
@@ -169,7 +169,7 @@ impl Vouching {
         if is_due {
             (self.syncing, self.sync_from) = (
                 Some(std::mem::take(&mut self.unsynced)),
-                now + STAGE_EVERY + self.lag * LAGS_PER_UPDATE,
+                now + STAGE_EVERY + update_delay(self.lag),
             );
         }
         is_due
@@ -305,6 +305,5 @@ impl Vouching {
 
 /// With f members silent a voucher needs every seal, and those take only one way, so they are repeated sooner than lists.
 fn repeat_wait(cx: Context, lag: Time, repeats: u32) -> Time {
-    list_resend_wait(cx.chain.fleet().genesis().round_trip / 2, repeats)
-        + lag * LAGS_PER_LONG_REPEAT
+    list_resend_wait(cx.chain.fleet().genesis().round_trip / 2, repeats) + long_repeat_delay(lag)
 }

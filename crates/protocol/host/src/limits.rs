@@ -31,6 +31,17 @@ pub const STALLED_AFTER: Time = Time::from_secs(5);
 
 // Detections.
 
+/// Lag is reported in whole steps, so that of a machine with cores to spare is zero. One stall counts as this
+/// long at most, and fades by one part in this many of the time that passes, so it is forgotten within a second.
+pub const LAG_STEP_MS: u64 = 5;
+pub const LAG_OF_ONE_STALL: Time = Time::from_millis(50);
+pub const LAG_FADES_ONE_IN: u32 = 16;
+
+/// Each further slow turn can multiply the lag by this, up to the limit. What those add halves with this much rest.
+pub const LAG_GROWTH: u32 = 4;
+pub const LAG_MAX: Time = Time::from_secs(1);
+pub const LAG_HALF_LIFE: Time = Time::from_millis(500);
+
 /// How long a detector waits for its bug to be confirmed, before it is told to ask again. This is four
 /// times the deadline, so that a fleet which is only slow still answers `Reported`.
 pub const CONFIRMATION_WAIT: Time = Time::from_secs(4);

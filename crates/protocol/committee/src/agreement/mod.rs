@@ -378,6 +378,7 @@ impl Agreement {
         peers: &Peers,
         out: &mut Vec<Output>,
     ) -> bool {
+        self.pacemaker.lag = self.lag;
         self.wake = None;
         if self.decided {
             return false;

@@ -6,13 +6,15 @@
 use cordon_ledger::{Committee, Context, Entry, HostId, Seal, Seat};
 
 use super::Member;
-use crate::config::{DISK_STUCK_AFTER, HEARTBEAT_EVERY, STAGED_FOR, reconfiguration_votes_max};
+use crate::config::{
+    DISK_STUCK_AFTER, HEARTBEAT_EVERY, STAGED_FOR, reconfiguration_votes_max, update_delay,
+};
 use crate::message::{Equivocation, Message, Proof};
 use crate::output::Output;
 
 impl Member {
     pub(super) fn send_heartbeat(&mut self, cx: Context, out: &mut Vec<Output>) {
-        self.heartbeat_at = cx.now + HEARTBEAT_EVERY;
+        self.heartbeat_at = cx.now + HEARTBEAT_EVERY + update_delay(self.lag);
         self.vouching.expire(cx.now, self.sees_quorum(cx));
         self.pool.forget_senders(|signature| self.vouching.replayed(signature).is_some());
         self.pool.candidates.forget(|_, since| since + STAGED_FOR <= cx.now);

@@ -6,8 +6,8 @@ use cordon_ledger::{Batch, Context, Entry, Seat, Time};
 
 use super::lateness::Lateness;
 use crate::config::{
-    ASK_AFTER, LAGS_PER_LONG_REPEAT, LAGS_PER_REPEAT, LATENESS_FACTOR, PROOFS_PER_ASK_MAX,
-    SMALL_INPUT_BYTES_MAX, SOURCE_DOUBLINGS, large_input_wait, proof_resend_wait,
+    ASK_AFTER, LAGS_PER_REPEAT, LATENESS_FACTOR, PROOFS_PER_ASK_MAX, SMALL_INPUT_BYTES_MAX,
+    SOURCE_DOUBLINGS, large_input_wait, long_repeat_delay, proof_resend_wait,
 };
 use crate::message::Message;
 use crate::output::Output;
@@ -226,7 +226,7 @@ impl Fetcher {
         {
             let soonest = match wanted.asks {
                 0 => wanted.asked_at + lag * LAGS_PER_REPEAT,
-                _ => wanted.asked_at + lag * LAGS_PER_LONG_REPEAT,
+                _ => wanted.asked_at + long_repeat_delay(lag),
             };
             if cx.now < soonest && !wanted.urgent {
                 wanted.ask_at = soonest;

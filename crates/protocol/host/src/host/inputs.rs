@@ -37,7 +37,10 @@ impl Host {
             }
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
-            Input::Lag(lag) => self.membership.lag = lag,
+            Input::Lag(lag) => {
+                self.membership.lag = lag;
+                self.intake.set_lag(lag);
+            }
             Input::DiskFailing(failing) => self.health.disk_failing = failing,
             Input::Date(date) => {
                 self.membership.set_date(cx.now, date);

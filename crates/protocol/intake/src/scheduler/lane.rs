@@ -35,7 +35,7 @@ pub(super) struct Lane {
     /// The total size of the waiting jobs' inputs.
     pub bytes: usize,
     pub running: usize,
-    /// No job starts before this time. Only the doubted lanes ever pause.
+    /// No job starts before this time. Only the doubted lanes pause, unless the host is starved.
     pub paused_until: Option<Time>,
     mean_replay: Time,
 }

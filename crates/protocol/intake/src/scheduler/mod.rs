@@ -24,8 +24,8 @@ use lane::{Lane, Position, Standing};
 use strikes::Strikes;
 
 use crate::config::{
-    ABSTENTION_FACTOR, DOUBTED_FROM, JUNK_REMEMBERED_FOR, LIE_CHARGE, Limits, PAUSE_FACTOR,
-    PAUSE_MAX, PAUSE_MIN, URGENT_REPLAY_BURST, URGENT_REPLAY_GAP, expected_cost,
+    ABSTENTION_FACTOR, DOUBTED_FROM, JUNK_REMEMBERED_FOR, LAGS_PER_TIMEOUT, LIE_CHARGE, Limits,
+    PAUSE_FACTOR, PAUSE_MAX, PAUSE_MIN, URGENT_REPLAY_BURST, URGENT_REPLAY_GAP, expected_cost,
 };
 use crate::output::JobId;
 
@@ -60,6 +60,8 @@ pub(crate) struct Scheduler {
     junk_until: Time,
     /// Counts the replays that have ended lately. See [`URGENT_REPLAY_GAP`].
     urgency: RateLimiter,
+    /// See [`crate::config::STARVED_FROM`].
+    starvation: Time,
     serial: u64,
     rng: StdRng,
     /// How often a peer that was not doubted has been found lying.
@@ -81,6 +83,7 @@ impl Scheduler {
             strikes: Strikes::default(),
             junk_until: Time::ZERO,
             urgency: RateLimiter::new(URGENT_REPLAY_BURST),
+            starvation: Time::ZERO,
             serial: 0,
             rng,
             liars_found: 0,
@@ -261,6 +264,19 @@ impl Scheduler {
         self.lanes.iter().filter(|it| !it.waiting.is_empty()).filter_map(|it| it.paused_until).min()
     }
 
+    /// The long pauses of a starved host end with its starvation.
+    pub fn set_starvation(&mut self, starvation: Time) {
+        if !std::mem::replace(&mut self.starvation, starvation).is_zero() && starvation.is_zero() {
+            self.lanes.iter_mut().for_each(|lane| lane.paused_until = None);
+        }
+    }
+
+    /// A starved witness or aggregator runs one such task at a time, and rests after each. That leaves shared cores
+    /// to the members, who finish what has been begun.
+    fn is_held_to_a_trickle(&self, task: &Task) -> bool {
+        !self.starvation.is_zero() && !task.is_candidate()
+    }
+
     /// Takes a job that may start now, if there is one. Unless there is junk, a job waits while a rival runs.
     pub fn pop(&mut self, now: Time) -> Option<(ReplayJob, LaneId)> {
         let (serial, lane) = (0..self.lanes.len()).find_map(|lane| {
@@ -274,7 +290,10 @@ impl Scheduler {
                 })
             };
             let mut serials = self.lanes[lane].waiting.iter().map(|position| position.serial);
-            Some((serials.find(|it| now < self.junk_until || !has_rival(it))?, LaneId(lane)))
+            let serial = serials.find(|it| now < self.junk_until || !has_rival(it))?;
+            let must_wait = self.lanes[lane].running > 0
+                && self.is_held_to_a_trickle(&self.waiting[&serial].job.task);
+            (!must_wait).then_some((serial, LaneId(lane)))
         })?;
         Some((self.remove(serial)?, lane))
     }
@@ -298,6 +317,10 @@ impl Scheduler {
         let (started, lane, job) = self.running.remove(&id)?;
         let took = now - started;
         self.lanes[lane.0].on_replayed(took);
+        if self.is_held_to_a_trickle(&job.task) {
+            let until = &mut self.lanes[lane.0].paused_until;
+            *until = Some(now + self.starvation).max(*until);
+        }
         if self.urgency.allowed_from() < now + URGENT_REPLAY_BURST {
             self.urgency.charge(now, URGENT_REPLAY_GAP);
         }
@@ -318,7 +341,8 @@ impl Scheduler {
     fn pause(&mut self, now: Time, lane: LaneId, took: Time) {
         let doubted =
             &mut self.lanes[lane.0 - lane.0 % STANDINGS.len() + Standing::Doubted as usize];
-        let pause = (took * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
+        let pause =
+            (took * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX + self.starvation * LAGS_PER_TIMEOUT);
         doubted.paused_until = doubted.paused_until.max(Some(now + pause));
     }
 

@@ -7,6 +7,7 @@ mod late_reports;
 mod lying_aggregators;
 mod overload;
 pub mod silence;
+mod starvation;
 mod storms;
 
 use bytes::Bytes;

@@ -123,6 +123,8 @@ pub struct World {
     pub busy_replies: usize,
     /// If there are any, all replays share these cores. Each is busy until the given time.
     pub cores: Vec<Time>,
+    /// The messages for each of these hosts wait here, until the test has it [read](Self::step) them.
+    pub sockets: BTreeMap<HostId, Vec<(HostId, Message)>>,
     logs: BTreeMap<HostId, Vec<Block>>,
     ticks: BTreeMap<HostId, Time>,
     events: BTreeMap<(Time, u64), (HostId, Input)>,
@@ -169,6 +171,7 @@ impl World {
             replays: 0,
             busy_replies: 0,
             cores: Vec::new(),
+            sockets: BTreeMap::new(),
             logs,
             ticks,
             events,
@@ -300,6 +303,9 @@ impl World {
                     message: Message::Committee(committee::Message::Ballot(_)),
                     ..
                 } if self.loses_ballots => {}
+                Input::Message { from, message } if self.sockets.contains_key(&to) => {
+                    self.sockets.entry(to).or_default().push((from, message))
+                }
                 Input::Tick if self.ticks.get(&to) != Some(&at) => {}
                 input if self.hosts.contains_key(&to) => self.step(to, input),
                 Input::Message { from, message } => {
@@ -313,7 +319,7 @@ impl World {
         self.now = end;
     }
 
-    fn step(&mut self, me: HostId, input: Input) {
+    pub fn step(&mut self, me: HostId, input: Input) {
         if matches!(input, Input::Tick) {
             self.ticks.remove(&me);
         }
