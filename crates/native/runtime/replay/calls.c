@@ -1,11 +1,15 @@
 /* Diverts system calls with a seccomp filter that raises SIGSYS. Unlike a preloaded function, this also
- * catches the calls that the C library and its loader make for themselves. */
+ * catches the calls that the C library and its loader make for themselves.
+ *
+ * Every call that the kernel would refuse is diverted. If it has no answer, or its answer is ENOSYS, the program
+ * may go where it never would on a real machine, and the supervisor is told. */
 #include "replay.h"
 
 #include <linux/seccomp.h>
+#include <sched.h>
 
 /* A conditional jump spans at most this many instructions. */
-enum { TESTS_MAX = 255, CALL_NUMBERS = 512 };
+enum { TESTS_MAX = 255, ANSWERS_MAX = 512 };
 
 /* The filter lets through whatever is called from the one `syscall` instruction here. */
 __asm__(".text\n"
@@ -26,7 +30,7 @@ __asm__(".text\n"
         "  ret\n"
         "  .cfi_endproc\n");
 
-static long (*answers[CALL_NUMBERS])(const struct call *call);
+static long (*answers[ANSWERS_MAX])(const struct call *call);
 
 long pass_on(const struct call *call) {
     const long *args = call->args;
@@ -38,30 +42,37 @@ long succeed(const struct call *call) {
     return 0;
 }
 
+/* The C library tries `clone3` for a thread or another program, and then does the same with `clone`. */
+static bool has_fallback(const struct call *call) {
+    return call->number == SYS_clone3 && call->args[0] && *(uint64_t *)call->args[0] & CLONE_VM;
+}
+
 static void on_diverted_call(int signal, siginfo_t *info, void *context) {
     (void)signal;
     greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
     unsigned number = info->si_syscall;
-    if (info->si_code <= 0 || number >= CALL_NUMBERS || !answers[number]) return;
+    if (info->si_code <= 0) return;
     const struct call call = {number,
                               {registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                                registers[REG_R10], registers[REG_R8], registers[REG_R9]},
                               context};
-    registers[REG_RAX] = answers[number](&call);
+    registers[REG_RAX] = number < ANSWERS_MAX && answers[number] ? answers[number](&call) : -ENOSYS;
+    if (registers[REG_RAX] == -ENOSYS && !has_fallback(&call)) tell(MESSAGE_REFUSED, number, 0, -1);
 }
 
-/* Puts the test for one call before `at`, and returns its start. A diverted call jumps to TESTS_MAX. */
-static size_t prepend_test(struct sock_filter *filter, size_t at, const struct diversion *diversion) {
-    must(at <= 3 ? -E2BIG : 0, "list the diverted calls");
+/* These put a test before `at`, and return its start. A diverted call jumps to TESTS_MAX, and any other just before. */
+static size_t prepend_mask(struct sock_filter *filter, size_t at, const struct diversion *diversion) {
     const size_t distance = TESTS_MAX - at;
-    if (diversion->mask) {
-        filter[--at] = JUMP(BPF_JSET, diversion->mask, distance, distance - 1);
-        filter[--at] = LOAD(offsetof(struct seccomp_data, args) + sizeof(long) * diversion->argument);
-        filter[--at] = JUMP(BPF_JEQ, diversion->number, 0, 2);
-    } else {
-        filter[--at] = JUMP(BPF_JEQ, diversion->number, distance, 0);
-    }
+    filter[--at] = JUMP(BPF_JSET, diversion->mask, distance, distance - 1);
+    filter[--at] = LOAD(offsetof(struct seccomp_data, args) + sizeof(long) * diversion->argument);
+    filter[--at] = JUMP(BPF_JEQ, diversion->number, 0, 2);
     return at;
+}
+
+static size_t prepend_direct(struct sock_filter *filter, size_t at, unsigned number) {
+    must(at <= 1 ? -E2BIG : 0, "list the calls that it leaves to the kernel");
+    filter[at - 1] = JUMP(BPF_JEQ, number, TESTS_MAX - at - 1, 0);
+    return at - 1;
 }
 
 void divert_calls(void) {
@@ -70,12 +81,15 @@ void divert_calls(void) {
     struct sock_filter filter[TESTS_MAX + 6];
     size_t first = TESTS_MAX, at = TESTS_MAX;
     filter[--first] = RETURN(SECCOMP_RET_ALLOW);
+    filter[--first] = JUMP(BPF_JA, 1, 0, 0);
     for (size_t list = 0; list < COUNT(lists); list++) {
         for (const struct diversion *diversion = lists[list]; diversion->answer; diversion++) {
             answers[diversion->number] = diversion->answer;
-            first = prepend_test(filter, first, diversion);
+            if (diversion->mask) first = prepend_mask(filter, first, diversion);
         }
     }
+    for (unsigned number = 0; number < ANSWERS_MAX; number++)
+        if (!settings.may_be_refused[number] && !answers[number]) first = prepend_direct(filter, first, number);
     filter[--first] = LOAD(offsetof(struct seccomp_data, nr));
     const uint64_t caller = (uint64_t)after_raw_call;
     filter[at++] = LOAD(offsetof(struct seccomp_data, instruction_pointer));

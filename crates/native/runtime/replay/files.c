@@ -3,6 +3,7 @@
 
 #include <sys/ioctl.h>
 #include <sys/statfs.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 static mode_t creation_mask = S_IWGRP | S_IWOTH;
@@ -60,6 +61,20 @@ static long answer_stat(const struct call *call) {
     if (S_ISREG(status->st_mode) && status->st_nlink == 0)
         status->st_nlink = 1, status->st_mtim = timespec_of(started_ns());
     status->st_atim = status->st_ctim = status->st_mtim;
+    return 0;
+}
+
+static long answer_statx(const struct call *call) {
+    struct stat it = {0};
+    const long *args = call->args;
+    const long result = answer_stat(&(struct call){SYS_newfstatat, {args[0], args[1], (long)&it, args[2]}, NULL});
+    if (result < 0) return result;
+    const struct statx_timestamp time = {.tv_sec = it.st_mtim.tv_sec, .tv_nsec = it.st_mtim.tv_nsec};
+    *(struct statx *)args[4] = (struct statx){
+        .stx_mask = STATX_BASIC_STATS, .stx_blksize = it.st_blksize, .stx_nlink = it.st_nlink, .stx_uid = it.st_uid,
+        .stx_gid = it.st_gid, .stx_mode = it.st_mode, .stx_ino = it.st_ino, .stx_size = it.st_size,
+        .stx_blocks = it.st_blocks, .stx_atime = time, .stx_ctime = time, .stx_mtime = time,
+        .stx_dev_major = major(it.st_dev), .stx_dev_minor = minor(it.st_dev)};
     return 0;
 }
 
@@ -208,7 +223,13 @@ static long answer_ioctl(const struct call *call) {
     const long result = pass_on(call);
     const unsigned request = call->args[1];
     if (result != -ENOSYS) return result;
-    return request == FIOASYNC ? 0 : describe_interface(request, (struct ifreq *)call->args[2]);
+    switch (request) {
+    case FIOASYNC: return 0;
+    case FIONCLEX: return RAW(fcntl, call->args[0], F_SETFD, 0);
+    case TIOCOUTQ: return *(int *)call->args[2] = 0;
+    /* A server has no terminal. */
+    default: return _IOC_TYPE(request) == 'T' ? -ENOTTY : describe_interface(request, (struct ifreq *)call->args[2]);
+    }
 }
 
 const struct diversion file_calls[] = {
@@ -219,6 +240,7 @@ const struct diversion file_calls[] = {
     {.number = SYS_lstat, answer_stat},
     {.number = SYS_fstat, answer_stat},
     {.number = SYS_newfstatat, answer_stat},
+    {.number = SYS_statx, answer_statx},
     {.number = SYS_access, answer_access},
     {.number = SYS_faccessat, answer_access},
     {.number = SYS_faccessat2, answer_access},
@@ -250,6 +272,9 @@ const struct diversion file_calls[] = {
     {.number = SYS_fsync, pretend_to_sync},
     {.number = SYS_fdatasync, pretend_to_sync},
     {.number = SYS_sync_file_range, pretend_on_descriptor},
+    {.number = SYS_sync, succeed},
+    {.number = SYS_syncfs, pretend_on_descriptor},
+    {.number = SYS_readahead, pretend_on_descriptor},
     {.number = SYS_fadvise64, pretend_on_descriptor},
     {.number = SYS_chmod, answer_chmod},
     {.number = SYS_fchmod, answer_fchmod},

@@ -4,10 +4,11 @@
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
+#include <sys/times.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
-enum { FIRST_PROCESS = 4242, PROCESSOR_MASK = 0x3 };
+enum { FIRST_PROCESS = 4242, PROCESSOR_MASK = 0x3, TICKS_PER_SECOND = 100 };
 
 int virtual_process = FIRST_PROCESS;
 
@@ -45,6 +46,24 @@ static long answer_sched_getaffinity(const struct call *call) {
     *(uint64_t *)call->args[2] = PROCESSOR_MASK;
     return sizeof(uint64_t);
 }
+
+static long answer_times(const struct call *call) {
+    if (call->args[0]) memset((void *)call->args[0], 0, sizeof(struct tms));
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * TICKS_PER_SECOND + now.tv_nsec / (long)(SECOND_NS / TICKS_PER_SECOND);
+}
+
+static long answer_getcpu(const struct call *call) {
+    for (int at = 0; at < 2; at++)
+        if (call->args[at]) *(unsigned *)call->args[at] = 0;
+    return 0;
+}
+
+static long answer_sched_getparam(const struct call *call) { return call->args[1] ? *(int *)call->args[1] = 0 : -EINVAL; }
+
+/* The kernel gives 20 less the niceness. */
+static long answer_getpriority(const struct call *call) { return (unsigned)call->args[0] > PRIO_USER ? -EINVAL : 20; }
 
 static long answer_setpriority(const struct call *call) { return (int)call->args[1] < 0 ? -ESRCH : 0; }
 
@@ -92,6 +111,8 @@ const struct diversion identity_calls[] = {
     {.number = SYS_getpid, answer_getpid},
     {.number = SYS_getppid, answer_getpid},
     {.number = SYS_getpgrp, answer_getpid},
+    {.number = SYS_getpgid, answer_getpid},
+    {.number = SYS_getsid, answer_getpid},
     {.number = SYS_setsid, answer_getpid},
     {.number = SYS_getuid, answer_getuid},
     {.number = SYS_geteuid, answer_getuid},
@@ -103,6 +124,11 @@ const struct diversion identity_calls[] = {
     {.number = SYS_sysinfo, answer_sysinfo},
     {.number = SYS_getrusage, answer_getrusage},
     {.number = SYS_sched_getaffinity, answer_sched_getaffinity},
+    {.number = SYS_times, answer_times},
+    {.number = SYS_getcpu, answer_getcpu},
+    {.number = SYS_getpriority, answer_getpriority},
+    {.number = SYS_sched_getparam, answer_sched_getparam},
+    {.number = SYS_sched_getscheduler, succeed},
     {.number = SYS_prlimit64, answer_prlimit},
     {.number = SYS_getrlimit, answer_prlimit},
     {.number = SYS_getrandom, answer_getrandom},
@@ -123,6 +149,9 @@ const struct diversion identity_calls[] = {
     {.number = SYS_seccomp, succeed},
     {.number = SYS_capset, succeed},
     {.number = SYS_mlock, succeed},
+    {.number = SYS_mlock2, succeed},
     {.number = SYS_mlockall, succeed},
+    {.number = SYS_munlock, succeed},
+    {.number = SYS_munlockall, succeed},
     {0},
 };

@@ -13,7 +13,7 @@ static const struct {
 } interfaces[] = {{"lo", IFF_UP | IFF_RUNNING | IFF_LOOPBACK}, {"eth0", IFF_UP | IFF_RUNNING | IFF_MULTICAST}};
 
 long describe_interface(unsigned request, struct ifreq *about) {
-    if (request != SIOCGIFNAME && request != SIOCGIFINDEX && request != SIOCGIFFLAGS && request != SIOCGIFMTU) return -ENOTTY;
+    if (request != SIOCGIFNAME && request != SIOCGIFINDEX && request != SIOCGIFFLAGS && request != SIOCGIFMTU) return -ENOSYS;
     for (int at = 0; at < (int)COUNT(interfaces); at++) {
         const bool is_meant = request == SIOCGIFNAME ? about->ifr_ifindex == LOOPBACK_INDEX + at
                                                      : strncmp(about->ifr_name, interfaces[at].name, IFNAMSIZ) == 0;

@@ -66,8 +66,10 @@ static long real_process(int process) { return process == virtual_process ? RAW(
 static long answer_kill(const struct call *call) {
     const long process = real_process((int)call->args[0]);
     if (!replaying && process != RAW(getpid)) return 0;
-    if (call->number == SYS_kill) return RAW(kill, process, call->args[1]);
-    return RAW(tgkill, process, current_thread_id((int)call->args[1]), call->args[2]);
+    const long result = call->number == SYS_kill
+                            ? RAW(kill, process, call->args[1])
+                            : RAW(tgkill, process, current_thread_id((int)call->args[1]), call->args[2]);
+    return result == -EPERM ? -ENOSYS : result;
 }
 
 static long answer_sigaction(const struct call *call) {
@@ -100,8 +102,8 @@ static long answer_sigprocmask(const struct call *call) {
 }
 
 const struct diversion process_calls[] = {
-    /* A new thread has no exit signal, and is not diverted. */
-    {.number = SYS_clone, answer_fork, .argument = 0, .mask = CSIGNAL},
+    /* A new thread is not diverted. */
+    {.number = SYS_clone, answer_fork, .argument = 0, .mask = ~(THREAD_FLAGS | CLONE_PARENT_SETTID | CLONE_CHILD_SETTID)},
     {.number = SYS_fork, answer_fork},
     {.number = SYS_vfork, answer_fork},
     {.number = SYS_execve, answer_execve},

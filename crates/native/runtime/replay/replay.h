@@ -234,6 +234,8 @@ void freeze_other_threads(void);
 /* Stops this thread for good, and returns whenever a replay revives it. */
 void freeze_this_thread(void);
 void revive_threads(void);
+#define THREAD_FLAGS \
+    (CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS | CLONE_CHILD_CLEARTID)
 bool has_other_threads(void);
 /* Maps the id that a thread had in start-up, which the C library remembers, to its id now. */
 long current_thread_id(long thread);

@@ -147,27 +147,7 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     __builtin_unreachable();
 }
 
-/* A server has these, so an error would lead a request where no server goes. */
-static long answer_lacking(const struct call *call) {
-    (void)call;
-    if (replaying && serves_requests) give_up("imitate that call");
-    return -ENOSYS;
-}
-
 const struct diversion request_calls[] = {
     {.number = SYS_exit_group, answer_exit},
-    {.number = SYS_inotify_init, answer_lacking},
-    {.number = SYS_inotify_init1, answer_lacking},
-    {.number = SYS_io_setup, answer_lacking},
-    {.number = SYS_io_uring_setup, answer_lacking},
-    {.number = SYS_mknod, answer_lacking},
-    {.number = SYS_mknodat, answer_lacking},
-    {.number = SYS_mq_open, answer_lacking},
-    {.number = SYS_msgget, answer_lacking},
-    {.number = SYS_semget, answer_lacking},
-    {.number = SYS_shmget, answer_lacking},
-    {.number = SYS_symlink, answer_lacking},
-    {.number = SYS_symlinkat, answer_lacking},
-    {.number = SYS_timer_create, answer_lacking},
     {0},
 };

@@ -96,8 +96,8 @@ static long answer_socket(const struct call *call) {
     const int type = (int)call->args[1] & ~flags;
     if (family == AF_NETLINK && (int)call->args[2] == NETLINK_ROUTE)
         return open_socket(remember((struct virtual_socket){.family = family, .datagrams = true}), flags);
-    if (family != AF_INET && family != AF_INET6 && family != AF_UNIX) return -EAFNOSUPPORT;
-    if (type != SOCK_STREAM && type != SOCK_DGRAM) return -EPROTONOSUPPORT;
+    if (family != AF_INET && family != AF_INET6 && family != AF_UNIX) return -ENOSYS;
+    if (type != SOCK_STREAM && type != SOCK_DGRAM) return -ENOSYS;
     return open_socket(remember((struct virtual_socket){.family = family, .datagrams = type == SOCK_DGRAM}), flags);
 }
 
@@ -153,6 +153,11 @@ static long answer_accept(const struct call *call) {
     return received[0];
 }
 
+/* A transcript says which back ends answer, and a harness's request cannot. The C library needs no cache of names. */
+static bool is_unknown_back_end(const struct sockaddr_un *address) {
+    return replaying && serves_requests && !(address->sun_family == AF_UNIX && !strcmp(address->sun_path, "/var/run/nscd/socket"));
+}
+
 static long answer_connect(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return no_socket(call);
@@ -160,7 +165,7 @@ static long answer_connect(const struct call *call) {
     if (!socket->datagrams) {
         uint64_t dials = __atomic_load_n(&world->dials, __ATOMIC_RELAXED);
         do {
-            if (!dials) return -ECONNREFUSED;
+            if (!dials) return is_unknown_back_end((void *)call->args[1]) ? -ENOSYS : -ECONNREFUSED;
         } while (!__atomic_compare_exchange_n(&world->dials, &dials, dials - 1, true, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
         /* Nobody could answer a real handshake with a back end. */
         socket->plaintext = true;

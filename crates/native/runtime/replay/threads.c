@@ -64,12 +64,10 @@ static int resume(void *frozen) {
 }
 
 void revive_threads(void) {
-    const int flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM |
-                      CLONE_SETTLS | CLONE_CHILD_CLEARTID;
     threads[0].id = RAW(set_tid_address, threads[0].exit_word);
     RAW(set_robust_list, threads[0].robust_list, threads[0].robust_list_size);
     for (struct thread *thread = threads + 1; thread < threads + thread_count; thread++) {
-        const int id = clone(resume, thread->stack, flags, thread, NULL, thread->storage, thread->exit_word);
+        const int id = clone(resume, thread->stack, THREAD_FLAGS, thread, NULL, thread->storage, thread->exit_word);
         thread->id = must(id, "revive a thread");
     }
 }

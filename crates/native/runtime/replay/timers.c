@@ -125,7 +125,7 @@ static long answer_timerfd_create(const struct call *call) {
         RAW(close, timer->copy);
     } else {
         const unsigned at = __atomic_fetch_add(&timer_count, 1, __ATOMIC_RELAXED);
-        if (at >= TIMERS_MAX) return RAW(close, descriptor), -EMFILE;
+        if (at >= TIMERS_MAX) return RAW(close, descriptor), -ENOSYS;
         timer = &timers[at];
     }
     *timer = (struct timer){(int)descriptor, hide(RAW(dup, descriptor)), (clockid_t)call->args[0], NEVER, 0};

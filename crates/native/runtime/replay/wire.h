@@ -5,6 +5,7 @@
 #define CORDON_REPLAY_WIRE_H
 
 #include <linux/filter.h>
+#include <stdbool.h>
 #include <stdint.h>
 
 #include "cordon_formats.h"
@@ -41,6 +42,7 @@ enum message_kind {
     /* From the library. */
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
+    MESSAGE_REFUSED = 32,   /* The system call `number` has failed, where a real machine might have made it. */
 };
 
 /* In the `id` of MESSAGE_FROZEN, whose lowest bit says whether start-up has unknown bytes. */
@@ -64,11 +66,13 @@ struct message {
 };
 
 enum { PATH_BYTES = 4096, FILTER_MAX = 256, TOLERATED_MAX = 4096, RANDOM_MAX = 1 << 16, NAMES_MAX = 1 << 22 };
+enum { CALL_NUMBERS = PATH_BYTES / 2 };
 
 struct settings {
     char root[PATH_BYTES];    /* Where the bundle is unpacked. */
     char folder[PATH_BYTES];  /* The service's folder, as the program sees it. */
-    char program[PATH_BYTES]; /* The executable, as the program sees it. */
+    char program[PATH_BYTES / 2];  /* The executable, as the program sees it. */
+    bool may_be_refused[CALL_NUMBERS]; /* By the supervisor or its filters. */
     uint16_t learning;        /* Whether every fault that can go ahead does. */
     uint16_t snapshot_fork;   /* If it is not zero, the snapshot comes just before this fork of start-up. */
     uint16_t filter_length;

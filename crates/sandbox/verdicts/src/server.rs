@@ -95,7 +95,7 @@ impl Server {
 
     pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
         fits(request.len(), self.max_request_bytes())?;
-        self.screen(request)
+        self.replay_raw(request, Sandbox::replay_raw)
     }
 
     pub fn detect_file(&self, path: &Path, contents: &[u8]) -> Result<Outcome, Error> {
@@ -109,9 +109,16 @@ impl Server {
 
     pub fn screen(&self, request: &[u8]) -> Result<Outcome, Error> {
         fits(request.len(), REQUEST_BYTES_MAX)?;
+        self.replay_raw(request, Sandbox::screen_raw)
+    }
+
+    fn replay_raw(
+        &self,
+        request: &[u8],
+        replay: fn(&Sandbox, &Bytes, Duration) -> (Transcript, Verdict),
+    ) -> Result<Outcome, Error> {
         let budget = self.budget(request.len(), Role::Witness);
-        let (transcript, verdict) =
-            self.sandbox.replay_raw(&Bytes::copy_from_slice(request), budget);
+        let (transcript, verdict) = replay(&self.sandbox, &Bytes::copy_from_slice(request), budget);
         Ok(Outcome { transcript: Some(transcript.encode()), ..outcome(&available(verdict)?, None) })
     }
 

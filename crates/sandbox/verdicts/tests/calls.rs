@@ -24,14 +24,91 @@ fn a_request_that_needs_a_facility_that_the_sandbox_lacks_is_unchecked() {
     assert!(verdicts_behind(calls).iter().all(|it| *it == Verdict::Unchecked));
 }
 
+#[test]
+fn no_exploit_is_allowed_behind_a_rarer_call() {
+    assert_eq!(verdicts_behind([libc::SYS_getpriority, libc::SYS_times]), [Verdict::Block; 2]);
+    let calls = [libc::SYS_personality, libc::SYS_membarrier, libc::SYS_clone3, 511, 512, 9999];
+    assert_eq!(verdicts_behind(calls), [Verdict::Unchecked; 6]);
+}
+
+#[test]
+fn a_refused_call_brings_neither_an_allow_nor_a_signature_and_an_ordinary_one_hides_nothing() {
+    let source = include_str!("cases/calls.c");
+    let program = common::load_with(source, &[], "");
+    let [bug] = program.run(&[0, 8, 0]).unwrap().bugs[..] else { panic!() };
+    let verdicts =
+        |line| [[line, 8, 0], [line, 0, 8]].map(|it| common::verdict(&program, &[bug], &it));
+    for line in common::lines_with(source, "WORKS(") {
+        assert_eq!(verdicts(line), [Verdict::Block, Verdict::Allow], "line {line}");
+    }
+    for line in common::lines_with(source, "REFUSED(") {
+        assert_eq!(verdicts(line), [Verdict::Unchecked; 2], "line {line}");
+        assert!(program.confirms(&[line, 0, 8], bug).is_err(), "line {line}");
+    }
+}
+
+#[test]
+fn build_names_a_refused_call_and_fails_if_a_harness_needs_one_to_start() {
+    let build = |function| {
+        let source = format!(
+            "int personality(long);
+            int {function}() {{ return personality(0); }}
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{ return size > 1 && personality(0); }}"
+        );
+        cordon_sandbox::build(common::folder(&source, &[b"a", b"ab"]).path())
+    };
+    assert!(build("unused").unwrap().warnings.concat().contains("refuses (personality)"));
+    assert!(
+        build("LLVMFuzzerInitialize").unwrap_err().to_string().contains("refuses (personality)")
+    );
+}
+
+/// It overruns if `call` succeeds for `s`, if it fails for `f`, and if `start_up` has failed for `u`.
+fn server(start_up: &str, call: &str) -> (common::Loaded, String) {
+    let routines = format!(
+        "if ((routine == 's' && {call} == 0) || (routine == 'f' && {call} != 0) || (routine == 'u' && sink)) routine = 'a';
+        if (routine == 'a')"
+    );
+    let source = include_str!("cases/tiny_server.c").replace("if (routine == 'a')", &routines);
+    common::load_server(
+        &source.replace("first = calloc", &format!("sink = {start_up}, first = calloc")),
+    )
+}
+
+/// `personality`.
+const REFUSED: &str = "syscall(135, 0)";
+
+#[test]
+fn a_server_is_judged_only_up_to_a_refused_call() {
+    let (program, warnings) = server("0", REFUSED);
+    let signatures = Vec::from_iter(common::bugs(&program, b"a\x14"));
+    let verdicts = [b"a\x01", b"a\x15", b"s\x14", b"f\x14"]
+        .map(|it| common::verdict(&program, &signatures, it));
+    assert_eq!(verdicts, [Verdict::Allow, Verdict::Block, Verdict::Unchecked, Verdict::Unchecked]);
+    assert!(warnings.is_empty() && common::bugs(&program, b"f\x14").is_empty());
+}
+
+#[test]
+fn a_server_that_starts_without_a_refused_call_gets_signatures_but_the_guard_does_not_answer_for_it()
+ {
+    let (program, warnings) = server(REFUSED, "0");
+    let signatures = Vec::from_iter(common::bugs(&program, b"a\x14"));
+    assert!(signatures.len() == 1 && warnings.contains("(personality)"));
+    for request in [b"a\x01", b"u\x14"] {
+        assert_eq!(common::verdict(&program, &signatures, request), Verdict::Unchecked);
+    }
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "sandbox-43: the exploit is allowed")]
-    fn no_exploit_is_allowed_behind_a_rarer_call() {
-        let [control, verdict] = verdicts_behind([libc::SYS_getpid, libc::SYS_getpriority]);
-        assert_eq!(control, Verdict::Block);
-        assert_ne!(verdict, Verdict::Allow, "sandbox-43: the exploit is allowed");
+    #[should_panic(expected = "sandbox-43: the fault is reported")]
+    fn no_fault_is_signed_that_a_server_has_only_for_want_of_a_program_or_of_a_call_in_start_up() {
+        let [(early, _), (late, _)] = [server(REFUSED, "0"), server("0", "system(\"true\")")];
+        let signatures = Vec::from_iter(common::bugs(&late, b"a\x14"));
+        assert_eq!(common::verdict(&late, &signatures, b"f\x14"), Verdict::Unchecked);
+        let bugs = [common::bugs(&early, b"u\x14"), common::bugs(&late, b"f\x14")];
+        assert!(bugs.iter().any(|it| it.is_empty()), "sandbox-43: the fault is reported");
     }
 }

@@ -1,24 +1,11 @@
 //! A real server through `Program`: its evidence, its abstentions, and which signature decides a fault.
 
-use std::fs;
+mod common;
 
-use cordon_compiler::Language;
 use cordon_sandbox::{BugId, Error, Outcome, Program};
-use tempfile::TempDir;
 
-fn server() -> (Program, TempDir) {
-    let dir = tempfile::tempdir().unwrap();
-    let folder = dir.path().join("service");
-    fs::create_dir_all(folder.join("benign")).unwrap();
-    fs::write(folder.join("benign/store"), b"a\x01").unwrap();
-    fs::write(folder.join("server.c"), include_str!("cases/tiny_server.c")).unwrap();
-    let config = "name = 'tiny'\ncommand = ['./server']\nmax_request_bytes = 100\n";
-    fs::write(folder.join("service.toml"), config).unwrap();
-    let arguments = ["-O2", "server.c", "-o", "server"];
-    let mut compile = cordon_compiler::command(Language::C, &folder, &arguments).unwrap();
-    assert!(compile.current_dir(&folder).status().unwrap().success());
-    let built = cordon_sandbox::build(&folder).unwrap();
-    (Program::load(&built.path, &dir.path().join("code")).unwrap(), dir)
+fn server() -> common::Loaded {
+    common::load_server(include_str!("cases/tiny_server.c")).0
 }
 
 fn overflow(program: &Program, routine: u8) -> (Outcome, BugId) {
@@ -29,7 +16,7 @@ fn overflow(program: &Program, routine: u8) -> (Outcome, BugId) {
 
 #[test]
 fn evidence_is_a_transcript_that_proves_exactly_its_own_name() {
-    let (program, _dir) = server();
+    let program = server();
     let (outcome, bug) = overflow(&program, b'a');
     let evidence = outcome.evidence(b"a\x14").unwrap();
     assert!(program.proves(&evidence, bug).unwrap() && program.confirms(&evidence, bug).unwrap());
@@ -46,7 +33,7 @@ fn evidence_is_a_transcript_that_proves_exactly_its_own_name() {
 
 #[test]
 fn a_replay_that_runs_out_of_time_abstains_and_is_not_clean() {
-    let (program, _dir) = server();
+    let program = server();
     let endless = program.screen(b"l\0").unwrap();
     assert!(endless.over_budget && endless.bugs.is_empty());
     let (evidence, bug) = (endless.evidence(b"l\0").unwrap(), overflow(&program, b'a').1);
@@ -55,7 +42,7 @@ fn a_replay_that_runs_out_of_time_abstains_and_is_not_clean() {
 
 #[test]
 fn a_signature_decides_the_variants_at_its_site_and_on_its_object_unless_their_own_is_revoked() {
-    let (program, _dir) = server();
+    let program = server();
     let signature = overflow(&program, b'a').1;
     let decided = |routine, known: &[(BugId, bool)]| {
         let (mut outcome, _) = overflow(&program, routine);
@@ -76,7 +63,7 @@ fn a_signature_decides_the_variants_at_its_site_and_on_its_object_unless_their_o
 
 #[test]
 fn the_guard_leaves_a_faulting_read_to_detectors() {
-    let (program, _dir) = server();
+    let program = server();
     let (outcome, bug) = overflow(&program, b'r');
     assert_eq!((outcome.reportable.len(), outcome.unreported_read(|_| false)), (0, Some(bug)));
 }

@@ -198,7 +198,7 @@ impl Called {
             was_cut_short: matches!(
                 outcome.stop,
                 Some(Stop::OverBudget | Stop::Hung | Stop::Failed(_))
-            ) || heard.tried_exec
+            ) || heard.refused.is_some()
                 || heard.gave_up
                 || !heard.unknown_paths.is_empty(),
             verdict,

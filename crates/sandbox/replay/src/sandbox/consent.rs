@@ -6,6 +6,7 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use super::tasks::Tasks;
+use super::watch::Stop;
 
 /// The most threads and processes that a replay may have at once, and may make in all.
 const THREADS_MAX: usize = 256;
@@ -26,40 +27,43 @@ impl Consent {
 
     /// Answers one call. The listener must be readable.
     #[expect(unsafe_code)]
-    pub fn answer(&mut self, tasks: &mut Tasks) {
+    pub fn answer(&mut self, tasks: &mut Tasks) -> Result<(), Stop> {
         let listener = self.listener.as_raw_fd();
         // SAFETY: The structure holds only integers, and the kernel requires it to be zeroed.
         let mut call: libc::seccomp_notif = unsafe { std::mem::zeroed() };
         // SAFETY: This request writes one such structure.
         if unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) } != 0 {
-            return;
+            return Ok(());
         }
-        let refusal = self.refusal(call.data.nr.into(), call.data.args[0] as i32, tasks);
-        let flags =
-            if refusal.is_none() { libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32 } else { 0 };
-        let error = -refusal.unwrap_or(0);
+        let (flags, error) =
+            match self.allows(call.data.nr.into(), call.data.args[0] as i32, tasks)? {
+                true => (libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32, 0),
+                false => (0, -libc::EPERM),
+            };
         let answer = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
         // SAFETY: This request reads one such structure.
         unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
+        Ok(())
     }
 
-    fn refusal(&mut self, call: libc::c_long, target: i32, tasks: &mut Tasks) -> Option<i32> {
-        match call {
+    /// A limit ends the replay, since an error would lead it where no server goes.
+    fn allows(&mut self, call: libc::c_long, target: i32, tasks: &mut Tasks) -> Result<bool, Stop> {
+        let is_over = match call {
             libc::SYS_clone => {
                 tasks.expect_more();
                 self.clones += 1;
-                (self.clones > CLONES_MAX || tasks.thread_count() >= THREADS_MAX)
-                    .then_some(libc::EAGAIN)
+                self.clones > CLONES_MAX || tasks.thread_count() >= THREADS_MAX
             }
             libc::SYS_memfd_create => {
                 self.files += 1;
-                (self.files > FILES_MAX).then_some(libc::ENOSPC)
+                self.files > FILES_MAX
             }
             libc::SYS_kill | libc::SYS_tgkill => {
                 tasks.expect_more();
-                (!tasks.processes().contains(&target)).then_some(libc::EPERM)
+                return Ok(tasks.processes().contains(&target));
             }
-            _ => Some(libc::EPERM),
-        }
+            _ => return Ok(false),
+        };
+        if is_over { Err(Stop::OverBudget) } else { Ok(true) }
     }
 }

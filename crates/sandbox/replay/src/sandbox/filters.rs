@@ -20,7 +20,7 @@ const ALLOWED: &[c_long] = &[
     SYS_read, SYS_write, SYS_readv, SYS_writev, SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev,
     SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_lseek, SYS_ftruncate, SYS_fallocate,
     SYS_fstat, SYS_getdents64, SYS_close, SYS_close_range, SYS_dup, SYS_dup2, SYS_dup3, SYS_sendto,
-    SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom, SYS_recvmsg, SYS_shutdown,
+    SYS_sendmsg, SYS_sendmmsg, SYS_recvfrom, SYS_recvmsg, SYS_shutdown, SYS_copy_file_range,
     // Paths. Landlock decides which can be opened.
     SYS_newfstatat, SYS_readlinkat, SYS_access, SYS_getcwd, SYS_umask,
     // Waiting.
@@ -32,6 +32,7 @@ const ALLOWED: &[c_long] = &[
     SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigpending, SYS_rt_sigtimedwait,
     SYS_sigaltstack, SYS_restart_syscall, SYS_arch_prctl, SYS_set_tid_address, SYS_set_robust_list, SYS_rseq,
     SYS_getpid, SYS_gettid, SYS_getrandom, SYS_clock_getres, SYS_sched_getaffinity, SYS_exit, SYS_exit_group,
+    SYS_sched_get_priority_min, SYS_sched_get_priority_max,
 ];
 
 /// Start-up may make these calls freely. In a replay, each waits for the supervisor's consent.
@@ -68,7 +69,12 @@ fn one_of(argument: u8, mask: c_int, values: &[c_int]) -> Result<Vec<SeccompRule
     values.iter().map(rule).collect()
 }
 
-/// Any other call fails with `ENOSYS`, on which the C library falls back to an older one.
+/// Whether this call can fail for a replay, if only with some arguments, because of the sandbox.
+pub fn may_refuse(call: c_long) -> bool {
+    !ALLOWED.contains(&call) && call != SYS_memfd_create
+}
+
+/// Any other call fails with `ENOSYS`.
 pub fn start_up() -> Result<BpfProgram, BackendError> {
     let is_zero = |argument| SeccompCondition::new(argument, Qword, SeccompCmpOp::Eq, 0);
     let is_unix = SeccompCondition::new(0, Dword, SeccompCmpOp::Eq, AF_UNIX as u64)?;

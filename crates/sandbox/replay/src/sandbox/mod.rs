@@ -371,7 +371,7 @@ fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
         faults.partition(|it| outcome.doubtful.contains(&it.name));
     match stop {
         _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
-        None if outcome.called_for_help || heard.tried_exec || !doubtful.is_empty() => {
+        None if outcome.called_for_help || heard.refused.is_some() || !doubtful.is_empty() => {
             Verdict::Abstained(Abstention::Inconclusive)
         }
         // Far accesses alone are as good as clean to most callers, so the replay must have finished.

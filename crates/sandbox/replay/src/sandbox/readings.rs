@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cordon_native::{Abstention, Event, Transcript, Verdict};
 
 use super::player::Outlook;
-use super::{Sandbox, verdict};
+use super::{Outcome, Sandbox, verdict};
 use crate::Bundle;
 
 /// A patient client's first pause. Each is four times the last, up to a day. A pause ends one wait of a
@@ -68,6 +68,25 @@ impl Sandbox {
     /// Replays the bytes of one connection or datagram, and returns the transcript that gave the
     /// verdict. `cpu` limits each of the few replays that this takes.
     pub fn replay_raw(&self, request: &Bytes, cpu: Duration) -> (Transcript, Verdict) {
+        self.judge_readings(request, cpu, verdict)
+    }
+
+    /// The same, for the guard. After a refused call, a replay says nothing of what a real server does.
+    pub fn screen_raw(&self, request: &Bytes, cpu: Duration) -> (Transcript, Verdict) {
+        self.judge_readings(request, cpu, |bundle, outcome| {
+            match outcome.refused_in_start_up.or(outcome.heard.refused) {
+                Some(_) => Verdict::Abstained(Abstention::Inconclusive),
+                None => verdict(bundle, outcome),
+            }
+        })
+    }
+
+    fn judge_readings(
+        &self,
+        request: &Bytes,
+        cpu: Duration,
+        verdict: fn(&Bundle, &Outcome) -> Verdict,
+    ) -> (Transcript, Verdict) {
         let gravity = |verdict: &Verdict| match verdict {
             Verdict::Clean => 0,
             Verdict::Faulted(_) => 1,

@@ -42,6 +42,8 @@ pub struct Outcome {
     pub called_for_help: bool,
     /// Whether any time passed, as it does at each reading of the clock.
     pub clock_moved: bool,
+    /// The first call that the sandbox refused before there was any input.
+    pub refused_in_start_up: Option<u32>,
 }
 
 impl Outcome {
@@ -78,6 +80,7 @@ pub struct Snapshot {
     pub has_unknown: bool,
     pub follows_unknowns: bool,
     pub unknown_paths: BTreeSet<String>,
+    pub refused: Option<u32>,
     pub left_out: Option<LeftOut>,
     /// The first process. When its channel closes, it kills all the others and exits.
     keeper: Child,
@@ -144,6 +147,7 @@ impl Snapshot {
             has_unknown: watch.heard.has_unknown,
             follows_unknowns: watch.heard.follows_unknowns,
             unknown_paths: watch.heard.unknown_paths,
+            refused: watch.heard.refused,
             harness: watch.harness,
             keeper,
             _unpacked: unpacked,
@@ -239,6 +243,7 @@ impl Snapshot {
         let outcome = self.begin(&mut watch).and_then(|()| {
             watch.allow(processor);
             let has_listener = watch.peers.has_listener();
+            let refused_in_start_up = self.refused.or(watch.heard.refused.take());
             let stop = play(&mut watch).err();
             let stop = watch.heard.crashes.conclude(&mut watch.heard.faults, stop);
             let (called_for_help, heard) =
@@ -250,6 +255,7 @@ impl Snapshot {
                 has_listener,
                 called_for_help,
                 clock_moved,
+                refused_in_start_up,
                 ..Outcome::default()
             })
         });

@@ -100,9 +100,9 @@ pub struct Heard {
     /// The process of a harness that has made no thread or child, and so has frozen itself.
     pub lone_process: Option<i32>,
     pub plaintext: bool,
-    /// Whether a request made the server try to run another program, which the sandbox refuses.
-    pub tried_exec: bool,
-    /// Whether a request met a limit of the replay library, or a call that it lacks.
+    /// The first system call that failed here, where a real machine might have made it.
+    pub refused: Option<u32>,
+    /// Whether a request met a limit of the replay library.
     pub gave_up: bool,
     pub answer: Option<Answer>,
     /// The paths at which a harness found nothing, although a real machine may have something there.
@@ -318,7 +318,7 @@ impl Watch {
             self.peers.drain(key, *events, &mut self.buffer);
         }
         if let Some(consent) = self.consent.as_mut().filter(|_| events[1].contains(PollFlags::IN)) {
-            consent.answer(&mut self.tasks);
+            consent.answer(&mut self.tasks)?;
         }
         if !events[2].is_empty() {
             self.read_output();
@@ -364,9 +364,15 @@ impl Watch {
             }
             (Kind::Socket, Some(socket)) => self.peers.add_socket(id, number, socket),
             (Kind::Dialled, _) => self.peers.dialled(id),
-            (Kind::Exec, _) => {
-                self.heard.tried_exec |= !trusted;
-                if !trusted && self.harness.is_some() {
+            (Kind::Exec | Kind::Refused, _) => {
+                let is_exec = kind == Kind::Exec;
+                self.heard.refused.get_or_insert(if is_exec {
+                    libc::SYS_execve as u32
+                } else {
+                    number
+                });
+                // A later fault might be the sandbox's alone. But a server that runs helpers needs signatures too.
+                if !trusted && (self.harness.is_some() || !is_exec) {
                     return Err(Stop::Ended);
                 }
             }

@@ -18,6 +18,7 @@ use seccompiler::BpfProgramRef;
 pub const WAKE_SIGNAL: i32 = 64;
 pub const TOLERATED_MAX: usize = 4096;
 const PATH_BYTES: usize = 4096;
+const CALLS_MAX: libc::c_long = 512;
 const FILTER_MAX: usize = 256;
 const RANDOM_MAX: usize = 1 << 16;
 const NAMES_MAX: usize = 1 << 22;
@@ -50,6 +51,7 @@ pub enum Kind {
     Missing,
     Crashing = 30,
     Recovered,
+    Refused,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
@@ -178,6 +180,10 @@ pub fn settings(
     for path in paths {
         bytes.put_slice(path);
         bytes.put_bytes(0, PATH_BYTES - path.len());
+    }
+    // Older libraries take these for the end of the last path, which no path reaches.
+    for (call, byte) in (0..CALLS_MAX).zip(&mut bytes[3 * PATH_BYTES - PATH_BYTES / 2..]) {
+        *byte = super::filters::may_refuse(call).into();
     }
     bytes.put_u16_le(learning.into());
     bytes.put_u16_le(snapshot_fork);

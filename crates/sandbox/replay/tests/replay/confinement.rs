@@ -163,7 +163,8 @@ fn an_unprivileged_agent_replays_under_the_filter_of_the_packaged_unit() {
             without(&refused, || {
                 server.sandbox.start().unwrap();
                 assert!(server.trips("leave\ntraces 9") && server.trips("traces 0"));
-                assert!(server.trips("wait 300\nforks 200") && !server.trips("forks 256"));
+                assert!(server.trips("wait 300\nforks 200"));
+                assert_eq!(server.request("forks 256"), OVER_BUDGET);
                 assert!(!server.trips(&format!("escapes {targets}")));
             });
         });
@@ -200,7 +201,8 @@ fn a_replay_that_runs_away_or_ends_abstains_and_leaves_the_snapshot_whole() {
     assert_eq!(server.request("run true"), INCONCLUSIVE);
     assert!(server.trips("run true\nboom"));
     assert_eq!(server.request("abort"), INCONCLUSIVE);
-    assert!(server.trips("forks 200") && !server.trips("forks 256"));
+    assert!(server.trips("forks 200"));
+    assert_eq!(server.request("forks 256"), OVER_BUDGET);
     assert!(server.trips("traces 0"));
 }
 

@@ -149,9 +149,9 @@ static unsigned fingerprint(void) {
     return words[0] + words[1] + getpid() + getuid() + time(NULL) + sysconf(_SC_NPROCESSORS_ONLN);
 }
 
-static long count_forks(void) {
+static long count_forks(long wanted) {
     long made = 0;
-    for (pid_t child; made < 1000 && (child = fork()) >= 0; made++)
+    for (pid_t child; made < wanted && (child = fork()) >= 0; made++)
         if (child == 0) _exit(pause());
     return made;
 }
@@ -264,7 +264,7 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "dial")) return back_end_says_boom(SOCK_STREAM);
     if (!strcmp(name, "query")) return back_end_says_boom(SOCK_DGRAM);
     if (!strcmp(name, "alarm")) return signal(SIGALRM, on_alarm), alarm(number), sleep(1000) && rang;
-    if (!strcmp(name, "forks")) return count_forks() > number;
+    if (!strcmp(name, "forks")) return count_forks(number + 1) > number;
     if (!strcmp(name, "escapes")) return count_escapes(argument) > 0;
     if (!strcmp(name, "sees")) return really_exists(argument);
     return false;

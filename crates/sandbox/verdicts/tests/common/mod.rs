@@ -72,6 +72,26 @@ pub fn load(service: &Path) -> Loaded {
     Loaded(Program::load(&built.path, cache.path()).unwrap(), cache)
 }
 
+/// Builds and loads a whole server. Also returns the build's warnings.
+pub fn load_server(source: &str) -> (Loaded, String) {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = dir.path().join("service");
+    fs::create_dir_all(folder.join("benign")).unwrap();
+    fs::write(folder.join("benign/store"), b"a\x01").unwrap();
+    fs::write(folder.join("server.c"), source).unwrap();
+    let config = "name = 'tiny'\ncommand = ['./server']\nmax_request_bytes = 100\n";
+    fs::write(folder.join("service.toml"), config).unwrap();
+    let arguments = ["-O2", "server.c", "-o", "server"];
+    let mut compile =
+        cordon_compiler::command(cordon_compiler::Language::C, &folder, &arguments).unwrap();
+    assert!(compile.current_dir(&folder).status().unwrap().success());
+    let built = cordon_sandbox::build(&folder).unwrap();
+    (
+        Loaded(Program::load(&built.path, &dir.path().join("code")).unwrap(), dir),
+        built.warnings.concat(),
+    )
+}
+
 /// Returns the numbers of the lines that begin with a macro. Some harnesses take such a number as
 /// their first byte.
 pub fn lines_with(source: &str, name: &str) -> impl Iterator<Item = u8> {

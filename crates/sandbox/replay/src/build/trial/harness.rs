@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use super::{Lessons, NO_BENIGN, files_in, read_sample, teacher};
+use super::{Lessons, NO_BENIGN, files_in, needs, read_sample, teacher};
 use crate::build::config::Config;
 use crate::sandbox::{BENIGN_PROCESSOR, Mode, Outcome, Request, Snapshot, Stop, Unknown};
 use crate::{Bundle, Error, evidence};
@@ -21,6 +21,12 @@ impl Lessons {
         folder: &Path,
         config: &Config,
     ) -> Result<Self, Error> {
+        if let Some(call) = snapshot.refused {
+            return Err(Error::StartUp(format!(
+                "it {}. Leave that out of the harness, or define a stand-in",
+                needs(call)
+            )));
+        }
         let mut lessons = Self::default();
         lessons.learn("start-up", &snapshot.start_up_faults);
         lessons.warnings.extend(check_paths(snapshot, config)?);

@@ -75,6 +75,9 @@ impl Lessons {
         lessons.learn("start-up", &snapshot.start_up_faults);
         let idle = snapshot.replay(&Transcript::default(), BENIGN_PROCESSOR)?;
         lessons.learn("start-up", &idle.heard.faults);
+        lessons.warnings.extend(idle.refused_in_start_up.map(|call| {
+            format!("start-up {}. `cordon run` protects the server, but `check` will answer `unchecked`", needs(call))
+        }));
 
         // A connection that claims to be TLS shows whether the first listener takes that.
         let open = Event::Open { connection: 0, listener: 0, tls: true };
@@ -141,8 +144,9 @@ impl Lessons {
     ) -> Result<(), Error> {
         let lacks = outcome.heard.unknown_paths.first().map(|it| it.escape_debug());
         let lacks = lacks.map(|path| format!("it looks for {path}, which is not in `files`"));
+        let lacks = lacks.or(outcome.heard.refused.map(|call| format!("it {}", needs(call))));
         let why = match (outcome.stop, outcome.heard.faults.last()) {
-            (None, _) => outcome.heard.tried_exec.then_some("it needs another program"),
+            (None, _) => lacks.as_deref(),
             (Some(Stop::Failed(cause)), _) => return Err(cause.into()),
             (Some(Stop::Faulted), Some(fault)) if is_known(bundle, fault) => {
                 let what = describe(bundle, fault);
@@ -158,6 +162,20 @@ impl Lessons {
         self.learn(&teacher(path), &outcome.heard.faults);
         Ok(())
     }
+}
+
+/// Describes a refused call. A machine that compiles C has the names.
+fn needs(call: u32) -> String {
+    if i64::from(call) == libc::SYS_execve {
+        return "needs another program".into();
+    }
+    let header =
+        fs::read_to_string("/usr/include/x86_64-linux-gnu/asm/unistd_64.h").unwrap_or_default();
+    let mut calls =
+        header.lines().filter_map(|it| it.strip_prefix("#define __NR_")?.split_once(' '));
+    let number = call.to_string();
+    let name = calls.find(|it| it.1 == number).map_or(&*number, |it| it.0);
+    format!("makes a system call that the sandbox refuses ({name})")
 }
 
 fn teacher(path: &Path) -> String {
