@@ -24,6 +24,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
+| replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-42 | [A harness of commit 621219d5 is judged by guesses](exploit-behind-one-value.md#stored-builds) |
 | sandbox-43 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |

@@ -33,7 +33,7 @@ An attacker who waits 10 ms between reads still gets the 24 replays.
 With `--seed` 4103 and 4101, debug builds took 508 to 795 ms before. A release build now takes 230 and 216 ms, and 224 with a fresh seed. The machine was busy, and the builds differ, so the count of replays is the better measure.
 
 Dropping only from the front gave away whatever followed a needed request that drew no reply. So a run of reads is now trimmed from both ends, which costs up to two more replays, and up to eight reads between its needed ends are each tried.
-More than that stay, though some may be other clients' requests that drew no reply.
+More than that are [tried last, for a limited time](requests-on-a-shared-connection.md).
 
 ## A name that the replay lacks
 

@@ -3,9 +3,10 @@
 //! The recording holds other clients' plaintext, and the result goes to other hosts. So an event of any
 //! connection but the faulting one stays only if a replay without it has failed to fault.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use cordon_native::{Abstention, BugName, Clock, Event, Fault, Transcript, Verdict};
@@ -15,12 +16,15 @@ use crate::sandbox::{Progress, is_answer};
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
-/// The most replays that are spent on the faulting connection's own events. An attacker who sends one
-/// byte at a time must not be able to delay the report.
+/// The replays that the faulting connection's own events get however slow the host is. An attacker who sends
+/// one byte at a time must not be able to delay the report for long.
 const OWN_REPLAYS_MAX: usize = 24;
+/// The events that those leave untried get one such share of the time that is left, on up to this many threads.
+const SIFTING_SHARES: u32 = 60;
+const SIFTING_THREADS_MAX: usize = 4;
 /// A shorter pause between two reads may be only the time that a busy server took.
 const REQUEST_GAP_NS: u64 = 10_000_000;
-/// More reads than this between two needed ones are taken for pieces of one request.
+/// More reads than this between two needed ones are probably pieces of one request, and are tried last.
 const READS_TRIED_SINGLY_MAX: usize = 8;
 
 /// A client with more events than this is replayed only if the fault does not come without it.
@@ -63,10 +67,10 @@ struct Search<'a> {
     events: &'a [Event],
     owners: Vec<Owner>,
     clock: Clock,
-    is_wanted: &'a dyn Fn(&Fault) -> bool,
+    is_wanted: &'a (dyn Fn(&Fault) -> bool + Sync),
     deadline: Instant,
     /// The positions of the events that the server has answered in some replay.
-    answered: RefCell<BTreeSet<usize>>,
+    answered: Mutex<BTreeSet<usize>>,
 }
 
 /// Returns `None` if the fault does not come again, or if the deadline passes while the transcript may
@@ -84,12 +88,12 @@ pub fn minimise(
 pub(crate) fn minimise_for(
     sandbox: &Sandbox,
     recording: &Transcript,
-    is_wanted: &dyn Fn(&Fault) -> bool,
+    is_wanted: &(dyn Fn(&Fault) -> bool + Sync),
     clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
     let events = &with_prompt_answers(&recording.events);
-    let (owners, clock, answered) = (owners(events), Clock::default(), RefCell::default());
+    let (owners, clock, answered) = (owners(events), Clock::default(), Mutex::default());
     let mut search = Search { sandbox, events, owners, clock, is_wanted, deadline, answered };
     let kept = search.run(recording.clock, clients).ok()??;
     Some(search.transcript(&kept).0)
@@ -137,7 +141,16 @@ fn owners(events: &[Event]) -> Vec<Owner> {
     events.iter().map(owner).collect()
 }
 
+fn without(kept: &[usize], events: &[usize]) -> Kept {
+    let gone = BTreeSet::from_iter(events);
+    kept.iter().copied().filter(|it| !gone.contains(it)).collect()
+}
+
 impl Search<'_> {
+    fn answered(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.answered.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn run(&mut self, clock: Clock, clients: Clients) -> Result<Option<Kept>, GaveUp> {
         let mut recent = Vec::new();
         let mut seen = BTreeSet::from([Owner::Nobody]);
@@ -157,8 +170,13 @@ impl Search<'_> {
             kept = found;
             self.drop_others(&mut kept)?;
         }
-        // What is left is safe to send, so running out of time no longer matters.
-        _ = self.drop_own(&mut kept);
+        // The attacker decides how long the rest takes, so running out of time must not stop the report.
+        if !matches!(self.drop_own(&mut kept), Ok(true)) {
+            let now = Instant::now();
+            self.deadline = now + self.deadline.saturating_duration_since(now) / SIFTING_SHARES;
+            // A server may read a request's length apart from its body.
+            _ = (1..=2).try_for_each(|width| self.sift(&mut kept, width));
+        }
         Ok(Some(kept))
     }
 
@@ -248,11 +266,10 @@ impl Search<'_> {
     ///
     /// A server may take one request in dozens of reads. So reads with no reply or pause between them go
     /// as one, or else from either end, in case they are requests that need no reply. A few are each tried.
-    fn drop_own(&self, kept: &mut Kept) -> Result<(), GaveUp> {
-        let own = self.faulting_owner(kept);
-        let is_own = |at: &usize| Some(self.owners[*at]) == own && !self.opens(*at);
+    /// Returns whether that was all of them.
+    fn drop_own(&self, kept: &mut Kept) -> Result<bool, GaveUp> {
         let goes_on = |at: &usize, next: &usize| self.is_one_request(*at, *next);
-        let events = Vec::from_iter(kept.iter().copied().filter(is_own));
+        let (events, mut has_tried_all) = (self.own_events(kept), true);
         let mut requests = Vec::from_iter(events.chunk_by(goes_on).map(<[_]>::to_vec));
         let replays = &mut (0..OWN_REPLAYS_MAX);
         if requests.len() > 1 {
@@ -267,9 +284,58 @@ impl Search<'_> {
             let between = self.trim(kept, rest, replays)?;
             if between.len() <= READS_TRIED_SINGLY_MAX {
                 self.reduce(kept, between.into_iter().map(|at| vec![at]).collect(), replays)?;
+            } else {
+                has_tried_all = false;
             }
         }
-        Ok(())
+        Ok(has_tried_all)
+    }
+
+    fn own_events(&self, kept: &Kept) -> Kept {
+        let own = self.faulting_owner(kept);
+        kept.iter()
+            .copied()
+            .filter(|at| Some(self.owners[*at]) == own && !self.opens(*at))
+            .collect()
+    }
+
+    /// Tries without each run of `width` of the faulting connection's events. One that equals a needed run
+    /// gives away nothing more, and so stays untried.
+    fn sift(&self, kept: &mut Kept, width: usize) -> Result<(), GaveUp> {
+        let threads =
+            thread::available_parallelism().map_or(1, usize::from).min(SIFTING_THREADS_MAX);
+        let contents = |run: &[usize]| Vec::from_iter(run.iter().map(|at| &self.events[*at]));
+        let mut needed = Vec::new();
+        loop {
+            let own = self.own_events(kept);
+            let untried = own.windows(width).filter(|run| !needed.contains(&contents(run)));
+            let runs = Vec::from_iter(untried.take(threads));
+            if runs.is_empty() {
+                return Ok(());
+            }
+            let are_spare: Result<Vec<_>, _> = thread::scope(|scope| {
+                let begin = |rest: Kept| {
+                    thread::Builder::new().spawn_scoped(scope, move || self.reproduces(&rest))
+                };
+                let trials = Vec::from_iter(runs.iter().map(|run| begin(without(kept, run))));
+                trials
+                    .into_iter()
+                    .map(|it| it.ok().and_then(|it| it.join().ok()).ok_or(GaveUp)?)
+                    .collect()
+            });
+            let mut spare = None;
+            for (run, is_spare) in runs.into_iter().zip(are_spare?) {
+                match is_spare {
+                    true => spare = spare.or(Some(run)),
+                    false => needed.push(contents(run)),
+                }
+            }
+            if let Some(run) = spare {
+                *kept = without(kept, run);
+                let later = own.iter().copied().filter(|at| *at > run[width - 1]);
+                self.trim(kept, later.collect(), &mut (0..usize::MAX))?;
+            }
+        }
     }
 
     /// Drops `reads` in their order until one is needed, and returns those after it.
@@ -296,7 +362,7 @@ impl Search<'_> {
         let gap_ns = self.events[read..next].iter().map(pause_ns).fold(0, u64::saturating_add);
         [read, next].iter().all(|at| matches!(self.events[*at], Event::Data { .. }))
             && gap_ns < REQUEST_GAP_NS
-            && !self.answered.borrow().contains(&read)
+            && !self.answered().contains(&read)
     }
 
     /// Takes some events out of `kept` if the fault comes without them. That uses up one of `replays`.
@@ -307,8 +373,7 @@ impl Search<'_> {
         replays: &mut Range<usize>,
     ) -> Result<bool, GaveUp> {
         replays.next().ok_or(GaveUp)?;
-        let gone = BTreeSet::from_iter(events);
-        let rest: Kept = kept.iter().copied().filter(|it| !gone.contains(it)).collect();
+        let rest = without(kept, events);
         let reproduces = self.reproduces(&rest)?;
         if reproduces {
             *kept = rest;
@@ -379,7 +444,7 @@ impl Search<'_> {
         let cpu = left.min(REPLAY_PROCESSOR_MAX);
         let (verdict, Progress { played, answered }) =
             self.sandbox.replay_with_progress(&transcript, cpu);
-        self.answered.borrow_mut().extend(answered.into_iter().map(|nth| positions[nth]));
+        self.answered().extend(answered.into_iter().map(|nth| positions[nth]));
         let last = played.checked_sub(1).and_then(|nth| positions.get(nth)).copied();
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {

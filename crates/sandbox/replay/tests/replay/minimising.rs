@@ -69,6 +69,28 @@ fn a_request_that_drew_no_reply_keeps_no_other_beside_it() {
     assert_eq!(minimised(&server, &[&attack]), Some(transcript(&needed)));
 }
 
+/// An attack that needs `count` different reads between its first and its last.
+fn long_attack(count: usize) -> Vec<Event> {
+    let reads = (1..=count).map(|nth| data(1, &format!("piece {nth}")));
+    [open(1), data(1, "arm")]
+        .into_iter()
+        .chain(reads)
+        .chain([data(1, &format!("heard {count}"))])
+        .collect()
+}
+
+#[test]
+fn other_requests_among_the_many_reads_of_an_attack_go() {
+    let (server, needed) = (Running::shaped("epoll"), long_attack(40));
+    for other in ["piece secret", "secret"] {
+        let mut attack = needed.clone();
+        for (at, count) in [(40, 1), (31, 1), (22, 50), (13, 2), (4, 1)] {
+            attack.splice(at..at, vec![data(1, other); count]);
+        }
+        assert_eq!(minimised(&server, &[&attack]), Some(transcript(&needed)));
+    }
+}
+
 #[test]
 fn another_connection_keeps_only_what_is_needed_and_earlier_attacks_go() {
     let first = [open(1), data(1, "secret"), data(1, "other"), data(1, "arm"), close(1)];
@@ -139,4 +161,21 @@ fn a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones() {
         deadline,
     );
     assert_eq!(found, Some(transcript(&attack)));
+}
+
+mod known_bugs {
+    use super::*;
+
+    fn has_secret(found: Option<Transcript>) -> bool {
+        found.unwrap().encode().windows(6).any(|it| it == b"secret")
+    }
+
+    #[test]
+    #[should_panic(expected = "replay-11: another request leaves the host")]
+    fn a_request_goes_though_it_shares_a_read_with_the_attack() {
+        let server = Running::shaped("epoll");
+        assert!(!has_secret(minimised(&server, &[&[open(1), data(1, "secret"), data(1, "boom")]])));
+        let found = minimised(&server, &[&[open(1), data(1, "secret\nboom")]]);
+        assert!(!has_secret(found), "replay-11: another request leaves the host");
+    }
 }

@@ -285,6 +285,7 @@ void run_command(char *line) {
     if (!strcmp(line, "fill")) fill_files();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "quiet") && !*argument) quiet_lines++;
+    if (!strcmp(line, "piece") && number) quiet_lines++;
     if (!strcmp(line, "leave")) leave_traces();
     if (!strcmp(line, "wait")) wait_ms(number);
     if (!strcmp(line, "sleep")) sleep(number);

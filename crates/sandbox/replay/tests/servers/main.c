@@ -28,7 +28,7 @@ static bool serve_once(int client) {
     if (size <= 0) return close(client), false;
     if (size == WHOLE_READ_BYTES) overflow();
     run_lines(text, size);
-    if (strcmp(text, "quiet") != 0) send(client, text, size, MSG_NOSIGNAL);
+    if (strcmp(text, "quiet") != 0 && strncmp(text, "piece", 5) != 0) send(client, text, size, MSG_NOSIGNAL);
     return true;
 }
 
