@@ -26,7 +26,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
 | replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
-| sandbox-42 | [A harness of commit 621219d5 is judged by guesses](exploit-behind-one-value.md#stored-builds) |
 | sandbox-43 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
@@ -237,7 +236,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-4 | [An exploit passed as clean where the sandbox silently took another path](silent-other-path.md) |
 | sandbox-5, servers-3 | [Recursion that fits a native stack got a false signature](legal-recursion.md) |
 | sandbox-6 | [Pointers and arguments that work on x86-64 Linux got false signatures](native-pointers.md) |
-| sandbox-7 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
+| sandbox-7, sandbox-42 | [An exploit could hide behind one particular value of a tolerated read](exploit-behind-one-value.md) |
 | sandbox-8 | [Endless recursion with a struct in its frame was never confirmed](endless-recursion-missed.md) |
 | sandbox-9 | [The host's arithmetic was outside the budget](uncharged-arithmetic.md) |
 | sandbox-11 | [An exploit that first exhausts the budget passes](exploit-behind-budget.md) |

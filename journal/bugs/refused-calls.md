@@ -7,12 +7,22 @@ Ids: sandbox-43. Partly fixed.
 **Cause.** The sandbox's filter fails any call that it does not list with `ENOSYS`, so that the C library falls back to an older one. Nothing noted that the request had then taken a path that no server takes.
 The twin [ended the replay there](../decisions/real-builds.md#system-calls).
 
-**Fix.** Thirteen calls that make something which the sandbox lacks now end a harness's request, which is then `unchecked`. They are in `replay/requests.c`.
+**Fix.** The supervisor tells the replay library which calls the kernel always takes. The library diverts all others, and reports any that it cannot answer. That includes an unknown `ioctl` or kind of socket, a signal to another process, and a harness's connection to a back end.
+The limits on threads and files end a replay too, where they gave an error. Seventeen common calls, such as `statx`, `times` and `getpriority`, now work, so that ordinary programs meet no refusal.
 
-**Still open.** Any other refused call, such as `getpriority`, still just fails. So does each of the thirteen during start-up, or in a build from before this fix. A fault on the error's path can also be signed.
+| The refusal comes | In a harness | In a server |
+|---|---|---|
+| After input | The replay ends, and only earlier faults count | The same, except for running another program |
+| During start-up | `build` fails, and names the call, as the twin's did | `build` warns, and `check` always answers `unchecked` |
 
-| Option | Verdict |
+| Option | Result |
 |---|---|
-| Trap every refused call that the C library has no fallback for | The whole fix, and not built. Only the supervisor has the list, and a stored build's library would return a wrong result for a call that it does not expect |
+| List the calls that end a replay | Built first, with thirteen. It missed every other call, and all of a server's |
+| Send refused calls to the supervisor's listener, which would cover stored builds | Reasoned. The first filter could then no longer fail them, so a start-up that made a listener of its own could make any call |
+| Have the supervisor's filter trap or kill | Reasoned. A stored library returns a wrong result for a trap that it does not expect. A kill would override the library's own answers, and go unnoticed in a child |
+| **Divert by default** | Chosen |
+| Sign nothing for a server whose start-up meets a refusal, or after it runs a program | Reasoned. One that only asks whether it has inotify or io_uring, or that calls a helper, would have no protection |
+
+**Still open.** In those last two cases, a fault on the error's path can be signed. A real host that refused the call would have that fault too. A stored build has its own library, which reports at most the thirteen calls.
 
 **Tests.** `calls.rs` of `cordon-sandbox`, which has the expected failure too.

@@ -95,7 +95,7 @@ Three changes were tried one at a time. Each ran three times in turn with the ot
 
 - A replay that is taken over can call its own transcript clean, or name any site of the build. It can also pass enough descriptors to itself that replays running at the same moment abstain.
 - A server cannot run another program, and a replay that tries cannot be clean.
-- It cannot use `io_uring`, `inotify`, POSIX timers or System V memory. These fail with an error. Netlink only lists two interfaces.
+- It cannot use `io_uring`, `inotify`, POSIX timers or System V memory. [Such a call ends the replay](../bugs/refused-calls.md). Netlink only lists two interfaces.
 - A back end cannot be reached during start-up.
 - TLS is skipped only if the server calls a dynamically linked OpenSSL on a socket. With memory BIOs or a static library it meets the real handshake.
 - A bug behind many silent waits is found only from a transcript that has the pauses: see [replay-2](../bugs/silent-waits.md).

@@ -48,7 +48,7 @@ An upgrade also said that a signed crash looked fixed, if the new build could no
 ## Stored builds
 
 A build holds its own runtime, and that of commit 621219d5 calls every read a use. Under these rules, a fleet that it had stored stopped blocking 3 of its 12 signatures, failed its audit, and left one of `namecache`'s three benign requests unchecked.
-So a runtime now says that it follows unknown bytes, in a bit that was always zero, and a build that does not is judged by guesses, as it was. The same fleet then gave all its earlier answers. A new `build` format would have told them apart too, but hosts of that commit would refuse it.
+So a runtime now says that it follows unknown bytes, in a bit that was always zero, and the evidence of a build that does not is judged by guesses, as it was. [`check` needs a proof](../bugs/exploit-behind-one-value.md#stored-builds). A new `build` format would have told them apart too, but hosts of that commit would refuse it.
 
 ## What it gained and cost
 

@@ -31,7 +31,7 @@ pub struct Called {
     pub may_hide_more: bool,
     pub unknown: Unknown,
     /// Some stored builds say only that they have read such bytes, and not whether they have used them.
-    /// Their signatures were earned by guesses alone, so guesses must still be enough for them.
+    /// Their signatures were earned by guesses alone, so guesses must still be enough for their evidence.
     pub follows_unknowns: bool,
     /// Whether its start-up used or kept bytes from outside its objects.
     pub start_up_has_unknown: bool,
@@ -103,9 +103,7 @@ impl Sandbox {
     /// Whether a request is clean with each value of its one unknown byte, and reads no other. A reusable fork
     /// can usually say so in one exchange.
     pub fn is_clean_for_every_guess(&self, request: Request) -> Result<bool, Error> {
-        let is_clean = |it: &Called| {
-            it.verdict == Verdict::Clean && !(it.follows_unknowns && it.unknown == Unknown::Several)
-        };
+        let is_clean = |it: &Called| it.verdict == Verdict::Clean && it.unknown != Unknown::Several;
         let all = self.0.with_snapshot(|snapshot| {
             let outcome = snapshot.screen(Request { mode: Mode::EveryGuess, ..request });
             Ok(outcome.map(|it| Called::new(self.bundle(), snapshot, &it)))
@@ -204,7 +202,10 @@ impl Called {
             verdict,
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,
-            unknown: heard.answer.map_or(unless_answered, |answer| answer.unknown),
+            unknown: match doubts_all {
+                true => Unknown::Several,
+                false => heard.answer.map_or(unless_answered, |answer| answer.unknown),
+            },
             follows_unknowns: snapshot.follows_unknowns,
             start_up_has_unknown: snapshot.has_unknown || doubts_all,
             start_up_missed_files: !snapshot.unknown_paths.is_empty(),

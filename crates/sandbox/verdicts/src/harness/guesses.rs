@@ -113,10 +113,10 @@ impl Harness {
 
     /// Whether the guard should block this request only for a fault that is proven. If start-up or a benign request
     /// uses several unknown bytes, that would leave the service with no protection, so guesses have to do.
+    /// A build that cannot tell a read from a use has no such excuse, since an upgrade mends it.
     pub(super) fn needs_proof_to_block(&self, called: &Called) -> Result<bool, Error> {
-        Ok(called.follows_unknowns
-            && !called.start_up_has_unknown
-            && !self.benign_uses_unknowns()?)
+        Ok(!called.follows_unknowns
+            || !(called.start_up_has_unknown || self.benign_uses_unknowns()?))
     }
 
     fn benign_uses_unknowns(&self) -> Result<bool, Error> {
