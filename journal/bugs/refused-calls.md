@@ -8,7 +8,7 @@ Ids: sandbox-43. Partly fixed.
 The twin [ended the replay there](../decisions/real-builds.md#system-calls).
 
 **Fix.** The supervisor tells the replay library which calls the kernel always takes. The library diverts all others, and reports any that it cannot answer. That includes an unknown `ioctl` or kind of socket, a signal to another process, and a harness's connection to a back end.
-The limits on threads and files end a replay too, where they gave an error. Seventeen common calls, such as `statx`, `times` and `getpriority`, now work, so that ordinary programs meet no refusal.
+The limits on threads and files end a replay too, where they gave an error. Common calls such as `statx`, `times` and `capget` now work, and start-up may watch files with inotify. None of the six example servers meets a refusal as it starts, or in a benign request.
 
 | The refusal comes | In a harness | In a server |
 |---|---|---|
@@ -21,7 +21,7 @@ The limits on threads and files end a replay too, where they gave an error. Seve
 | Send refused calls to the supervisor's listener, which would cover stored builds | Reasoned. The first filter could then no longer fail them, so a start-up that made a listener of its own could make any call |
 | Have the supervisor's filter trap or kill | Reasoned. A stored library returns a wrong result for a trap that it does not expect. A kill would override the library's own answers, and go unnoticed in a child |
 | **Divert by default** | Chosen |
-| Sign nothing for a server whose start-up meets a refusal, or after it runs a program | Reasoned. One that only asks whether it has inotify or io_uring, or that calls a helper, would have no protection |
+| Sign nothing for a server whose start-up meets a refusal, or after it runs a program | Reasoned. One that only asks whether it has io_uring, or that calls a helper, would have no protection |
 
 **Still open.** In those last two cases, a fault on the error's path can be signed. A real host that refused the call would have that fault too. A stored build has its own library, which reports at most the thirteen calls.
 

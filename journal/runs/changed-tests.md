@@ -849,3 +849,4 @@ The product's changes in 6af8eb05, 3ecf94f4, c2ef2478, 71bc6ef9 and ce560b32 wer
 |---|---|
 | `host/tests/host/evidence/hearsay.rs` | Each case runs its whole minute, and also checks that the host vouches for no false copy, and says so if it has no true one. Where copies differ, a host must keep the true ones among rivals, and no longer one copy or none. The expected failure passes, and a new one shows the limit on size |
 | `sidecar/main.rs`: `a_server_that_loses_its_sidecar_and_its_standby_at_once_keeps_its_signatures`, and the expected failure of sidecar-2 | Both now run on a server whose seccomp filter forbids a new process, under new names. The unconfined server must link again, and keep its signatures meanwhile |
+| `forks 256`, twice in `confinement.rs` of `cordon-replay` | Stricter: it must be over budget, where it had only to be clean. The test's server stops at the number asked for, since the limit now ends a replay |

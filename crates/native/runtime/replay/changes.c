@@ -37,6 +37,7 @@ static void release(int descriptor) {
 }
 
 long record_change(const char *path, enum change_kind kind, int descriptor, mode_t mode) {
+    note_if_watched(path);
     struct change *change = change_of(path);
     if (!change) {
         change = change_at(__atomic_fetch_add(&table->count, 1, __ATOMIC_RELAXED));

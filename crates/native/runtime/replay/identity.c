@@ -1,6 +1,7 @@
 /* Shows the server the same user, machine and random bytes on every host. */
 #include "replay.h"
 
+#include <linux/capability.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
@@ -24,6 +25,16 @@ static long answer_getuid(const struct call *call) {
 static long answer_getresuid(const struct call *call) {
     for (int at = 0; at < 3; at++) *(uid_t *)call->args[at] = VIRTUAL_USER;
     return 0;
+}
+
+/* The user has no capabilities. A program asks for the version by giving a wrong one. */
+static long answer_capget(const struct call *call) {
+    uint32_t *version = (uint32_t *)call->args[0];
+    const bool is_wide = *version == _LINUX_CAPABILITY_VERSION_2 || *version == _LINUX_CAPABILITY_VERSION_3;
+    const size_t count = is_wide ? 2 : *version == _LINUX_CAPABILITY_VERSION_1;
+    if (!count) *version = _LINUX_CAPABILITY_VERSION_3;
+    if (call->args[1]) memset((void *)call->args[1], 0, count * sizeof(struct __user_cap_data_struct));
+    return call->args[1] && !count ? -EINVAL : 0;
 }
 
 static long answer_uname(const struct call *call) {
@@ -120,6 +131,7 @@ const struct diversion identity_calls[] = {
     {.number = SYS_getegid, answer_getuid},
     {.number = SYS_getresuid, answer_getresuid},
     {.number = SYS_getresgid, answer_getresuid},
+    {.number = SYS_capget, answer_capget},
     {.number = SYS_uname, answer_uname},
     {.number = SYS_sysinfo, answer_sysinfo},
     {.number = SYS_getrusage, answer_getrusage},

@@ -65,7 +65,7 @@ struct diversion {
 
 /* Each list ends with an entry that has no answer. */
 extern const struct diversion file_calls[], identity_calls[], process_calls[], request_calls[], socket_calls[],
-    timer_calls[], wait_calls[];
+    timer_calls[], wait_calls[], watch_calls[];
 
 void divert_calls(void);
 /* Makes the call as the server gave it. */
@@ -210,6 +210,11 @@ long copy_file(long descriptor);
 int store_file(long descriptor);
 /* Lets the processes that this replay is about to fork see each other's changes. */
 void share_changes(void);
+
+/* ---- watches.c */
+
+/* Comes before a change to this path, whose event the library could not deliver. */
+void note_if_watched(const char *path);
 
 /* ---- locks.c */
 

@@ -63,6 +63,16 @@ fn build_names_a_refused_call_and_fails_if_a_harness_needs_one_to_start() {
     );
 }
 
+#[test]
+fn start_up_may_watch_a_folder_and_a_request_that_changes_it_is_unchecked() {
+    let source = r#"#include <sys/inotify.h>
+        int LLVMFuzzerInitialize() { if (inotify_add_watch(inotify_init(), "/tmp", IN_CREATE) < 0) abort(); }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) { return !fopen((char *)data, "w"); }"#;
+    let program = common::load_with(source, &[], "");
+    let verdicts = [b"/tmp-a\0", b"/tmp/a\0"].map(|it| common::verdict(&program, &[], it));
+    assert_eq!(verdicts, [Verdict::Allow, Verdict::Unchecked]);
+}
+
 /// It overruns if `call` succeeds for `s`, if it fails for `f`, and if `start_up` has failed for `u`.
 fn server(start_up: &str, call: &str) -> (common::Loaded, String) {
     let routines = format!(

@@ -24,6 +24,10 @@ fn a_request_is_allowed_only_if_no_bytes_outside_its_objects_could_lead_it_to_a_
 
 /// Every request makes a tolerated read of two bytes, and its own second byte says how far to overrun `name`.
 fn with_a_tolerated_read(benign: &[u8]) -> common::Loaded {
+    after_start_up("", benign)
+}
+
+fn after_start_up(start_up: &str, benign: &[u8]) -> common::Loaded {
     let source = "static volatile long sink;
         int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
             volatile char name[8];
@@ -35,7 +39,7 @@ fn with_a_tolerated_read(benign: &[u8]) -> common::Loaded {
             sink = 1000 / data[1];
             return name[data[1]] = 1;
         }";
-    common::load_with(source, &[benign], "")
+    common::load_with(&[start_up, source].concat(), &[benign], "")
 }
 
 #[test]
@@ -79,6 +83,21 @@ fn if_benign_requests_use_unknown_bytes_an_overrun_behind_those_is_signed_and_bl
     );
     assert_eq!(common::verdict(&program, &[], b"u\x08"), Verdict::Unchecked);
     assert_eq!(common::verdict(&program, &[], b"-\x08"), Verdict::Hold);
+}
+
+#[test]
+fn a_stored_build_that_cannot_follow_bytes_is_neither_allowed_nor_blocked_on_a_guess() {
+    // This says that start-up is over, as the library of such a build does, before the present one can.
+    let start_up = "long syscall(long, ...), write(int, const void *, size_t);
+        int LLVMFuzzerInitialize() { return write(1024, (int[32]){7, syscall(186)}, 128) < 0; }";
+    let program = after_start_up(start_up, b"u\x01");
+    let signatures = Vec::from_iter(common::bugs(&program, b"-\x08"));
+    let verdicts =
+        |requests: [&[u8; 2]; 2]| requests.map(|it| common::verdict(&program, &signatures, it));
+    assert_eq!(verdicts([b"m\x07", b"m\x08"]), [Verdict::Unchecked; 2]);
+    assert_eq!(verdicts([b"o\x07", b"o\x08"]), [Verdict::Allow, Verdict::Block]);
+    // Its evidence still needs no proof.
+    assert_eq!(program.run(b"u\0").unwrap().bugs.len(), 1);
 }
 
 #[test]
