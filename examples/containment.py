@@ -13,8 +13,9 @@ from functools import partial
 
 import clients
 import hosts
+from driver import outcomes
 from protected import Protected
-from servers import Guarded, outcomes
+from servers import Guarded
 
 CLIENTS = 50
 ATTACKS_A_SECOND = 100

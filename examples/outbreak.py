@@ -4,30 +4,22 @@ import itertools
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 
 import clients
 import hosts
+from driver import outcomes, within
 from protected import Protected
-from servers import Guarded, Sanitized, outcomes
+from servers import Guarded, Sanitized
 
 CONFIRMED_WITHIN_S = 15
 # A sidecar sends its server's counts once a second.
 COUNTED_WITHIN_S = 1.5
 BYSTANDERS_GAP_S = 0.01
 BLOCKED_ATTACKS_MAX = 5
-
-
-def within(seconds: float, is_done: Callable[[], object]) -> bool:
-    deadline = time.monotonic() + seconds
-    while not is_done():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.002)
-    return True
 
 
 def stand_by(server: Guarded, over: threading.Event) -> Counter[str]:
@@ -50,7 +42,7 @@ def immunise(detector: Guarded, others: list[Guarded], attacks: Iterator[list[by
         counted, began = outcomes(detector.api), time.monotonic()
         with ThreadPoolExecutor() as pool:
             sending = pool.submit(detector.send, attack)
-            is_armed = within(CONFIRMED_WITHIN_S, lambda: all(server.signatures() > before for server in others))
+            is_armed = within(CONFIRMED_WITHIN_S, lambda: all(it.signatures() > before for it in others), every=0.002)
             took = time.monotonic() - began
             sending.result()
         if is_armed:

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Self
 
 import clients
-import hosts
+import driver
 import native
 from protected import Generator, Protected
 
@@ -160,17 +160,7 @@ class Guarded(Server):
         self.api = api
 
     def signatures(self) -> int:
-        return min((int(it["signatures"]) for it in hosts.Host(self.api).call("status")["servers"]), default=0)
-
-
-def outcomes(api: str) -> Counter[str]:
-    """What the host's servers have done about faults so far."""
-    with socket.socket(socket.AF_UNIX) as agent:
-        agent.connect(api)
-        agent.sendall(b"GET /metrics HTTP/1.1\r\nHost: cordon\r\nConnection: close\r\n\r\n")
-        metrics = agent.makefile().read()
-    found = re.findall(r'^cordon_server_faults\S*outcome="(\w+)"\S* (\d+)', metrics, re.M)
-    return Counter({outcome: int(count) for outcome, count in found})
+        return min((int(it["signatures"]) for it in driver.status(self.api)["servers"]), default=0)
 
 
 def end(process: subprocess.Popen[bytes]) -> None:

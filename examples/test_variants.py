@@ -6,7 +6,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "testing/trials"))
+sys.path.extend(str(Path(__file__).resolve().parents[1] / it) for it in ["testing/trials", "testing"])
 from servers import Sanitized
 
 

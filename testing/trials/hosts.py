@@ -2,8 +2,8 @@
 import json
 import shutil
 import socket
-import subprocess
-from contextlib import contextmanager
+
+from driver import lab_fleet
 
 HOSTS = 8
 
@@ -46,13 +46,7 @@ class Host:
         return self.blocks(service, request, "?report=false")
 
 
-@contextmanager
 def fleet(cordon, folder, service):
     """Runs a fleet that guards one service, and yields the path of each host's API socket."""
     shutil.rmtree(folder, ignore_errors=True)
-    try:
-        subprocess.run([cordon, "lab", "up", "--dir", folder, f"--hosts={HOSTS}", "--committee=4", "--service", service],
-                       check=True, stdout=subprocess.DEVNULL)
-        yield [host["api"] for host in json.loads((folder / "fleet.json").read_text())["hosts"]]
-    finally:
-        subprocess.run([cordon, "lab", "down", "--dir", folder], stdout=subprocess.DEVNULL)
+    return lab_fleet(cordon, folder, "--hosts", HOSTS, "--committee", 4, "--service", service)

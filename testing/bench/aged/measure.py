@@ -7,24 +7,12 @@
 The history is generated into DIR, unless it is there already. By default it has 10,000 signatures, 10,000 rotations,
 and 100,000 hosts that joined and left, which takes about 9 GB for the archivists' copies. There is no network delay.
 """
-import argparse, http.client, json, os, pathlib, shutil, socket, statistics, subprocess, time
+import argparse, json, os, pathlib, shutil, socket, statistics, subprocess, sys, time
 
-ROOT = pathlib.Path(__file__).resolve().parents[3]
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[2]))
+from driver import ROOT, memory_kib, start_agent, status
+
 READY_WAIT_S = 120
-
-
-def status(api):
-    """The host's reply to `GET /v1/status`, or None if it does not answer."""
-    connection = http.client.HTTPConnection("host")
-    try:
-        connection.sock = socket.socket(socket.AF_UNIX)
-        connection.sock.connect(str(api))
-        connection.request("GET", "/v1/status")
-        return json.load(connection.getresponse())
-    except OSError:
-        return None
-    finally:
-        connection.close()
 
 
 class Fleet:
@@ -36,9 +24,7 @@ class Fleet:
         return self.folder / "hosts" / str(host)
 
     def start(self, host):
-        command = [self.cordon, "agent", "--config", self.home(host) / "agent.toml"]
-        with open(self.home(host) / "agent.log", "ab") as log:
-            self.running[host] = subprocess.Popen(command, stderr=log).pid
+        self.running[host] = start_agent(self.cordon, self.home(host) / "agent.toml").pid
 
     def await_current(self, host, every_s=0.02):
         """Returns once the host is ready, with at least the generated log."""
@@ -55,8 +41,7 @@ class Fleet:
         return 1000 * (usage.ru_utime + usage.ru_stime)
 
     def own_memory_mb(self, host):
-        lines = pathlib.Path(f"/proc/{self.running[host]}/status").read_text().splitlines()
-        return next(int(line.split()[1]) for line in lines if line.startswith("RssAnon")) / 1024
+        return memory_kib(self.running[host], "RssAnon") / 1024
 
     def disk_mb(self, host):
         return sum((self.home(host) / "data" / name).stat().st_size for name in ("store", "snapshot")) / 2**20

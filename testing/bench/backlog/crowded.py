@@ -5,20 +5,10 @@ The backlog is made on every core that this program may use. Once the backlog is
 pinned to the first few cores. In a run on many machines a datacenter fills whole machines, so all the hosts on a core
 catch up together. To match that, this script turns a cut of one datacenter into a cut of four fifths of the fleet.
 """
-import argparse, json, os, pathlib, re, subprocess, sys, tempfile, time
+import argparse, contextlib, json, os, pathlib, re, subprocess, sys, tempfile, time
 
-ROOT = pathlib.Path(__file__).resolve().parents[3]
-sys.dont_write_bytecode = True
-sys.path.insert(0, str(ROOT / "testing/bench/aged"))
-from measure import status
-
-
-def pin(pid, cores):
-    try:
-        for thread in pathlib.Path(f"/proc/{pid}/task").iterdir():
-            os.sched_setaffinity(int(thread.name), cores)
-    except OSError:
-        pass  # The process has exited.
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[2]))
+from driver import HAS_RESULT, RELEASE, pin, status
 
 
 def longest_log(out):
@@ -32,7 +22,7 @@ def main():
     parser.add_argument("scenario", type=pathlib.Path)
     parser.add_argument("--hosts", type=int, default=500)
     parser.add_argument("--cores", type=int, default=6)
-    parser.add_argument("--cordon", default=ROOT / "target/release/cordon")
+    parser.add_argument("--cordon", default=RELEASE)
     args = parser.parse_args()
     scenario = args.scenario.read_text().replace('who = "datacenter"\ncount = 1', 'who = "ordinary"\ncount = "80%"')
     entries = int(re.search(r"(?m)^entries = (\d+)", scenario)[1])
@@ -46,8 +36,9 @@ def main():
         hosts = subprocess.run(["pgrep", "-f", f"agent --config {out}/"], capture_output=True, text=True).stdout.split()
         assert hosts, "the lab ended before its backlog was in the log"
         for pid in [lab.pid, *hosts]:
-            pin(pid, sorted(os.sched_getaffinity(0))[: args.cores])
-        assert lab.wait() in (0, 1), "the run could not be made"
+            with contextlib.suppress(OSError):  # The process has exited.
+                pin(pid, sorted(os.sched_getaffinity(0))[: args.cores])
+        assert lab.wait() in HAS_RESULT, "the run could not be made"
         result = json.loads((out / "result.json").read_text())
     times = [(outbreak["confirm_ms"], outbreak["immunity_ms"]["max"]) for outbreak in result["outbreaks"]]
     print(f"{args.scenario.stem}: {len(hosts)} hosts pinned, {result['certificates']} blocks, caught up {result['catch_up_ms']},",

@@ -4,9 +4,11 @@
 A pending candidate is sent to 11 of the 31 members each second, and a new candidate is sent once to all 31.
 So 100,000 pending reports cost the members as many packets as 35,500 new reports a second.
 """
-import argparse, json, pathlib, re, statistics, subprocess, tempfile
+import argparse, pathlib, re, statistics, sys
 
-ROOT = pathlib.Path(__file__).resolve().parents[3]
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[2]))
+from driver import RELEASE, ROOT, run_scenario
+
 STAGES = ["witnessed", "admitted", "precommitted"]
 
 
@@ -15,13 +17,7 @@ def run(args, keys):
     for key, value in (pair.split("=") for pair in keys.split(",")):
         scenario, found = re.subn(rf"(?m)^{key} = .*", f"{key} = {value}", scenario)
         scenario = scenario if found else f"{key} = {value}\n{scenario}"
-    with tempfile.TemporaryDirectory() as out:
-        pathlib.Path(f"{out}/s.toml").write_text(scenario)
-        command = ["lab", "run", f"{out}/s.toml", "--hosts", str(args.hosts), "--out", out]
-        ended = subprocess.run([args.cordon, *command], capture_output=True, text=True)
-        if ended.returncode not in (0, 1):  # Exit code 1 means that a promise broke, which is still a result.
-            raise SystemExit(ended.stderr[-1000:])
-        result = json.load(open(f"{out}/result.json"))
+    result = run_scenario(args.cordon, scenario, args.hosts)
     outbreaks = [outbreak for outbreak in result["outbreaks"] if outbreak["deadline_applies"]]
     stages = [f"{statistics.median(o['stages_ms'][stage] for o in outbreaks):.0f}" for stage in STAGES]
     confirms = [outbreak["confirm_ms"] for outbreak in outbreaks]
@@ -36,7 +32,7 @@ def main():
     parser.add_argument("keys", nargs="+", help="the scenario keys to change, one argument for each run, such as pending=0,rate=35500")
     parser.add_argument("--scenario", default="standing-backlog")
     parser.add_argument("--hosts", type=int, default=2000)
-    parser.add_argument("--cordon", default=ROOT / "target/release/cordon")
+    parser.add_argument("--cordon", default=RELEASE)
     args = parser.parse_args()
     for keys in args.keys:
         run(args, keys)

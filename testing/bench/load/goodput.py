@@ -10,7 +10,6 @@ import asyncio
 import json
 import os
 import random
-import subprocess
 import sys
 import tempfile
 import time
@@ -18,7 +17,9 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from measure import ROOT, datagrams
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from driver import RELEASE, lab_fleet
+from measure import datagrams
 
 PLANTED_BUGS = 16384
 OFFERED_FOR_S = 9
@@ -88,25 +89,20 @@ async def offer(apis: list[str], rate: int, bugs: Iterator[int]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rates", type=int, nargs="*", default=[25, 50, 100, 200, 1000], help="bugs a second")
-    parser.add_argument("--cordon", type=Path, default=ROOT / "target/release/cordon")
+    parser.add_argument("--cordon", type=Path, default=RELEASE)
     parser.add_argument("--hosts", type=int, default=200)
     parser.add_argument("--cores", type=int, default=4)
     options = parser.parse_args()
     cores, bugs = sorted(os.sched_getaffinity(0)), iter(range(PLANTED_BUGS))
     if sum(rate * OFFERED_FOR_S + 1 for rate in options.rates) > PLANTED_BUGS:
         parser.error(f"these rates need more than the {PLANTED_BUGS} planted bugs")
-    with tempfile.TemporaryDirectory() as folder:
-        up = ["lab", "up", "--dir", folder, "--hosts", str(options.hosts), "--datacenters", "4", "--wan-rtt", "80ms"]
-        try:
-            os.sched_setaffinity(0, cores[: options.cores])
-            subprocess.run([options.cordon, *up], check=True, stdout=sys.stderr)
-            os.sched_setaffinity(0, cores[options.cores :] or cores)
-            apis = [host["api"] for host in json.loads(Path(folder, "fleet.json").read_text())["hosts"]]
-            random.Random(1).shuffle(apis)
-            for rate in options.rates:
-                print(asyncio.run(offer(apis, rate, bugs)), flush=True)
-        finally:
-            subprocess.run([options.cordon, "lab", "down", "--dir", folder], check=False, stdout=sys.stderr)
+    flags = "--hosts", options.hosts, "--datacenters", 4, "--wan-rtt", "80ms"
+    os.sched_setaffinity(0, cores[: options.cores])
+    with tempfile.TemporaryDirectory() as folder, lab_fleet(options.cordon, Path(folder), *flags) as apis:
+        os.sched_setaffinity(0, cores[options.cores :] or cores)
+        random.Random(1).shuffle(apis)
+        for rate in options.rates:
+            print(asyncio.run(offer(apis, rate, bugs)), flush=True)
 
 
 if __name__ == "__main__":

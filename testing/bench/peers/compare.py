@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """Runs Cordon and the systems that it is compared with in turn on this machine, and prints each run's median and worst."""
-import argparse, json, os, pathlib, re, statistics, subprocess, tempfile, time
+import argparse, json, os, pathlib, re, statistics, subprocess, sys, tempfile, time
+
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[2]))
+from driver import RELEASE, ROOT, run_scenario
 
 HERE = pathlib.Path(__file__).resolve().parent
-ROOT = HERE.parents[2]
 FLOOR = HERE / "floor/target/release/floor"
 EVENTS = 10
 SILENT = "30% dead or silent"
@@ -32,12 +34,7 @@ def median_and_worst(ms):
 
 
 def cordon(hosts):
-    with tempfile.TemporaryDirectory() as out:
-        command = [ROOT / "target/release/cordon", "lab", "run", HERE / "cordon.toml", "--hosts", str(hosts)]
-        lab = subprocess.run([*command, "--out", out], stdout=subprocess.DEVNULL, check=False)
-        if lab.returncode not in (0, 1):
-            lab.check_returncode()
-        result = json.load(open(f"{out}/result.json"))
+    result = run_scenario(RELEASE, (HERE / "cordon.toml").read_text(), hosts)
     for name, breach in result["breaches"].items():
         yield f"breaches of {name}", [breach["count"]]
     outbreaks = result["outbreaks"]

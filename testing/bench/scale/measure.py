@@ -3,20 +3,16 @@
 
 The packets and CPU time are those of testing/scenarios/scale.toml, less those of a fleet that idles for the same time.
 """
-import argparse, json, pathlib, statistics, subprocess, tempfile, tomllib
+import argparse, pathlib, statistics, sys, tomllib
 
-ROOT = pathlib.Path(__file__).resolve().parents[3]
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[2]))
+from driver import RELEASE, ROOT, run_scenario
+
 SCENARIO = ROOT / "testing/scenarios/scale.toml"
 
 
 def run(scenario, hosts):
-    with tempfile.TemporaryDirectory() as out:
-        pathlib.Path(f"{out}/scale.toml").write_text(scenario)
-        command = ["lab", "run", f"{out}/scale.toml", "--hosts", str(hosts), "--out", f"{out}/out"]
-        ended = subprocess.run([ROOT / "target/release/cordon", *command], capture_output=True, text=True)
-        if ended.returncode not in (0, 1):  # Exit code 1 means that a promise broke, which is still a result.
-            raise SystemExit(ended.stderr[-1000:])
-        result = json.load(open(f"{out}/out/result.json"))
+    result = run_scenario(RELEASE, scenario, hosts)
     if result["breaches"]:
         print(f"# {hosts} hosts broke {list(result['breaches'])}")
     return result

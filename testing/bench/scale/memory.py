@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Prints the hosts' own memory (RssAnon) once they have been idle for ten seconds with many signatures in the log."""
-import argparse, pathlib, re, statistics, subprocess, tempfile
+import argparse, pathlib, re, statistics, subprocess, sys, tempfile
 
-ROOT = pathlib.Path(__file__).resolve().parents[3]
+sys.path.append(str(pathlib.Path(__file__).resolve().parents[2]))
+from driver import RELEASE, memory_kib
+
 # The rotation only makes the lab print a line, which tells this script when to measure.
 SCENARIO = """
 hosts = {hosts}
@@ -18,7 +20,7 @@ def own_mb(lab):
     """Yields the anonymous memory of each child of the process `lab`."""
     tasks = pathlib.Path(f"/proc/{lab}/task")
     for host in " ".join(file.read_text() for file in tasks.glob("*/children")).split():
-        yield int(re.search(r"RssAnon:\s*(\d+)", open(f"/proc/{host}/status").read())[1]) / 1024
+        yield memory_kib(host, "RssAnon") / 1024
 
 
 def main():
@@ -28,7 +30,7 @@ def main():
     parser.add_argument("--certificates", type=int, default=10000, help="at least this many")
     with tempfile.TemporaryDirectory() as out:
         pathlib.Path(f"{out}/memory.toml").write_text(SCENARIO.format(**vars(parser.parse_args())))
-        command = [ROOT / "target/release/cordon", "lab", "run", f"{out}/memory.toml", "--out", f"{out}/out"]
+        command = [RELEASE, "lab", "run", f"{out}/memory.toml", "--out", f"{out}/out"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as lab:
             for line in lab.stdout:
                 if re.search(r" s +rotate", line):

@@ -6,34 +6,31 @@ confirmed on every build. By default, one begins every half second.
 """
 
 import argparse
-import http.client
 import itertools
-import json
 import resource
 import shutil
-import socket
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
-ROOT = Path(__file__).resolve().parents[3]
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from driver import RELEASE, ROOT, call, lab_fleet
+
 EDITS = {
     "no bug moves": ("2654435761u", "2654435763u"),
     "every bug moves": ("m, group", "m, renamed"),
 }
 
 
-def post(api: str, path: str, bug: int) -> tuple[int, bytes]:
-    call = http.client.HTTPConnection("cordon")
-    with socket.socket(socket.AF_UNIX) as call.sock:
-        call.sock.connect(api)
-        call.request("POST", f"/v1/services/fresh/{path}", b"R" + bug.to_bytes(2, "big") + b"\x10")
-        reply = call.getresponse()
-        return reply.status, reply.read()
+def post(api: str, path: str, bug: int) -> tuple[int, Any]:
+    answer = call(api, f"/v1/services/fresh/{path}", b"R" + bug.to_bytes(2, "big") + b"\x10")
+    return answer if answer[0] else sys.exit(f"{api} does not answer")
 
 
 def confirm(api: str, bug: int) -> float:
@@ -49,7 +46,7 @@ def confirm(api: str, bug: int) -> float:
 def await_block(api: str, bug: int) -> float:
     """Returns how many milliseconds it took."""
     began = time.monotonic()
-    while json.loads(post(api, "check?report=false", bug)[1]).get("verdict") != "block":
+    while post(api, "check?report=false", bug)[1].get("verdict") != "block":
         time.sleep(0.005)
     return 1000 * (time.monotonic() - began)
 
@@ -58,8 +55,7 @@ def spread(times: list[float]) -> str:
     return f"median {statistics.median(times):.0f} ms, worst {max(times):.0f} ms"
 
 
-def measure(args: argparse.Namespace, folder: Path) -> None:
-    apis = [host["api"] for host in json.loads((folder / "fleet/fleet.json").read_text())["hosts"]]
+def measure(args: argparse.Namespace, folder: Path, apis: list[str]) -> None:
     bugs = itertools.count(args.signatures)
 
     def operate(*command: str) -> subprocess.Popen[bytes]:
@@ -107,16 +103,13 @@ def main() -> None:
     parser.add_argument("--every", type=float, default=0.5, help="seconds between outbreaks")
     parser.add_argument("--hosts", default="12")
     parser.add_argument("--committee", default="4")
-    parser.add_argument("--cordon", type=lambda path: Path(path).resolve(), default=ROOT / "target/release/cordon")
+    parser.add_argument("--cordon", type=lambda path: Path(path).resolve(), default=RELEASE)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         shutil.copytree(ROOT / "services/fresh", f"{folder}/fresh")
-        size = ["--hosts", args.hosts, "--committee", args.committee, "--service", "fresh"]
-        subprocess.run([args.cordon, "lab", "up", "--dir", "fleet", *size], cwd=folder, check=True)
-        try:
-            measure(args, Path(folder))
-        finally:
-            subprocess.run([args.cordon, "lab", "down", "--dir", "fleet"], cwd=folder, check=True)
+        flags = "--hosts", args.hosts, "--committee", args.committee, "--service", f"{folder}/fresh"
+        with lab_fleet(args.cordon, Path(folder, "fleet"), *flags) as apis:
+            measure(args, Path(folder), apis)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ import re
 import tomllib
 from pathlib import Path
 
+from driver import lab_hosts
 from rig.host import Host
 from rig.program import WORK, attempt, cordon, each, spawn, summary, wait_for
 from rig.services import fixture, name_of, toy
@@ -69,7 +70,7 @@ class LabFleet(Fleet):
         words = [word for folder in folders for word in ("--service", folder)]
         cordon("lab", "up", "--dir", self.folder, "--hosts", hosts, "--committee", committee, *words, *flags)
         listed = {host["id"]: host for host in self.query("host", "list")}
-        for host in json.loads((self.folder / "fleet.json").read_text())["hosts"]:
+        for host in lab_hosts(self.folder):
             name, (ip, port) = listed[host["id"]]["name"], listed[host["id"]]["address"].split(":")
             home = Path(host["data"]).parent
             self.hosts.append(Host(home, host["api"], name, (ip, int(port)), name_of(folders[0]), host["pid"]))

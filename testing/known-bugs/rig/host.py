@@ -1,16 +1,14 @@
 """One agent: its process, its folders and its API."""
 
 import fcntl
-import http.client
 import json
 import os
 import re
 import signal
-import socket
-import subprocess
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
+import driver
 from rig.program import CORDON, PATIENCE, wait_for
 
 
@@ -24,18 +22,7 @@ class Host:
         self.pid = pid
 
     def call(self, path, body=None, timeout=PATIENCE):
-        """The status code and the reply, or (0, {}) if there is no answer. A call with a body is a POST."""
-        with closing(http.client.HTTPConnection("host")) as connection:
-            connection.sock = socket.socket(socket.AF_UNIX)
-            connection.sock.settimeout(timeout)
-            try:
-                connection.sock.connect(self.api)
-                connection.request("GET" if body is None else "POST", path, body)
-                response = connection.getresponse()
-                text = response.read().decode()
-            except (OSError, http.client.HTTPException):
-                return 0, {}
-        return response.status, text if path == "/metrics" else json.loads(text or "{}")
+        return driver.call(self.api, path, body, timeout)
 
     def status(self, **options):
         return self.call("/v1/status", **options)[1]
@@ -79,11 +66,8 @@ class Host:
         return self.check(request, service).get("verdict") == "block"
 
     def start(self, prefix=(), **options):
-        """`prefix` is a command that runs the agent. The options are those of `subprocess.Popen`."""
-        with open(self.home / "agent.log", "a") as log:
-            command = [*prefix, CORDON, "agent", "--config", self.config]
-            self.process = subprocess.Popen(command, **{"stdout": log, "stderr": log, **options})
-            self.pid = self.process.pid
+        self.process = driver.start_agent(CORDON, self.config, prefix, **options)
+        self.pid = self.process.pid
 
     def said(self):
         return (self.home / "agent.log").read_text()
@@ -130,9 +114,7 @@ class Host:
         return lock
 
     def pin(self, core):
-        for thread in os.listdir(f"/proc/{self.pid}/task"):
-            with suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread), {core})
+        driver.pin(self.pid, [core])
 
     def memory_megabytes(self, field="VmRSS"):
-        return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{self.pid}/status").read_text())[1]) / 1024
+        return driver.memory_kib(self.pid, field) / 1024

@@ -8,7 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[3]
+from driver import ROOT, within
+
 WORK = Path.cwd()
 CORDON = os.environ.get("CORDON")
 # How long to wait for what must happen. It is no deadline, and only keeps a broken case from waiting for ever.
@@ -48,16 +49,6 @@ def spawn(*words, prefix=(), **options):
     os.close(descriptor)
     process.said = Path(log).read_text
     return process
-
-
-def within(seconds, condition, every=0.05):
-    """The condition's first true value, or None if it has none in time."""
-    end = time.monotonic() + seconds
-    while not (value := condition()):
-        if time.monotonic() > end:
-            return None
-        time.sleep(every)
-    return value
 
 
 def wait_for(condition, every=0.05):

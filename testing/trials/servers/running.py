@@ -2,35 +2,21 @@
 import contextlib
 import itertools
 import os
-import re
 import select
 import signal
 import socket
 import subprocess
 import threading
 import time
+from functools import partial
+
+import driver
 
 REPLY_WITHIN_S = 3
 # Nothing tells a client that its datagram was dropped, so it sends this one next and waits for the echo.
 PROBE = b"E\x05probe"
 ports = itertools.count(12000)
-
-
-def within(seconds, is_done):
-    deadline = time.monotonic() + seconds
-    while not is_done():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.005)
-    return True
-
-
-def outcome(api, name):
-    """How many faults had this outcome, in all the servers of one host."""
-    with socket.socket(socket.AF_UNIX) as client:
-        client.connect(api)
-        client.sendall(b"GET /metrics HTTP/1.1\r\nHost: cordon\r\nConnection: close\r\n\r\n")
-        return sum(map(int, re.findall(rf'outcome="{name}".* (\d+)', client.makefile().read())))
+within = partial(driver.within, every=0.005)
 
 
 class Server:
