@@ -94,9 +94,10 @@ def measure(bench: Bench, stand_ins: Path, hosts: int) -> None:
         read_line(crowd)
     ordinary = [bench.start_agent(host) for host in range(REAL)][-1]
     weigh("after its start", ordinary.pid)
-    status = json.loads(bench.timed("status", "--json"))
     down = list(range(DOWN_ONE_IN, hosts, DOWN_ONE_IN))
-    print(f"hosts that it has wrong: {len(set(status['behind']) ^ set(down))}")
+    for keys in ["derived", "cached"]:
+        status = json.loads(bench.timed("status", "--json"))
+        print(f"hosts that it has wrong, with {keys} keys: {len(set(status['behind']) ^ set(down))}")
     bench.timed("host list")
     bench.timed("audit")
     dashboard, began = bench.start(bench.cordon, "dashboard"), time.monotonic()

@@ -333,6 +333,8 @@ fn looking_ahead(member: HostId) -> Conversation {
         restoration::Message::Wanted(candidate(1).signature).into(),
         restoration::Message::Check { signature: candidate(1).signature, input: vec![1].into() }
             .into(),
+        Message::WantState { nonce: 1, padding: [0; 32] },
+        Message::State(1, Presence::default(), Census { version: "1".into(), rows: Vec::new() }),
         Message::WantCensus(1),
         Message::Census(1, Census { version: "1".into(), rows: vec![Default::default()] }),
         Message::WantStops { started_us: 1, first: 0 },

@@ -69,15 +69,14 @@ fn serve(fleet: &Fleet, secret: &Secret, port: u16) -> Result<()> {
 
 fn answer(fleet: &Fleet, link: &mut Link, datagram: &mut [u8]) -> Option<Packet> {
     let (from, question) = link.open(datagram, |peer| fleet.link_key(peer)).ok()?;
+    let presence = Presence { ready: true, ..Presence::default() };
+    let census = || Census { version: "stand-in".into(), rows: Vec::new() };
     let answer = match Message::decode(&question?)? {
-        Message::RecoveryQuery { nonce } => Message::Present {
-            nonce,
-            presence: Presence { ready: true, ..Presence::default() },
-            unordered: Vec::new(),
-        },
-        Message::WantCensus(nonce) => {
-            Message::Census(nonce, Census { version: "stand-in".into(), rows: Vec::new() })
+        Message::RecoveryQuery { nonce } => {
+            Message::Present { nonce, presence, unordered: Vec::new() }
         }
+        Message::WantCensus(nonce) => Message::Census(nonce, census()),
+        Message::WantState { nonce, .. } => Message::State(nonce, presence, census()),
         Message::WantActivity => Message::Activity(cordon_host::Activity {
             started_us: 1,
             tallies: Vec::new(),

@@ -91,7 +91,7 @@ impl Behaviour for Relay {
                 | Poll(height, sequence)
                 | WantPulse { height, sequence, .. },
             ) => (*height, *sequence) = self.claim(cx),
-            Message::Present { presence, .. } => {
+            Message::Present { presence, .. } | Message::State(_, presence, _) => {
                 let (height, sequence) = self.claim(cx);
                 (presence.height, presence.certificate) = (height, sequence.number);
             }

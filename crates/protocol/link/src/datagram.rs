@@ -3,7 +3,7 @@
 //! The tag and the frame are a NaCl box, in the variant that libsodium calls
 //! `crypto_box_curve25519xchacha20poly1305`.
 
-use cordon_ledger::{HostId, LinkKey};
+use cordon_ledger::{Digest, HostId, LinkKey};
 use crypto_secretbox::{AeadInPlace, Kdf, KeyInit, Nonce, XChaCha20Poly1305};
 use curve25519_dalek::MontgomeryPoint;
 use x25519_dalek::{PublicKey, StaticSecret};
@@ -52,9 +52,18 @@ impl LinkSecret {
         PublicKey::from(&self.0).to_bytes()
     }
 
+    /// The key for what this secret's owner stores.
+    pub(crate) fn storage_key(&self) -> [u8; 32] {
+        Digest::of("cordon stored link keys", self.0.as_bytes()).0
+    }
+
+    pub(crate) fn shared_with(&self, peer: LinkKey) -> SharedKey {
+        SharedKey::new(self.shared_bytes(peer))
+    }
+
     /// Derives the key as libsodium's `crypto_box_beforenm` does: X25519, and then HChaCha20 with
     /// a zero nonce. This takes tens of microseconds, which is why the link caches the result.
-    pub(crate) fn shared_with(&self, peer: LinkKey) -> SharedKey {
+    pub(crate) fn shared_bytes(&self, peer: LinkKey) -> [u8; 32] {
         // The Edwards form of the curve gives the same result, also in constant time, and only that
         // form has vector code. A key that is on the curve's twist has no Edwards form.
         let (peer, secret) = (MontgomeryPoint(peer), self.0.to_bytes());
@@ -62,8 +71,7 @@ impl LinkSecret {
             Some(edwards) => edwards.mul_clamped(secret).to_montgomery(),
             None => peer.mul_clamped(secret),
         };
-        let key = XChaCha20Poly1305::kdf(point.as_bytes().into(), &Default::default());
-        SharedKey(XChaCha20Poly1305::new(&key))
+        XChaCha20Poly1305::kdf(point.as_bytes().into(), &Default::default()).into()
     }
 }
 
@@ -112,6 +120,10 @@ impl<'a> Encrypted<'a> {
 pub(crate) struct SharedKey(XChaCha20Poly1305);
 
 impl SharedKey {
+    pub fn new(key: [u8; 32]) -> Self {
+        Self(XChaCha20Poly1305::new(&key.into()))
+    }
+
     pub fn encrypt(&self, sender: HostId, timestamp: Timestamp, frame: &[u8]) -> Packet {
         let (sender, salt) = (sender.0.into(), rand::random::<u32>().into());
         let header = Header { version: WIRE_VERSION, sender, salt, timestamp: timestamp.into() };
@@ -137,7 +149,7 @@ mod tests {
     #[test]
     fn the_shared_key_is_that_of_x25519_for_any_peer_key() {
         // About half of the arbitrary keys are on the twist, and most others have a small component.
-        let arbitrary = (0..100).map(|number| cordon_ledger::Digest::of("key", &number).0);
+        let arbitrary = (0..100).map(|number| Digest::of("key", &number).0);
         let [zero, mut one, mut minus_one] = [[0; 32], [0; 32], [0xff; 32]];
         (one[0], minus_one[0], minus_one[31]) = (1, 0xec, 0x7f);
         let secret = LinkSecret::from_seed([7; 32]);

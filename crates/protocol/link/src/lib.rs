@@ -10,6 +10,7 @@
 //! | this file | [`Link`], which caches each peer's key and puts the other modules together |
 //! | `packet` | the type of an outgoing datagram, which bounds its size |
 //! | `datagram` | the format and the encryption of one datagram |
+//! | `derived_keys` | keys that an operator keeps between runs |
 //! | `replay_window` | refusing a datagram that was recorded and sent again |
 //! | `fast_clocks` | doing so after a restart, if the sender's clock is ahead |
 //! | `own_clock` | doing so if the receiver's clock has been set back |
@@ -19,6 +20,7 @@
 
 mod bootstrap;
 mod datagram;
+mod derived_keys;
 pub mod discovery;
 mod fast_clocks;
 mod fragmented_message;
@@ -28,6 +30,7 @@ mod packet;
 mod replay_window;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cordon_ledger::{HostId, LinkKey, Time};
 use lru::LruCache;
@@ -36,6 +39,7 @@ use zerocopy::FromBytes;
 pub use bootstrap::{Bootstrap, BootstrapPeer};
 pub use datagram::{Dropped, LinkSecret, WIRE_VERSION};
 use datagram::{Encrypted, Header, SharedKey};
+pub use derived_keys::{DerivedKeys, EncryptedKeys};
 pub use fast_clocks::{Ahead, FastClocks, NotesVersion};
 pub use fragmented_message::Frame;
 use fragmented_message::{CLOCK_NOTICE, Reassembler};
@@ -61,6 +65,7 @@ struct Peer {
 pub struct Link {
     me: HostId,
     secret: LinkSecret,
+    derived: Option<Arc<DerivedKeys>>,
     started: Timestamp,
     /// How far this host's clock may have come in an earlier run. `started` is never less.
     earlier_clock: Timestamp,
@@ -99,6 +104,7 @@ impl Link {
         Self {
             me,
             secret,
+            derived: None,
             started: timestamp_of(started),
             earlier_clock: 0,
             peers: LruCache::unbounded(),
@@ -119,6 +125,11 @@ impl Link {
         {
             self.save_floor(id, &peer);
         }
+    }
+
+    /// Takes keys from this table where it has them. It must have been derived from this link's secret.
+    pub fn use_derived(&mut self, keys: Arc<DerivedKeys>) {
+        self.derived = Some(keys);
     }
 
     /// Derives and caches the key for a peer now, so that no time is spent on it in an outbreak.
@@ -224,7 +235,8 @@ impl Link {
     }
 
     fn derive(&self, id: HostId, key: LinkKey) -> Peer {
-        let shared = self.secret.shared_with(key);
+        let kept = self.derived.as_ref().and_then(|keys| keys.get(id, key));
+        let shared = kept.unwrap_or_else(|| self.secret.shared_with(key));
         let name = (id, prefix(key));
         let enrolled = self.evicted_floors.get(&name);
         let floor = enrolled.max(self.provisional_floors.peek(&name)).unwrap_or(&self.started);

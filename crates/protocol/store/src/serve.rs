@@ -62,7 +62,7 @@ impl<D: Disk> Store<D> {
             | Query::ModuleHashes(_)
             | Query::Timeline(_)
             | Query::Activity
-            | Query::Census(_)
+            | Query::Census(..)
             | Query::Stops { .. }
             | Query::Times(_) => {
                 return None;

@@ -77,6 +77,9 @@ pub const SURVEY_PASS_GAP: Duration = Duration::from_millis(200);
 /// A survey of this many hosts takes a quarter of a second of one core, and so uses several.
 pub const SURVEY_LANES_FROM: usize = 4096;
 
+/// The cache of link keys is written again once it lacks this many, which take 30 ms of one core to derive.
+pub const CACHE_AFTER_KEYS: usize = 1024;
+
 /// This many lanes fill a link of 1 Gbit/s.
 pub const SURVEY_LANES_MAX: usize = 32;
 
@@ -235,6 +238,13 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many exploits an upgrade or an import has in flight, so that it leaves room for real
 /// outbreaks.
 pub const HANDOFFS_AT_ONCE: usize = 32;
+
+/// After each of those it rests for this many times the exploit's replay, so that members are mostly idle.
+pub const HANDOFF_REST_REPLAYS: u32 = 4;
+
+/// The least rest spreads [`HANDOFFS_AT_ONCE`] over the time between two certificates.
+pub const HANDOFF_REST: std::ops::Range<Duration> =
+    Duration::from_millis(10)..Duration::from_secs(1);
 
 /// How many ordinary hosts those exploits are spread over, so that few of them get more than one at
 /// once.

@@ -26,7 +26,10 @@ pub(super) fn answer(agent: &Agent, chain: &Chain, query: Query) -> Option<Messa
             let stops = lock_mutex(&agent.servers.stops).closed(agent.started.elapsed());
             Some(Message::Activity(agent.event_log.activity(stops)))
         }
-        Query::Census(nonce) => Some(Message::Census(nonce, census(agent))),
+        Query::Census(nonce, Some(presence)) => {
+            Some(Message::State(nonce, *presence, census(agent)))
+        }
+        Query::Census(nonce, None) => Some(Message::Census(nonce, census(agent))),
         Query::Stops { started_us, first } => {
             let stops =
                 lock_mutex(&agent.servers.stops).page(agent.started.elapsed(), (started_us, first));

@@ -153,7 +153,9 @@ impl Host {
             }
             Message::TermAge(age) => self.membership.on_term_age(cx, from, age, &mut out.actions),
 
-            Message::RecoveryQuery { .. } | Message::WantSealedPresence { .. }
+            Message::RecoveryQuery { .. }
+            | Message::WantState { .. }
+            | Message::WantSealedPresence { .. }
                 if !self.server.admits_presence_query(cx, from) => {}
             Message::RecoveryQuery { nonce } => self.answer_recovery_query(from, nonce),
             Message::WantSealedPresence { nonce, .. } if operator => {
@@ -217,7 +219,10 @@ impl Host {
 
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
             Message::WantActivity if operator => self.serve(from, Query::Activity),
-            Message::WantCensus(nonce) if operator => self.serve(from, Query::Census(nonce)),
+            Message::WantCensus(nonce) if operator => self.serve(from, Query::Census(nonce, None)),
+            Message::WantState { nonce, .. } if operator => {
+                self.serve(from, Query::Census(nonce, Some(self.status().presence.into())))
+            }
             Message::WantStops { started_us, first } if operator => {
                 self.serve(from, Query::Stops { started_us, first })
             }
@@ -230,9 +235,9 @@ impl Host {
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             Message::FindOriginal(_) | Message::WantOriginal(_) => {}
-            Message::WantCensus(_) | Message::WantStops { .. } => {}
+            Message::WantCensus(_) | Message::WantState { .. } | Message::WantStops { .. } => {}
             // These are meant for an operator, or for the shell.
-            Message::Census(..) | Message::Stops { .. } => {}
+            Message::Census(..) | Message::State(..) | Message::Stops { .. } => {}
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
             Message::HasOriginal { .. } | Message::Original(_) => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}

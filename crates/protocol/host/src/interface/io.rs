@@ -12,7 +12,7 @@ use cordon_ledger::{
 
 use super::checkpoint::{KeptCheckpoint, Prune};
 use super::lifts::Lift;
-use super::message::{Message, Stage};
+use super::message::{Message, Presence, Stage};
 use super::page::{CheckedPage, Page};
 use super::record::{Detection, Record};
 
@@ -203,8 +203,8 @@ pub enum Query {
     ModuleHashes(Digest),
     Timeline(LogIndex),
     Activity,
-    /// The version and the servers, in an answer with this nonce.
-    Census(u64),
+    /// The version and the servers, in an answer with this nonce. A presence goes in the same answer.
+    Census(u64, Option<Box<Presence>>),
     Stops {
         started_us: u64,
         first: u64,

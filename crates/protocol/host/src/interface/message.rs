@@ -106,6 +106,12 @@ pub enum Message {
     },
     /// Answers `WantEvidence` if nothing shows which input is true.
     Rivals(Rivals<Candidate>),
+    /// An operator's `RecoveryQuery` and `WantCensus` in one. The padding spares most answers a challenge.
+    WantState {
+        nonce: u64,
+        padding: [u8; 32],
+    },
+    State(u64, Presence, Census),
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.

@@ -74,6 +74,7 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
             if status.unreachable.len() == status.hosts && !options.json {
                 eprintln!("{}", session.tried());
             }
+            session.leak();
             // With `--json`, a script reads `healthy`, and a failure means that there is no status.
             ensure!(status.healthy || options.json, "the fleet is not healthy");
             Ok(())
@@ -323,7 +324,7 @@ impl FleetOptions {
     ) -> Result<()> {
         let mut session = self.read_log()?;
         let printed = view(&mut session).and_then(|view| self.print(&view));
-        session.ensure_current().and(printed)
+        session.ensure_current().and(printed).map(|()| session.leak())
     }
 
     /// Submits the command that `make` builds from the fleet's current state, and prints its entry.

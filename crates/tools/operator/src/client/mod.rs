@@ -7,11 +7,13 @@
 //! `names` translate between ids and what people type and read.
 
 mod attempts;
+pub mod by_host;
 pub mod catch_up;
 pub mod config;
 pub mod copies;
 pub mod evidence;
 pub mod history;
+mod lanes;
 pub mod lookup;
 pub mod names;
 pub mod originals;

@@ -1,6 +1,6 @@
 //! Hosts' names, for output that lists hosts by id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_ledger::HostId;
 use serde::Serialize;
@@ -14,7 +14,8 @@ pub struct HostNames(BTreeMap<HostId, String>);
 
 impl HostNames {
     pub(crate) fn of<'a>(history: &History, hosts: impl IntoIterator<Item = &'a HostId>) -> Self {
-        Self(hosts.into_iter().map(|&host| (host, history.name(host))).collect())
+        let hosts = BTreeSet::from_iter(hosts.into_iter().copied());
+        Self(hosts.into_iter().map(|host| (host, history.name(host))).collect())
     }
 
     pub(crate) fn all(&self, hosts: &[HostId]) -> String {

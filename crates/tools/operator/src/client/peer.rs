@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
@@ -15,8 +16,8 @@ use cordon_host::{CHUNK_BYTES, Message};
 use cordon_ledger::{Digest, Fleet, HostId, LinkKey, Time, encode};
 use cordon_link::discovery::{Answer, EnrolmentState, Question, is_discovery};
 use cordon_link::{
-    Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, Dropped, Frame, Link, LinkSecret, Packet,
-    WIRE_VERSION,
+    Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, DerivedKeys, Dropped, Frame, Link, LinkSecret,
+    Packet, WIRE_VERSION,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -83,6 +84,8 @@ pub(crate) struct Peer {
     reported_numbers: BTreeMap<HostId, Option<u8>>,
     /// A link for each id that this peer has used. There are at most 256 operators' ids.
     links: BTreeMap<HostId, Link>,
+    /// The keys that each new link starts with.
+    pub derived: Arc<DerivedKeys>,
     pub bootstrap: Bootstrap,
     attempts: Attempts,
     /// The wire version at each address that has answered a query in another version than ours.
@@ -98,10 +101,17 @@ impl Peer {
             me: None,
             reported_numbers: BTreeMap::new(),
             links: BTreeMap::new(),
+            derived: Arc::default(),
             bootstrap,
             attempts: Attempts::default(),
             other_versions: BTreeMap::new(),
         }
+    }
+
+    /// A peer on a new socket, from which the hosts of `fleet` can be reached.
+    pub fn towards(fleet: &Fleet, secret: LinkSecret, seeds: Vec<SocketAddr>) -> Result<Self> {
+        let socket = Socket::towards(fleet.roster().hosts()[0].address())?;
+        Ok(Self::new(socket, secret, Bootstrap::new(fleet.id(), seeds)))
     }
 
     /// Gives the peer its id. Before this, it can send messages only to hosts that have reported one.
@@ -124,7 +134,11 @@ impl Peer {
         // `Time::ZERO` accepts datagrams from before this run. Replayed ones are harmless, as each
         // reply has a nonce or a certificate, and refusing them would make every subcommand depend
         // on this machine's clock.
-        let new = || Link::new(me, self.secret.clone(), usize::MAX, Time::ZERO);
+        let new = || {
+            let mut link = Link::new(me, self.secret.clone(), usize::MAX, Time::ZERO);
+            link.use_derived(self.derived.clone());
+            link
+        };
         Some(self.links.entry(me).or_insert_with(new))
     }
 

@@ -14,13 +14,13 @@ use cordon_ledger::{
     Block, Certificate, Chain, ConfirmedSignatures, Fleet, Height, HostId, Sequence, Signature,
     SignedCommand, Time,
 };
-use cordon_link::Bootstrap;
 use rand::seq::IteratorRandom;
 
 use crate::client::catch_up::Reached;
 use crate::client::config::Config;
 use crate::client::history::History;
-use crate::client::peer::{Peer, Received, Socket};
+use crate::client::lanes::open_lanes;
+use crate::client::peer::{Peer, Received};
 use crate::limits;
 
 pub(super) const NOBODY_ANSWERS: &str = "no host answers; check that the fleet is running, and that UDP gets \
@@ -34,7 +34,7 @@ pub struct Session {
     /// The signatures that are confirmed and not in the log yet.
     pub(super) confirmed: ConfirmedSignatures,
     pub(super) peer: Peer,
-    /// The further sockets of large surveys. They are kept for the link keys that they have derived.
+    /// There are none until the first large survey.
     lanes: Vec<Peer>,
     /// How many blocks the cache file holds.
     cached_blocks: usize,
@@ -65,12 +65,11 @@ impl Session {
         let config = Config::load(config)?;
         let (roster, secret) =
             (load_roster(&config.roster, &config.fleet)?, Secret::load(&config.key)?);
-        let socket = Socket::towards(roster.hosts()[0].address())?;
         let history = History::cached(roster, &log_cache(&config))?;
         let (fleet, mut seeds) = (history.chain.fleet(), peers::resolve(&config.seeds));
         seeds.extend(config.peers().addresses());
         seeds.extend(peers::sample(&history.chain, limits::DISCOVERIES_PER_ROUND).into_values());
-        let peer = Peer::new(socket, secret.link(), Bootstrap::new(fleet.id(), seeds));
+        let peer = Peer::towards(fleet, secret.link(), seeds)?;
         let cached_blocks = history.blocks.len();
         let mut session = Self {
             config,
@@ -97,22 +96,27 @@ impl Session {
         }
     }
 
-    /// The session's own socket and, if the survey `is_large`, one for each further core.
-    pub(super) fn lanes(&mut self, is_large: bool) -> (&Fleet, Vec<&mut Peer>) {
+    /// The sockets for a survey. The session's own is enough, unless the survey `is_large`.
+    pub(super) fn lanes(&mut self, is_large: bool) -> (&Fleet, &mut [Peer]) {
         let (me, fleet) = (self.own_number().filter(|_| is_large), self.history.chain.fleet());
-        let Some(me) = me else { return (fleet, vec![&mut self.peer]) };
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        while self.lanes.len() + 1 < cores.min(limits::SURVEY_LANES_MAX)
-            && let Ok(socket) = Socket::towards(fleet.roster().hosts()[0].address())
-        {
-            self.lanes.push(Peer::new(
-                socket,
-                self.secret.link(),
-                Bootstrap::new(fleet.id(), Vec::new()),
-            ));
+        if me.is_some() && self.lanes.is_empty() {
+            self.lanes = open_lanes(fleet, &self.secret.link(), &self.config.cache);
         }
+        let Some(me) = me.filter(|_| !self.lanes.is_empty()) else {
+            return (fleet, std::slice::from_mut(&mut self.peer));
+        };
         self.lanes.iter_mut().for_each(|lane| lane.identify(HostId::of_operator(me)));
-        (fleet, [&mut self.peer].into_iter().chain(&mut self.lanes).collect())
+        (fleet, &mut self.lanes)
+    }
+
+    /// A peer with a socket of its own, for another thread.
+    pub(super) fn another_peer(&self) -> Result<Peer> {
+        Peer::towards(self.chain().fleet(), self.secret.link(), Vec::new())
+    }
+
+    /// For a program that is about to exit. Freeing the links to 500,000 hosts takes half a second.
+    pub(crate) fn leak(self) {
+        std::mem::forget(self.lanes);
     }
 
     fn own_number(&self) -> Option<u8> {

@@ -1,9 +1,10 @@
 //! Asks many hosts the same question, and collects one reply from each.
 //!
-//! Each host is asked directly, so none can answer for another, and no member carries the fleet's replies. That
-//! costs a key derivation for each host, so a large survey is split over *lanes*, each with a thread and a socket.
+//! Each host is asked directly, so none can answer for another, and no member carries the fleet's replies. A large
+//! survey is split over several lanes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use cordon_host::{Message, Presence};
@@ -28,19 +29,20 @@ impl<T> Survey<'_, T> {
     fn run(&self, peer: &mut Peer, mut silent: BTreeSet<Ask>) -> Vec<(HostId, T)> {
         let mut answers = Vec::with_capacity(silent.len());
         for pass in 1..=self.passes {
-            let wait = if pass < self.passes {
-                self.timeout.min(limits::SURVEY_PASS_GAP)
-            } else {
-                self.timeout
-            };
+            // Each pass asks in the same order, so no host is asked again much sooner than this.
+            let next_pass = Instant::now() + self.timeout.min(limits::SURVEY_PASS_GAP);
             let asks = Vec::from_iter(silent.iter().copied());
             let mut bursts = asks.chunks(limits::SURVEY_BURST_HOSTS).peekable();
             while let Some(burst) = bursts.next() {
                 for &ask in burst {
                     peer.send(Some(self.fleet), [ask.0], &(self.question)(ask));
                 }
-                let gap = bursts.peek().map_or(wait, |_| limits::SURVEY_BURST_GAP);
-                let mut until = Instant::now() + gap;
+                let gap = Instant::now() + limits::SURVEY_BURST_GAP;
+                let mut until = match bursts.peek() {
+                    Some(_) => gap,
+                    None if pass < self.passes => gap.max(next_pass),
+                    None => Instant::now() + self.timeout,
+                };
                 while !silent.is_empty()
                     && let Some(received) = peer.receive(Some(self.fleet), until)
                 {
@@ -58,6 +60,23 @@ impl<T> Survey<'_, T> {
     }
 }
 
+fn other_versions(
+    mut peer: Peer,
+    hosts: Vec<(HostId, SocketAddr)>,
+    timeout: Duration,
+) -> BTreeMap<HostId, u8> {
+    let mut bursts = hosts.chunks(limits::SURVEY_BURST_HOSTS).peekable();
+    while let Some(burst) = bursts.next() {
+        burst.iter().for_each(|&(_, address)| peer.greet(address));
+        let until = Instant::now() + bursts.peek().map_or(timeout, |_| limits::SURVEY_BURST_GAP);
+        while peer.receive(None, until).is_some() {}
+    }
+    hosts
+        .into_iter()
+        .filter_map(|(host, at)| Some((host, *peer.other_versions.get(&at)?)))
+        .collect()
+}
+
 impl Session {
     /// Sends `question` to each host until `read` accepts a reply from it, up to `passes` times.
     /// Hosts that stay silent are left out of the result.
@@ -68,49 +87,48 @@ impl Session {
         passes: u32,
         read: impl Fn(HostId, Message) -> Option<T> + Sync,
     ) -> BTreeMap<HostId, T> {
+        let asks = Vec::from_iter(hosts.iter().map(|&host| (host, 0)));
         let read = |host, message| Some((0, read(host, message)?));
-        BTreeMap::from_iter(self.survey_each(hosts, 1, |_| question.clone(), passes, read))
+        BTreeMap::from_iter(self.survey_each(
+            &asks,
+            |_| question.clone(),
+            (passes, self.reply_timeout()),
+            read,
+        ))
     }
 
-    /// Like [`Self::survey`], with `count` questions of its own for each host. `read` says which was answered.
+    /// Like [`Self::survey`], with any questions for each host. `read` says which was answered, and the last
+    /// pass waits for `timeout`.
     pub(crate) fn survey_each<T: Send>(
         &mut self,
-        hosts: &[HostId],
-        count: usize,
+        asks: &[Ask],
         question: impl Fn(Ask) -> Message + Sync,
-        passes: u32,
+        (passes, timeout): (u32, Duration),
         read: impl Fn(HostId, Message) -> Option<(usize, T)> + Sync,
     ) -> Vec<(HostId, T)> {
-        let timeout = self.reply_timeout();
-        let (fleet, lanes) = self.lanes(hosts.len() >= limits::SURVEY_LANES_FROM);
+        let (fleet, lanes) = self.lanes(asks.len() >= limits::SURVEY_LANES_FROM);
         let survey = &Survey { fleet, question: &question, read: &read, passes, timeout };
         let width = lanes.len();
-        let share = |lane| {
-            let own = hosts.iter().filter(|host| host.0 as usize % width == lane);
-            own.flat_map(|&host| (0..count).map(move |number| (host, number))).collect()
-        };
+        let share =
+            |lane| asks.iter().copied().filter(|ask| ask.0.0 as usize % width == lane).collect();
         std::thread::scope(|scope| {
             let run = |(lane, peer)| scope.spawn(move || survey.run(peer, share(lane)));
-            let threads = Vec::from_iter(lanes.into_iter().enumerate().map(run));
+            let threads = Vec::from_iter(lanes.iter_mut().enumerate().map(run));
             threads.into_iter().flat_map(|it| it.join().expect("a survey does not panic")).collect()
         })
     }
 
-    /// Finds out which of these silent hosts speak another wire version, and which version that is.
-    pub(crate) fn query_other_versions(&mut self, hosts: &[HostId]) -> BTreeMap<HostId, u8> {
+    /// Begins to find out which of these silent hosts speak another wire version, and which version that is.
+    /// The result waits for the answer.
+    pub(crate) fn query_other_versions(
+        &self,
+        hosts: &[HostId],
+    ) -> impl FnOnce() -> BTreeMap<HostId, u8> + use<> {
         let address = |&host: &HostId| Some((host, self.chain().fleet().get(host)?.address()));
         let hosts = Vec::from_iter(hosts.iter().filter_map(address));
-        self.peer.other_versions.clear();
-        let mut bursts = hosts.chunks(limits::SURVEY_BURST_HOSTS).peekable();
-        while let Some(burst) = bursts.next() {
-            burst.iter().for_each(|&(_, address)| self.peer.greet(address));
-            let is_last = bursts.peek().is_none();
-            let until = Instant::now()
-                + if is_last { self.reply_timeout() } else { limits::SURVEY_BURST_GAP };
-            while self.receive(until).is_some() {}
-        }
-        let version = |(host, at)| Some((host, *self.peer.other_versions.get(&at)?));
-        hosts.into_iter().filter_map(version).collect()
+        let (peer, timeout) = (self.another_peer(), self.reply_timeout());
+        let search = std::thread::spawn(move || peer.map(|it| other_versions(it, hosts, timeout)));
+        || search.join().expect("a survey does not panic").unwrap_or_default()
     }
 
     /// Surveys hosts with a recovery query, which each answers with its height and its health.

@@ -89,18 +89,22 @@ impl Attack {
 
 /// Asks each host for a page of records, from its one of `firsts` on.
 fn fetch(session: &mut Session, firsts: &[AttackId], passes: u32) -> BTreeMap<HostId, Vec<Stop>> {
-    let hosts = Vec::from_iter(firsts.iter().map(|it| it.host));
+    let asks = Vec::from_iter(firsts.iter().map(|it| (it.host, 0)));
+    let patience = (passes, session.reply_timeout());
     let asked = BTreeMap::from_iter(firsts.iter().map(|it| (it.host, (it.started_us, it.number))));
     let question =
         |(host, _)| Message::WantStops { started_us: asked[&host].0, first: asked[&host].1 };
-    BTreeMap::from_iter(session.survey_each(&hosts, 1, question, passes, |host, message| {
-        match message {
+    BTreeMap::from_iter(session.survey_each(
+        &asks,
+        question,
+        patience,
+        |host, message| match message {
             Message::Stops { started_us, first, stops } if stops.len() <= Stop::PAGE_MAX => {
                 (asked.get(&host) == Some(&(started_us, first))).then_some((0, stops))
             }
             _ => None,
-        }
-    }))
+        },
+    ))
 }
 
 /// Follows every host's records. It holds the id of the next that each is to give.

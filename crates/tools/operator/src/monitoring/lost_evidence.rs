@@ -7,6 +7,7 @@ use cordon_host::{Message, Presence, Testimony, restoration};
 use cordon_ledger::{BuildId, HostId, LogIndex, Signature};
 use cordon_sandbox::Program;
 
+use crate::client::by_host::ByHost;
 use crate::client::evidence::{
     fetch_every_copy, has_true_copy, sweep_for_candidates, try_module_file,
 };
@@ -17,7 +18,7 @@ use crate::{file, limits};
 /// `answers` are what the hosts have said of themselves.
 pub(crate) fn find_lost_evidence(
     session: &mut Session,
-    answers: &BTreeMap<HostId, Presence>,
+    answers: &ByHost<Presence>,
 ) -> BTreeMap<LogIndex, bool> {
     let (chain, asked) = (session.chain().clone(), rand::random());
     let needed = chain.committee().weak_quorum();

@@ -6,6 +6,7 @@ use cordon_host::{Census, CensusRow, Message, Presence};
 use cordon_ledger::{BuildId, HostId};
 use serde::Serialize;
 
+use crate::client::by_host::ByHost;
 use crate::client::session::Session;
 use crate::limits;
 use crate::output::printable;
@@ -41,48 +42,60 @@ pub struct Servers {
 
 /// The answer of each host that gave one.
 #[derive(Default)]
-pub(crate) struct FleetCensus(BTreeMap<HostId, Census>);
+pub(crate) struct FleetCensus(ByHost<Census>);
 
 impl FleetCensus {
     pub fn take(session: &mut Session, hosts: &[HostId], passes: u32) -> Self {
-        let asked = rand::random();
-        Self(
-            session
-                .survey(hosts, &Message::WantCensus(asked), passes, |_, it| read_census(it, asked)),
-        )
+        let (asked, mut all) = (rand::random(), ByHost::default());
+        let read = |_, it| read_census(it, asked);
+        for (host, census) in session.survey(hosts, &Message::WantCensus(asked), passes, read) {
+            all.insert(host, census);
+        }
+        Self(all)
     }
 
-    /// Asks `hosts` for their health too, which it returns. Two surveys in a row would each wait for the silent.
+    /// Asks `hosts` for their health too, which it puts in `presences`.
+    ///
+    /// The first of several passes asks for both in one datagram. The others ask for each by itself, since a host
+    /// that is too busy to count its servers must not seem to be down.
     pub fn add_with_presence(
         &mut self,
         session: &mut Session,
         hosts: &[HostId],
-        passes: u32,
-    ) -> BTreeMap<HostId, Presence> {
-        enum Answer {
-            Presence(Box<Presence>),
-            Census(Census),
-        }
-        let asked = rand::random();
-        let questions = [Message::RecoveryQuery { nonce: asked }, Message::WantCensus(asked)];
+        mut passes: u32,
+        presences: &mut ByHost<Presence>,
+    ) {
+        let (asked, timeout) = (rand::random(), session.reply_timeout());
         let read = |_, message| match message {
+            Message::State(nonce, presence, census) if nonce == asked => {
+                Some((0, (Some(Box::new(presence)), Some(bounded(census)))))
+            }
             Message::Present { nonce, presence, .. } if nonce == asked => {
-                Some((0, Answer::Presence(presence.into())))
+                Some((0, (Some(Box::new(presence)), None)))
             }
-            other => Some((1, Answer::Census(read_census(other, asked)?))),
+            other => Some((1, (None, Some(read_census(other, asked)?)))),
         };
-        let (mut presences, mut censuses) = (Vec::new(), Vec::new());
-        let mut answers =
-            session.survey_each(hosts, 2, |(_, it)| questions[it].clone(), passes, read);
-        answers.sort_unstable_by_key(|&(host, _)| host);
-        for (host, answer) in answers {
-            match answer {
-                Answer::Presence(it) => presences.push((host, *it)),
-                Answer::Census(it) => censuses.push((host, it)),
+        let mut survey = |asks: Vec<_>, questions: &[Message], patience| {
+            let mut answered = ByHost::default();
+            for (host, (presence, census)) in
+                session.survey_each(&asks, |it| questions[it.1].clone(), patience, read)
+            {
+                presence.into_iter().for_each(|it| presences.insert(host, it));
+                census.into_iter().for_each(|it| self.0.insert(host, it));
+                answered.insert(host, Box::new(()));
             }
+            answered
+        };
+        let mut answered = ByHost::default();
+        if passes > 1 {
+            let both = [Message::WantState { nonce: asked, padding: [0; 32] }];
+            let patience = (1, timeout.min(limits::SURVEY_PASS_GAP));
+            answered = survey(hosts.iter().map(|&it| (it, 0)).collect(), &both, patience);
+            passes -= 1;
         }
-        self.0.append(&mut BTreeMap::from_iter(censuses));
-        BTreeMap::from_iter(presences)
+        let silent = hosts.iter().filter(|it| answered.get(it).is_none());
+        let each = [Message::RecoveryQuery { nonce: asked }, Message::WantCensus(asked)];
+        survey(silent.flat_map(|&it| [(it, 0), (it, 1)]).collect(), &each, (passes, timeout));
     }
 
     pub fn version(&self, host: HostId) -> Option<&str> {
@@ -91,14 +104,14 @@ impl FleetCensus {
 
     pub fn versions(&self) -> BTreeMap<String, Vec<HostId>> {
         let mut versions = BTreeMap::<_, Vec<_>>::new();
-        for (&host, census) in &self.0 {
-            versions.entry(census.version.clone()).or_default().push(host);
+        for (host, census) in self.0.iter() {
+            versions.entry(&census.version).or_default().push(host);
         }
-        versions
+        versions.into_iter().map(|(version, hosts)| (version.clone(), hosts)).collect()
     }
 
     fn rows(&self) -> impl Iterator<Item = (HostId, CensusRow)> {
-        self.0.iter().flat_map(|(&host, census)| census.rows.iter().map(move |&row| (host, row)))
+        self.0.iter().flat_map(|(host, census)| census.rows.iter().map(move |&row| (host, row)))
     }
 
     /// The hosts that run a server under a name that no service has.
@@ -130,9 +143,13 @@ impl FleetCensus {
     }
 }
 
-fn read_census(message: Message, asked: u64) -> Option<Census> {
-    let Message::Census(nonce, Census { version, rows }) = message else { return None };
-    (nonce == asked).then(|| Census {
+fn read_census(message: Message, asked: u64) -> Option<Box<Census>> {
+    let Message::Census(nonce, census) = message else { return None };
+    (nonce == asked).then(|| bounded(census))
+}
+
+fn bounded(Census { version, rows }: Census) -> Box<Census> {
+    Box::new(Census {
         version: printable(&version, limits::VERSION_BYTES_MAX),
         rows: rows[..rows.len().min(Census::ROWS_MAX)].to_vec(),
     })

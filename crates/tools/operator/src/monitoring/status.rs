@@ -10,6 +10,7 @@ use cordon_ledger::{Epoch, HostId, LogIndex};
 use cordon_link::WIRE_VERSION;
 use serde::Serialize;
 
+use crate::client::by_host::ByHost;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered};
@@ -134,21 +135,23 @@ fn survey_fleet(session: &mut Session) -> Status {
     let hosts = session.hosts();
     let (height, unordered) = (session.chain().height(), list_unordered(session));
     let certificate = (!unordered.is_empty()).then(|| session.sequence());
-    let mut census = FleetCensus::default();
-    let mut answers = census.add_with_presence(session, &hosts, limits::STATUS_PASSES);
+    let (mut census, mut answers) = (FleetCensus::default(), ByHost::default());
+    census.add_with_presence(session, &hosts, limits::STATUS_PASSES, &mut answers);
     // A block may still have been on its way to a host, so hosts that seem to lag are asked again.
     let lags =
         |host: &HostId| why_not_current(answers.get(host), height, certificate) == Some(LAGGING);
     let lagging: Vec<HostId> = hosts.iter().copied().filter(lags).collect();
     if !lagging.is_empty() {
         std::thread::sleep(2 * session.reply_timeout());
-        answers.extend(census.add_with_presence(session, &lagging, 1));
+        census.add_with_presence(session, &lagging, 1, &mut answers);
     }
+    let unreachable = Vec::from_iter(hosts.iter().copied().filter(|it| answers.get(it).is_none()));
+    let other_versions = session.query_other_versions(&unreachable);
     let (archive, lost_evidence) =
         (survey_archivists(session), find_lost_evidence(session, &answers));
     let (services, strays) = (service_rows(session, &census), census.strays());
-    let counted = answers.keys().filter(|&&host| census.version(host).is_some()).count();
-    let counts = (counted, answers.len() - counted);
+    let counted = answers.iter().filter(|&(host, _)| census.version(host).is_some()).count();
+    let counts = (counted, answers.iter().count() - counted);
     let (chain, fleet) = (session.chain(), session.chain().fleet());
     let is_current = |host| why_not_current(answers.get(&host), height, certificate).is_none();
     let unprotected = |&host: &HostId| {
@@ -158,7 +161,6 @@ fn survey_fleet(session: &mut Session) -> Status {
         Some(Unprotected { host, name: session.history().name(host), why })
     };
     let behind = Vec::from_iter(hosts.iter().copied().filter(|&host| !is_current(host)));
-    let unreachable = behind.iter().copied().filter(|host| !answers.contains_key(host)).collect();
     let datacenter = |name: &str| Datacenter { name: name.to_owned(), hosts: 0, current: 0 };
     let mut datacenters = Vec::from_iter(fleet.datacenter_names().map(datacenter));
     for (host, number) in hosts.iter().filter_map(|it| Some((it, fleet.datacenter_of(*it)?))) {
@@ -172,7 +174,7 @@ fn survey_fleet(session: &mut Session) -> Status {
     let nominees = chain.nominees().iter();
     let is_stalled = |host: &HostId| answers.get(host).is_some_and(|answer| answer.stalled);
     let stalled = chain.committee().hosts().filter(is_stalled).count();
-    let witnesses = answers.keys().filter(|&&host| !chain.committee().has(host));
+    let witnesses = answers.iter().filter(|&(host, _)| !chain.committee().has(host));
     let mut status = Status {
         height: chain.last().0,
         head: chain.last().1.to_string(),
@@ -181,7 +183,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         behind,
         unreachable,
         wire_versions: BTreeMap::new(),
-        overridden: answers.iter().filter(|it| it.1.overridden).map(|it| *it.0).collect(),
+        overridden: answers.iter().filter(|it| it.1.overridden).map(|it| it.0).collect(),
         stale: session.ensure_current().is_err(),
         too_few_witnesses: witnesses.count() < chain.committee().weak_quorum(),
         hosts_lacking: hosts_lacking(chain),
@@ -219,7 +221,7 @@ fn survey_fleet(session: &mut Session) -> Status {
             .chain(reporting)
             .flatten(),
     );
-    status.note_other_versions(session.query_other_versions(&status.unreachable));
+    status.note_other_versions(other_versions());
     status.assess(0)
 }
 
@@ -244,7 +246,7 @@ pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status
     }
 }
 
-fn member_rows(session: &Session, answers: &BTreeMap<HostId, Presence>) -> Vec<MemberRow> {
+fn member_rows(session: &Session, answers: &ByHost<Presence>) -> Vec<MemberRow> {
     let fleet = session.chain().fleet();
     let member = |host| {
         let state = match answers.get(&host) {
