@@ -2,7 +2,7 @@
 //! clock.
 
 use std::fmt;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use cordon_fixtures::fresh;
@@ -44,9 +44,13 @@ pub(crate) fn drill(session: &mut Session) -> Result<Drill> {
     let started = Instant::now();
     let exploits = Exploits::from([(signature, input.into())]);
     let is_logged = |session: &Session, it| !session.chain().is_open(it);
-    submit_through(session, &detectors, exploits.clone(), |session, it| {
-        session.is_unordered(it) || is_logged(session, it)
-    })?;
+    submit_through(
+        session,
+        &detectors,
+        exploits.clone(),
+        |_| Duration::ZERO,
+        |session, it| session.is_unordered(it) || is_logged(session, it),
+    )?;
     let confirm_ms = started.elapsed().as_millis();
     // The signature is in either this log or this certificate, so a host that has both enforces it.
     let (entries, sequence) = (session.chain().last().0, session.sequence());
@@ -61,7 +65,7 @@ pub(crate) fn drill(session: &mut Session) -> Result<Drill> {
             immunity_ms = started.elapsed().as_millis();
         }
     }
-    submit_through(session, &detectors, exploits, is_logged)?;
+    submit_through(session, &detectors, exploits, |_| Duration::ZERO, is_logged)?;
     let SignatureState::Ordered(entry) = session.chain().signature_state(signature) else {
         bail!("another operator changed the drill's service meanwhile; run it again");
     };

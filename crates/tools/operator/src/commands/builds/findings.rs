@@ -56,7 +56,7 @@ pub(super) struct Name {
 
 /// What has been found so far, so that a second plan replays only what is new.
 pub(super) struct Findings {
-    new: Program,
+    pub new: Program,
     known: BTreeMap<(Origin, Signature), Finding>,
 }
 

@@ -105,7 +105,7 @@ impl NativeBuild {
         }
         if !exploits.is_empty() {
             let exploits = exploits.into_iter().map(|(bug, it)| (Signature { build, bug }, it));
-            submit(session, exploits.collect())?;
+            submit(session, exploits.collect(), &self.findings.new)?;
         }
         ensure!(self.id(session)? == build, OVERTAKEN);
         links.retain(|it| session.chain().services().knows(Signature { build, bug: it.from }));
