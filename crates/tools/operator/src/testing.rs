@@ -1,12 +1,15 @@
 //! A roster and certificates for unit tests, made with keys that the tests know.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 
 use cordon_agent::setup::{HostPublicKeys, Secret, sign_roster, write_toml};
+use cordon_agent::wall_clock;
+use cordon_host::Message;
 use cordon_ledger::{
     Batch, Block, BuildId, Chain, Command, Digest, Entry, Genesis, HostId, LogIndex, Module, Phase,
-    Roster, Round, SecretKey, Services, Signature, Time,
+    Roster, Round, SecretKey, Services, Signature, Time, encode,
 };
+use cordon_link::{DATAGRAM_BYTES_MAX, Frame, Link};
 
 use crate::client::config::Config;
 use crate::client::history::History;
@@ -20,7 +23,7 @@ pub fn roster(module: Module) -> Roster {
 }
 
 /// Like [`roster`], with another round trip, and the address of each host's number.
-pub fn roster_at(module: Module, round_trip: Time, address: impl Fn(u8) -> SocketAddr) -> Roster {
+fn roster_at(module: Module, round_trip: Time, address: impl Fn(u8) -> SocketAddr) -> Roster {
     let record =
         |n: u8| HostPublicKeys::new(&Secret([n; 32]), [n; 32]).record(address(n), 0, n < 4);
     let (operator, second) = (OPERATOR, Time::from_secs(1));
@@ -66,6 +69,41 @@ pub fn session_with(history: &History) -> Session {
     write_toml(&path, &Config { fleet, roster: "roster".into(), key, ..Config::default() })
         .unwrap();
     Session::open(&path).unwrap()
+}
+
+/// A session with four members on real sockets. Each answers by the script for its number.
+pub fn session_with_scripts<Script>(script_of: impl Fn(u8) -> Script) -> Session
+where
+    Script: FnMut(&Chain, Message) -> Option<Message> + Send + 'static,
+{
+    let sockets = [(); 4].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let address = |n: u8| {
+        let bound = sockets.get(usize::from(n)).map(|it| it.local_addr().unwrap());
+        bound.unwrap_or(SocketAddr::from(([127, 0, 0, n], 1)))
+    };
+    // No timeout is meant to pass, however slow the machine is.
+    let history = History::new(roster_at(toy(0), Time::from_secs(10), address));
+    for (number, socket) in (0..).zip(sockets) {
+        let (chain, mut script) = (history.chain.clone(), script_of(number));
+        let mut link =
+            Link::new(HostId(number.into()), Secret([number; 32]).link(), usize::MAX, Time::ZERO);
+        let (operator, mut buffer) = (OPERATOR.link().public(), [0; DATAGRAM_BYTES_MAX]);
+        std::thread::spawn(move || {
+            while let Ok((length, source)) = socket.recv_from(&mut buffer) {
+                if let Ok((from, Some(bytes))) =
+                    link.open(&mut buffer[..length], |_| Some(operator))
+                    && let Some(answer) = Message::decode(&bytes).and_then(|it| script(&chain, it))
+                {
+                    for frame in Frame::split(&encode(&answer)) {
+                        socket
+                            .send_to(&link.encrypt(wall_clock(), from, operator, &frame), source)
+                            .ok();
+                    }
+                }
+            }
+        });
+    }
+    session_with(&history)
 }
 
 pub fn toy(version: u8) -> Module {

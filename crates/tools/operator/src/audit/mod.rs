@@ -20,11 +20,10 @@ use serde::Serialize;
 use crate::audit::export::Export;
 use crate::client::catch_up::Reached;
 use crate::client::copies::{Copies, fetch_copies};
-use crate::client::evidence::{fetch_candidates, load_program, may_prove, module_file};
+use crate::client::evidence::{fetch_candidates, load_program, may_prove, read_module};
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered, unordered_candidates};
-use crate::file;
 use crate::limits;
 
 /// The result of an audit.
@@ -179,7 +178,7 @@ pub fn audit(config: &Path, export: Option<&Path>) -> Result<Audit> {
     for build in auditor.builds() {
         auditor.programs.insert(build, load_program(&mut session, build)?);
         if export.is_some() {
-            modules.insert(build, file::read(&module_file(&mut session, build)?)?.into());
+            modules.insert(build, read_module(&mut session, build)?.into());
         }
     }
     let newest =

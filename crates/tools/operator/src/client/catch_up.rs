@@ -11,7 +11,6 @@ use anyhow::{Context, Result, ensure};
 use cordon_agent::wall_clock;
 use cordon_host::{Message, Presence};
 use cordon_ledger::{Chain, Height, HostId, Time};
-use rand::seq::IteratorRandom;
 
 use crate::client::history::History;
 use crate::client::session::{NOBODY_ANSWERS, Session};
@@ -85,11 +84,7 @@ impl Session {
         self.peer.forget_reported_numbers();
         while rounds < limits::QUERY_ROUNDS_MAX && reached != Reached::Quorum {
             // The members that this history knows of may all be gone.
-            let others = self
-                .chain()
-                .fleet()
-                .hosts()
-                .sample(&mut rand::rng(), limits::RANDOM_HOSTS_PER_ROUND);
+            let others = self.random_hosts(limits::RANDOM_HOSTS_PER_ROUND);
             self.peer.discover(limits::DISCOVERIES_PER_ROUND);
             let provisional_ids =
                 self.peer.bootstrap.peers().iter().map(|peer| peer.provisional_id);
@@ -300,10 +295,10 @@ mod clock_tests;
 
 #[cfg(test)]
 mod tests {
-    use cordon_ledger::{BuildId, Command, Digest, Entry, Epoch, Module, Signature};
+    use cordon_ledger::{BuildId, Command, Entry, Epoch, Signature};
 
     use super::*;
-    use crate::testing::{certified, roster, session_with};
+    use crate::testing::{certified, roster, session_with, toy};
 
     fn presence(history: &History) -> Presence {
         let (height, head) = (history.chain.height(), history.chain.last().1);
@@ -312,8 +307,7 @@ mod tests {
 
     #[test]
     fn a_traitor_and_one_fast_clock_do_not_prolong_a_command_for_the_other_members() {
-        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
-        let mut session = session_with(&History::new(roster(module)));
+        let mut session = session_with(&History::new(roster(toy(0))));
         let (today, traitor, fast) = (1_000_000, u64::MAX, 1_200_000);
         let dates = [today, today, traitor, fast].map(|it| (Time::from_secs(it), Instant::now()));
         session.read_clocks(&(0..4).map(HostId).zip(dates).collect());
@@ -329,8 +323,7 @@ mod tests {
 
     #[test]
     fn a_voting_member_attests_to_the_log_unless_there_are_nominees() {
-        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
-        let mut history = History::new(roster(module));
+        let mut history = History::new(roster(toy(0)));
         let verdicts = |history: &History| {
             let idle = presence(history);
             [idle, Presence { voting: true, ..idle }]
@@ -346,8 +339,7 @@ mod tests {
 
     #[test]
     fn a_member_does_not_attest_to_a_cached_log_that_it_lacks() {
-        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
-        let roster = roster(module);
+        let roster = roster(toy(0));
         let log_of = |bugs: &[u8]| {
             let mut history = History::new(roster.clone());
             for &bug in bugs {

@@ -18,7 +18,7 @@ use cordon_ledger::{
     BugId, BuildId, Candidate, Chain, Digest, HostId, LogIndex, Module, Signature,
 };
 use cordon_sandbox::Program;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
 
 use crate::client::retries::Retries;
 use crate::client::session::Session;
@@ -179,7 +179,7 @@ pub(crate) fn load_programs(
 
 /// Returns the path of a build's module. If no local folder has it, it is first fetched into the
 /// cache. Hosts may be silent for a moment, so they are asked again for some seconds.
-pub(crate) fn module_file(session: &mut Session, build: BuildId) -> Result<PathBuf> {
+fn module_file(session: &mut Session, build: BuildId) -> Result<PathBuf> {
     let deadline = Instant::now() + limits::RETRY_TIMEOUT;
     loop {
         match try_module_file(session, build) {
@@ -187,6 +187,10 @@ pub(crate) fn module_file(session: &mut Session, build: BuildId) -> Result<PathB
             outcome => return outcome,
         }
     }
+}
+
+pub(crate) fn read_module(session: &mut Session, build: BuildId) -> Result<Vec<u8>> {
+    file::read(&module_file(session, build)?)
 }
 
 /// Like [`module_file`], for a caller that will try again later.
@@ -200,8 +204,7 @@ pub(crate) fn try_module_file(session: &mut Session, build: BuildId) -> Result<P
     if let Some(path) = paths.chain([cached.clone()]).find(is_whole) {
         return Ok(path);
     }
-    let mut sources =
-        session.chain().fleet().hosts().sample(&mut rand::rng(), limits::MODULE_SOURCES);
+    let mut sources = session.random_hosts(limits::MODULE_SOURCES);
     sources.extend(session.members());
     let running = session.query_presence(&sources, limits::QUICK_PASSES).into_keys();
     if let Some(bytes) = fetch_module(session, &module, running.collect()) {

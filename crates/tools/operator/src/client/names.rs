@@ -12,6 +12,13 @@ use crate::limits;
 #[derive(Debug, Default, Serialize)]
 pub struct HostNames(BTreeMap<HostId, String>);
 
+impl History {
+    /// The names of a few of `hosts`, and how many more there are.
+    pub fn some_names(&self, hosts: &[HostId]) -> String {
+        HostNames::of(self, hosts.iter().take(limits::LISTED_MAX)).abridged(hosts)
+    }
+}
+
 impl HostNames {
     pub(crate) fn of<'a>(history: &History, hosts: impl IntoIterator<Item = &'a HostId>) -> Self {
         let hosts = BTreeSet::from_iter(hosts.into_iter().copied());

@@ -16,8 +16,7 @@ use crate::limits;
 
 /// Returns the capture that `evidence` names, if a host sends it.
 pub(crate) fn fetch_original(session: &mut Session, evidence: &[u8]) -> Option<Bytes> {
-    let (asked, hosts) =
-        (Digest::of_bytes(evidence), Vec::from_iter(session.chain().fleet().hosts()));
+    let (asked, hosts) = (Digest::of_bytes(evidence), session.hosts());
     let read = |_, message| match message {
         Message::HasOriginal { evidence, original } if evidence == asked => Some(original),
         _ => None,

@@ -195,6 +195,10 @@ impl Session {
         self.chain().fleet().hosts().collect()
     }
 
+    pub(crate) fn random_hosts(&self, count: usize) -> Vec<HostId> {
+        self.chain().fleet().hosts().sample(&mut rand::rng(), count)
+    }
+
     pub(crate) fn members(&self) -> Vec<HostId> {
         self.chain().committee().hosts().collect()
     }

@@ -10,9 +10,9 @@ use cordon_host::{Copies, Testimony};
 use cordon_ledger::HostId;
 use cordon_sandbox::Program;
 
-use crate::client::evidence::{fetch_copies_from, has_true_copy, module_file};
+use crate::client::evidence::{fetch_copies_from, has_true_copy, read_module};
 use crate::client::session::Session;
-use crate::{file, limits};
+use crate::limits;
 
 pub(super) fn ensure_none_at(session: &mut Session, leaver: HostId) -> Result<()> {
     let (chain, members) = (session.chain().clone(), session.members());
@@ -26,7 +26,7 @@ pub(super) fn ensure_none_at(session: &mut Session, leaver: HostId) -> Result<()
         }
         // Every build after a native one is native too.
         if last_build.replace(signature.build) != Some(signature.build)
-            && Program::is_native(&file::read(&module_file(session, signature.build)?)?)
+            && Program::is_native(&read_module(session, signature.build)?)
         {
             break;
         }

@@ -13,7 +13,7 @@ use cordon_host::Presence;
 use cordon_ledger::{Chain, Command, HostId, LogIndex};
 
 use crate::client::session::Session;
-use crate::commands::submit::{PendingCommand, approve, submit_checked};
+use crate::commands::submit::{PendingCommand, approve, submit};
 use crate::founding::room::lack_of_room_without;
 use crate::limits;
 
@@ -24,7 +24,8 @@ pub(crate) fn submit_safely(
     command: Command,
     force: bool,
 ) -> Result<LogIndex> {
-    let index = submit_checked(session, command.clone(), |it| wait_before(it, &command, force))?;
+    let check = |it: &mut Session| wait_before(it, &command, force);
+    let index = submit(session, command.clone(), Default::default(), &Default::default(), check)?;
     wait_after(session, &command, force).map(|()| index)
 }
 

@@ -14,8 +14,7 @@ use cordon_ledger::{Command, Module};
 use serde::Serialize;
 
 use crate::audit::export::Export;
-use crate::client::evidence::module_file;
-use crate::client::names::HostNames;
+use crate::client::evidence::read_module;
 use crate::client::session::Session;
 use crate::commands::builds::{NativeBuild, on_retired_engine};
 use crate::commands::report::{Consent, Report};
@@ -81,7 +80,7 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
     ensure!(missing.is_empty(), "first enrol the service {}", missing.join(", and "));
     let mut imported = Imported::default();
     for (build, module) in modules {
-        let bytes = file::read(&module_file(session, build)?)?;
+        let bytes = read_module(session, build)?;
         let mut build = NativeBuild::load(session, module.clone(), bytes.into())?;
         let report = build.complete(session, Some(&export))?;
         if let Some(fates) = &report.imported {
@@ -115,9 +114,7 @@ pub(super) fn await_modules(session: &mut Session) {
         waiting = answers.into_keys().collect();
     }
     if !waiting.is_empty() {
-        eprintln!(
-            "warning: these hosts lack the module: {}",
-            HostNames::of(session.history(), &waiting).abridged(&waiting)
-        );
+        let names = session.history().some_names(&waiting);
+        eprintln!("warning: these hosts lack the module: {names}");
     }
 }

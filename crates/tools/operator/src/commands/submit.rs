@@ -147,16 +147,8 @@ pub(crate) fn submit_with_approvers(
     submit(session, command, Bytes::new(), approvers, |_| Ok(()))
 }
 
-/// Like [`submit_command`], but `check` must pass first, and again after any other command.
-pub(crate) fn submit_checked(
-    session: &mut Session,
-    command: Command,
-    check: impl Fn(&mut Session) -> Result<()>,
-) -> Result<LogIndex> {
-    submit(session, command, Bytes::new(), &Approvers::default(), check)
-}
-
-fn submit(
+/// `check` must pass first, and again after any other command.
+pub(super) fn submit(
     session: &mut Session,
     command: Command,
     module: Bytes,

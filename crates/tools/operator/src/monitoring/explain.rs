@@ -17,7 +17,7 @@ use crate::client::unordered::{Unordered, list_unordered, unordered_candidates};
 use crate::monitoring::attacks::{Attack, AttackId};
 use crate::monitoring::log::{EntryRow, entry_row};
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(crate) struct Explanation {
     /// For a request, what a current host with no override does. `hold` means that the host would
     /// report the request, and wait for the outcome, and `unchecked` that it cannot vouch for it.
@@ -52,9 +52,7 @@ pub(crate) struct ExplainedAttack {
 pub(crate) fn explain_attack(session: &mut Session, id: AttackId) -> Result<ExplainedAttack> {
     let attack = Attack::find(session, id)?;
     let entries = Vec::from_iter(attack.entry.map(|it| explained_entry(session, it)).transpose()?);
-    let why =
-        Explanation { verdict: None, entries, unordered: Vec::new(), uncertified: Vec::new() };
-    Ok(ExplainedAttack { attack, why })
+    Ok(ExplainedAttack { attack, why: Explanation { entries, ..Explanation::default() } })
 }
 
 pub(crate) fn explain_entry(session: &mut Session, name: &str) -> Result<Explanation> {

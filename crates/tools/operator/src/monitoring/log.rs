@@ -183,17 +183,16 @@ impl fmt::Display for Log {
 #[cfg(test)]
 mod tests {
     use cordon_agent::setup::Secret;
-    use cordon_ledger::{Digest, Epoch, Join, Module, Time, Token};
+    use cordon_ledger::{Epoch, Join, Time, Token};
 
     use super::*;
     use crate::client::history::History;
-    use crate::testing::{OPERATOR, certified_batch, roster, session_with};
+    use crate::testing::{OPERATOR, certified_batch, roster, session_with, toy};
 
     #[test]
     fn entries_that_had_no_effect_are_marked() {
-        let module = Module { name: "toy".into(), digest: Digest::default(), bytes: 1 };
         let (mut history, key) =
-            (History::new(roster(module)), Secret::random().signing().public());
+            (History::new(roster(toy(0))), Secret::random().signing().public());
         let mut append = |mut entries: Vec<Entry>, command| {
             let mut signed = history.chain.draft(command);
             signed.approve(history.chain.fleet().id(), 0, &OPERATOR.signing(), Time::MAX);

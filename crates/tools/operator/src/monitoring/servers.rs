@@ -211,6 +211,33 @@ pub(crate) fn gaps(name: &str, observe_only: bool, servers: Option<&Servers>) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::session_with_scripts;
+
+    #[test]
+    fn a_host_is_counted_whether_it_answers_both_questions_at_once_or_each_by_itself() {
+        let mut session = session_with_scripts(|number| {
+            move |_: &_, message| {
+                let presence = Presence { ready: number % 2 == 0, ..Presence::default() };
+                let census = Census { version: format!("{number}\n"), rows: Vec::new() };
+                Some(match (message, number) {
+                    (Message::WantState { nonce, .. }, ..2) => {
+                        Message::State(nonce, presence, census)
+                    }
+                    (Message::RecoveryQuery { nonce }, 2..) => {
+                        Message::Present { nonce, presence, unordered: Vec::new() }
+                    }
+                    (Message::WantCensus(nonce), 2..) => Message::Census(nonce, census),
+                    _ => return None,
+                })
+            }
+        });
+        let (hosts, mut census, mut presences) =
+            ([0, 1, 2, 3].map(HostId), FleetCensus::default(), ByHost::default());
+        census.add_with_presence(&mut session, &hosts, limits::STATUS_PASSES, &mut presences);
+        let found =
+            hosts.map(|it| (presences.get(&it).unwrap().ready, census.version(it).unwrap()));
+        assert_eq!(found, [(true, "0?"), (false, "1?"), (true, "2?"), (false, "3?")]);
+    }
 
     #[test]
     fn a_liar_cannot_hide_the_unarmed_server_of_another_host() {

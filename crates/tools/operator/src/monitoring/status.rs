@@ -288,7 +288,7 @@ fn all_gaps(
         )
     }));
     if !strays.is_empty() {
-        let hosts = HostNames::of(session.history(), strays).abridged(strays);
+        let hosts = session.history().some_names(strays);
         gaps.push(format!("servers on {hosts} run under a name that no service has"));
     }
     // With too few answers, a service that has servers looks like one that has a harness.

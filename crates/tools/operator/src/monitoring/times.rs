@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use cordon_host::Message;
-use cordon_ledger::{Height, HostId};
+use cordon_ledger::Height;
 use rand::seq::IteratorRandom;
 
 use crate::client::session::Session;
@@ -14,8 +14,7 @@ use crate::limits;
 /// The time of each block from `first` on, in microseconds since 1970. A block is left out if no
 /// host gives a time for it.
 pub(crate) fn block_times(session: &mut Session, mut first: Height) -> BTreeMap<Height, u64> {
-    let mut hosts: Vec<HostId> =
-        session.chain().fleet().hosts().sample(&mut rand::rng(), limits::BLOCK_TIME_HOSTS);
+    let mut hosts = session.random_hosts(limits::BLOCK_TIME_HOSTS);
     hosts
         .extend(session.members().into_iter().sample(&mut rand::rng(), limits::BLOCK_TIME_MEMBERS));
     // Only archivists have the times of old blocks, which other hosts prune.

@@ -13,11 +13,10 @@ use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::{
-    fetch_every_copy, has_true_copy, load_program, may_prove, module_file,
+    fetch_every_copy, has_true_copy, load_program, may_prove, read_module,
 };
 use crate::client::originals::fetch_original;
 use crate::client::session::Session;
-use crate::file;
 
 /// Where a decision was made. Of two about one bug, the lesser wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -209,7 +208,7 @@ impl Findings {
         let retired = match export {
             _ if !old.is_retired() => None,
             Some(export) => Some(RetiredSites::read(export.module(build))?),
-            None => Some(RetiredSites::read(&file::read(&module_file(session, build)?)?)?),
+            None => Some(RetiredSites::read(&read_module(session, build)?)?),
         };
         // The upgrade that left a build of another kind behind has dealt with what it could not map.
         let is_left = export.is_none() && session.chain().services().live_build(build).is_none();

@@ -20,8 +20,7 @@ use cordon_ledger::{
 use cordon_sandbox::Program;
 
 use crate::audit::export::{Export, OpenExport};
-use crate::client::evidence::module_file;
-use crate::client::names::HostNames;
+use crate::client::evidence::read_module;
 use crate::client::session::Session;
 use crate::commands::exploits::submit;
 use crate::commands::report::{Consent, Report};
@@ -172,7 +171,7 @@ fn newest(session: &Session, service: &str) -> Result<BuildId> {
 pub(crate) fn on_retired_engine(session: &mut Session, service: &str) -> Result<BTreeSet<BuildId>> {
     let first = session.chain().services().enrolled(service).map(|it| it.0).min();
     let Some(first) = first else { return Ok(BTreeSet::new()) };
-    let is_native = Program::is_native(&file::read(&module_file(session, first)?)?);
+    let is_native = Program::is_native(&read_module(session, first)?);
     Ok(BTreeSet::from_iter((!is_native).then_some(first)))
 }
 
@@ -205,7 +204,7 @@ pub(crate) fn ensure_unused(
 ) -> Result<()> {
     let mut hosts = session.hosts();
     let census = FleetCensus::take(session, &hosts, limits::THOROUGH_PASSES);
-    let names = |hosts: &[HostId]| HostNames::of(session.history(), hosts).abridged(hosts);
+    let names = |hosts: &[HostId]| session.history().some_names(hosts);
     let builds = census.servers(session, service).unwrap_or_default().builds.into_iter();
     let users =
         BTreeSet::from_iter(builds.filter(|it| is_retired(it.build)).flat_map(|it| it.hosts));
