@@ -104,3 +104,7 @@ In `all-at-once`, none of 451,751 legitimate requests was blocked, and none of 4
 The machines were 90% busy for 30 s, half of it in the kernel. On one machine, 667 hosts on eight cores take 7.6 s, and have no such tail.
 
 The first run of `thirty-bugs` reported that an immune host had allowed a variant. The lab's estimate of that machine's clock had stepped back by 13 ms, and the call had ended before the host enforced. Commit fc526374 fixed the lab.
+
+## Where the power cut's tail comes from
+
+One machine does not show the tail, so only the full fleet can say whether a cheaper start and fewer requests for freshness remove it, and where the rest of the time goes.
