@@ -17,7 +17,8 @@ const Row Rows[] = {
     {{Effect::None},
      "__errno_location __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc __h_errno_location __tls_get_addr "
      "_setjmp __sigsetjmp getpid getppid gettid getuid geteuid pthread_self pthread_getspecific sysconf getpagesize "
-     "random rand drand48 lrand48 clock access setsockopt posix_fadvise sched_yield "
+     "random rand drand48 lrand48 clock access setsockopt posix_fadvise sched_yield getgid getegid "
+     "feof ferror fileno ftell ftello isatty fnmatch "
      "atoi atol atoll atof strlen strnlen strcmp strncmp strcasecmp strncasecmp strcoll strchr strrchr strchrnul strstr "
      "strcasestr strspn strcspn strpbrk memchr memrchr memmem memcmp bcmp tolower toupper localeconv getenv "
      "__fdelt_chk inet_addr htons htonl ntohs ntohl difftime free malloc_usable_size "
@@ -31,11 +32,12 @@ const Row Rows[] = {
      "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data"},
     {{Effect::None, NoArgument, NoArgument, true},
      "strerror strerrordesc_np syslog vsyslog __syslog_chk perror inet_ntoa localtime gmtime pcre2_match_8 "
+     "ctime asctime gai_strerror "
      "SSL_get_error ERR_peek_error ERR_clear_error"},
     {{Effect::Allocates},
      "malloc calloc realloc reallocarray strdup strndup memalign aligned_alloc _Znwm _Znam _ZnwmSt11align_val_t "
      "_ZnwmRKSt9nothrow_t _ZnamRKSt9nothrow_t cordon_pool_block"},
-    {{Effect::Allocates, 0, 8}, "posix_memalign"},
+    {{Effect::Allocates, 0, 8}, "posix_memalign asprintf vasprintf"},
     {{Effect::ReadsInput},
      "read:ipl __read_chk:ipll readv:ipi recv:ipli __recv_chk:iplli recvfrom:iplipp __recvfrom_chk:ipllipp recvmsg:ipi "
      "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
@@ -43,10 +45,13 @@ const Row Rows[] = {
     {{Effect::StandIn},
      "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendfile:iipl SSL_write:ppi open:pi openat:ipi close:i "
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
-     "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p"},
+     "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p fopen:pp fclose:p fseek:pli"},
     {{Effect::Helper, NoArgument, NoArgument, false, "jump"}, "longjmp _longjmp siglongjmp __longjmp_chk"},
     {{Effect::Helper, NoArgument, NoArgument, false, "accept"}, "accept accept4"},
     {{Effect::Helper, NoArgument, NoArgument, false, "address"}, "getpeername getsockname"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "option"}, "getsockopt"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "parse_address"}, "inet_pton"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "print_to"}, "dprintf vdprintf"},
     {{Effect::Helper, NoArgument, NoArgument, false, "split"}, "strtok_r"},
     {{Effect::Helper, NoArgument, NoArgument, false, "separate"}, "strsep"},
     {{Effect::Helper, NoArgument, NoArgument, false, "split_plain"}, "strtok"},
@@ -90,10 +95,13 @@ const Row Rows[] = {
      "_ZNKSt8__detail20_Prime_rehash_policy11_M_next_bktEm"},
     {{Effect::WritesFixed, 0, 8}, "time"},
     {{Effect::WritesFixed, 0, 4}, "rand_r"},
-    {{Effect::WritesFixed, 1, 4}, "frexp"},
+    {{Effect::WritesFixed, 1, 4}, "frexp inet_aton"},
     {{Effect::WritesFixed, 1, 8}, "strtol strtoll strtoul strtoull strtod strtof strtold strtoimax strtoumax modf"},
     {{Effect::WritesFixed, 1, 16}, "clock_gettime"},
     {{Effect::WritesFixed, 1, 56, true}, "localtime_r gmtime_r"},
+    {{Effect::WritesFixed, 0, 56, true}, "mktime timegm"},
+    {{Effect::WritesFixed, 2, 56, true}, "strptime"},
+    {{Effect::WritesFixed, 1, 26, true}, "ctime_r asctime_r"},
     {{Effect::WritesFixed, 1, 144}, "stat lstat fstat getrusage"},
     {{Effect::WritesCounted, 0, 2}, "memcpy memmove mempcpy memset strncpy stpncpy"},
     {{Effect::WritesCounted, 0, 1}, "bzero explicit_bzero"},
@@ -139,7 +147,7 @@ const llvm::StringMap<Effects> &table() {
 
 std::optional<Effects> effectsOf(llvm::StringRef function) {
     // The C library's headers rename some calls, and keep their leading arguments.
-    if (llvm::is_contained({"open64", "openat64", "pread64", "sendfile64", "stat64", "lstat64", "fstat64",
+    if (llvm::is_contained({"fopen64", "open64", "openat64", "pread64", "sendfile64", "stat64", "lstat64", "fstat64",
                           "posix_fadvise64"}, function))
         function = function.drop_back(2);
     if (function == "__getdelim") function = "getdelim";

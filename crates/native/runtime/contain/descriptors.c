@@ -88,19 +88,19 @@ struct descriptor *cordon_descriptor_classified(int number) {
     return entry;
 }
 
-static uint32_t inode_of(int number) {
+uint32_t cordon_inode_of(int number, mode_t type) {
     struct stat status;
     int saved_errno = errno;
-    bool is_socket = !fstat(number, &status) && S_ISSOCK(status.st_mode);
+    bool has_type = !fstat(number, &status) && (status.st_mode & S_IFMT) == type;
     errno = saved_errno;
-    return is_socket ? status.st_ino : 0;
+    return has_type ? status.st_ino : 0;
 }
 
 /* A program may close a descriptor with a bare system call, and then reuse its number. */
 bool cordon_is_dropped(int number) {
     const struct descriptor *entry = cordon_descriptor(number);
     if (!entry || !entry->dropped) return false;
-    if (inode_of(number) == entry->dropped_inode) return true;
+    if (cordon_inode_of(number, S_IFSOCK) == entry->inode) return true;
     cordon_descriptor_reset(number, ROLE_UNKNOWN);
     return false;
 }
@@ -109,7 +109,7 @@ void cordon_drop(int number, uint64_t input_ns) {
     cordon_record_withdraw(number, input_ns);
     struct descriptor *entry = cordon_descriptor(number);
     if (!is_connection(entry)) return;
-    entry->dropped_inode = inode_of(number);
+    entry->inode = cordon_inode_of(number, S_IFSOCK);
     entry->dropped = true;
     syscall(SYS_shutdown, number, SHUT_RDWR);
 }

@@ -17,6 +17,7 @@ enum role {
     ROLE_BACK_END,
     ROLE_DATAGRAM,
     ROLE_RANDOM,
+    ROLE_LOG,
 };
 
 struct descriptor {
@@ -25,7 +26,7 @@ struct descriptor {
     bool duplicated;
     bool finished; /* The peer has sent all that it will. */
     bool dropped;  /* Containment has cut the connection. */
-    uint32_t dropped_inode;
+    uint32_t inode; /* Of a log, or of a connection that has been cut. */
     uint32_t unread; /* The bytes that the program has had from a batch, and the kernel still holds. */
     /* The listener's position, for a listener, a datagram socket and a client. */
     uint16_t listener;
@@ -67,6 +68,8 @@ static inline bool is_live_client(int number) {
 struct descriptor *cordon_descriptor_reset(int number, enum role role);
 /* Like `cordon_descriptor`, but asks the kernel about a descriptor whose role is unknown. */
 struct descriptor *cordon_descriptor_classified(int number);
+/* Zero unless the file is of this type, such as S_IFSOCK. */
+uint32_t cordon_inode_of(int number, mode_t type);
 uint32_t cordon_new_connection_number(void);
 /* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. The input that was
  * recorded at `input_ns` or later is forgotten, or for a datagram socket only that one datagram. */

@@ -12,6 +12,7 @@
 
 enum {
     ACTIONS_MAX = 1 << 16,
+    SEARCHED_ACTIONS_MAX = 256,
     /* The most freed memory that may wait for a commit. */
     DEFERRED_BYTES_MAX = 16 << 20,
     /* The most that one run adds to its blocks. One site may allocate thousands. */
@@ -156,6 +157,15 @@ struct action *cordon_undo_note(void (*run)(void *), void *argument, bool at_com
     }
     undo->actions[undo->action_count] = (struct action){run, argument, cordon_undo_log.cursor, at_commit};
     return &undo->actions[undo->action_count++];
+}
+
+struct action *cordon_undo_find(void (*run)(void *), const void *argument) {
+    size_t count = cordon_undo_open() ? cordon_undo.action_count : 0;
+    for (size_t back = 1; back <= count && back <= SEARCHED_ACTIONS_MAX; back++) {
+        struct action *action = &cordon_undo.actions[count - back];
+        if (action->run == run && action->argument == argument) return action;
+    }
+    return NULL;
 }
 
 void cordon_undo_at_rewind(void (*action)(void *), void *argument) { cordon_undo_note(action, argument, false); }

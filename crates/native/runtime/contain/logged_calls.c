@@ -10,9 +10,6 @@
 #include "descriptors.h"
 #include "logged_io.h"
 
-/* A descriptor that was opened longer ago than this many actions is treated like any other. */
-enum { OPENING_SEARCH_MAX = 256 };
-
 static void close_descriptor(void *number) { close((int)(intptr_t)number); }
 
 static int opened(int descriptor) {
@@ -20,18 +17,9 @@ static int opened(int descriptor) {
     return descriptor;
 }
 
-static struct action *opening_of(int descriptor) {
-    size_t count = cordon_undo_open() ? cordon_undo.action_count : 0;
-    for (size_t back = 1; back <= count && back <= OPENING_SEARCH_MAX; back++) {
-        struct action *action = &cordon_undo.actions[count - back];
-        if (action->run == close_descriptor && (intptr_t)action->argument == descriptor) return action;
-    }
-    return NULL;
-}
+static struct action *opening_of(int descriptor) { return cordon_undo_find(close_descriptor, (void *)(intptr_t)descriptor); }
 
 bool cordon_opened_since_checkpoint(int descriptor) { return opening_of(descriptor) != NULL; }
-
-static bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
 
 static int open_logged(int folder, const char *path, int flags, va_list rest) {
     if (takes_mode(flags) || flags & O_TRUNC) cordon_undo_commit();
@@ -137,6 +125,16 @@ void cordon_undo_address(int descriptor, struct sockaddr *address, socklen_t *by
     cordon_undo_save(bytes, sizeof *bytes);
 }
 
+void cordon_undo_option(int descriptor, int level, int name, void *value, socklen_t *bytes) {
+    if (level == SOL_SOCKET && name == SO_ERROR) cordon_undo_commit(); /* Reading it clears it. */
+    cordon_undo_address(descriptor, value, bytes);
+}
+
+void cordon_undo_parse_address(int family, const char *text, void *address) {
+    (void)text;
+    cordon_undo_save(address, family == AF_INET6 ? 16 : 4);
+}
+
 /* Logs the delimiter that ends the next token, and returns where the one after may start. */
 static char *save_token_end(char *text, const char *delimiters) {
     text += strspn(text, delimiters);
@@ -162,11 +160,6 @@ void cordon_undo_separate(char **rest, const char *delimiters) {
     if (!cordon_undo_open() || !*rest) return;
     cordon_undo_save(rest, sizeof *rest);
     cordon_undo_save(*rest + strcspn(*rest, delimiters), 1);
-}
-
-void cordon_undo_print(FILE *stream) {
-    if (!stream) stream = stdout;
-    if ((stream != stdout && stream != stderr) || !cordon_is_own_log(stream->_fileno)) cordon_undo_commit();
 }
 
 /* A jump may skip the return that would have saved its target's frame. */

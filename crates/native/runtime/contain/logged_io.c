@@ -5,8 +5,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
-#include <stdio.h>
-#include <stdio_ext.h>
 #include <string.h>
 #include <sys/select.h>
 #include <sys/sendfile.h>
@@ -95,11 +93,6 @@ void cordon_unstage(void *buffer, const char *staged, ssize_t length) {
     if (length <= 0) return;
     cordon_undo_save(buffer, length);
     memcpy(buffer, staged, length);
-}
-
-bool cordon_is_own_log(int descriptor) {
-    return (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) &&
-           !is_connection(cordon_descriptor_classified(descriptor));
 }
 
 bool cordon_before_write(int descriptor) {
@@ -297,32 +290,6 @@ ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t l
 void cordon_undo_accept(void) {
     cordon_undo_commit();
     cordon_undo.owned = false;
-}
-
-/* ---- Streams. After a rewind, a stream loses what it had buffered, and its read fails like any other. */
-
-#define RECEIVE_FROM_STREAM(stream, type, call, succeeded)                                                      \
-    for (;; __fpurge(stream)) {                                                                                 \
-        cordon_undo_commit();                                                                                   \
-        type result = (call);                                                                                   \
-        int descriptor = (stream)->_fileno;                                                                     \
-        if (!cordon_input_rewound(descriptor, (succeeded) && is_live_client(descriptor), CALLER)) return result; \
-    }
-
-char *cordon_logged_fgets(char *line, int capacity, FILE *stream) {
-    RECEIVE_FROM_STREAM(stream, char *, fgets(line, capacity, stream), result != NULL)
-}
-
-size_t cordon_logged_fread(void *buffer, size_t size, size_t count, FILE *stream) {
-    RECEIVE_FROM_STREAM(stream, size_t, fread(buffer, size, count, stream), result > 0)
-}
-
-ssize_t cordon_logged_getdelim(char **line, size_t *capacity, int delimiter, FILE *stream) {
-    RECEIVE_FROM_STREAM(stream, ssize_t, getdelim(line, capacity, delimiter, stream), result > 0)
-}
-
-ssize_t cordon_logged_getline(char **line, size_t *capacity, FILE *stream) {
-    RECEIVE_FROM_STREAM(stream, ssize_t, getline(line, capacity, stream), result > 0)
 }
 
 /* ---- Waits. A wait for one descriptor is usually part of a handler, and not an event loop. */

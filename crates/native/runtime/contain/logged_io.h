@@ -2,6 +2,7 @@
 #ifndef CORDON_LOGGED_IO_H
 #define CORDON_LOGGED_IO_H
 
+#include <fcntl.h>
 #include <sys/types.h>
 #include <sys/uio.h>
 
@@ -23,6 +24,7 @@ char *cordon_staging_for_read(int descriptor, size_t capacity);
 char *cordon_staging(size_t capacity); /* For a read that consumes nothing. */
 void cordon_unstage(void *buffer, const char *staged, ssize_t length);
 bool cordon_opened_since_checkpoint(int descriptor);
+static inline bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
 
 /* ---- batch.c */
 

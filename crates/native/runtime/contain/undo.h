@@ -194,6 +194,8 @@ void cordon_undo_abandon(void);
 bool cordon_undo_begin(void);
 /* Returns null, and gives up the checkpoint, if the log is closed or full. */
 struct action *cordon_undo_note(void (*run)(void *), void *argument, bool at_commit);
+/* Finds an action among the latest few, or returns null. */
+struct action *cordon_undo_find(void (*run)(void *), const void *argument);
 /* Whether at least half of the log is free. */
 bool cordon_undo_is_roomy(void);
 /* Whether every store since the log was at `cursor` went to memory that is newer than the checkpoint. No other
@@ -234,7 +236,7 @@ void cordon_undo_waiting(struct frame *frame);
 bool cordon_prepare_rewind(void);
 _Noreturn void cordon_rewind(enum resumption resumption);
 
-/* ---- logged_calls.c */
+/* ---- logged_files.c */
 
 /* Commits, unless the stream is the server's own log. Null means standard output. */
 void cordon_undo_print(FILE *stream);

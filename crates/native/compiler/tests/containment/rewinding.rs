@@ -239,3 +239,20 @@ fn the_standard_containers_are_put_back_exactly() {
         }
     }
 }
+
+#[test]
+fn a_rewind_crosses_log_lines_and_reads_of_files_but_not_a_journal() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(folder.path().join("var/log")).unwrap();
+    std::fs::write(folder.path().join("page"), b"\x01\0\x02\x03").unwrap();
+    let program = crate::rig::build("chores", cordon_compiler::Language::C, &["chores.c", "-O2"]);
+    let mut server = Server::start(&program, &[folder.path().to_str().unwrap()]);
+    let chores = ["log", "write", "reopen", "page", "address", "time", "text", "option"];
+    for (count, chore) in (1..).zip(chores) {
+        assert_eq!(server.attack(&format!("!{chore}")), (String::new(), How::Rewound), "{chore}");
+        assert_eq!(server.connect().ask(" none"), format!("{count} 1 (nil)"), "{chore}");
+    }
+    assert_eq!(server.connect().ask(" page"), "9 1 0x302000001");
+    assert_eq!(std::fs::read(folder.path().join("var/log/server")).unwrap(), b"1\n1\nline\n3\n");
+    assert_eq!(server.attack("!journal").1, How::WorkerEnded);
+}
