@@ -31,6 +31,18 @@ Both runs were then repeated together on eight busy cores. They ended no worker 
 **A second free.** A later trial ended a Redis just as its signature arrived, at a second free outside the hook. Only a block in quarantine could be freed again, and this one probably had its first free before that.
 A second free needs no bytes, so it is now always skipped. The test is `a_second_free_is_skipped_even_if_the_blocks_bytes_are_gone`.
 
+**Ordinary chores.** Small servers do several things before a bug that closed the log for no good reason. After those, even a null pointer ended the worker. We chose these by reasoning, since no example dies of them.
+
+| Before the fault | Now |
+|---|---|
+| A line for a log file | A file that was opened for appending, by a path with `/var/log/` in it, counts like standard error. The line stays, and may be repeated. A name such as `data.log` does not count, since it may be a database's journal |
+| `fopen` for reading, `fgets`, `fread`, `fseek` and `fclose` | A rewind closes the stream |
+| `inet_pton`, `getsockopt`, `mktime`, `asprintf` and about 20 more | They are modelled |
+| A write that ended in a heap slot's padding | The request's own `strlen` then ended the worker. It may now read that back, as after a global, until the block is freed |
+
+Three more were rejected. A read of zeroed heap padding broke the test against [made-up bytes](running-on-zeros.md). Room for a struct would let a request run on with fields that it had overwritten.
+Room for every block of a named origin would take at least a page for each.
+
 **The limit.** With nothing to rewind to, the worker still ends for an access before an object or beyond its padding, or a read past a heap block or a stack variable that has [no room](../decisions/stack-room.md). It also ends for [a read that could show a freed block](freed-block-is-shown.md).
 Structs and initialised globals have only 16 to 256 bytes of padding. A loop is judged and counted at each access in the padding, and another client that writes there is dropped.
 

@@ -127,4 +127,4 @@ not included. The resident size grew by 6 MB. We have not measured what the wait
 - A relaxed atomic store, or a store to unlocked shared data, is undone like any other. So is another thread's write to a local variable of a function that has no loop, if that function has run since the checkpoint.
 - After a read from a back end, it is the back end's connection that is dropped.
 - A loop that began while the program was dormant, and touches no memory itself, stays dormant. A checkpoint does not survive a return to it.
-- `std::shared_ptr` in a threaded program, sequentially consistent counters, `fopen` and exceptions close the log.
+- `std::shared_ptr` in a threaded program, sequentially consistent counters and exceptions close the log.

@@ -77,8 +77,9 @@ struct variables {
     struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */
 };
 extern __thread struct variables *cordon_variables;
-/* Whether a stopped request has been let store this far past the end of the global at `start`. */
-bool cordon_has_spilled(const char *start, size_t extent);
+/* Whether a stopped request has been let store up to `end`, past the global or block at `start`. */
+bool cordon_has_spilled(const char *start, const char *end);
+void cordon_forget_spill(const char *start);
 /* Whether `address` is in the top part of the thread's own stack, of this many equal parts. */
 bool cordon_is_shallow(const void *address, unsigned parts);
 extern cordon_lock cordon_threads_lock;

@@ -39,7 +39,7 @@ void cordon_raise_bounds(const struct cordon_site *site, const struct object *ob
     if (__builtin_add_overflow((uintptr_t)address, bytes, &end)) end = UINTPTR_MAX;
     uint64_t before = address < object->start ? (uintptr_t)object->start - (uintptr_t)address : 0;
     uint64_t after = end > own_end ? end - own_end : 0, extent = before > after ? before : after;
-    if (!write && !before && after && cordon_has_spilled(object->start, after)) return;
+    if (!write && !before && after && cordon_has_spilled(object->start, (const char *)end)) return;
     struct cordon_fault fault = {
         .kind = CORDON_BOUNDS, .site = site->key, .object = object->key, .extent = extent, .write = write, .far = far};
     if (blame == BLAME_OWN) fault.sides = (after ? CORDON_AFTER : 0) | (before ? CORDON_BEFORE : 0);

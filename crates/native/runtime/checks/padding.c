@@ -1,49 +1,75 @@
 /* Lets a stopped overrun that cannot be undone end in its object's own padding, which nothing else uses.
  *
- * The variable keeps its bounds, so the next attack is stopped too. But a global outlasts the request, and other
+ * The object keeps its bounds, so the next attack is stopped too. But a global or a block outlasts the request, and other
  * clients may be led to read what was stored past its end. Such a read is no fault. */
+#include <stdatomic.h>
+#include <string.h>
+
 #include "checks.h"
 
 enum { SPILLS_MAX = 256 };
 
-/* A global, and how far past its end a stopped request has stored. Entries are taken in order, and never freed. */
+/* An object, and the end of what a stopped request has stored past it. */
 static struct spill {
-    const char *start;
-    size_t extent;
+    const char *_Atomic start;
+    const char *_Atomic end;
 } spills[SPILLS_MAX];
+/* No later entry has ever been taken. */
+static size_t spill_count;
 
-static bool note_spill(const char *start, size_t extent) {
-    for (struct spill *spill = spills; spill < spills + SPILLS_MAX; spill++) {
-        const char *owner = __sync_val_compare_and_swap(&spill->start, NULL, start);
-        if (owner && owner != start) continue;
-        __atomic_fetch_max(&spill->extent, extent, __ATOMIC_SEQ_CST);
-        return true;
-    }
-    return false;
+static struct spill *find_spill(const char *start) {
+    for (size_t at = __atomic_load_n(&spill_count, __ATOMIC_ACQUIRE); at--;)
+        if (spills[at].start == start) return &spills[at];
+    return NULL;
 }
 
-bool cordon_has_spilled(const char *start, size_t extent) {
-    for (const struct spill *spill = spills; spill < spills + SPILLS_MAX; spill++) {
-        const char *owner = __atomic_load_n(&spill->start, __ATOMIC_SEQ_CST);
-        if (!owner) break;
-        if (owner == start) return extent <= __atomic_load_n(&spill->extent, __ATOMIC_SEQ_CST);
+static bool note_spill(const char *start, const char *end) {
+    struct spill *spill = find_spill(start);
+    for (size_t at = 0; !spill && at < SPILLS_MAX; at++) {
+        if (atomic_compare_exchange_strong(&spills[at].start, &(const char *){NULL}, start)) spill = &spills[at];
+        __atomic_fetch_max(&spill_count, at + 1, __ATOMIC_SEQ_CST);
     }
-    return false;
+    if (spill && spill->end < end) spill->end = end;
+    return spill != NULL;
+}
+
+bool cordon_has_spilled(const char *start, const char *end) {
+    const struct spill *spill = find_spill(start);
+    return spill && end <= spill->end;
+}
+
+void cordon_forget_spill(const char *start) {
+    for (struct spill *spill; UNLIKELY(spill = find_spill(start)); spill->start = NULL) spill->end = NULL;
+}
+
+/* A slot's padding holds what earlier users left there, which must not reach anyone. One more zero ends any text. */
+static void wipe_padding(const struct object *block, const char *end) {
+    const struct spill *spill = find_spill(block->start);
+    const char *from = block->start + block->bytes;
+    if (spill && spill->end > from) from = spill->end;
+    if (from <= end) memset((char *)from, 0, end + 1 - from);
 }
 
 /* The last byte of the padding is never given away, so text in a global's still ends. */
-static bool ends_in_padding(bool find(const char *, struct object *), size_t extent) {
-    struct object meant, reached;
-    return find(cordon_misused, &meant) && meant.start == cordon_misused && meant.state == BLOCK_LIVE &&
-           find(meant.start + meant.bytes + extent, &reached) && reached.start == meant.start;
+static bool ends_in_padding(bool find(const char *, struct object *), size_t extent, struct object *meant) {
+    struct object reached;
+    return find(cordon_misused, meant) && meant->start == cordon_misused && meant->state == BLOCK_LIVE &&
+           find(meant->start + meant->bytes + extent, &reached) && reached.start == meant->start;
 }
 
 bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort) {
     if (fault->kind != CORDON_BOUNDS || !cordon_misused || !fault->extent) return false;
-    if (!is_last_resort && (!fault->write || in_heap(cordon_misused))) return false;
-    if (in_heap(cordon_misused) && is_annex(slot_at(cordon_misused)) && fault->extent >= PIECE_PADDING) return false;
-    if (ends_in_padding(cordon_find_global, fault->extent))
-        return !fault->write || note_spill(cordon_misused, fault->extent);
-    /* Other padding holds what earlier users left there, which must not reach anyone. */
-    return fault->write && ends_in_padding(in_heap(cordon_misused) ? cordon_find_block : cordon_find_variable, fault->extent);
+    bool is_block = in_heap(cordon_misused);
+    if (!is_last_resort && (!fault->write || is_block)) return false;
+    struct object meant;
+    if (!ends_in_padding(is_block ? cordon_find_block : cordon_find_global, fault->extent, &meant))
+        return !is_block && fault->write && ends_in_padding(cordon_find_variable, fault->extent, &meant);
+    const char *end = meant.start + meant.bytes + fault->extent;
+    if (is_block) {
+        if (!fault->write) return false;
+        if (is_annex(slot_at(meant.start))) return fault->extent < PIECE_PADDING;
+        wipe_padding(&meant, end);
+        set_state(slot_at(meant.start), BLOCK_MARKED); /* So that its release forgets the spill. */
+    }
+    return !fault->write || note_spill(meant.start, end);
 }

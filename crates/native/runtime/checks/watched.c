@@ -179,6 +179,7 @@ static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
     char *start = slot_start(slot);
     bool marks = is_held_long(slot_origin(slot)) || is_one_way(slot) || cordon_mode & WATCHES_EVERYTHING;
     if (cordon_undo_open()) log_tag(slot, true);
+    cordon_forget_spill(start);
     if (slot_state(slot) == BLOCK_MARKED && slot.region->has_parents) {
         cordon_annex_release(slot);
         cordon_pools_release(start, block_bytes(slot));

@@ -33,6 +33,19 @@ fn an_object_with_no_room_absorbs_only_what_fits_its_padding() {
     }
 }
 
+#[test]
+fn a_blocks_padding_shows_what_the_attack_wrote_and_nothing_of_an_earlier_block() {
+    let mut server = Server::start(&SPILLS, &[]);
+    for attack in ["s 24", "s 26", "p 30"] {
+        assert_eq!(server.attack(attack), ABSORBED, "{attack}");
+    }
+    assert_eq!(server.connect().ask("o 29"), "4 0");
+    server.connect().ask("n 1");
+    assert_eq!(server.attack("p 30"), ABSORBED);
+    server.connect().ask("n 1000000");
+    assert_eq!(server.attack("o 29").1, How::WorkerEnded, "the slot's next block is checked again");
+}
+
 /// Any room has an end. `journal/bugs/stopped-attack-ends-worker.md` says why nothing else is then safe.
 #[test]
 fn a_worker_survives_an_overrun_of_its_whole_room_and_ends_beyond_it() {

@@ -46,6 +46,14 @@ __attribute__((noinline)) static void serve(int client) {
     if (way == 't') sprintf(topic, "%*s", (int)number, "");
     if (way == 'm') memset(motto, 'x', number);
     if (way == 'h') memset(old_block, 'x', number);
+    if (way == 's' && sprintf(old_block, "%*s", (int)number, "") != strlen(old_block)) _exit(1);
+    if (way == 'p') old_block[number] = 1;
+    if (way == 'o' && old_block[number]) _exit(1);
+    /* This renews the block, until it has the same slot again. */
+    for (char *first = old_block; way == 'n' && number--;) {
+        free(old_block);
+        if ((old_block = malloc(24)) && old_block == first) break;
+    }
     size_t value = way == 'r' ? topic[number] : strlen(topic);
     if (*after_topic || strcmp(after_motto, "second") != 0) _exit(1);
     send(client, line, snprintf(line, sizeof line, "%d %zu\n", total, value), MSG_NOSIGNAL);
@@ -56,6 +64,9 @@ int main(void) {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     if (bind(listener, &address, sizeof address) || getsockname(listener, &address, &(socklen_t){sizeof address})) return 1;
     listen(listener, 8);
+    old_block = malloc(31);
+    explicit_bzero(memset(old_block, 's', 31), 1);
+    free(old_block);
     old_block = malloc(24);
     arm();
     dprintf(STDOUT_FILENO, "%d\n", ntohs(address.sin_port));
