@@ -30,4 +30,14 @@ Each of its runs is undone at the fault or just before its first commit. That cl
 It is also so for TLS, datagrams, `recvmsg` and processes with threads, whose checkpoint moves to each new read: another thread could be handed a client whose bytes are still queued.
 A last client that cannot be cleared, because it was read through a `FILE` or has had its reply, is dropped only at step 5, when [the worker would otherwise end](stopped-attack-ends-worker.md).
 
+**Under load.** A throwaway epoll server had twelve clients that split and pipelined their requests, and two that overran a stack array. Each cell is one run of 3 s, with about 23,000 requests and 640 attacks. No reply was wrong.
+
+| The loop reads every client, and then | Innocent clients dropped, before | After | Attacks that ran on in an enlarged array, before | After |
+|---|---|---|---|---|
+| Runs and answers each | 2 | 0 | 657 | 626 |
+| Runs all, and answers all | 39 | 0 | 291 | 117 |
+| The same, having read each until `EAGAIN` | 488 | 0 | 605 | 4 |
+
+None was dropped in 20 other shapes either, with threads or signals. One of those found a mistake of ours. A read that failed with `EAGAIN` no longer forbade a repeated run, but it committed in that run, which ended the worker. It now fails again.
+
 **Tests.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`, and `containment/batching.rs` for the shapes of loop.

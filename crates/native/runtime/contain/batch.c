@@ -16,13 +16,11 @@ enum {
     INPUTS_MAX = 1024,
     /* The recorder keeps no more of a peek. */
     UNREAD_BYTES_MAX = 1 << 16,
-    /* Each read peeks at its client's earlier bytes again, and a repeated run may spin on one that gets nothing. */
-    READS_MAX = 4 * INPUTS_MAX,
 };
 
 /* The reads after the checkpoint's own. Consecutive ones from one client are one input. */
 static struct batch {
-    size_t count, reads;
+    size_t count;
     struct input {
         int descriptor;
         size_t bytes;
@@ -35,10 +33,10 @@ size_t cordon_batch_count(void) { return batch.count; }
 
 void cordon_batch_settle(void) {
     static char taken[UNREAD_BYTES_MAX];
-    if (!batch.reads) return;
+    if (!batch.count) return;
     int saved_errno = errno;
     size_t count = batch.count;
-    batch.count = batch.reads = 0;
+    batch.count = 0;
     cordon_undo_abandon();
     for (const struct input *input = batch.inputs; input < batch.inputs + count; input++) {
         struct descriptor *entry = cordon_descriptor(input->descriptor);
@@ -69,7 +67,7 @@ static bool may_join(int descriptor, int flags) {
     if (undo->owner == descriptor ? is_alone : !__libc_single_threaded) return false;
     if (flags & ~(MSG_DONTWAIT | MSG_WAITALL) || !is_live_client(descriptor) || !cordon_undo_wanted()) return false;
     return !cordon_descriptor(descriptor)->tls && !cordon_descriptor(descriptor)->duplicated &&
-           (undo->owner_awaits_reply || cordon_has_only_read());
+           (undo->owner_awaits_reply || undo->redo.stage != REDO_IDLE || cordon_has_only_read());
 }
 
 /* How many of a client's bytes this run may get. */
@@ -91,6 +89,7 @@ static bool would_fail_for_now(int descriptor, int flags) {
 static void add(int descriptor, size_t bytes) {
     uint32_t *unread = &cordon_descriptor(descriptor)->unread;
     cordon_undo_save(unread, sizeof *unread);
+    cordon_undo_save(&batch.count, sizeof batch.count);
     *unread += bytes;
     if (!batch.count || batch.inputs[batch.count - 1].descriptor != descriptor)
         batch.inputs[batch.count++] = (struct input){descriptor, 0, cordon_serving.recorded_ns, NULL};
@@ -102,15 +101,11 @@ static void add(int descriptor, size_t bytes) {
 
 bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *length) {
     struct undo *undo = &cordon_undo;
-    if (!capacity || !may_join(descriptor, flags) || batch.count == INPUTS_MAX || batch.reads == READS_MAX) return false;
+    if (!capacity || !may_join(descriptor, flags) || batch.count == INPUTS_MAX || undo->redo.reads++ >= READS_MAX) return false;
     size_t unread = cordon_descriptor(descriptor)->unread, allowed = allowance(descriptor);
     size_t wanted = capacity > UNREAD_BYTES_MAX - unread ? UNREAD_BYTES_MAX + 1 : unread + capacity;
     cordon_undo_save(&undo->owned, (char *)undo->loop_frames - (char *)&undo->owned);
     cordon_undo_save(&cordon_serving, offsetof(struct serving, has_peeked));
-    if (__libc_single_threaded) {
-        cordon_undo_save(&batch, offsetof(struct batch, inputs));
-        batch.reads++;
-    }
     *length = -1;
     if (allowed <= unread) return errno = EAGAIN, true;
 

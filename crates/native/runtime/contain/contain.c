@@ -140,7 +140,7 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     cordon_try_redoing(fault, intact);
     if (undo->redo.replied) cordon_undo_commit();
     if (undo->kind == AT_ATTEMPT || (blames_owner() && !cordon_batch_count())) try_rewinding(fault);
-    if (undo->owned || undo->is_handler_shared) cordon_try_blaming(fault);
+    if (undo->owned || undo->is_handler_shared || cordon_batch_count()) cordon_try_blaming(fault);
     if (intact && cordon_cut_dangling()) return let_pass(fault);
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);

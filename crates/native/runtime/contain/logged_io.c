@@ -151,10 +151,16 @@ static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int 
         if (takes_over(descriptor, result > 0, caller)) cordon_watch_return(caller);
         return result;
     }
+    struct redo *redo = &cordon_undo.redo;
+    bool drains_again = redo->stage == REDO_RUNNING && redo->has_drained && !redo->replied && is_owner(descriptor);
+    if (drains_again && redo->reads++ < READS_MAX) return errno = EAGAIN, -1;
     char *staged = flags & MSG_TRUNC ? NULL : cordon_staging_for_read(descriptor, capacity);
     if (staged) {
         result = read_or_recv(descriptor, staged, capacity, given_flags);
-        if (is_owner(descriptor) && (result >= 0 || errno != EAGAIN)) cordon_undo.repeatable = false;
+        if (is_owner(descriptor)) {
+            redo->has_drained = result < 0 && errno == EAGAIN && redo->reads++ < READS_MAX;
+            cordon_undo.repeatable &= redo->has_drained;
+        }
         cordon_unstage(buffer, staged, result);
         return result;
     }

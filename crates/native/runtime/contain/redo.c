@@ -91,6 +91,7 @@ static void try_searching(const struct cordon_fault *fault) {
     if (!cordon_prepare_rewind()) return leave_redo();
     size_t input_count = 1 + cordon_batch_count();
     *redo = (struct redo){.input_bytes = redo->input_bytes,
+                          .has_drained = redo->has_drained,
                           .input_count = input_count,
                           .acknowledged = redo->replied,
                           .too_long = redo->replied ? redo->input_bytes : input_count + 1,
@@ -141,6 +142,7 @@ static void erase(const struct iovec *parts, size_t kept, size_t length) {
 
 ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
     struct redo *redo = &cordon_undo.redo;
+    redo->reads = 0;
     if (!redo->too_long) cordon_redo_finish();
     if (redo->stage != REDO_REWINDING) {
         if (length > 0 && cordon_undo_open()) redo->input_bytes = length;
@@ -165,7 +167,7 @@ void cordon_redo_committing(void) {
         }
     }
     redo->input_bytes = redo->replied = 0;
-    redo->clears_inputs = false;
+    redo->clears_inputs = redo->has_drained = false;
     cordon_redo_finish();
 }
 

@@ -21,6 +21,8 @@ enum {
     REWIND_STACK_BYTES = 128 << 10,
     REPLIES_OFFSET = LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES,
     REPLIES_BYTES_MAX = 4096,
+    /* Each read of a batch peeks at its client's earlier bytes again, and a repeated run may spin on one that fails. */
+    READS_MAX = 4096,
     ORIGIN_WORDS = 8,
     LOCKS_MAX = 16,
     LOOP_FRAMES_MAX = 12,
@@ -97,6 +99,9 @@ struct redo {
     enum { REDO_IDLE, REDO_REWINDING, REDO_RUNNING } stage;
     /* The length of the latest input. Zero unless the checkpoint is at a read. */
     size_t input_bytes;
+    /* How many reads have followed the checkpoint's with no commit, and whether its client had no more for one. */
+    size_t reads;
+    bool has_drained;
     /* The bytes of replies since the checkpoint: in this run, and in the run that sent them. */
     size_t replied;
     size_t acknowledged;

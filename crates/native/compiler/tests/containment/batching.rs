@@ -35,6 +35,7 @@ fn only_the_attackers_of_a_batch_are_undone_and_dropped() {
         ("lr", "w 0"),
         ("lh", "w 0"),
         ("lhd", "w 0"),
+        ("lh", "a 40"),
         ("lhe", "a 40"),
     ];
     for (habits, attack) in cases {
@@ -82,6 +83,15 @@ fn half_a_request_from_another_client_does_not_shield_an_attack_that_follows_a_r
             clients[at].send("4");
         }
         assert_eq!([0, 2, 3].map(|at| clients[at].line()), ["4", "5", "6"]);
+    }
+}
+
+#[test]
+fn a_request_is_answered_again_by_a_handler_that_reads_until_nothing_is_left() {
+    for habits in ["ed", "hed", "thed"] {
+        let (mut server, mut clients) = start(habits);
+        assert_eq!(turn(&mut clients, &[0], "a 1\nw 0"), [2, 3, 4], "{habits}");
+        assert_eq!((clients[0].rest(), server.contained()), ("1\n".into(), How::Rewound));
     }
 }
 
