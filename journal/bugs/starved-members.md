@@ -1,6 +1,6 @@
 # Members that get too little processor time nearly stop confirming
 
-Part of [outside-7](outbreak-behind-backlog.md). Open.
+Part of [outside-7](outbreak-behind-backlog.md). Partly fixed: [a starved host now does less](../decisions/starvation.md). The figures below are from before that.
 
 **How it shows.** `testing/bench/scale/outside.py` ran 480 hosts on four cores of a busy machine, with 120 detectors for a new bug every 2 s. After the cut that leaves no quorum, outbreaks took up to 45 s to confirm in one run, and 58 s in another.
 The last ones waited for 28 and 46 s after the last outbreak had ended. All 36 reached the log, and no safety promise broke.
@@ -48,4 +48,4 @@ So the protocol recovers at once if the members keep up, and there is a cliff ju
 Going without c4a691a2 gives up what [it gained](../decisions/full-cores.md) in short bursts. Emptying sockets may keep large inputs from ever arriving at a slow host, which we did not test.
 
 **Not established.** Whether the same cause made outbreaks take 2.6 and 4.0 s [among 40,000 hosts](../runs/forty-thousand-native.md#real-faults-in-a-storm), or explains the [goodput at ten times capacity](../decisions/full-cores.md#ten-times-capacity).
-The expected failure of outside-7 shows only a short delay, and no test shows this stall.
+The expected failure of outside-7 shows only a short delay, and `admission/starvation.rs` in the host's tests has the model.
