@@ -3,7 +3,7 @@
  * Checked: no two batches get a certificate, in any rounds.
  *
  * A member may propose either batch in any round, and leave a step whenever it likes, which
- * covers every rule in choice.rs and pacemaker.rs. A vote that was ever sent can be seen by anyone at
+ * covers every rule in choice.rs, leaders.rs and pacemaker.rs. A vote that was ever sent can be seen by anyone at
  * any later time, or never. Traitors have cast every vote there is. Votes for nothing only move
  * timers, so they are steps skipped. Any correct member may forget its round-0 prevote, any
  * number of times: these are the members that have recovered from a lost disk.

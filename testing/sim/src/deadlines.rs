@@ -76,8 +76,8 @@ pub struct Run {
     pub blocks: usize,
     pub handovers: u64,
     pub certificates: u64,
-    /// The latest round in which any block was decided.
-    pub last_round: Round,
+    /// The round in which each block was decided.
+    pub rounds: Vec<Round>,
 }
 
 impl Run {
@@ -144,9 +144,8 @@ fn finish(mut world: World, detected: &[Time]) -> Result<Run, Broken> {
             ordered: world.ordered_at(bug)? - at,
         })
     });
-    let last_round =
-        world.log().iter().map(|it| it.installed.block.round).max().unwrap_or_default();
-    Ok(Run { waits: waits.collect(), lasted, blocks, handovers, certificates, last_round })
+    let rounds = world.log().iter().map(|it| it.installed.block.round).collect();
+    Ok(Run { waits: waits.collect(), lasted, blocks, handovers, certificates, rounds })
 }
 
 fn detect(world: &mut World, detected: &mut Vec<Time>) {

@@ -11,6 +11,7 @@
 //!   them cannot keep members apart, and a traitor must spend a fresh, true bug to split one round.
 //! - **Round 2** first tries the entries that f+1 seats prevoted in round 1, which leaves out a bug that
 //!   only traitors proposed. This rule is used only once, because under it members can swap sides for ever.
+//!   If an earlier height of the term needed a leader, this round has one too.
 //! - **From round 3** members follow a leader (see `leaders`), which guarantees that the height ends.
 //!   Unless there is a polka, the leader adds new candidates, so that they need not wait for another
 //!   height. A silent leader costs a timeout, after which the round goes on without it. A leader that

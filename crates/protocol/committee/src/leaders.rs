@@ -7,10 +7,15 @@
 //! So leaders are drawn by lot. With its votes in one round, each member shows its [`Ticket`] for the next, and
 //! the lowest leads. Two times in three that is a correct member, wherever the traitors sit. Members may disagree
 //! on who has won, which costs the round and nothing else. Late rounds go by turn, so a height ends even without luck.
+//!
+//! Lots alone would give traitors a new chance at every height. So a height that needed one leaves a *steward*, who leads
+//! round 2 of the later heights until another needs a lot. A correct steward ends each of those, and so stays for the term.
+//! The term's first steward is the leader that ended its height. But a traitor can get that post, by giving way once it has
+//! seen that a correct member leads next. So each later steward is the winner of the lot for the round *after* the block's.
 
 use std::collections::BTreeMap;
 
-use cordon_ledger::{Chain, Digest, Round, Seat, SecretKey, VrfProof};
+use cordon_ledger::{Chain, Digest, Height, Round, Seat, SecretKey, VrfProof};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{BALLOT_TICKETS_MAX, FIRST_LED_ROUND, first_late_round};
@@ -25,7 +30,10 @@ pub struct Ticket {
 impl Ticket {
     /// It is `None` unless the leader of `round` is drawn by lot.
     pub fn draw(chain: &Chain, key: &SecretKey, seat: Seat, round: Round) -> Option<Self> {
-        is_drawn(chain, round).then(|| Self { round, proof: key.prove(&lot(chain, seat, round).0) })
+        is_drawn(chain, round).then(|| Self {
+            round,
+            proof: key.prove(&lot(chain, chain.height().next(), seat, round).0),
+        })
     }
 
     /// The lowest wins.
@@ -33,14 +41,14 @@ impl Ticket {
         self.proof.output()
     }
 
-    fn is_valid(&self, chain: &Chain, seat: Seat) -> bool {
-        self.proof.is_valid(chain.committee().key_of(seat), &lot(chain, seat, self.round).0)
+    fn is_valid(&self, chain: &Chain, height: Height, seat: Seat) -> bool {
+        self.proof.is_valid(chain.committee().key_of(seat), &lot(chain, height, seat, self.round).0)
     }
 }
 
 /// This leaves out the log's last hash, which traitors could steer at every height by their choice of bugs.
-fn lot(chain: &Chain, seat: Seat, round: Round) -> Digest {
-    Digest::of("cordon lot", &(chain.seated(), chain.height().next(), round, seat))
+fn lot(chain: &Chain, height: Height, seat: Seat, round: Round) -> Digest {
+    Digest::of("cordon lot", &(chain.seated(), height, round, seat))
 }
 
 fn is_drawn(chain: &Chain, round: Round) -> bool {
@@ -61,9 +69,25 @@ pub(crate) struct Lottery {
     shown: BTreeMap<Round, BTreeMap<Seat, Shown>>,
     /// This member's latest, which its ballots carry.
     pub own: Vec<Ticket>,
+    steward: Option<Seat>,
 }
 
 impl Lottery {
+    /// The next height's lottery. `chain` has just gained this height's block, which is of `round`.
+    pub fn next(mut self, chain: &Chain, round: Round, is_barred: impl Fn(Seat) -> bool) -> Self {
+        if round >= FIRST_LED_ROUND {
+            let drawn_for = if self.steward.is_none() { round } else { round.next() };
+            self.steward =
+                self.winner(chain, chain.height(), drawn_for, is_barred).or(self.steward);
+        }
+        Self { steward: self.steward, ..Self::default() }
+    }
+
+    /// The steward, if there is one and `round` is the one that it leads.
+    pub fn steward(&self, round: Round) -> Option<Seat> {
+        self.steward.filter(|_| round.next() == FIRST_LED_ROUND)
+    }
+
     /// This member has sealed a vote in `round`, and so enters for the next.
     pub fn on_voted(&mut self, chain: &Chain, key: &SecretKey, me: Seat, round: Round) {
         if self.own.last().is_none_or(|last| last.round <= round)
@@ -90,15 +114,27 @@ impl Lottery {
         round: Round,
         is_barred: impl Fn(Seat) -> bool,
     ) -> Option<Seat> {
-        self.shown.retain(|&of, _| of >= round);
+        self.shown.retain(|&of, _| of.next() >= round);
         if !is_drawn(chain, round) {
             return (round >= FIRST_LED_ROUND).then(|| leaders(chain, round)[0]);
         }
+        self.winner(chain, chain.height().next(), round, is_barred)
+    }
+
+    fn winner(
+        &mut self,
+        chain: &Chain,
+        height: Height,
+        round: Round,
+        is_barred: impl Fn(Seat) -> bool,
+    ) -> Option<Seat> {
         let shown = self.shown.get_mut(&round)?.iter_mut();
         let mut entered = Vec::from_iter(shown.filter(|it| !is_barred(*it.0)));
         entered.sort_by_key(|it| it.1.number);
         entered.into_iter().find_map(|(&seat, it)| {
-            it.is_valid.get_or_insert_with(|| it.ticket.is_valid(chain, seat)).then_some(seat)
+            it.is_valid
+                .get_or_insert_with(|| it.ticket.is_valid(chain, height, seat))
+                .then_some(seat)
         })
     }
 }

@@ -2,6 +2,8 @@
 //! Whatever count of prevotes a rule asks for, some members then have it and others do not. That
 //! splits every round which no correct member leads, until the other members say whose prevotes they miss.
 
+use std::collections::BTreeMap;
+
 use cordon_host::Message;
 use cordon_host::committee::Ballot;
 use cordon_ledger::{Batch, Entry, Height, HostId, Phase, Round};
@@ -17,6 +19,9 @@ pub(super) struct SplitRounds {
     spent: Vec<Entry>,
     /// The last leader's prevote. All get it once it is too late, so that its sender is not suspected, and can win again.
     withheld: Option<(HostId, Message)>,
+    /// Who will be the steward, if the height ends in each round.
+    heirs: BTreeMap<Round, HostId>,
+    steward: Option<HostId>,
 }
 
 impl World {
@@ -39,10 +44,17 @@ impl World {
         // It takes two bugs, since members who follow a traitor's lead pass its bug on.
         let fresh =
             [(); 2].map(|()| Entry::Signature(sandbox::signature(self.release_bug(&traitors))));
+        let winners = (round >= Round(3))
+            .then(|| [round, round.next()].map(|it| self.leader_among(&self.members(), it)));
+        let last_round = self.log().last().map(|it| it.installed.block.round).unwrap_or_default();
         let split_rounds = &mut self.adversary.split_rounds;
         if through.0 != height {
-            *split_rounds = SplitRounds::default();
+            let steward = split_rounds.heirs.get(&last_round).copied().or(split_rounds.steward);
+            *split_rounds = SplitRounds { steward, ..SplitRounds::default() };
         }
+        let heir = winners.map(|it| it[usize::from(split_rounds.steward.is_some())]);
+        split_rounds.heirs.extend(heir.map(|it| (round, it)));
+        let steward = split_rounds.steward.filter(|_| round == Round(2));
         let theirs = ballot.batches.iter().flat_map(Batch::entries);
         let cover: Vec<_> = theirs.chain(&split_rounds.spent).cloned().collect();
         split_rounds.through = (height, round);
@@ -50,7 +62,7 @@ impl World {
         if let Some((traitor, prevote)) = split_rounds.withheld.take() {
             self.say(traitor, &self.members(), &prevote);
         }
-        let leader = (round >= Round(3)).then(|| self.leader_among(&self.members(), round));
+        let leader = winners.map(|it| it[0]).or(steward);
         for (traitor, bug) in traitors.into_iter().zip(fresh.iter().cycle()) {
             let batch = Batch::select(cover.iter().chain([bug]));
             let prevote = self.ballot(traitor, height, &[(round, Phase::Prevote, batch)]);
@@ -84,6 +96,22 @@ mod tests {
         });
     }
 
+    /// A stream of bugs splits round 0 of most heights. Without a steward, each of those needs a lot.
+    #[test]
+    fn once_a_correct_member_has_led_traitors_get_no_more_lots() {
+        [0, 1].into_par_iter().for_each(|seed| {
+            let run =
+                stream(Traitors::SplittingUnseen, Trouble::Stream(20), ms(3000), seed).unwrap();
+            let count =
+                |rounds: fn(u32) -> bool| run.rounds.iter().filter(|it| rounds(it.0)).count();
+            assert!(
+                count(|it| it > 2) == 1 && count(|it| it == 2) > 1,
+                "seed {seed}: {:?}",
+                run.rounds
+            );
+        });
+    }
+
     #[test]
     fn traitors_cannot_hold_the_log_for_two_seconds_by_their_choice_of_seats() {
         (0..8).into_par_iter().for_each(|seed| {
@@ -101,7 +129,7 @@ mod tests {
         (0..4).into_par_iter().for_each(|seed| {
             let run = stream(Traitors::SplittingUnseen, Trouble::None, ms(1000), seed).unwrap();
             let worst = run.worst();
-            assert!(run.last_round.0 <= 3 + 10, "seed {seed}: round {}", run.last_round);
+            assert!(run.rounds.iter().all(|it| it.0 <= 3 + 10), "seed {seed}: {:?}", run.rounds);
             assert!(
                 worst.ordered < ms(3000) && worst.enforced < ms(1000),
                 "seed {seed}: {worst:?}"

@@ -100,6 +100,13 @@ impl Agreement {
         }
     }
 
+    /// The agreement on the next height. The log has just gained this height's block, which is of `round`.
+    pub fn next(&mut self, cx: Context, round: Round, peers: &Peers) -> Self {
+        let is_barred = |seat| self.suspects.include(seat) || peers.first_lied(seat).is_some();
+        let lottery = std::mem::take(&mut self.lottery).next(cx.chain, round, is_barred);
+        Self { lottery, ..Self::new(cx, self.me) }
+    }
+
     /// Puts the driver back in the step and the lock that it had before a restart. The votes that the driver
     /// casts on the way are discarded. Only the `votes` from the disk count, and they are sealed again
     /// after a sync.

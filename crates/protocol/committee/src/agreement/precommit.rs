@@ -38,12 +38,19 @@ impl Agreement {
     }
 
     /// How many seats have not voted in this phase of the round, and are worth waiting for.
+    ///
+    /// Traitors can make correct members seem slow or suspect. So a member that has followed a leader awaits their
+    /// prevotes all the same, or a correct leader's round could fail.
     fn yet_to_vote(&self, cx: Context, peers: &Peers, phase: Phase) -> usize {
+        let led =
+            self.leader.and_then(|it| self.rules.vote_of(it, self.round(), Phase::Prevote)?.0);
+        let awaits_all =
+            phase == Phase::Prevote && led.is_some_and(|it| self.proposed.contains(&it));
         let expected = |&seat: &Seat| {
             seat == self.me
                 || (peers.is_worth_awaiting(cx, seat)
-                    && self.pacemaker.awaits(cx, seat)
-                    && !self.is_suspect(cx, seat))
+                    && (awaits_all
+                        || (self.pacemaker.awaits(cx, seat) && !self.is_suspect(cx, seat))))
         };
         cx.chain
             .committee()

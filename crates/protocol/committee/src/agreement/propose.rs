@@ -10,7 +10,9 @@ use crate::pool::Pool;
 impl Agreement {
     pub(super) fn propose(&mut self, cx: Context, pool: &mut Pool, peers: &Peers) {
         let is_barred = |seat| self.suspects.include(seat) || peers.lies(seat);
-        self.leader = self.lottery.leader(cx.chain, self.rules.round(), is_barred);
+        // Traitors can make a correct seat suspect, so that must not unseat a steward.
+        let steward = self.lottery.steward(self.round()).filter(|&seat| !peers.lies(seat));
+        self.leader = steward.or(self.lottery.leader(cx.chain, self.rules.round(), is_barred));
         self.fetch_for_led_round(cx, pool);
         let deadline = self.pacemaker.proposal_deadline(cx);
         let choice = match self.choose(cx, pool, peers) {
