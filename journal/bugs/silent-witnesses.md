@@ -2,7 +2,7 @@
 
 Ids: network-7. Partly fixed.
 
-**Since [Intake without feedback](../decisions/intake-without-feedback.md).** Silent first witnesses no longer make a costly exploit late. A lone detector among ten correct hosts of 8,000 is still late, and must be: nothing tells it which hosts will answer, so in any order the last of k among n comes after about n·k/(k+1) others, which is 7,270 here. With any fixed budget of requests, some fleet is too large. Its test bounds that at 3 s. The rest of this entry describes the earlier design.
+**Since [Intake without feedback](../decisions/intake-without-feedback.md).** Silent first witnesses no longer make a costly exploit late. A lone detector among ten correct hosts of 8,000 is still late, and must be: nothing tells it which hosts will answer, so in any order the last of k among n comes after about n·k/(k+1) others, which is 7,270 here. With any fixed budget of requests, some fleet is too large. Its test bounds that at 3 s. That proof does not cover liars who volunteer: 64 of those make it late through our own waits. Tests bound that case at 3 s, and none bounds 95% of such liars. The rest of this entry describes the earlier design.
 
 **How it showed.** In virtual time, eleven correct hosts of 4,000 detected a bug. With 95% silent it took up to 1.85 s, and with 99% it was not confirmed in two
 minutes. Nor was one detector's, in a fleet of 1,200, when its first 512 witnesses were silent.

@@ -34,6 +34,29 @@ We strengthened the attack too: a traitor that has led sends its prevote late, s
 Sending each proposal with its ticket would save the wait for the leader. But the proposal would then be made before the last round's locks were known, and traitors could spoil every round by locking one member.
 Traitors know their own tickets for the whole term, and the last to accept a seat can try many keys. So they can choose one height at which their chances are better than a third. Only a threshold coin would prevent that.
 
+**A steward.** Lots gave traitors a new chance at every height. Now the leader that ends a contested height leads round 2 of the later ones, until another needs a lot (`committee/src/leaders.rs`). Lots still begin in round 3, so a corrupted steward adds no round.
+
+Alone, that gained nothing. A trace showed all 31 members prevoting for a correct steward's batch, and twelve then precommitting nil. Traitors had made six correct members fetch proofs in round 1, so the rest had marked them as slow, and gave up without them.
+A member that has followed a leader now awaits every prevote. These are 16 fresh seeds from 5000, each with 5 s of `SplittingUnseen` and `Trouble::Stream(20)`.
+
+| | Heights that needed a lot | Entries over 1 s | Worst, ms |
+|---|---|---|---|
+| Before | 101 of 179 | 6 of 167 | 1,348 |
+| Awaiting every prevote | 99 of 179 | 6 of 167 | 1,348 |
+| A steward | 70 of 186 | 7 of 171 | 1,195 |
+| **Both** | 16 of 191: the first of each run | 2 of 179 | 1,122 |
+
+The first contested height of a term is as it was. So the two-second runs above hardly change: 5 of 448 are late, and the worst takes 1,309 ms.
+
+Traitors see the next round's lot before a round ends, so one that leads can give way in time to become the steward. Each steward after a term's first is therefore the winner of the lot *after* the block's round.
+By reasoning, that one is correct at least four times in nine, whatever they do with the lots that they have seen. They can still wait for a height at which their own tickets are low.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Bar a leader whose round failed | A traitor that shows its winning ticket to a few makes the runner-up's round fail, and so gets a correct seat barred |
+| Propose only confirmed signatures in some rounds | Fresh bugs could not split those, but a polka that is shown to a few could, and the lots would come later |
+| Followers pass on the leader's prevote | The leader then sends it just before the timeout, or not at all |
+
 **An earlier fix.** Timeouts grew with every round, so each traitor's round lengthened the next. They now grow only after f leaders have failed, since traitors can cause that many failures on any network.
 With three seeds in the simulator, the wait fell from between 6.1 and 7.5 s to 4.7 s. That is still late.
 
@@ -54,4 +77,4 @@ So no design keeps 1 s in every fleet. That is not a proof for 31 seats on a per
 
 **The bound.** Traitors lead k rounds in a row with a chance under 3⁻ᵏ, and in this attack each costs about 0.2 s. If they win every lot, turns end the height within f+1 more rounds, where it used to end by round 3+f.
 
-**Test.** `testing/sim/src/adversary/known_bugs/split_rounds.rs` is expected to fail at 1 s. `adversary/split_rounds.rs` holds the same attack to 2 s.
+**Test.** `testing/sim/src/adversary/known_bugs/split_rounds.rs` is expected to fail at 1 s. `adversary/split_rounds.rs` holds the same attack to 2 s, and to one height with a lot.
