@@ -4,7 +4,7 @@ Ids: replay-11. Partly fixed.
 
 **How it showed.** A proxy sends several clients' requests on one connection. If an attack there needed over eight reads, every read between its first and its last left the host. So did whatever 24 replays had not reached.
 
-**Fix.** The minimiser then goes on, and tries without each read, and each pair of neighbours, on up to four threads. A read that equals a needed one is not tried, since it gives away nothing more. This gets a sixtieth of the deadline, which is 170 ms in an agent.
+**Fix.** The minimiser then goes on, and tries without each read, and each pair of neighbours, on up to four threads. A read that equals a needed one is not tried, since it gives away nothing more. In an agent this ends 200 ms after the search began, so it adds nothing to a search that is already slow.
 
 | Option | Result |
 |---|---|

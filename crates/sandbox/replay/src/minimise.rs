@@ -19,8 +19,8 @@ const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
 /// The replays that the faulting connection's own events get however slow the host is. An attacker who sends
 /// one byte at a time must not be able to delay the report for long.
 const OWN_REPLAYS_MAX: usize = 24;
-/// The events that those leave untried get one such share of the time that is left, on up to this many threads.
-const SIFTING_SHARES: u32 = 60;
+/// The events that those leave untried get the rest of the first such share of the time, on up to this many threads.
+const SIFTING_SHARES: u32 = 50;
 const SIFTING_THREADS_MAX: usize = 4;
 /// A shorter pause between two reads may be only the time that a busy server took.
 const REQUEST_GAP_NS: u64 = 10_000_000;
@@ -152,7 +152,7 @@ impl Search<'_> {
     }
 
     fn run(&mut self, clock: Clock, clients: Clients) -> Result<Option<Kept>, GaveUp> {
-        let mut recent = Vec::new();
+        let (began, mut recent) = (Instant::now(), Vec::new());
         let mut seen = BTreeSet::from([Owner::Nobody]);
         recent.extend(self.owners.iter().rev().copied().filter(|owner| seen.insert(*owner)));
         if recent.is_empty() {
@@ -172,8 +172,7 @@ impl Search<'_> {
         }
         // The attacker decides how long the rest takes, so running out of time must not stop the report.
         if !matches!(self.drop_own(&mut kept), Ok(true)) {
-            let now = Instant::now();
-            self.deadline = now + self.deadline.saturating_duration_since(now) / SIFTING_SHARES;
+            self.deadline = began + self.deadline.saturating_duration_since(began) / SIFTING_SHARES;
             // A server may read a request's length apart from its body.
             _ = (1..=2).try_for_each(|width| self.sift(&mut kept, width));
         }
