@@ -12,7 +12,7 @@ use crate::guard::{Guard, SignatureTable};
 use crate::locks::{lock_mutex, read_lock};
 
 /// The log's part of each table, with all that it was made from. It takes milliseconds to make for a long log,
-/// and every attack needs it.
+/// and one start asks for it five times.
 #[derive(Default)]
 pub(super) struct LoggedNames {
     services: Weak<Services>,
@@ -83,18 +83,6 @@ impl Guard {
         let table = Arc::new(from.names(overrides, build, bugs));
         lock_mutex(&self.logged_names).of(from, overrides).insert(build, table.clone());
         table
-    }
-
-    /// The names of [`Guard::decided_bugs`], in order.
-    pub(super) fn decided_names(&self, build: BuildId) -> Vec<BugName> {
-        let (overrides, signatures) = (self.overrides(), read_lock(&self.table).clone());
-        let logged = self.logged(&signatures, &overrides, build);
-        let confirmed = signatures.confirmed_for(build).flat_map(|it| it.1);
-        let mut names = Vec::from_iter(logged.certified.iter().chain(&logged.revoked).copied());
-        names.extend(confirmed.filter_map(|&bug| BugName::from_id(bug)));
-        names.sort();
-        names.dedup();
-        names
     }
 
     /// How many single signatures this host only observes.

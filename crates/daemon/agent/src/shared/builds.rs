@@ -114,8 +114,8 @@ impl Agent {
         let Some((_, origin)) = loaded.iter().find(|it| it.0 == first.build) else {
             return (Vec::new(), false);
         };
-        let decided = self.guard.decided_bugs(first.build).into_iter();
-        let known = decided.chain(first.bugs.iter().copied()).filter_map(BugName::from_id);
+        let own = first.bugs.iter().copied().filter_map(BugName::from_id);
+        let known = self.guard.decided_names(first.build).into_iter().chain(own);
         let (mut known, mut found, mut is_done) = (Vec::from_iter(known), Vec::new(), !lacks_some);
         let is_wanted = |bug: &&BugId| !self.guard.is_lifted(first.build, **bug);
         for &(build, ref program) in loaded.iter().filter(|it| it.0 != first.build) {

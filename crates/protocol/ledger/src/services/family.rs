@@ -135,6 +135,22 @@ impl Services {
         names.filter_map(move |&bug| Some((bug, self.ruling(Signature { build, bug })?)))
     }
 
+    /// The keys of [`Services::rulings`]. This is far cheaper, since it looks up no name that has an entry.
+    pub fn ruled_bugs(&self, build: BuildId) -> Vec<BugId> {
+        if self.enforced_build(build).is_none() {
+            return Vec::new();
+        }
+        let lists = self.sharing(build).flat_map(|(_, it)| [&it.ordered, &it.revoked]);
+        let family = self.family(build).into_iter().filter(|it| !it.revoked.is_empty());
+        let others = family.flat_map(|it| it.first_names.keys());
+        let others =
+            others.filter(|&&bug| self.revocation_of_kin(Signature { build, bug }).is_some());
+        let mut bugs = Vec::from_iter(lists.flat_map(BugTable::keys).chain(others).copied());
+        bugs.sort_by_key(|&it| u128::from_be_bytes(it));
+        bugs.dedup();
+        bugs
+    }
+
     /// The revocation that holds for this bug under all its names, if its build is shared.
     pub(super) fn revocation_of_kin(&self, signature: Signature) -> Option<Ruling> {
         let family = self.family(signature.build)?;

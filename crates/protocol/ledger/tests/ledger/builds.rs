@@ -44,6 +44,7 @@ impl Log {
     /// The names that are in force on the newest build, and those that are revoked.
     fn names(&self) -> (Vec<u8>, Vec<u8>) {
         let rulings = self.0.services().rulings(BuildId(self.enrolled()[0]));
+        assert!(rulings.keys().eq(&self.0.services().ruled_bugs(BuildId(self.enrolled()[0]))));
         let names = |wanted| rulings.iter().filter(move |it| it.1.is_revoked == wanted);
         [false, true].map(|wanted| names(wanted).map(|it| it.0[0]).collect()).into()
     }
