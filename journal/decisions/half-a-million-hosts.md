@@ -84,4 +84,23 @@ So an agent passes 50 MB after about eleven days of that. The cure is a state th
 `status` still takes 11.6 s on about four free cores, of which half of the CPU is key derivation and about 3 s is waits and serial work. Counting the pause between bursts from a burst's start made it
 34 s, because the stand-ins fell behind and then overflowed the lanes' sockets. The search for hosts of another version derived the operator's public key for each silent host, which took 1 s of 500,000's survey, and now does so once.
 
+### A second look
+
+These runs had three cores, which the stand-ins shared. The JSON was byte for byte the same before and after. Each step includes those above it.
+
+| `status --json` | Seconds of CPU | Wall, s |
+|---|---|---|
+| aa2868e5. An earlier run had 33 s of CPU, with 27 for `host list` and 41 for the dashboard | 29.5 | 19.6 |
+| One datagram asks for a host's health and its census, and the keys are derived ahead and saved | 28.7 | 18.0 |
+| The keys are read from the cache | 9.5, 8.9 | 9.5, 9.1 |
+| Tables by id in place of trees, the search for other versions on a thread, no wait after a long pass, and no freeing at the exit. These were not timed apart | 8.4, 8.3 | 7.0, 6.8 |
+| The same in the benchmark, with and without the cache | 9.0 and 26.7 | 8.1 and 14.9 |
+
+We had rejected the cache for its secrets. But it can be encrypted under the operator's own key, from which they all follow anyway.
+We expected the single datagram to save 7 s. The kernel's share fell by 3.4 s, and the program's own rose by 2.6 s in that run, which we did not explain.
+A host that is silent in the first pass is asked each question by itself, since a busy one drops a census first.
+
+What remains is 5.5 s in the kernel, which on the loopback device includes delivering each question and waking a stand-in. While the first pass ran, `status` got 1.2 of the three cores.
+Its waits for the silent hosts take over a second on any machine. A first run needs 15 s more for X25519, so it cannot take under 5 s on four cores. Eight ladders at once in AVX-512 might, but that would be cryptography of our own.
+
 `cordon join` fetched the roster one chunk of 32 kB at a time, which is 2,150 round trips, and so past its timeout from 56 ms away. It now uses [the fetcher](one-fetcher.md).

@@ -85,6 +85,26 @@ These three runs of fc088cec had 10,000 signatures, an outbreak each second, and
 
 An upgrade in which no bug moves delays nothing. While moved bugs are being confirmed, an outbreak takes up to 0.4 s. The answers of over a second did not come on tmpfs, so we suspect the disk, but one run does not show that.
 
+## Pacing the moved bugs
+
+At fc088cec, on eight busy cores, another host blocked an outbreak in a median of 53 ms and at worst 431 while every bug moved, against 45 and 62. With no bug moving, it was 33 and 77.
+We suspected the pacing of certificates again, but the hosts' stage times showed two other causes.
+
+- The operator sent 32 exploits whenever the last 32 were confirmed. That kept every core full, and a queue of replays at each member. It now sends one at a time, and rests for four times that exploit's replay, or at least 10 ms.
+- The first attack after each block looked up and hashed every signature. During an upgrade, every outbreak is such an attack. The guard now keeps the names that it has read.
+
+Each row is one run with 10,000 signatures, and 12 hosts on three cores. A compilation at idle priority ran beside the first, and took a tenth of the cores.
+
+| | The upgrade, s | Blocked before it: median and worst, ms | During it | Afterwards |
+|---|---|---|---|---|
+| aa2868e5 | 146 | 36, 56 | 59, 1,959 | 62, 99 |
+| Paced | 169 | 30, 49 | 74, 188 | 64, 80 |
+| And the names are kept | 187 | 31, 44 | 58, 168 | 52, 81 |
+
+The first median flatters the old code: its slow outbreaks left time for only 96, and 43 of those came while the operator still replayed the evidence.
+The last row's worst came as the new build became the newest, and 104 ms of it passed before the detector's own replay ended. Most of the other slow ones were enforced within 65 ms, and the rest of their time was the check's, which has the lowest priority on cores that were 75% busy.
+Two of 180 waited about 110 ms between admission and confirmation. That fits the gap after a certificate for the same bug's other name, but we did not trace them.
+
 ## What is left
 
 - The two names of a bug that is found during a rollout get separate entries, since only operators can link names. Each needs its own revocation, as `cordon revoke` then says.
