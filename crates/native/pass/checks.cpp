@@ -392,14 +392,36 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
         Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
         if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
         builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), neighbours.front()->instruction));
-        for (const Access *access : accesses) {
-            // Calculating the address again here lets the access itself keep its addressing mode.
-            Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, access->offset);
-            Constant *site = siteOf(*access->instruction, access->bytes, flagsOf(*access));
-            runtime.callSparingly(builder, "cordon_check_access", {site, address, base, builder.getInt32(access->bytes)});
-        }
+        for (ArrayRef<const Access *> rest = accesses; !rest.empty();) rest = rest.drop_front(lookCloser(builder, rest, base));
     }
     labelForCrashes(*neighbours.front()->instruction);
+}
+
+// Hands the first few of a test's accesses to the runtime in one call, and returns how many.
+size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> accesses, Value *base) {
+    // Their records must follow each other, and a merged access has several.
+    size_t count = 1;
+    while (count < std::min<size_t>(accesses.size(), CORDON_NEIGHBOURS_MAX) &&
+           sites.of(*accesses[count - 1]->instruction).size() == 1) {
+        count++;
+    }
+    accesses = accesses.take_front(count);
+    int64_t first = INT64_MAX, end = INT64_MIN;
+    Constant *site = nullptr;
+    for (const Access *access : accesses) {
+        first = std::min(first, access->offset);
+        end = std::max(end, access->offset + int64_t(access->bytes));
+        Constant *record = siteOf(*access->instruction, access->bytes, flagsOf(*access));
+        if (!site) site = record;
+    }
+    uint64_t offsets = 0;
+    for (const Access *access : reverse(accesses)) offsets = offsets << 8 | (access->offset - first);
+    // Calculating the address again here lets the access itself keep its addressing mode.
+    Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), accesses.front()->anchor, first);
+    SmallVector<Value *> arguments{site, address, base, builder.getInt32(end - first)};
+    if (count > 1) arguments.append({builder.getInt32(count), builder.getInt64(offsets)});
+    runtime.callSparingly(builder, count > 1 ? "cordon_check_neighbours" : "cordon_check_access", arguments);
+    return count;
 }
 
 // The back end moves no access across this label. See `struct cordon_access`.

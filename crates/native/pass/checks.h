@@ -51,6 +51,7 @@ private:
     bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
     void checkPoison(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
     llvm::Value *shadowOf(const Access &access);
+    size_t lookCloser(llvm::IRBuilder<> &builder, llvm::ArrayRef<const Access *> accesses, llvm::Value *base);
     void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);
     void noteExemptReads();

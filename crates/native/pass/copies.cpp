@@ -113,6 +113,8 @@ static void callExportedCopy(CallBase &call, Function &callee) {
     copy->setLinkage(GlobalValue::ExternalWeakLinkage);
     copy->setVisibility(GlobalValue::HiddenVisibility);
     GlobalVariable *isLinked = runtime.flag(("cordon_linked." + callee.getName()).str());
+    // Together they take a few lines of the processor's cache. Among the program's variables, each took its own.
+    isLinked->setSection("cordon_links");
 
     CallBase &direct = versionCallSite(call, copy, MDBuilder(module.getContext()).createLikelyBranchWeights());
     direct.setCalledOperand(copy);
@@ -121,7 +123,9 @@ static void callExportedCopy(CallBase &call, Function &callee) {
     auto load = [&](Value *flag) { return bookkeeping(builder.CreateLoad(builder.getInt8Ty(), flag)); };
     choice->setCondition(builder.CreateIsNotNull(builder.CreateAnd({load(isLinked), load(runtime.armed())})));
     builder.SetInsertPoint(&call);
-    runtime.callSparingly(builder, "cordon_check_link", {&callee, copy, isLinked});
+    runtime.callSparingly(builder, call.mayWriteToMemory() ? "cordon_check_writing_link" : "cordon_check_link",
+                          {&callee, copy, isLinked});
+    bookkeeping(&call);
 }
 
 void callCheckedCopies(Function &copy, const MapVector<Function *, Function *> &checked) {

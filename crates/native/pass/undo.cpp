@@ -411,7 +411,9 @@ void instrument(Module &module, ArrayRef<Cloned> functions) {
         if (!function.original->hasSection()) function.original->setSection(EntriesSection);
         if (function.original->hasExactDefinition() && function.original->isDSOLocal()) logging.insert(function.original);
         for (Function *clone : function.clones) {
-            clone->setSection(clone == function.clones.front() ? ClonesSection : RareClonesSection);
+            // A detector runs most of the small functions that leave gaps.
+            const bool isCommon = clone == function.clones.front() || clone->getName().ends_with(".below");
+            clone->setSection(isCommon ? ClonesSection : RareClonesSection);
             logging.insert(clone);
         }
     }

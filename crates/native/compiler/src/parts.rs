@@ -43,11 +43,12 @@ const RUNTIME: Part = Part {
 
 /// These are optimised as a whole, so that the allocator takes in the undo log's small functions. The rest of
 /// `contain/` depends on the frames that its source has.
-const JOINED: [&str; 4] = [
+const JOINED: [&str; 5] = [
     "runtime/checks/",
     "runtime/contain/descriptors.c",
     "runtime/contain/input.c",
     "runtime/contain/log.c",
+    "runtime/contain/logged_atomics.c",
 ];
 
 const REPLAY: Part = Part {

@@ -49,9 +49,13 @@ struct allocation {
     enum block_state state;
 };
 
+static inline struct allocation whole_block(struct slot slot) {
+    return (struct allocation){slot_start(slot), block_bytes(slot), slot_origin(slot), slot_state(slot)};
+}
+
 static inline struct allocation allocation_at(struct slot slot, const char *address) {
     const struct piece *piece = is_annex(slot) ? cordon_annex_find(slot, address) : NULL;
-    if (!piece) return (struct allocation){slot_start(slot), block_bytes(slot), slot_origin(slot), slot_state(slot)};
+    if (!piece) return whole_block(slot);
     enum block_state state = piece->is_freed && is_live(slot_state(slot)) ? BLOCK_HELD : slot_state(slot);
     return (struct allocation){slot_start(slot) + piece->offset, piece->bytes, piece->origin, state};
 }

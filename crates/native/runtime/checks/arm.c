@@ -161,6 +161,12 @@ COLD_ENTRY void cordon_check_link(const uint8_t *callee, const uint8_t *copy, vo
     if (callee + 9 + sizeof distance + distance == copy) *is_linked = true;
 }
 
+/* The same for a function that may write, and may keep no log. One call is much less code than two. */
+COLD_ENTRY void cordon_check_writing_link(const uint8_t *callee, const uint8_t *copy, volatile uint8_t *is_linked) {
+    cordon_undo_call(callee);
+    cordon_check_link(callee, copy, is_linked);
+}
+
 /* Once the numbers run out, all further units share the last ones, whose keys stay unknown. */
 static void number_origins(struct cordon_unit *unit) {
     enum { SHARED = ORIGINS_MAX - CORDON_UNIT_ORIGINS_MAX };

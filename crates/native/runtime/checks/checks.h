@@ -236,12 +236,13 @@ static inline size_t filter_bit(const struct cordon_site *site) {
     return (uintptr_t)site / sizeof *site % (SITE_FILTER_WORDS * 64UL);
 }
 
-static inline bool may_be_named(const struct cordon_site *site) {
-    return cordon_site_filter.named[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
+/* Whether the bit is set for any of `count` sites in a row. */
+static inline bool filter_has(const uint64_t *words, const struct cordon_site *site, unsigned count) {
+    size_t bit = filter_bit(site);
+    uint64_t next = count > 1 ? words[(bit / 64 + 1) % SITE_FILTER_WORDS] : 0;
+    return ((unsigned __int128)next << 64 | words[bit / 64]) >> bit % 64 & ((1U << count) - 1);
 }
-static inline bool may_be_site_of_freed(const struct cordon_site *site) {
-    return cordon_site_filter.of_freed[filter_bit(site) / 64] >> filter_bit(site) % 64 & 1;
-}
+static inline bool may_be_named(const struct cordon_site *site) { return filter_has(cordon_site_filter.named, site, 1); }
 
 /* Scanning the shadow of a longer range would take longer than looking up its object. */
 enum { SCANNED_BYTES_MAX = 1024 };
@@ -314,6 +315,8 @@ bool cordon_find_block(const char *address, struct object *found);
 
 /* ---- one_way.c */
 
+/* A size may stay full for good, so this takes no lock. */
+bool cordon_one_way_is_full(size_t padded_bytes);
 /* The index is 0 if the block must have an ordinary slot. */
 struct slot cordon_one_way_take(size_t padded_bytes);
 /* Takes a slot whose block has left quarantine. */

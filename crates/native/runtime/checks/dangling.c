@@ -36,7 +36,7 @@ void cordon_note_dangling(struct slot slot) {
     char *const *words = (char **)slot_start(slot);
     *note = (struct note){.quarantined_bytes = cordon_quarantined_bytes};
     uint64_t pointers = 0;
-    for (size_t left = words_of(slot); left--;) pointers = 2 * pointers + in_heap(words[left]);
+    for (size_t left = words_of(slot); left--;) pointers = 2 * pointers + in_ordinary_slot(words[left]);
     for (; pointers; pointers &= pointers - 1)
         if (is_dangling(words[__builtin_ctzl(pointers)])) note->dangling |= pointers & -pointers;
     note->seal = seal_of(note);

@@ -167,18 +167,32 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     }
 }
 
-/* A named site may run for every request. If it stays in its base's heap block, it is spared from `look_closely`. */
-static inline bool stays_in_block(const struct cordon_site *site, const char *address, size_t bytes, const char *base) {
-    if (!in_heap(address) || UNLIKELY(cordon_has_poison || !slot_at(address).index)) return false;
-    struct allocation found = allocation_at(slot_at(address), address);
+static inline __attribute__((always_inline)) bool stays_in(struct allocation found, const struct cordon_site *site,
+                                                           unsigned count, const char *address, size_t bytes, const char *base) {
     struct object block = {found.start, found.bytes, 0, BLOCK_LIVE};
     return LIKELY(is_live(found.state) && contains(&block, address, bytes) && contains(&block, base, 0)) &&
-           (!may_be_site_of_freed(site) || is_held_long(found.origin));
+           (LIKELY(!filter_has(cordon_site_filter.of_freed, site, count)) || is_held_long(found.origin));
+}
+
+static FLAT COLD_ENTRY __attribute__((noinline)) bool stays_in_piece(const struct cordon_site *site, const char *address,
+                                                                     const char *base, size_t bytes, unsigned count) {
+    return stays_in(allocation_at(slot_at(address), address), site, count, address, bytes, base);
+}
+
+/* A named site may run for every request. If it stays in its base's heap block, it is spared from `look_closely`.
+ * The range may be that of `count` sites in a row. */
+static inline __attribute__((always_inline)) bool stays_in_block(const struct cordon_site *site, unsigned count,
+                                                                 const char *address, size_t bytes, const char *base) {
+    if (!in_heap(address)) return false;
+    struct slot slot = slot_at(address);
+    if (UNLIKELY(cordon_has_poison || !slot.index)) return false;
+    if (is_annex(slot)) return stays_in_piece(site, address, base, bytes, count);
+    return stays_in(whole_block(slot), site, count, address, bytes, base);
 }
 
 static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, const char *address, size_t bytes,
                                                 const char *base, bool write) {
-    if (stays_in_block(site, address, bytes, base)) return;
+    if (stays_in_block(site, 1, address, bytes, base)) return;
     if (!may_be_named(site) && bytes <= SCANNED_BYTES_MAX) {
         if (is_marking()) cordon_mark_for(address, bytes);
         if (is_unmarked(address, bytes)) return;
@@ -202,18 +216,37 @@ static COLD_ENTRY __attribute__((noinline)) void judge_access(const struct cordo
 
 static FLAT COLD_ENTRY __attribute__((noinline)) void look_at_access(const struct cordon_site *site, const char *address,
                                                                      const char *base, unsigned bytes) {
-    if (!stays_in_block(site, address, bytes, base)) judge_access(site, address, base);
+    if (!stays_in_block(site, 1, address, bytes, base)) judge_access(site, address, base);
 }
 
-/* Checked code calls this when a load or a store finds a mark in or beside its shadow. */
-COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base,
-                                    unsigned bytes) {
-    if (may_be_named(site)) return look_at_access(site, address, base, bytes);
+static COLD_ENTRY __attribute__((noinline)) void look_if_marked(const struct cordon_site *site, const char *address,
+                                                                const char *base, unsigned bytes) {
     if (is_marking()) cordon_mark_for(address, bytes);
     size_t end = (uintptr_t)address % CORDON_GRANULE + bytes;
     const int8_t *shadow = shadow_of(address);
     for (; end > CORDON_GRANULE && !*shadow; end -= CORDON_GRANULE) shadow++;
     if (*shadow && *shadow < (int)end) look_at_access(site, address, base, bytes);
+}
+
+/* Checked code calls this when a load or a store finds a mark in or beside its shadow. Mostly it lies in the last
+ * granule of its object. Tail calls spare that case from saving registers. */
+COLD_ENTRY void cordon_check_access(const struct cordon_site *site, const char *address, const char *base,
+                                    unsigned bytes) {
+    if (may_be_named(site)) __attribute__((musttail)) return look_at_access(site, address, base, bytes);
+    if (LIKELY(!is_marking() && *shadow_of(address) >= (int)((uintptr_t)address % CORDON_GRANULE + bytes))) return;
+    __attribute__((musttail)) return look_if_marked(site, address, base, bytes);
+}
+
+static COLD_ENTRY __attribute__((noinline)) void check_each(const struct cordon_site *site, const char *address,
+                                                            const char *base, unsigned count, uint64_t offsets) {
+    for (; count--; site++, offsets >>= 8) cordon_check_access(site, address + (uint8_t)offsets, base, site->bytes);
+}
+
+/* The same for the accesses of `count` sites in a row, which lie within `bytes`. Each has a byte of `offsets`. */
+FLAT COLD_ENTRY void cordon_check_neighbours(const struct cordon_site *site, const char *address, const char *base,
+                                             unsigned bytes, unsigned count, uint64_t offsets) {
+    if (!filter_has(cordon_site_filter.named, site, count) && shadow_allows(address, bytes)) return;
+    if (is_marking() || !stays_in_block(site, count, address, bytes, base)) check_each(site, address, base, count, offsets);
 }
 
 /* Checked code calls this when an access leaves the variable that the source says it is meant for. */

@@ -80,6 +80,10 @@ static inline unsigned class_for(size_t bytes) {
 
 static inline bool in_heap(const void *address) { return (uintptr_t)address - cordon_heap_start < cordon_heap_bytes; }
 
+static inline bool in_ordinary_slot(const void *address) {
+    return (uintptr_t)address - cordon_heap_start < (uintptr_t)ONE_WAY_REGIONS << REGION_SHIFT;
+}
+
 /* `address` must be in the heap. Outside the slots that are in use, the index is 0. */
 static inline struct slot slot_at(const void *address) {
     struct region *region = &cordon_regions[((uintptr_t)address - cordon_heap_start) >> REGION_SHIFT];

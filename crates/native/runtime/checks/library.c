@@ -31,8 +31,8 @@ static inline void check_destination(const struct cordon_site *site, const char 
     if (UNLIKELY(distance < bytes) && fits(to, bytes) && fits(from, bytes)) check_overlap(site, to, bytes, from, bytes);
 }
 
-void cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
-                         const char *to_base, const char *from_base) {
+FLAT void cordon_check_memcpy(const struct cordon_site *site, const char *to, const char *from, size_t bytes,
+                              const char *to_base, const char *from_base) {
     if (UNLIKELY(!is_clear(site, from, bytes))) {
         const bool had_read_outside = cordon_guess.is_needed;
         cordon_check_read(site, from, bytes, from_base);

@@ -184,14 +184,19 @@ static __attribute__((noinline)) bool open_run(struct region *region, struct cyc
     return true;
 }
 
+static unsigned power_for(size_t padded_bytes) { return 63 - __builtin_clzl((padded_bytes - 1) / (ONE_WAY_SLOT_MIN / 2) | 1); }
+
+bool cordon_one_way_is_full(size_t padded_bytes) {
+    unsigned power = power_for(padded_bytes);
+    return power >= ONE_WAY_COUNT ||
+           (cycles[power].next_slot == cycles[power].open_end && is_full(&cordon_regions[ONE_WAY_REGIONS + power]));
+}
+
 struct slot cordon_one_way_take(size_t padded_bytes) {
-    unsigned power = padded_bytes <= ONE_WAY_SLOT_MIN ? 0 : 64 - __builtin_clzl((padded_bytes - 1) / ONE_WAY_SLOT_MIN);
-    if (power >= ONE_WAY_COUNT) return (struct slot){NULL, 0};
-    struct region *region = &cordon_regions[ONE_WAY_REGIONS + power];
+    if (cordon_one_way_is_full(padded_bytes)) return (struct slot){NULL, 0};
+    struct region *region = &cordon_regions[ONE_WAY_REGIONS + power_for(padded_bytes)];
     struct cycle *cycle = cycle_of(region);
     struct slot slot = {region, 0};
-    /* A size may stay full for good, so that is first tested without the lock. */
-    if (cycle->next_slot == cycle->open_end && is_full(region)) return slot;
     lock(&cordon_quarantine_lock);
     if (cycle->next_slot != cycle->open_end || open_run(region, cycle)) slot.index = cycle->next_slot++;
     unlock(&cordon_quarantine_lock);

@@ -56,6 +56,7 @@ static void hold(struct quarantine *quarantine, struct slot slot) {
     }
     if (quarantine->count > PREFETCH_BLOCKS) {
         struct slot soon = slot_of(quarantine->blocks[place(quarantine, PREFETCH_BLOCKS)]);
+        __builtin_prefetch(&quarantine->blocks[place(quarantine, 3UL * PREFETCH_BLOCKS)]);
         quarantine == &for_one_way ? __builtin_prefetch(slot_tag(soon)) : prefetch_slot(soon);
     }
     quarantine->blocks[place(quarantine, quarantine->count++)] = (struct held){slot.region - cordon_regions, slot.index};

@@ -2,6 +2,7 @@
 #include <string.h>
 
 #include "checks.h"
+#include "cordon_copy.h"
 
 enum { CHUNK_SHIFT = 20, CLEAR_BY_KERNEL_BYTES = 64 << 10 };
 #define SHADOW_BYTES ((CORDON_ADDRESS_MASK + 1) / CORDON_GRANULE)
@@ -81,9 +82,15 @@ void cordon_shadow_fit(const char *start, size_t bytes, size_t padded_bytes) {
     int8_t *shadow = shadow_of(start);
     size_t whole = bytes / CORDON_GRANULE, count = granules(padded_bytes);
     if (!make_writable(shadow, count)) return;
-    if (whole) clear(shadow, whole);
-    fill(shadow + whole, SHADOW_MARK, count - whole);
-    if (bytes % CORDON_GRANULE) shadow[whole] = (int8_t)(bytes % CORDON_GRANULE);
+    enum { SIDE = CORDON_SHORT_COPY_BYTES };
+    static const char edge[2 * SIDE] = {[SIDE ... 2 * SIDE - 1] = SHADOW_MARK};
+    if (LIKELY(count <= SIDE)) {
+        cordon_copy((char *)shadow, edge + SIDE - whole, count);
+    } else {
+        if (whole) clear(shadow, whole);
+        fill(shadow + whole, SHADOW_MARK, count - whole);
+    }
+    shadow[whole] = (int8_t)(bytes % CORDON_GRANULE ?: SHADOW_MARK);
 }
 
 void cordon_shadow_start(void) {

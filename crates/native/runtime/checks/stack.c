@@ -162,7 +162,7 @@ static __attribute__((noinline)) COLD_ENTRY void leave_any(const void *frame) {
 COLD_ENTRY void cordon_stack_leave(const void *frame) {
     struct variables *own = cordon_variables;
     struct variable_frame *top = own && own->count > (own->marked ?: 1) ? &own->list[own->count - 1] : NULL;
-    if (!top || top->frame != frame || top[-1].frame == frame || is_gap(top - 1)) return leave_any(frame);
+    if (!top || top->frame != frame || top[-1].frame == frame || is_gap(top - 1)) __attribute__((musttail)) return leave_any(frame);
     top->storage = NULL;
     own->count--;
 }

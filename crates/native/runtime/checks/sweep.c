@@ -4,6 +4,7 @@
  * Such a slot is used again only after a sweep of the live heap and the program's globals has found no pointer to it.
  * So freeing more blocks cannot flush it. Each release pays for a little of the sweep, and the server never pauses.
  * The caller holds `cordon_quarantine_lock`. */
+#include <emmintrin.h>
 #include <string.h>
 
 #include "checks.h"
@@ -55,45 +56,54 @@ extern char __data_start[], _end[];
  * either, and this list lies between them. It has offsets into the heap, which a sweep does not take for pointers. */
 static uintptr_t found[BATCH_BYTES / sizeof(uintptr_t)];
 
-static void prefetch_batch_after(const char *start) {
-    for (size_t at = 0; at < BATCH_BYTES; at += 64) __builtin_prefetch(start + BATCH_BYTES + at);
-}
-
-static size_t find_pointers(const char *start, size_t bytes, size_t count) {
-    const uintptr_t heap = cordon_heap_start;
-    for (const uintptr_t *word = (uintptr_t *)start, *last = word + bytes / sizeof *word; word < last; word++) {
-        uintptr_t offset = found[count] = __atomic_load_n(word, __ATOMIC_RELAXED) - heap;
-        count += offset < (uintptr_t)ONE_WAY_REGIONS << REGION_SHIFT;
+/* A bit for each of up to 64 words whose upper half is like that of an address in the heap. */
+static uint64_t likely_pointers(const uintptr_t *words, size_t count) {
+    const __m128i lowest = _mm_set1_epi32((int)(cordon_heap_start >> 32 | 1U << 31));
+    const __m128i limit = _mm_set1_epi32(INT32_MIN + (ONE_WAY_REGIONS << (REGION_SHIFT - 32)) + 1);
+    uint64_t likely = (1U << count % 8) - 1;
+    for (const uintptr_t *line = words + round_down(count, 8); line > words;) {
+        __builtin_prefetch((const char *)line + BATCH_BYTES);
+        for (int half = 0; half < 2; half++) {
+            line -= 4;
+            __m128i upper = (__m128i)_mm_shuffle_ps(_mm_loadu_ps((float *)line), _mm_loadu_ps((float *)(line + 2)), 0xdd);
+            likely = likely << 4 | _mm_movemask_ps((__m128)_mm_cmplt_epi32(_mm_sub_epi32(upper, lowest), limit));
+        }
     }
-    return count;
+    return likely;
 }
 
-static void note_pointers(size_t count) {
+/* Sweeps at most a batch. Its slots have this reciprocal, and a bit each in `live`. */
+static void note_pointers(const char *start, size_t bytes, uint64_t reciprocal, uint64_t live) {
     const struct bits *all = pointed_to[sweep.turn];
+    const uintptr_t *words = (uintptr_t *)start, heap = cordon_heap_start;
     size_t wanted = 0;
-    for (size_t at = 0; at < count; at++) {
-        uintptr_t offset = found[wanted] = found[at];
-        wanted += all[offset >> REGION_SHIFT].count != 0;
+    for (size_t done = 0, count = bytes / sizeof *words; done < count; done += 64) {
+        for (uint64_t likely = likely_pointers(words + done, smaller(count - done, 64)); likely; likely &= likely - 1) {
+            size_t at = done + __builtin_ctzl(likely), holder = (unsigned __int128)(at * sizeof *words) * reciprocal >> 64;
+            uintptr_t offset = found[wanted] = __atomic_load_n(&words[at], __ATOMIC_RELAXED) - heap;
+            if (LIKELY(offset >> REGION_SHIFT < ONE_WAY_REGIONS)) wanted += live >> holder & (all[offset >> REGION_SHIFT].count != 0);
+        }
     }
     for (size_t at = 0; at < wanted; at++) {
         const struct bits *bits = &all[found[at] >> REGION_SHIFT];
-        uint32_t index = slot_at((void *)(cordon_heap_start + found[at])).index;
+        uint32_t index = slot_at((void *)(heap + found[at])).index;
         if (index < bits->count) bits->bytes[index / 8] |= 1 << index % 8;
     }
 }
 
 /* Takes a slot that is smaller than a batch. A batch ends within its one-way chunk. */
 static size_t sweep_batch(struct slot slot) {
-    size_t each = slot.region->slot_bytes, slots = smaller(BATCH_BYTES / each, BATCH_SLOTS), live_count = 0, count = 0;
-    const char *live[BATCH_SLOTS];
-    for (sweep.index = smaller((slot.index / slots + 1) * slots, slot.region->used); slot.index < sweep.index; slot.index++) {
-        live[live_count] = slot_start(slot);
-        live_count += is_live(slot_state(slot));
+    size_t each = slot.region->slot_bytes, slots = smaller(BATCH_BYTES / each, BATCH_SLOTS);
+    uint64_t live = 0;
+    sweep.index = smaller((slot.index / slots + 1) * slots, slot.region->used);
+    for (size_t at = 0; at < slots; at += 16) __builtin_prefetch(slot_tag(slot) - 2UL * BATCH_SLOTS - at);
+    for (uint32_t index = sweep.index; index-- > slot.index;) live = 2 * live + is_live(slot_state((struct slot){slot.region, index}));
+    if (live) {
+        slot.index += __builtin_ctzl(live);
+        live >>= __builtin_ctzl(live);
+        note_pointers(slot_start(slot), (64 - __builtin_clzl(live)) * each, slot.region->reciprocal, live);
     }
-    if (live_count) prefetch_batch_after(live[0]);
-    for (size_t at = 0; at < live_count; at++) count = find_pointers(live[at], each, count);
-    note_pointers(count);
-    return live_count * each + slots * sizeof(uint32_t);
+    return __builtin_popcountl(live) * each + slots * sizeof(uint32_t);
 }
 
 /* Sweeps the next part of the present object, and returns how much that was. */
@@ -103,10 +113,7 @@ static size_t sweep_part(const char *start, size_t bytes) {
     uintptr_t page = round_down((uintptr_t)start, PAGE_BYTES);
     /* The program may have made some pages of a large block unreadable. */
     if (bytes < PAGE_BYTES || !madvise((void *)page, (uintptr_t)start + part - page, MADV_POPULATE_READ)) {
-        for (size_t done = 0; done < part; done += BATCH_BYTES) {
-            prefetch_batch_after(start + done);
-            note_pointers(find_pointers(start + done, smaller(part - done, BATCH_BYTES), 0));
-        }
+        for (size_t done = 0; done < part; done += BATCH_BYTES) note_pointers(start + done, smaller(part - done, BATCH_BYTES), 0, 1);
     }
     sweep.offset = sweep.offset + part < bytes ? sweep.offset + part : 0;
     return part;
@@ -192,6 +199,8 @@ static bool is_crowded(void) { return end - first > WAITING_BLOCKS_MAX / 2; }
 static void judge_oldest(void) {
     struct waiting block = pop(), soon = ring[(first + PREFETCH_BLOCKS) % WAITING_BLOCKS_MAX];
     prefetch_slot((struct slot){&cordon_regions[soon.region], soon.index});
+    __builtin_prefetch((char *)((uintptr_t)pointed_to[!sweep.turn][soon.region].bytes + soon.index / 8));
+    __builtin_prefetch(&ring[(first + 3UL * PREFETCH_BLOCKS) % WAITING_BLOCKS_MAX]);
     const struct bits *bits = &pointed_to[!sweep.turn][block.region];
     block.was_kept = block.index < bits->count && bits->bytes[block.index / 8] >> block.index % 8 & 1;
     if (block.was_kept && kept_bytes < KEPT_BYTES_MAX && !is_crowded()) return push(block);

@@ -23,10 +23,8 @@ static size_t usable_bytes(struct slot slot) { return block_bytes(slot) ?: 1; }
 
 /* This is as much as AddressSanitizer leaves between blocks, so that a detector sees what it would. */
 static size_t padding_for(size_t bytes) {
-    static const size_t limits[] = {48, 96, 448, 3968, 16128, 32256, 64512};
-    size_t step = 0;
-    while (step < sizeof limits / sizeof *limits && bytes > limits[step]) step++;
-    return 16UL << step;
+    if (LIKELY(bytes <= 3968)) return 16UL << ((bytes > 48) + (bytes > 96) + (bytes > 448));
+    return 256UL << ((bytes > 16128) + (bytes > 32256) + (bytes > 64512));
 }
 
 void cordon_mark_surroundings(struct slot slot) {
@@ -103,13 +101,33 @@ static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t al
     return block;
 }
 
+/* This is `allocate_any`, with what is known of a small watched slot that has been used before worked in. */
+static inline void *take_cached_watched(size_t bytes, uint32_t origin) {
+    if (bytes - 1 >= SMALL_SLOT_MAX - padding_for(SMALL_SLOT_MAX) || !cordon_bins || cordon_harness) return NULL;
+    size_t size_class = (with_padding(bytes) - 1) / 16, slot_bytes = (size_class + 1) * 16;
+    struct bin *bin = &cordon_bins[WATCHED_REGIONS + size_class];
+    if (!bin->count || (is_held_long(origin) && !cordon_one_way_is_full(with_padding(bytes)))) return NULL;
+    char *slots = cordon_regions[WATCHED_REGIONS + size_class].slots;
+    size_t index = bin->slots[bin->count - 1];
+    if (!((uint32_t *)slots)[~index]) return NULL;
+    ((uint32_t *)slots)[~index] = origin | (slot_bytes - 1 - bytes) << SLACK_SHIFT | BLOCK_MARKED;
+    if (--bin->count) {
+        const char *next = slots + bin->slots[bin->count - 1] * slot_bytes;
+        __builtin_prefetch(next);
+        __builtin_prefetch(next + slot_bytes - 1);
+    }
+    cordon_shadow_fit(slots + index * slot_bytes, bytes, slot_bytes);
+    return slots + index * slot_bytes;
+}
+
 FLAT void *cordon_allocate(size_t bytes, size_t alignment, uint32_t origin) {
     bool armed = cordon_mode, watched = armed && is_watched(origin);
     size_t added = armed && bytes <= BLOCK_BYTES_MAX ? cordon_undo_enlargement(origin_key(origin)) : 0;
-    if (watched || added || alignment > 16 || !has_cached_slot(bytes)) {
-        return allocate_any(bytes, alignment, origin, watched, added);
-    }
-    void *block = take_cached_block(bytes, origin);
+    void *block = added || alignment > 16  ? NULL
+                  : watched                ? take_cached_watched(bytes, origin)
+                  : has_cached_slot(bytes) ? take_cached_block(bytes, origin)
+                                           : NULL;
+    if (!block) return allocate_any(bytes, alignment, origin, watched, added);
     if (cordon_undo_open()) cordon_undo_allocated(block, bytes, take_back);
     return block;
 }

@@ -83,7 +83,7 @@ static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssi
 
 /* A socket's descriptor is read with `recv`, which does the same, but fails if the number has meanwhile
  * been closed by a bare system call and given to a file. A file's contents must never be recorded. */
-static bool try_as_socket(int descriptor, const struct iovec *parts, size_t count, ssize_t *result) {
+static inline __attribute__((always_inline)) bool try_as_socket(int descriptor, const struct iovec *parts, size_t count, ssize_t *result) {
     const struct descriptor *entry = cordon_contain_enabled && count ? cordon_descriptor(descriptor) : NULL;
     if (!entry || !(is_connection(entry) || entry->role == ROLE_DATAGRAM)) return false;
     int saved_errno = errno;

@@ -31,8 +31,15 @@ static void subtract(void *noted) {
     BY_SIZE(it->size, SUBTRACT)
 }
 
+/* Most additions are small, and to a word. Those fit in the action's argument, below the address. */
+static void subtract_packed(void *packed) {
+    subtract(&(struct operation){(void *)((uintptr_t)packed >> 16), sizeof(uint64_t), (int16_t)(uintptr_t)packed, 0});
+}
+
 void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
-    note(subtract, (struct operation){counter, size, amount, 0});
+    if (size != sizeof(uint64_t) || (int64_t)amount != (int16_t)amount)
+        return note(subtract, (struct operation){counter, size, amount, 0});
+    cordon_undo_note(subtract_packed, (void *)((uintptr_t)counter << 16 | (uint16_t)amount), false);
 }
 
 static void put_back(void *noted) {

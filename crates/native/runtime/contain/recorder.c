@@ -94,6 +94,9 @@ static bool reserve(void) {
 
 /* Returns the record's connection, if that is open and none of its input has been forgotten. */
 static struct descriptor *whole_connection(const struct record *record) {
+    /* Both callers walk a list that has left the processor's cache. */
+    __builtin_prefetch((const char *)record + 2048);
+    __builtin_prefetch((const char *)record + 2048 + 64);
     if (is_datagram(record) || record->kind == CORDON_RANDOM) return NULL;
     struct descriptor *entry = cordon_descriptor(record->descriptor);
     return is_connection(entry) && entry->connection == record->connection && !entry->forgotten ? entry : NULL;

@@ -230,8 +230,6 @@ void cordon_watch_return(const struct frame *frame);
 void cordon_undo_leave(struct frame *frame);
 /* The same, from a frame with variables that other threads may have changed since it was saved. */
 void cordon_undo_leave_noted(struct frame *frame);
-/* Compiled code calls this before it calls outside its own module. */
-void cordon_undo_call(const void *callee);
 /* Compiled code calls this before it allocates, if the log is closed. */
 void cordon_undo_allocating(void);
 bool cordon_undo_is_loop(const struct frame *frame);

@@ -12,6 +12,8 @@ enum {
     CORDON_GRANULE = 8,
     /* Accesses this close to one pointer share the calculation of its shadow. */
     CORDON_SHARED_OFFSET_MAX = 16384,
+    /* One call of `cordon_check_neighbours` stands for up to this many accesses. */
+    CORDON_NEIGHBOURS_MAX = 8,
 };
 
 /* A heap block's tag holds the number of its origin above this many other bits. */

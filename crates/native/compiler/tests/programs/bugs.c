@@ -46,6 +46,14 @@ CASE(heap_well_before_a_neighbour) {
     for (long at = 0; at < number(2); at++) blocks[at] = opaque(malloc(256));
     poke(blocks[1], -64);
 }
+/* Bounds . . */
+CASE(heap_one_of_several_neighbours) {
+    volatile int *words = opaque(malloc(20));
+    words[2] = 1;
+    words[0] = 1;
+    words[5] = 1;
+    words[4] = 1;
+}
 /* Bounds peek . */
 CASE(heap_read_past) { peek(calloc(4, 4), 16); }
 /* Bounds poke . */
