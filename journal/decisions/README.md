@@ -76,6 +76,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The heap of a protected server](native-heap.md): every block has its origin and size, and a named origin's addresses are not reused.
 - [What an armed server costs, and where](native-speed.md): freed blocks cost more than the checks did, and Redis still misses its target.
 - [Checking less, and arming in bounded time](armed-structure.md): no inline check at all would gain only 0.03 to 0.07. Older blocks are marked in slices.
+- [A third profile of armed servers](armed-third-profile.md): smaller checked code, and many small changes that gained Redis 0.01.
 - [Keys that survive the optimiser](native-keys.md): how a site has one name at every level of optimisation.
 - [Room after an array on the stack](stack-room.md): an overrun that cannot be rewound no longer ends the worker.
 - [Replaying the real server](native-replay.md): a snapshot of the owner's own program, confined without namespaces, in virtual time.

@@ -106,6 +106,8 @@ Each figure is the mean of paired differences over 10 to 14 draws, with a standa
 
 On an idle machine and new draws, nginx then had 0.60, 0.58 and 0.59 of a plain build's requests a second, and Redis 0.74, 0.73 and 0.75. Both miss their targets. By processor time nginx had only 0.55 to 0.57.
 
+[A third profile](armed-third-profile.md) followed.
+
 ## What is left
 
 - Redis is about 0.6 MB over its limit on some draws. The recorder has 6 MB, one-way chunks that long-lived blocks keep 6 MB, and blocks that await a sweep 4 MB. Less of any would cover less.
