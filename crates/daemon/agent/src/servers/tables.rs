@@ -182,13 +182,25 @@ pub(crate) async fn keep_saving(agent: Arc<Agent>) {
 async fn until_urgent(agent: &Agent) {
     let is_urgent = |service: &String| {
         let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
-        saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved))
+        !awaits_log(agent, service)
+            && saved.is_none_or(|saved| !current(agent, service, None).only_adds_to(&saved))
     };
     let mut reviews = agent.servers.changed.subscribe();
     while !agent.servers.has_seen_one.load(SeqCst) && !services_to_save(agent).iter().any(is_urgent)
     {
         reviews.changed().await.ok();
     }
+}
+
+/// Whether nothing that the service's file blocks can be lifted until the host has caught up. Making a table
+/// before then would only delay that.
+pub(super) fn awaits_log(agent: &Agent, service: &str) -> bool {
+    let is_plain =
+        |it: &Arc<Table>| it.tolerated.is_some() && it.overridden.is_none() && !it.switched_off;
+    !agent.standing().has_log()
+        && agent.guard.overrides().is_empty()
+        && !lock_mutex(&agent.servers.unsaved).contains_key(service)
+        && lock_mutex(&agent.servers.saved).get(service).is_some_and(is_plain)
 }
 
 /// The services that have a native build here, or had one.

@@ -18,7 +18,8 @@ use crate::shared::Agent;
 pub(super) async fn keep_noting(agent: Arc<Agent>) {
     let lane = Lane::new(1);
     let note_all = || async {
-        let services = Vec::from_iter(lock_mutex(&agent.servers.saved).keys().cloned());
+        let mut services = Vec::from_iter(lock_mutex(&agent.servers.saved).keys().cloned());
+        services.retain(|service| !tables::awaits_log(&agent, service));
         if services.is_empty() {
             return;
         }
