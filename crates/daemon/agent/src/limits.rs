@@ -37,6 +37,9 @@ pub const NICENESS_PER_URGENCY: i32 = 5;
 /// (`journal/decisions/cumulative-certificates.md`).
 pub const PAGE_NICENESS_INCREASE: i32 = 14;
 
+/// From this many hosts, a restart of the fleet costs each member a tenth of a core or more.
+pub const REAL_TIME_HOSTS_MIN: usize = 8000;
+
 /// A catch-up waits this long in all for checks at that niceness. The rest of its 5 s is at the usual one.
 pub const LOW_PRIORITY_CHECKS_MAX: Duration = Duration::from_secs(1);
 

@@ -7,10 +7,11 @@
 //! [`Urgency::Awaited`], and lower themselves for other work. A new thread has the priority of its parent.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 
-use crate::limits::NICENESS_PER_URGENCY;
+use crate::limits::{NICENESS_PER_URGENCY, REAL_TIME_HOSTS_MIN};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
@@ -38,7 +39,29 @@ pub(crate) fn raise_above_checks() {
 
 /// Gives the calling thread this niceness, or else the nearest that the system permits.
 pub(crate) fn set_niceness(niceness: i32) {
+    leave_real_time();
     _ = (niceness..20).find(|&it| setpriority_process(None, it).is_ok());
+}
+
+/// Whether a new thread may have inherited the real-time class from the engine.
+static HAS_BEEN_REAL_TIME: AtomicBool = AtomicBool::new(false);
+
+/// Keeps the engine in the real-time class while it serves many `hosts`, if the system permits that. It then needs
+/// much of a core, which no niceness secures among hundreds of other hosts. See `journal/bugs/crowded-catch-up.md`.
+pub(crate) fn serve_fleet(hosts: usize) {
+    let is_large = hosts >= REAL_TIME_HOSTS_MIN;
+    if (is_large || HAS_BEEN_REAL_TIME.load(Relaxed))
+        && cordon_replay::set_real_time(is_large).is_ok()
+    {
+        HAS_BEEN_REAL_TIME.store(true, Relaxed);
+    }
+}
+
+fn leave_real_time() {
+    let is_engine = || ENGINE.get().is_some_and(|it| it.0 == rustix::thread::gettid());
+    if HAS_BEEN_REAL_TIME.load(Relaxed) && !is_engine() {
+        _ = cordon_replay::set_real_time(false);
+    }
 }
 
 impl Urgency {
@@ -62,6 +85,7 @@ impl Urgency {
 
 /// Raises the calling thread to [`Urgency::Awaited`], unless it is higher.
 pub(crate) fn stay_alert() {
+    leave_real_time();
     alert(None);
 }
 

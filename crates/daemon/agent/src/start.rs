@@ -36,6 +36,7 @@ use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
 use crate::hooks::Hooks;
 use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX, STALLED_CLIENTS_MAX};
+use crate::locks::lock_mutex;
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::log_writer::LogWriter;
 use crate::monitoring::metrics::Metrics;
@@ -58,9 +59,10 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     // A write beyond `ulimit -f`, even to a file in memory, then fails and does not kill the agent.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
     niceness::raise_above_checks();
-    let engine = assemble(config, hooks, None)?;
+    let mut engine = assemble(config, hooks, None)?;
     let agent = engine.agent.clone();
     niceness::stay_alert();
+    engine.state.priority.follow(lock_mutex(&agent.protocol).host());
     // The agent goes on, since its servers still need their signatures.
     if let Err(error) = cordon_replay::check_machine(&config.code_folder()) {
         tracing::error!(%error, "this host cannot replay, so it cannot detect, check or vote");
@@ -99,12 +101,16 @@ fn start_serving(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
 pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -> Result<Engine> {
     let keys = KeyFolder::at(&config.keys);
     // A start must not queue behind the hosts that are up already. After a power cut, all wait for the members'.
-    if keys.suggests_a_seat() { Urgency::Member } else { Urgency::Awaited }.assume();
+    let urgency = if keys.suggests_a_seat() { Urgency::Member } else { Urgency::Awaited };
+    urgency.assume();
     let identities = keys.identities()?;
     let secret = &identities[0];
     let disk = Arc::new(FileDisk::open(&config.data, &config.keys, hooks.synced)?);
     let listeners = workers.is_none().then(|| listen(config)).transpose()?;
     let roster = setup::load_shared_roster(&config.roster, &config.fleet, &config.code_folder())?;
+    if urgency == Urgency::Member {
+        niceness::serve_fleet(roster.count());
+    }
     let me = config.host.map(HostId).or_else(|| roster.find(secret.signing().public()));
     let me = me.or_else(|| keys.host()).context(
         "this host's key is not in the roster; if it joined later, set `host` to its id",

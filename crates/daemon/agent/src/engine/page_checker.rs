@@ -17,9 +17,9 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 
 use cordon_host::{CheckedPage, Page};
 use cordon_ledger::Time;
-use rustix::process::setpriority_process;
 
 use crate::limits::{LOW_PRIORITY_CHECKS_MAX, PAGE_CHECKER_IDLE_MAX, PAGE_NICENESS_INCREASE};
+use crate::niceness::set_niceness;
 use crate::shared::{Agent, EngineEvent};
 
 /// A page that one thread is checking, or two. The first to finish gives the result.
@@ -95,7 +95,7 @@ impl PageChecker {
 fn start(agent: Arc<Agent>, niceness: i32) -> Option<SyncSender<Arc<PageCheck>>> {
     let (queue, checks) = sync_channel::<Arc<PageCheck>>(1);
     let thread = std::thread::Builder::new().name("pages".into()).spawn(move || {
-        setpriority_process(None, niceness).ok();
+        set_niceness(niceness);
         for check in checks {
             if let Some(checked) = check.run() {
                 agent.post(EngineEvent::PageChecked(checked, check));

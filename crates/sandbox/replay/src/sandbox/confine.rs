@@ -66,6 +66,16 @@ pub fn landlock_rules(root: &Path, start_up: bool) -> Result<OwnedFd, Error> {
     }
 }
 
+/// Moves the calling thread into the lowest real-time class, or out of it. It keeps its niceness.
+#[expect(unsafe_code)]
+pub fn set_real_time(is_on: bool) -> io::Result<()> {
+    let policy = if is_on { libc::SCHED_RR } else { libc::SCHED_OTHER };
+    // SAFETY: The kernel's `sched_param` is one integer, and it outlives the call.
+    let outcome =
+        unsafe { libc::syscall(libc::SYS_sched_setscheduler, 0, policy, &i32::from(is_on)) };
+    if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 fn check_platform() -> Result<(), Error> {
     if !cfg!(target_arch = "x86_64") {
         return Err(Error::Unconfined("only x86-64 is supported".into()));
@@ -179,6 +189,7 @@ fn command_line(launch: &Launch, root: &Path) -> io::Result<CommandLine> {
 }
 
 fn drop_privileges(is_root: bool) -> io::Result<()> {
+    _ = set_real_time(false);
     for (resource, limit) in LIMITS {
         setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
     }

@@ -32,7 +32,7 @@ use cordon_native::{Abstention, BugName, Fault, SiteKey, Tolerated, Transcript, 
 
 use crate::{Bundle, Error};
 pub use calls::Called;
-pub use confine::check_machine;
+pub use confine::{check_machine, set_real_time};
 pub(crate) use jail::Jail;
 pub(crate) use player::{Progress, is_answer};
 pub(crate) use readings::each_reading;
