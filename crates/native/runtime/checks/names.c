@@ -2,17 +2,18 @@
  * moved, and a table that is outgrown is never unmapped. */
 #include "checks.h"
 
-enum { FIRST_CAPACITY = 2048 };
+enum { FIRST_CAPACITY = 2048, SPARSE_CAPACITY_MAX = 16384 };
 
 struct name_table *cordon_names;
 static size_t key_count;
 uint64_t cordon_short_keys[(UINT16_MAX + 1) / 64];
 
-/* Checks mostly look for keys that are absent, so the table stays at least seven eighths empty. */
+/* Checks mostly look for keys that are absent, so the table stays at least seven eighths empty. A table that
+ * has outgrown the cache anyway stays half empty, since fresh memory is slow. */
 static void make_room(size_t more_keys) {
     struct name_table *old = cordon_names;
     size_t capacity = old ? old->mask + 1 : FIRST_CAPACITY;
-    while (capacity < 8 * (key_count + more_keys)) capacity *= 2;
+    while (capacity < (capacity > SPARSE_CAPACITY_MAX ? 2 : 8) * (key_count + more_keys)) capacity *= 2;
     if (old && capacity == old->mask + 1) return;
     struct name_table *table = reserve(sizeof *table + capacity * sizeof *table->entries, PROT_READ | PROT_WRITE);
     if (!table) cordon_give_up("cordon: no memory for the signatures\n");
@@ -33,7 +34,7 @@ static void add_roles(uint64_t key, unsigned roles) {
 }
 
 void cordon_names_replace(const struct cordon_fault *names, size_t count) {
-    make_room(0);
+    make_room(key_count ? 0 : 3 * count);
     for (const struct cordon_fault *name = names; name < names + count; name++) {
         unsigned roles = name->kind == CORDON_BOUNDS  ? NAMED_FOR_BOUNDS
                          : name->kind == CORDON_FREED ? NAMED_FOR_FREED
