@@ -53,3 +53,21 @@ core is not a fix.
 
 **Test.** [`crowded_core_catches_up_slowly.py`](../../testing/known-bugs/cases/deadlines/crowded_core_catches_up_slowly.py) and
 [`crowded_scenarios.py`](../../testing/known-bugs/cases/deadlines/crowded_scenarios.py), which needs 24 idle cores. Run `testing/known-bugs/run outside-9 crowded-1`.
+
+## At 40,000 hosts
+
+A host has 60 ms of its core in 5 s. A member must serve at least 2,600 callers, at about 0.15 ms each. [The runs](../runs/forty-thousand-native.md#where-the-power-cuts-tail-comes-from) show what took the rest.
+They measured these changes in two groups, so each gain below is calculated.
+
+| Change | What it saves |
+|---|---|
+| The note that offers a copy of the roster or a build identifies the files that were checked | A start hashes 5 MB and not 28, if another host of its machine is up |
+| Requests for freshness slow down with the fleet's size | A member gets up to 4,900 a second, and not 8,500 |
+| A check uses the arming table's names | 10,000 searches and hashes for each attack |
+| No arming table is made, and no build is loaded again, before a host is ready | A thread, and about 6 ms of which some is only put off |
+| A host that is catching up waits and works at -15 | It waited at -5, behind every detector, and worked at a member's -20 |
+| A sandbox sizes its table of names once, and fills a large one to a half | 7 MB of fresh memory |
+| From 8,000 hosts, a member's engine is in the real-time class | It no longer shares its core |
+
+Niceness could not do the last, since the whole range is in use and [lighter turns](../decisions/full-cores.md) were slower. The class [did not help ordinary hosts](../decisions/the-last-host.md), because all had it.
+The package's unit forbids it, and an agent that is alone on its machine has no need of it. Small fleets go without, since their members may outnumber the cores.

@@ -43,4 +43,7 @@ A start now notes each lift among the blocks that it reads, if the note is missi
 Seed 9,772,000,313 found another hole. A host that became ready dropped every note that its log had not reached, on the theory that its fleet had given up those blocks.
 But a block is decided once 2f+1 members have precommitted it, and they may install it much later. The host lost the revocation's block to a power cut, three of four members answered with the height before, and it blocked again.
 
-Those members had the block before, so a ready host lacks at most one decided block. It now keeps a note of that height. If a fleet does give up exactly that block, the lift holds until the next one.
+Those members had the block before, so a ready host lacks at most one decided block. It now keeps a note of that height.
+
+If a fleet gave up exactly that block, the lift then held until the next one. So a host that is ready and still lacks the block asks the members whether they have voted on it, or lost anything.
+Of a decided block, f+1 correct ones say so. The host drops the note once 2f+1 say neither. A flag in the freshness certificate would have been cheaper, but one traitor in its quorum could set it.

@@ -108,3 +108,19 @@ The first run of `thirty-bugs` reported that an immune host had allowed a varian
 ## Where the power cut's tail comes from
 
 One machine does not show the tail, so only the full fleet can say whether a cheaper start and fewer requests for freshness remove it, and where the rest of the time goes.
+
+At 4855e42a they did not remove it. The slowest host caught up in 29,573 ms, outbreaks confirmed in up to 15,088 ms, and the last host enforced after 24,074 ms.
+Each machine sampled `/proc` once a second, and we read a profile of one. The hosts were started about a second into the samples.
+
+| Seconds into the samples, on a typical machine | First host | Half | 90% | Last |
+|---|---|---|---|---|
+| Started | 1.3 | 2.8 | 4.1 | 4.7 |
+| Caught up | 4.8 | 5.6 | 12 | 22 |
+
+- **The members had no core.** Of the six that we looked at, two got 3 to 6% of one for 17 s, and spent the rest of that time ready to run. Between 200 and 1,000 threads were, and every engine takes its turn with a member's weight.
+  Each of the six had a full socket, and dropped 74,000 to 176,000 datagrams. Five members were themselves ready only after 14 to 31 s.
+- **The first hosts to be ready filled the machines.** The lab attacks a host once it has caught up, which starts a sandbox and arms 10,000 names. Page faults in those sandboxes took a quarter of the machine in the next five seconds.
+  The table of names had doubled its way to 4 MB, and left as much behind.
+- **It was not the disk or a kernel lock.** No machine waited for its disk over 1% of the time. We had guessed at a queue for the locks behind seccomp and namespaces, but the members were never asleep.
+
+[The bug's entry](../bugs/crowded-catch-up.md#at-40000-hosts) lists what changed.
