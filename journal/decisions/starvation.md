@@ -34,9 +34,16 @@ Each cell is the bugs confirmed in a second, when offered 150, on four cores of 
 | ... without any refusal | 12, 8, 11 |
 | ... without the submitter's longer waits | 12, 10, 1 |
 | ... without the witness's limit and rest | 12, 10, 7 |
-| ... without the lower priorities | 10, 11 |
+| ... without the lower priorities | 10, 11, 14 |
 
 No one part is most of the gain, and the differences between them are within the noise. We did not examine the runs that gave 0 and 1, nor measure the rounds' timeouts or the pause after junk alone.
+
+These are three runs each, in turn, on four cores of an idle machine. The aim of 90% of the peak held in one.
+
+| Offered | 20 | 35 | 250 | ... its datagrams a second | ... and its backlog ends after |
+|---|---|---|---|---|---|
+| aa2868e5 | 6, 16, 18 | 10, 15, 13 | 0, 2, 1 | 45,000 to 49,000 | Over 61 s |
+| a69de380 | 15, 16, 12 | 10, 16, 15 | 15, 10, 10 | 32,000 to 35,000 | 16 to 24 s. The next bug then took 71 to 88 ms |
 
 In `admission/starvation.rs`, only the members are slow. Each cell is the worst of six outbreaks after a cut, in virtual time.
 
@@ -50,11 +57,14 @@ In `admission/starvation.rs`, only the members are slow. Each cell is the worst 
 
 | | Each run |
 |---|---|
-| Before | 4.6 to 15.2 s |
+| Before | 4.6 to 15.2 s; 32 to 54 s; 37 to 57 s |
+| **The design** | 0.5 to 2.7 s; 1.7 to 5.3 s; **a third run stalled** |
 | The trial, without the longer pause after junk | 2.0 to 4.3 s |
 | The trial, with half the waits, and witnesses at their old priority | 5.1 to 8.3 s |
 
-**The price.** We saw none with 2,000 hosts on 32 idle cores. In three runs each of aa2868e5 and a69de380, a lone bug's median confirmation took 92 to 96 and 91 to 97 ms. The worst of `thirty-bugs` took 1,031 to 1,114 and 814 to 1,181 ms.
+The run that stalled logged one entry in the 25 s after the cut, and 17 more in the next 11 s. We ended it after 140 s, with no result. It had no counters, and we do not know what else shared its cores.
+
+**The price.** Just above capacity, more detectors get 429: about 50 of 180, where two of three earlier runs had 19 and 25. We saw no price with 2,000 hosts on 32 idle cores. In three runs each of aa2868e5 and a69de380, a lone bug's median confirmation took 92 to 96 and 91 to 97 ms. The worst of `thirty-bugs` took 1,031 to 1,114 and 814 to 1,181 ms.
 A host that is starved while its peers are not takes up to 7 s longer to get past lying aggregators, and 14 s more to search for witnesses.
 
 ## Not kept, or not built
