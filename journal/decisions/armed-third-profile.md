@@ -27,7 +27,7 @@ Waiting for tags takes about 0.45 µs of Redis's time, the sweep 0.3, and the sh
 | A short path for a small watched block, which fetches the next | The path only moved the time. The fetch spared the program's code 70 to 210 ns, for 25 |
 | Sweep four words at once, and fetch lines and tags as it goes | From about 335 to 320 ns, before the tags, which took 80 of those, were fetched. It waits for memory |
 | Fetch ahead in the recorder's lists | Nothing. On nginx, from 115 to 90 ns |
-| Close the log in the call that links two files, and put the links' flags together | With the shared calls, checked code shrank from 6.8 to 6.0 MB, and memory by about 0.5 MB |
+| Close the log in the call that links two files, and put the links' flags together | With the shared calls, checked code shrank from 6.8 to 6.0 MB. Memory fell by 0 to 1 MB |
 | Put the functions that leave gaps with the common copies | They are 115 KB, and had kept 3.3 MB of rare copies mapped in a detector, and 2.6 MB in nginx's |
 
 | All but the last, against the mean of two copies of aa2868e5 | nginx | Redis |
@@ -35,7 +35,15 @@ Waiting for tags takes about 0.45 µs of Redis's time, the sweep 0.3, and the sh
 | Draws from 1, on which we tuned | 0.617 to 0.620 | 0.692 to 0.704 |
 | Draws 11 to 15 | 0.620 to 0.600 | 0.716 to 0.724 |
 
-A build that differed mostly by `optsize` had 0.612 and 0.722 in the second run.
+A build that differed mostly by `optsize` had 0.612 and 0.722 in the second run. The finished build then ran on new draws, still on the busy machine.
+
+| Before, after | nginx | Redis, draws 401 to 403 |
+|---|---|---|
+| 32 signatures | 0.591, 0.591 for two copies each on draws 501 to 514. One copy each had 0.605, 0.581 on draws 401 and 402 | 0.724, 0.740 |
+| ... most MB | 68.7, 68.9 | 65.1, 65.2 |
+| A detector's most MB | 83.9, 82.2 | 66.4, 64.0 |
+
+The trials of both let none of 700 variants through, and blocked none of 1,000 legitimate inputs. Under 5,000 attacks, they lost none of 250,000 other requests.
 
 ## What failed
 
