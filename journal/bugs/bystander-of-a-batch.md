@@ -40,4 +40,7 @@ A last client that cannot be cleared, because it was read through a `FILE` or ha
 
 None was dropped in 20 other shapes either, with threads or signals. One of those found a mistake of ours. A read that failed with `EAGAIN` no longer forbade a repeated run, but it committed in that run, which ended the worker. It now fails again.
 
+**The examples.** `contain --seconds 2` then passed for Redis, memcached, nginx, gearmand and dnsmasq. With TLS, nginx lost 21 and 16 requests in two cases of `long-password`, and no worker was reported ended.
+Builds shared the disk both times, and the second case took 56 s in place of 6. Single workers do block on that disk, but we did not prove that cause. No request was lost in 57 repeats, or in 46 cases of aa2868e5.
+
 **Tests.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`, and `containment/batching.rs` for the shapes of loop.
