@@ -10,6 +10,7 @@
 #include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
+#include "llvm/IR/PatternMatch.h"
 #include "llvm/Support/KnownBits.h"
 
 #include "gaps.h"
@@ -73,6 +74,36 @@ Value *soleBase(Value *address) {
         }
     }
     return base;
+}
+
+struct Distance {
+    Value *from, *to;
+};
+
+// Finds a term `to - from` in an index. The two may lie in different objects.
+std::optional<Distance> distanceIn(Value *index, unsigned depth = 4) {
+    using namespace PatternMatch;
+    Value *left = nullptr, *right = nullptr;
+    if (match(index, m_Sub(m_PtrToInt(m_Value(left)), m_PtrToInt(m_Value(right))))) {
+        bool isWithinOne = soleBase(left) && soleBase(left) == soleBase(right);
+        bool arePlain = !left->getType()->getPointerAddressSpace() && !right->getType()->getPointerAddressSpace();
+        return arePlain && !isWithinOne ? std::optional(Distance{right, left}) : std::nullopt;
+    }
+    if (!depth) return std::nullopt;
+    // A distance in bytes is divided exactly, to give one in elements.
+    if (match(index, m_Exact(m_BinOp(m_Value(left), m_ConstantInt())))) return distanceIn(left, depth - 1);
+    if (!match(index, m_Add(m_Value(left), m_Value(right)))) return std::nullopt;
+    auto found = distanceIn(left, depth - 1);
+    return found ? found : distanceIn(right, depth - 1);
+}
+
+std::optional<Distance> distanceAddedTo(Value *address) {
+    for (; auto *step = dyn_cast<GEPOperator>(address); address = step->getPointerOperand()) {
+        for (Value *index : step->indices()) {
+            if (auto found = distanceIn(index)) return found;
+        }
+    }
+    return std::nullopt;
 }
 
 // All the offsets from `storage` that `address` can have, going by the types and masks of its indices.
@@ -253,7 +284,8 @@ Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned fla
     Constant *first = nullptr;
     for (const Site &site : merged) {
         unsigned more = &site == &merged.back() ? 0 : CORDON_SITE_MERGED;
-        Constant *record = unit.addSite(sites.publish(site), bytes, flags | more);
+        uint64_t elementBytes = std::max(site.elementBytes, elementBytesOf(instruction));
+        Constant *record = unit.addSite(sites.publish(site), bytes, flags | more, elementBytes);
         if (!first) first = record;
     }
     return first;
@@ -297,6 +329,13 @@ Value *Checker::baseOf(Value *address) {
     return merge;
 }
 
+Value *Checker::trueBaseOf(IRBuilder<> &builder, Constant *site, Value *address) {
+    const std::optional<Distance> distance = distanceAddedTo(address);
+    if (!distance) return baseOf(address);
+    return runtime.callSparingly(builder, "cordon_check_base",
+                                 {site, address, baseOf(address), distance->from, baseOf(distance->to)}, builder.getPtrTy());
+}
+
 const Variable *Checker::variableAt(Value *storage) const {
     for (const Variables *variables : {&frame, &globals}) {
         if (const auto *entry = variables->find(storage); entry != variables->end()) return &entry->second;
@@ -307,7 +346,8 @@ const Variable *Checker::variableAt(Value *storage) const {
 // Returns false if the source does not say what `address` is meant for.
 bool Checker::checkAgainstVariable(Instruction &access, Value *address, Value *bytes, unsigned flags) {
     Value *storage = soleBase(address);
-    if (!storage) return false;
+    const std::optional<Distance> distance = distanceAddedTo(address);
+    if (!storage || (distance && soleBase(distance->from) == storage)) return false;
     const Variable *variable = variableAt(storage);
     if (variable && variable->outsideScope.contains(&access)) return false;
     const ConstantRange offsets = offsetsFrom(storage, address, function.getDataLayout());
@@ -351,10 +391,11 @@ void Checker::checkPoison(Instruction &access, Value *address, Value *bytes, uns
 
 void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool writes) {
     if (checkAgainstVariable(access, address, bytes, writes ? CORDON_SITE_WRITES : 0)) return;
-    Value *base = baseOf(address);
     if (isHarness()) labelForCrashes(access);
     IRBuilder<> builder(&access);
-    runtime.call(builder, writes ? "cordon_check_write" : "cordon_check_read", {siteOf(access), address, bytes, base});
+    Constant *site = siteOf(access);
+    Value *base = trueBaseOf(builder, site, address);
+    runtime.call(builder, writes ? "cordon_check_write" : "cordon_check_read", {site, address, bytes, base});
     labelForCrashes(access);
 }
 
@@ -381,7 +422,7 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
         test->accesses.push_back(access);
     }
 
-    Value *anchor = neighbours.front()->anchor, *base = baseOf(anchor);
+    Value *anchor = neighbours.front()->anchor;
     // In a harness, a pointer into the shadow crashes its check. See `forbid_shadow` in the runtime.
     if (isHarness()) labelForCrashes(*neighbours.front()->instruction);
     IRBuilder<> builder(neighbours.front()->instruction);
@@ -392,16 +433,17 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
         Value *marks = bookkeeping(builder.CreateAlignedLoad(type, first, Align(1)));
         if (uint64_t spare = type->getIntegerBitWidth() - 8 * granules.count()) marks = builder.CreateShl(marks, spare);
         builder.SetInsertPoint(rarely(builder.CreateIsNotNull(marks), neighbours.front()->instruction));
-        for (ArrayRef<const Access *> rest = accesses; !rest.empty();) rest = rest.drop_front(lookCloser(builder, rest, base));
+        for (ArrayRef<const Access *> rest = accesses; !rest.empty();) rest = rest.drop_front(lookCloser(builder, rest));
     }
     labelForCrashes(*neighbours.front()->instruction);
 }
 
 // Hands the first few of a test's accesses to the runtime in one call, and returns how many.
-size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> accesses, Value *base) {
-    // Their records must follow each other, and a merged access has several.
+size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> accesses) {
+    Value *anchor = accesses.front()->anchor;
+    // Their records must follow each other, and a merged access has several. `trueBaseOf` goes by one site.
     size_t count = 1;
-    while (count < std::min<size_t>(accesses.size(), CORDON_NEIGHBOURS_MAX) &&
+    while (count < std::min<size_t>(accesses.size(), CORDON_NEIGHBOURS_MAX) && !distanceAddedTo(anchor) &&
            sites.of(*accesses[count - 1]->instruction).size() == 1) {
         count++;
     }
@@ -417,8 +459,8 @@ size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> access
     uint64_t offsets = 0;
     for (const Access *access : reverse(accesses)) offsets = offsets << 8 | (access->offset - first);
     // Calculating the address again here lets the access itself keep its addressing mode.
-    Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), accesses.front()->anchor, first);
-    SmallVector<Value *> arguments{site, address, base, builder.getInt32(end - first)};
+    Value *address = builder.CreateConstGEP1_64(builder.getInt8Ty(), anchor, first);
+    SmallVector<Value *> arguments{site, address, trueBaseOf(builder, site, anchor), builder.getInt32(end - first)};
     if (count > 1) arguments.append({builder.getInt32(count), builder.getInt64(offsets)});
     runtime.callSparingly(builder, count > 1 ? "cordon_check_neighbours" : "cordon_check_access", arguments);
     return count;

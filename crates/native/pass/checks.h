@@ -22,6 +22,8 @@ public:
     llvm::Constant *siteOf(llvm::Instruction &instruction, uint64_t bytes = 0, unsigned flags = 0);
     // The pointer from which `address` was calculated.
     llvm::Value *baseOf(llvm::Value *address);
+    // The same, except that it is `b` for `a + (b - a)`. It may add a call.
+    llvm::Value *trueBaseOf(llvm::IRBuilder<> &builder, llvm::Constant *site, llvm::Value *address);
     void checkRange(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, bool writes);
     // Makes a crash in the code that follows a fault of `access`.
     void labelForCrashes(llvm::Instruction &access);
@@ -51,7 +53,7 @@ private:
     bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
     void checkPoison(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
     llvm::Value *shadowOf(const Access &access);
-    size_t lookCloser(llvm::IRBuilder<> &builder, llvm::ArrayRef<const Access *> accesses, llvm::Value *base);
+    size_t lookCloser(llvm::IRBuilder<> &builder, llvm::ArrayRef<const Access *> accesses);
     void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);
     void noteExemptReads();

@@ -185,7 +185,7 @@ public:
                                : word == "ten"  ? builder.getInt64(10)
                                                 : argumentOf(call, word[1] - '0', word[0] != 'n');
                 if (!value) return false;
-                values.push_back(word[0] == 'b' ? checker.baseOf(value) : value);
+                values.push_back(word[0] == 'b' ? checker.trueBaseOf(builder, site(), value) : value);
             }
         }
         return true;
@@ -209,15 +209,18 @@ public:
     }
 
     void emitCheck(IRBuilder<> &builder, StringRef check) {
-        values.insert(values.begin(), checker.siteOf(call));
+        values.insert(values.begin(), site());
         emit(builder, "cordon_check_" + check, builder.getVoidTy());
     }
 
     SmallVector<Value *> values;
 
 private:
+    Constant *site() { return record ? record : record = checker.siteOf(call); }
+
     CallBase &call;
     Checker &checker;
+    Constant *record = nullptr;
     std::optional<unsigned> rest;
     StringMap<size_t> gaps;
 };

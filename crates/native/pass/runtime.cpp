@@ -35,10 +35,11 @@ CallInst *Runtime::call(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> 
     return builder.CreateCall(type, function(name, type), arguments);
 }
 
-void Runtime::callSparingly(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments) const {
-    CallInst *made = call(builder, name, arguments);
+CallInst *Runtime::callSparingly(IRBuilder<> &builder, StringRef name, ArrayRef<Value *> arguments, Type *result) const {
+    CallInst *made = call(builder, name, arguments, result);
     made->setCallingConv(CallingConv::PreserveMost);
     made->getCalledFunction()->setCallingConv(CallingConv::PreserveMost);
+    return made;
 }
 
 Instruction *Runtime::ifPresent(Instruction *before) const {
@@ -100,8 +101,8 @@ static Constant *offsetFrom(GlobalVariable *global, uint64_t bytes) {
 
 Constant *Unit::addressMask() const { return offsetFrom(masksPlaceholder, (groupCount - 1) * sizeof(uint64_t)); }
 
-Constant *Unit::addSite(uint64_t key, uint64_t bytes, unsigned flags) {
-    sites.push_back({key, groupCount - 1, static_cast<uint16_t>(bytes), static_cast<uint16_t>(flags)});
+Constant *Unit::addSite(uint64_t key, uint64_t bytes, unsigned flags, uint64_t elementBytes) {
+    sites.push_back({key, uint8_t(bytes), groupCount - 1, uint16_t(isUInt<16>(elementBytes) ? elementBytes : 0), uint16_t(flags)});
     return offsetFrom(sitesPlaceholder, (sites.size() - 1) * sizeof(cordon_site));
 }
 

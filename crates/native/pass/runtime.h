@@ -21,7 +21,8 @@ public:
     llvm::CallInst *call(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments,
                          llvm::Type *result = nullptr) const;
     // The callee saves the integer registers, so that the caller need not.
-    void callSparingly(llvm::IRBuilder<> &builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value *> arguments) const;
+    llvm::CallInst *callSparingly(llvm::IRBuilder<> &builder, llvm::StringRef name,
+                                  llvm::ArrayRef<llvm::Value *> arguments, llvm::Type *result = nullptr) const;
     // Returns a place just ahead of `before` that is reached only if the program has the runtime.
     llvm::Instruction *ifPresent(llvm::Instruction *before) const;
     // A byte that starts as zero, and that all units of an ELF file share.
@@ -59,7 +60,7 @@ public:
     // Sites that are added from now on share a new address mask.
     void startGroup() { groupCount++; }
     llvm::Constant *addressMask() const;
-    llvm::Constant *addSite(uint64_t key, uint64_t bytes, unsigned flags);
+    llvm::Constant *addSite(uint64_t key, uint64_t bytes, unsigned flags, uint64_t elementBytes = 0);
     llvm::Constant *addLayout(llvm::ArrayRef<cordon_variable> variables);
     void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t paddedBytes, uint64_t key);
     void emit(llvm::ArrayRef<uint64_t> origins);

@@ -10,6 +10,7 @@
 #include "llvm/IR/DebugInfoMetadata.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
+#include "llvm/IR/PatternMatch.h"
 #include "llvm/Support/BLAKE3.h"
 #include "llvm/Support/EndianStream.h"
 #include "llvm/Support/Path.h"
@@ -96,6 +97,20 @@ std::string sourceName(StringRef linkageName) {
     return isMangled ? name : linkageName.str();
 }
 
+uint64_t elementBytesOf(const Instruction &instruction) {
+    uint64_t largest = 1;
+    auto add = [&](Type *type) { largest = std::max<uint64_t>(largest, instruction.getDataLayout().getTypeAllocSize(type)); };
+    const Value *own = getLoadStorePointerOperand(&instruction);
+    if (own) add(instruction.getAccessType()->getScalarType());
+    for (const Value *address : instruction.operands()) {
+        if (own && address != own) continue;
+        for (; auto *step = dyn_cast<GetElementPtrInst>(address); address = step->getPointerOperand()) {
+            if (step->hasIndices() && !match(step->getOperand(1), PatternMatch::m_Zero())) add(step->getSourceElementType());
+        }
+    }
+    return largest;
+}
+
 void Sites::name(Function &function) {
     if (standsForItsCaller(function)) return;
     Site whole = siteOfSubprogram(function.getSubprogram(), function);
@@ -135,6 +150,7 @@ void Sites::nameInstruction(Instruction &instruction, Site site) {
     LLVMContext &context = instruction.getContext();
     if (isa<LoadInst>(instruction))
         site.loadBytes = instruction.getDataLayout().getTypeStoreSize(instruction.getType());
+    site.elementBytes = elementBytesOf(instruction);
     if (const DILocation *location = instruction.getDebugLoc()) {
         instruction.setDebugLoc(location->cloneWithDiscriminator(all.size() + 1));
     }

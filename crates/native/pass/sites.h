@@ -21,12 +21,17 @@ struct Site {
     unsigned line = 0;
     // The size of the load, if the source has a plain load here.
     uint64_t loadBytes = 0;
+    // What `elementBytesOf` gave before the optimiser, which may lose the types.
+    uint64_t elementBytes = 0;
     // Whether its function asks not to be checked by AddressSanitizer.
     bool isExempt = false;
 };
 
 // The source name of a function, with its namespaces but without its parameters.
 std::string sourceName(llvm::StringRef linkageName);
+
+// The size of the largest elements that an access or a call indexes. A bare pointer counts as an array of what is there.
+uint64_t elementBytesOf(const llvm::Instruction &instruction);
 
 class Sites {
 public:

@@ -111,7 +111,15 @@ static void raise_wild_jump(const struct cordon_site *site, bool write) {
     cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = site->key, .write = write, .far = true}, false);
 }
 
-/* A base such as `array - 1` may lie in a neighbour. The signature says which of the two the site is meant for. */
+/* An array that counts from 1 has the base `array - 1`, which may lie in a neighbour. No whole element fits there, since
+ * padding parts the two, so that base is no array in the neighbour. */
+static bool counts_from_one(const struct cordon_site *site, const char *address, const char *base, struct object *array) {
+    const char *first = base + site->element_bytes;
+    return address >= first && cordon_find_object(first, array) && array->state == BLOCK_LIVE && base < array->start &&
+           contains(array, first, site->element_bytes);
+}
+
+/* Any other base may lie in a neighbour too. The signature says which of the two the site is meant for. */
 static bool comes_home(const struct cordon_site *site, const struct object *from, const struct object *to) {
     return roles_of(pair_key(site->key, to->key)) & ~roles_of(pair_key(site->key, from->key)) & NAMED_TOGETHER;
 }
@@ -134,6 +142,8 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
     }
     if (inside && (!(roles & (SITE_OF_BOUNDS | SITE_OF_WILD)) || contains(&touched, base, 0))) return;
 
+    if (counts_from_one(site, address, base, &meant)) base = meant.start;
+    if (inside && contains(&touched, base, 0)) return;
     bool has_strayed = !inside && (roles & SITE_OF_BOUNDS || !known) && cordon_find_home(base, &meant) &&
                        (known ? roles_of(meant.key) & NAMED_FOR_BOUNDS : can_be_mapped(address));
     bool has_base = has_strayed || (cordon_find_object(base, &meant) && contains(&meant, base, 0));
@@ -247,6 +257,23 @@ FLAT COLD_ENTRY void cordon_check_neighbours(const struct cordon_site *site, con
                                              unsigned bytes, unsigned count, uint64_t offsets) {
     if (!filter_has(cordon_site_filter.named, site, count) && shadow_allows(address, bytes)) return;
     if (is_marking() || !stays_in_block(site, count, address, bytes, base)) check_each(site, address, base, count, offsets);
+}
+
+static COLD_ENTRY __attribute__((noinline)) bool leads_across(const char *address, const char *base, const char *from,
+                                                              const char *to) {
+    struct object left, reached;
+    if (!cordon_find_object(base, &left) || !contains(&left, from, 0) || contains(&left, address, 0)) return false;
+    if (!cordon_find_object(to, &reached)) return !in_heap(to) && can_be_mapped(to) && !cordon_find_home(to, &reached);
+    return reached.state == BLOCK_LIVE && contains(&reached, to, 0);
+}
+
+/* Checked code calls this if it has added `to - from` to `base`. A program that measures the way from the base's object to
+ * another means that other, as it would by using `to` itself. */
+COLD_ENTRY const char *cordon_check_base(const struct cordon_site *site, const char *address, const char *base,
+                                         const char *from, const char *to) {
+    /* A replay must blame the same object whichever sites are named. */
+    bool matters = cordon_mode & WATCHES_EVERYTHING || may_be_named(site) || *shadow_of(address);
+    return UNLIKELY(matters) && leads_across(address, base, from, to) ? to : base;
 }
 
 /* Checked code calls this when an access leaves the variable that the source says it is meant for. */

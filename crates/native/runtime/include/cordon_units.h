@@ -82,8 +82,9 @@ enum cordon_site_flag {
 /* One check, or one variable, in one function's machine code. */
 struct cordon_site {
     uint64_t key;
-    uint32_t group;    /* An index into the unit's `address_masks`. */
-    uint16_t bytes;    /* The size of the access, if that is constant. */
+    uint32_t bytes : 8;     /* The size of the access, if that is constant and small. */
+    uint32_t group : 24;    /* An index into the unit's `address_masks`. */
+    uint16_t element_bytes; /* The size of the elements that it indexes, or 0. */
     uint16_t flags;
 };
 

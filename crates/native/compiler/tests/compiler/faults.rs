@@ -184,6 +184,33 @@ fn a_named_site_may_follow_a_relative_link() {
     }
 }
 
+/// Each idiom's overrun is signed as a replay names it, and also as if it had been found on another object.
+#[test]
+fn a_named_site_may_count_from_one_or_add_a_distance_that_it_measures() {
+    for level in ["-O0", "-O2"] {
+        let program = Program::build(&format!("{level} jumps.c"));
+        let cases = program.cases();
+        for idiom in cases.iter().filter_map(|case| case.strip_suffix("_works")) {
+            let name = program.name_of(&format!("{idiom}_overruns"));
+            assert_eq!(&*program.sites().get(name.object).unwrap().function, "meant", "{idiom}");
+            for armed in [name, BugName { object: absent_key(), ..name }].map(Armed::For) {
+                let site = |how| Some(program.run(&format!("{idiom}_{how}"), armed)?.name.site);
+                let sites = ["works", "overruns", "leaps"].map(site);
+                assert_eq!(sites, [None, Some(name.site), Some(name.site)], "{idiom} at {level}");
+            }
+        }
+        for (first, case, is_fault) in [
+            ("one_based_records_overruns", "one_based_variables", false),
+            ("one_based_records_overruns", "hop_from_the_last_record", true),
+            ("shifted_overruns", "distance_between_two_others", true),
+            ("from_a_global_overruns", "from_a_global_to_a_mapping", false),
+        ] {
+            let fault = program.run(case, Armed::For(program.name_of(first)));
+            assert_eq!(fault.is_some(), is_fault, "{case} at {level}");
+        }
+    }
+}
+
 #[test]
 fn a_fault_says_how_far_outside_it_reaches() {
     let program = Program::build("-O2 bugs.c allocators.c");
