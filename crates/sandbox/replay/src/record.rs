@@ -19,8 +19,9 @@ use bytes::Bytes;
 use cordon_native::link::{self, Detect, Hello, ToAgent, ToSidecar};
 use cordon_native::{Fault, Table, Tolerated, Transcript};
 
-use crate::build::describe;
+use crate::build::{describe, every_site};
 use crate::minimise::{Clients, minimise_for};
+use crate::sandbox::lesson;
 use crate::{Bundle, Error, Sandbox};
 
 /// The longest search for one fault's input.
@@ -55,6 +56,7 @@ pub fn record<T>(dir: &Path, api: &Path, tests: impl FnOnce() -> T) -> Result<Re
     let state =
         State { tolerated: bundle.tolerated().iter().copied().collect(), ..State::default() };
     let sandbox = Sandbox::learning(bundle.clone(), cache.path());
+    sandbox.arm(&every_site(&bundle));
     sandbox.start()?;
     let recorder = Recorder { sandbox, benign: dir.join("benign"), state: state.into() };
     let socket = link::socket_path(api);
@@ -112,7 +114,9 @@ impl Recorder {
         state().servers += usize::from(chosen);
         let send_table = || {
             let tolerated = chosen.then(|| state().tolerated.clone());
-            let table = Table { tolerated, observed: true, recorded: true, ..Table::default() };
+            let certified = every_site(self.sandbox.bundle()).into_iter().collect();
+            let table =
+                Table { certified, tolerated, observed: true, recorded: true, ..Table::default() };
             send(ToSidecar::Table { table, chosen })
         };
         send_table()?;
@@ -138,7 +142,7 @@ impl Recorder {
         if state.tolerated.iter().any(|it| it.excuses(&fault)) {
             return;
         }
-        let excuses = |found: &Fault| Tolerated(*found).excuses(&fault);
+        let excuses = |found: &Fault| lesson(found).excuses(&fault);
         let shorten = |all| {
             minimise_for(&self.sandbox, &all, &excuses, Clients::Any, Instant::now() + MINIMISE_FOR)
         };
@@ -149,7 +153,7 @@ impl Recorder {
         // The server waits at a loop's first step outside, but the sample shows its last.
         let tripped = self.sandbox.faults_of(&sample, MINIMISE_FOR);
         let farthest = tripped.iter().copied().filter(excuses).max_by_key(|it| it.extent);
-        state.tolerated.extend(tripped.into_iter().chain([fault]).map(Tolerated));
+        state.tolerated.extend(tripped.iter().chain([&fault]).map(lesson));
         state.samples.push((farthest.unwrap_or(fault), self.save(&sample.encode()).map(Some)));
     }
 

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use crate::Error;
 use crate::bundle::BUNDLE_BYTES_MAX;
 pub use config::{Config, REQUEST_BYTES_MAX};
-pub(crate) use trial::describe;
+pub(crate) use trial::{describe, every_site};
 
 #[derive(Clone, Debug)]
 pub struct Built {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Output;
 
 use crate::common::cordon;
-use crate::fleet::compile_depot;
+use crate::fleet::{compile_depot, make};
 
 /// Each argument goes on a connection of its own, and each of its lines must be answered.
 const TESTS: &str = r#"
@@ -49,6 +49,24 @@ fn the_faults_of_a_test_run_become_tolerated_as_far_as_they_reached() {
     }
     assert!(is_clean(dir, "SUM xyz") && !is_clean(dir, "SUM x"));
     assert_eq!(printed(dir, &sessions), "the tests tripped no new fault\n");
+}
+
+#[test]
+fn a_jump_that_a_test_run_makes_is_tolerated_at_any_distance() {
+    let dir = compile_depot();
+    let (dir, source) = (dir.path(), dir.path().join("depot/depot.c"));
+    let jump = r#"if (strcmp(command, "JUMP") == 0) {
+        char *volatile from = malloc(8), *to = calloc(1, atoi(word));
+        volatile long distance = to - from;
+        reply_number(client, from[distance]);
+    } else "#;
+    let mut text = fs::read_to_string(&source).unwrap();
+    text.insert_str(text.find(r#"if (strcmp(command, "NAME")"#).unwrap(), jump);
+    fs::write(source, text).unwrap();
+    make(&dir.join("depot"));
+    let report = printed(dir, &["JUMP 8\nJUMP 800", "JUMP 80000"]);
+    assert!(report.lines().count() == 1 && report.contains("lands in another object"), "{report}");
+    assert_eq!(printed(dir, &["JUMP 800000"]), "the tests tripped no new fault\n");
 }
 
 #[test]

@@ -30,12 +30,16 @@ struct Lessons {
     called_for_help: bool,
 }
 
+/// A forged signature could name any site, so the far accesses of every site must be seen.
+pub(crate) fn every_site(bundle: &Bundle) -> Vec<BugName> {
+    let name = |(site, _)| BugName { class: Class::Bounds, site, object: SiteKey::NONE };
+    bundle.sites().iter().map(name).collect()
+}
+
 /// Completes the bundle's manifest, and returns warnings for its owner.
 pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<String>, Error> {
     let cache = tempfile::Builder::new().prefix("cordon-build-").tempdir()?;
-    // A forged signature could name any site, so the far accesses of every site must be seen.
-    let name = |(site, _)| BugName { class: Class::Bounds, site, object: SiteKey::NONE };
-    let names: Vec<_> = bundle.sites().iter().map(name).collect();
+    let names = every_site(bundle);
     let jail = Jail::default();
     let mut snapshot = Snapshot::start(bundle, cache.path(), &jail, &names, true, None)?;
     snapshot.prepare()?;
