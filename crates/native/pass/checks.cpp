@@ -106,6 +106,32 @@ std::optional<Distance> distanceAddedTo(Value *address) {
     return std::nullopt;
 }
 
+// Unoptimised code keeps a parameter in a variable, which stands for it unless it is ever changed.
+const Argument *parameterBehind(const Value *base) {
+    auto *load = dyn_cast_or_null<LoadInst>(base);
+    if (!load || !isa<AllocaInst>(load->getPointerOperand())) return dyn_cast_or_null<Argument>(base);
+    SmallVector<const User *> others(load->getPointerOperand()->users());
+    erase_if(others, IsaPred<LoadInst>);
+    auto *store = others.size() == 1 ? dyn_cast<StoreInst>(others.front()) : nullptr;
+    return store ? dyn_cast<Argument>(store->getValueOperand()) : nullptr;
+}
+
+unsigned parametersOf(Instruction &access) {
+    unsigned flags = 0;
+    const Value *own = getLoadStorePointerOperand(&access);
+    for (Value *address : access.operands()) {
+        if (!address->getType()->isPointerTy() || (own && address != own)) continue;
+        const Argument *parameter = parameterBehind(soleBase(address));
+        if (parameter && parameter->getArgNo() < CORDON_PARAMETERS_MAX) flags |= CORDON_SITE_PARAMETER << parameter->getArgNo();
+    }
+    return flags;
+}
+
+bool isIndexed(const Value *address) {
+    auto *step = dyn_cast<GetElementPtrInst>(address);
+    return step && (!step->hasAllConstantIndices() || isIndexed(step->getPointerOperand()));
+}
+
 // All the offsets from `storage` that `address` can have, going by the types and masks of its indices.
 ConstantRange offsetsFrom(const Value *storage, const Value *address, const DataLayout &layout) {
     ConstantRange offsets(APInt(64, 0));
@@ -241,6 +267,7 @@ void Checker::run() {
     std::vector<Instruction *> others;
     const auto unchecked = to_vector(make_pointer_range(instructions(function)));
     plan(accesses, others);
+    unit.addSite(Sites::keyOfCallee(function), 0, CORDON_SITE_STATIC | CORDON_SITE_FUNCTION);
     if (isHarness()) noteExemptReads();
     MapVector<size_t, MapVector<unsigned, SmallVector<const Access *>>> families;
     for (auto [number, access] : enumerate(accesses)) {
@@ -258,7 +285,8 @@ void Checker::run() {
             unit.startGroup();
             grouped = stretches.size();
         }
-        Value *shadow = shadowOf(*stretches.front().second.front());
+        const Access &leader = *stretches.front().second.front();
+        Value *shadow = shadowOf(*leader.instruction, leader.anchor);
         for (const auto &neighbours : make_second_range(stretches)) checkShadow(neighbours, shadow);
     }
     for (Instruction *instruction : others) {
@@ -266,6 +294,7 @@ void Checker::run() {
             if (call->isIndirectCall()) checkCallee(*call);
             checkLibraryCall(*call, *this);
             if (waits(*call)) announceWait(*call);
+            noteElements(*call);
         } else {
             checkDivision(*instruction);
         }
@@ -281,6 +310,7 @@ void Checker::run() {
 Constant *Checker::siteOf(Instruction &instruction, uint64_t bytes, unsigned flags) {
     const SmallVector<Site, 1> merged = sites.of(instruction);
     if (isa<CallBase>(instruction)) flags |= useOf(instruction);
+    flags |= parametersOf(instruction);
     Constant *first = nullptr;
     for (const Site &site : merged) {
         unsigned more = &site == &merged.back() ? 0 : CORDON_SITE_MERGED;
@@ -400,10 +430,10 @@ void Checker::checkRange(Instruction &access, Value *address, Value *bytes, bool
 }
 
 // Accesses with the same leader share this.
-Value *Checker::shadowOf(const Access &access) {
-    IRBuilder<> builder(access.instruction);
+Value *Checker::shadowOf(Instruction &before, Value *anchor) {
+    IRBuilder<> builder(&before);
     Value *mask = bookkeeping(builder.CreateLoad(builder.getInt64Ty(), unit.addressMask()));
-    Value *masked = builder.CreateAnd(builder.CreatePtrToInt(access.anchor, builder.getInt64Ty()), mask);
+    Value *masked = builder.CreateAnd(builder.CreatePtrToInt(anchor, builder.getInt64Ty()), mask);
     return builder.CreateIntToPtr(builder.CreateLShr(masked, Log2_64(CORDON_GRANULE)), builder.getPtrTy());
 }
 
@@ -464,6 +494,30 @@ size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> access
     if (count > 1) arguments.append({builder.getInt32(count), builder.getInt64(offsets)});
     runtime.callSparingly(builder, count > 1 ? "cordon_check_neighbours" : "cordon_check_access", arguments);
     return count;
+}
+
+// In `helper(&array[n])`, the helper sees no base but the sum. So the runtime is told of the array for the time of the
+// call, if that starts after a mark, as a named object does.
+void Checker::noteElements(CallBase &call) {
+    const Function *callee = call.getCalledFunction();
+    if (!callee || callee->isIntrinsic() || callee->getName().starts_with("cordon_") || isChecked(call) || call.isMustTailCall())
+        return;
+    for (unsigned at = 0; at < std::min<size_t>(callee->arg_size(), CORDON_PARAMETERS_MAX); at++) {
+        Value *element = call.getArgOperand(at);
+        IRBuilder<> builder(&call);
+        if (element->getType() != builder.getPtrTy() || !isIndexed(element) || distanceAddedTo(element)) continue;
+        Value *array = baseOf(element), *isMarked = builder.getTrue();
+        // A harness cannot read a wild pointer's shadow.
+        if (!isHarness()) {
+            Value *mark = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadowOf(call, array), CORDON_SHADOW_OFFSET - 1);
+            isMarked = builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), mark)));
+        }
+        builder.SetInsertPoint(rarely(isMarked, &call));
+        runtime.callSparingly(builder, "cordon_check_element",
+                              {array, element, builder.getInt64(Sites::keyOfCallee(*callee)), builder.getInt32(at)});
+        builder.SetInsertPoint(rarely(isMarked, afterCall(call)));
+        runtime.callSparingly(builder, "cordon_check_returned", {builder.getInt64(Sites::keyOfCallee(*callee))});
+    }
 }
 
 // The back end moves no access across this label. See `struct cordon_access`.

@@ -52,7 +52,8 @@ private:
     const Variable *variableAt(llvm::Value *storage) const;
     bool checkAgainstVariable(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
     void checkPoison(llvm::Instruction &access, llvm::Value *address, llvm::Value *bytes, unsigned flags);
-    llvm::Value *shadowOf(const Access &access);
+    llvm::Value *shadowOf(llvm::Instruction &before, llvm::Value *anchor);
+    void noteElements(llvm::CallBase &call);
     size_t lookCloser(llvm::IRBuilder<> &builder, llvm::ArrayRef<const Access *> accesses);
     void checkShadow(llvm::ArrayRef<const Access *> neighbours, llvm::Value *shadow);
     void checkCallee(llvm::CallBase &call);

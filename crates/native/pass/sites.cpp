@@ -193,6 +193,8 @@ Site Sites::ofFunction(const Function &function) {
     return site;
 }
 
+uint64_t Sites::keyOfCallee(const Function &function) { return hashKey("callee " + function.getName().split('.').first); }
+
 Site Sites::ofVariable(const AllocaInst &variable) const {
     size_t number = 0;
     const MDNode *node = variable.getMetadata(VariableKind);

@@ -43,6 +43,8 @@ public:
     llvm::SmallVector<Site, 1> of(const llvm::Instruction &instruction) const;
     Site ofVariable(const llvm::AllocaInst &variable) const;
     static Site ofFunction(const llvm::Function &function);
+    // This is the same for a function's declarations in other files. No signature can name it.
+    static uint64_t keyOfCallee(const llvm::Function &function);
     static Site ofGlobal(const llvm::GlobalVariable &global);
 
     // Lists the site in the unit's table, and returns its key.

@@ -371,6 +371,15 @@ struct stray {
     uint64_t key;
 };
 
+/* An argument that has left a named object, while its call lasts. `pointer` is null if there is none. */
+extern __thread struct element {
+    const char *pointer, *array;
+    uint64_t key, callee;
+    unsigned parameter;
+} cordon_element;
+/* Finds that object, if the site's base is that very parameter. */
+bool cordon_find_array(const struct cordon_site *site, const char *base, struct object *array);
+
 /* Finds the live object that the pointer has strayed from. */
 bool cordon_find_home(const char *pointer, struct object *home);
 

@@ -140,6 +140,11 @@ static __attribute__((noinline)) void look_closely(const struct cordon_site *sit
         uint8_t *origin = origin_roles(allocation_at(slot_at(address), address).origin);
         if (!(*origin & (NAMED_FOR_FREED | HELD_FOR_SITE))) *origin |= HELD_FOR_SITE;
     }
+    bool is_in_padding = known && !inside && touched.state == BLOCK_LIVE;
+    if (roles & SITE_OF_BOUNDS && !is_in_padding && cordon_find_array(site, base, &meant)) {
+        if (!contains(&meant, address, judged)) cordon_raise_bounds(site, &meant, address, bytes, write, BLAME_FAR);
+        if (inside) return;
+    }
     if (inside && (!(roles & (SITE_OF_BOUNDS | SITE_OF_WILD)) || contains(&touched, base, 0))) return;
 
     if (counts_from_one(site, address, base, &meant)) base = meant.start;
@@ -195,7 +200,7 @@ static inline __attribute__((always_inline)) bool stays_in_block(const struct co
                                                                  const char *address, size_t bytes, const char *base) {
     if (!in_heap(address)) return false;
     struct slot slot = slot_at(address);
-    if (UNLIKELY(cordon_has_poison || !slot.index)) return false;
+    if (UNLIKELY(cordon_has_poison || base == cordon_element.pointer || !slot.index)) return false;
     if (is_annex(slot)) return stays_in_piece(site, address, base, bytes, count);
     return stays_in(whole_block(slot), site, count, address, bytes, base);
 }

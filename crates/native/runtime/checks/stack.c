@@ -176,10 +176,16 @@ void cordon_stack_shrink(const char *stack_pointer) {
     keep_only(own, kept);
 }
 
+/* Drops what holds only until a call returns, since it never will. */
+static void end_calls(void) {
+    cordon_stack_rest(NULL);
+    cordon_element.pointer = NULL;
+}
+
 /* The jump may lead back into a scope that has ended since. */
 void cordon_stack_restore(const char *stack_pointer) {
     cordon_stack_shrink(stack_pointer);
-    cordon_stack_rest(NULL);
+    end_calls();
     for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++) {
         struct variable_frame *record = &cordon_variables->list[at];
         if (!record->storage || record->layout->bytes == CORDON_VARIABLE_SIZE) continue;
@@ -194,12 +200,12 @@ void cordon_stack_arrive(const char *stack_pointer) {
 }
 
 void cordon_stack_forget(void) {
-    cordon_stack_rest(NULL);
+    end_calls();
     if (cordon_variables) keep_only(cordon_variables, 0);
 }
 
 static void doubt(void) {
-    cordon_stack_rest(NULL);
+    end_calls();
     struct variables *own = cordon_variables;
     if (!own) return;
     /* Nothing can now say which of the records that were in doubt already are still good. */

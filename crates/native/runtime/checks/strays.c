@@ -1,11 +1,12 @@
 /* A stray is a pointer that has left its object, and has then been stored or passed on. The access that uses it sees
- * no other base, so a harness notes the step.
+ * no other base, so a harness notes the step. A server notes only an argument, and only for its own callee.
  *
- * A correct pointer may have the same value, or have got there the same way. So a note counts only for an access
+ * A correct pointer may have the same value, or have got there the same way. So a step counts only for an access
  * that lies in no live object. `journal/bugs/distant-variant.md` has the cases. */
 #include "checks.h"
 
 __thread struct stray *cordon_strays;
+__thread struct element cordon_element;
 
 static struct stray *note_for(const char *pointer) {
     return &cordon_strays[((uintptr_t)pointer * 0x9e3779b97f4a7c15 >> 32) % STRAYS_MAX];
@@ -52,4 +53,27 @@ COLD_ENTRY void cordon_check_step(const char *from, const char *to) {
 /* Once the thread has had a stray, it calls this for a pointer with a constant offset too. */
 COLD_ENTRY void cordon_check_field(const char *from, const char *to) {
     if (UNLIKELY(is_noted(from) || is_noted(to))) follow(from, to);
+}
+
+static COLD_ENTRY __attribute__((noinline)) void note_element(const char *array, const char *element, uint64_t callee,
+                                                              unsigned parameter) {
+    struct object home;
+    if (owner_of(array, &home) == array && roles_of(home.key) && !contains(&home, element, 0))
+        cordon_element = (struct element){element, array, home.key, callee, parameter};
+}
+
+/* Checked code calls these two around a call that is given an element of what may be a named object. */
+COLD_ENTRY void cordon_check_element(const char *array, const char *element, uint64_t callee, unsigned parameter) {
+    if (can_be_mapped(array) && may_stray(array, element)) note_element(array, element, callee, parameter);
+}
+
+COLD_ENTRY void cordon_check_returned(uint64_t callee) {
+    if (cordon_element.callee == callee) cordon_element.pointer = NULL;
+}
+
+bool cordon_find_array(const struct cordon_site *site, const char *base, struct object *array) {
+    const struct element given = cordon_element;
+    if (!base || base != given.pointer || !(site->flags & CORDON_SITE_PARAMETER << given.parameter)) return false;
+    while (!(site->flags & CORDON_SITE_FUNCTION)) site--;
+    return site->key == given.callee && owner_of(given.array, array) == given.array && array->key == given.key;
 }

@@ -69,6 +69,8 @@ enum cordon_site_flag {
     CORDON_SITE_STATIC = 8,
     /* The record is a variable whose address other code may have. */
     CORDON_SITE_ESCAPES = 16,
+    /* The record comes before those of a function's accesses, and its key is a hash of the function's name. */
+    CORDON_SITE_FUNCTION = 32,
     /* The read gives a pointer or an index, or what it gives is only compared, or stored back where it was. */
     CORDON_SITE_STEERS = 256,
     /* The call copies the block that it frees. */
@@ -77,7 +79,10 @@ enum cordon_site_flag {
     CORDON_SITE_FREES = 1024,
     /* Clean-up reads a pointer here, and only takes other pointers from the array that it leads to. */
     CORDON_SITE_EMPTIES = 2048,
+    /* The access's base is its function's first parameter. Each higher bit is for the next. */
+    CORDON_SITE_PARAMETER = 4096,
 };
+enum { CORDON_PARAMETERS_MAX = 4 };
 
 /* One check, or one variable, in one function's machine code. */
 struct cordon_site {

@@ -212,6 +212,24 @@ fn a_named_site_may_count_from_one_or_add_a_distance_that_it_measures() {
 }
 
 #[test]
+fn a_named_helper_knows_the_array_whose_element_it_is_given() {
+    for level in ["-O0", "-O2"] {
+        let program = Program::build(&format!("{level} jumps.c"));
+        for case in program.cases() {
+            if let Some(place) = case.strip_prefix("far") {
+                let name = program.name_of(&format!("near{place}"));
+                let fault = program.run(&case, Armed::For(name));
+                assert_eq!(fault.map(|it| (it.name, it.far)), Some((name, true)), "{case} {level}");
+                assert_eq!(program.run(&case, Armed::Fully).filter(|it| it.far), None);
+            } else if case.starts_with("twin") {
+                let armed = Armed::For(program.name_of("near_in_an_older_block"));
+                assert_eq!(program.run(&case, armed), None, "{case} at {level}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_fault_says_how_far_outside_it_reaches() {
     let program = Program::build("-O2 bugs.c allocators.c");
     let cases = [

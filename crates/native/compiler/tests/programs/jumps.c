@@ -1,5 +1,6 @@
 /* Jumps between objects that C forbids and working programs make, at places that can be overrun too. */
 // NOLINTBEGIN
+#include <setjmp.h>
 #include <string.h>
 #include <sys/mman.h>
 
@@ -63,4 +64,36 @@ CASE(distance_between_two_others) {
     char *block = opaque(malloc(64)), *next = opaque(malloc(64)), *text = opaque(malloc(1 << 20));
     set_shifted(block, text + 4096, text + 4096 + (next - block), number(0));
 }
+
+/* The named places are in a helper, and its caller adds the offset. */
+enum deed { STORE, COPY, NOTHING, ESCAPE };
+static jmp_buf escape;
+APART void help(char *used, char *limit, enum deed deed) {
+    if (deed == STORE) *(volatile char *)used = used != limit;
+    if (deed == COPY) memcpy(used, opaque("a"), number(1));
+    if (deed == ESCAPE) longjmp(escape, 1);
+}
+APART void delegate(char *limit, char *used) { help(used, limit, STORE), number(0); }
+char names[16], other_names[16];
+APART static void help_variable(long at) {
+    char local[16], other[16];
+    help(local + (at ?: number((char *)opaque(other) - local)), NULL, STORE);
+}
+#define HELPED(name, ...) LATE_CASE(name) { char *block = meant(16), *other = opaque(malloc(16)); long far = number(other - block); probe_arm(); __VA_ARGS__; }
+APART static void help_at(char *block, long at, enum deed deed) { help(block + at, NULL, deed); }
+APART static void help_up_to(char *used, char *block, long at) { help(used, block + at, STORE), delegate(block + at, used); }
+HELPED(near_in_an_older_block, help_at(block, 16, STORE))
+HELPED(far_in_an_older_block, help_at(block, far, STORE))
+HELPED(near_in_a_copy, help_at(block, 16, COPY))
+HELPED(far_in_a_copy, help_at(block, far, COPY))
+HELPED(near_a_freed_block, help_at(block, 16, STORE))
+HELPED(far_a_freed_block, free(other), help_at(block, far, STORE))
+CASE(near_in_a_global) { help(names + number(16), NULL, STORE); }
+CASE(far_in_a_global) { help(names + number(other_names - names), NULL, STORE); }
+CASE(near_in_a_variable) { help_variable(number(16)); }
+CASE(far_in_a_variable) { help_variable(number(0)); }
+/* In these, a correct pointer has the same value as one that has left the block. */
+HELPED(twin_of_a_limit, help_up_to(other, block, far))
+HELPED(twin_after_a_return, help_at(block, far, NOTHING), help(other, NULL, STORE))
+HELPED(twin_after_an_escape, setjmp(escape) ? help(other, NULL, STORE) : help_at(block, far, ESCAPE))
 // NOLINTEND

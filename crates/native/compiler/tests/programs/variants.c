@@ -153,15 +153,18 @@ APART static long distance_from(char *from) { return (char *)opaque(malloc(16)) 
 APART static void advance(char **cursor, long bytes) { *cursor += bytes; }
 APART static char *element(char *array, long at) { return array + at; }
 #define STRAY(name, ...) CASE(stray_##name) { char *block = make(16); long far = distance_from(block); __VA_ARGS__; }
-STRAY(in_the_caller, poke(block + far, 0))
 STRAY(in_a_callee, poke(element(block, far), 0))
 STRAY(of_a_cursor, advance(&block, far), poke(block, 0))
 STRAY(in_two_steps, advance(&block, far / 2), advance(&block, far - far / 2), poke(block, 0))
 STRAY(to_a_field, poke(element(block, far) + 4, 0))
 STRAY(as_integers, poke((char *)((size_t)block + far), 0))
 STRAY(from_an_integer, poke((char *)(number((long)block) + far), 0))
-STRAY(into_a_global, poke(block + number(table - block), 0))
 STRAY(from_a_variable, char name[8]; poke(name + number(block - name), 0))
+/* These add the offset in the call itself. */
+#define GIVEN(name, ...) CASE(name) { char *block = make(16); long far = distance_from(block); __VA_ARGS__; }
+GIVEN(far_jump_in_the_caller, poke(block + far, 0))
+GIVEN(far_jump_in_the_caller_to_a_global, poke(block + number(table - block), 0))
+GIVEN(jump_in_the_caller_and_back, poke(block + far, -far))
 APART static void poke_variable(long at) {
     char name[8];
     ((volatile char *)(number(1) ? name : opaque(table)))[at] = 1;
