@@ -33,7 +33,7 @@ And if the detected variant was a wild access, a server saw no jump at its site,
 **What is left.**
 
 - A jump into a live object at a site that no signature names. Correct programs make those, and AddressSanitizer reports none.
-- A jump that another function than the access's makes, or that adds integers. A harness sees it unless it lands in a live object.
+- A jump that another function than the access's makes, unless [it is the caller](#an-element-that-is-passed-to-a-helper), or one that adds integers. A harness sees it unless it lands in a live object.
 - A jump into the signature's own object, from one that it does not name.
 
 ## False blocks
@@ -61,9 +61,41 @@ But `linked_by_a_sum` gives the site the same base and address as the attack `lo
 
 The tests are `a_named_site_may_follow_a_relative_link`, and the cases of `a_far_jump_counts_only_at_a_named_site`.
 
+## Jumps that can be told from a variant
+
+The pairs above are alike only in their base and address. The compiler knows more, and so does a test run. `jumps.c` has the cases.
+
+| Change | Why it is sound | Gain by itself | What now gets through |
+|---|---|---|---|
+| A site's record has the size of the elements that it indexes. If element 1 lies whole in an object that starts after the base, that object is meant | Padding parts any two objects, so element 0 fits in none | 3 of 4 arrays that count from 1 were blocked, and none is. The fourth's base lay in padding | A hop into the next object from a cursor with less than one element left |
+| If an index has the term `to - from`, and `from` is in the base's object, the base is `to` | The address is what `to` alone would give, and the runtime checks both objects | 4 of 4 such idioms were blocked, and none is | `a[end - a]` where a stored `end` has strayed, just as `*end` does |
+| `cordon service record` names every site, as a build does | A build already tolerated its samples' jumps, but no recording could collect one | Any jump that the tests make is tolerated, whatever its form | Far variants at those sites |
+
+The first two also give an overrun the right object. It was blamed on the one in which the base lay.
+The size is taken both before the optimiser, which can lose the type, and after it, when a helper has been inlined. A call that indexes two arrays gets the larger size, and elements of 64 KB or more get none.
+A distance is seen only within one expression, or one optimised function.
+
+Naming every site made a Lua interpreter take 5.9 s, in one run, where a detector took 0.7 to 1.4 s. So `--no-jumps` records as before.
+
+We did not build these:
+
+- Learning from a live server's history. A dormant server sees nothing, and an attacker can teach an armed one.
+- Trusting only a base that is its object's start. That would pass `array - 20`, and also every far index from a cursor.
+- Replaying each jump in another layout, where a guessed distance misses and a measured one does not. Every server would have to record its input, and wait for a replay.
+
+## An element that is passed to a helper
+
+`handle(&sessions[id])` is a likely form of an unchecked index, and its far variants passed. The caller now notes an argument that it has indexed out of a named object, starting from that object's first byte.
+The earlier notes went by a pointer's value. This one counts only for the same parameter of the same callee, until the call ends, so the access is judged as if the helper were inlined.
+The three correct programs under [False blocks](#false-blocks) still pass, and so do the cases named `twin`. But `helper(named + distance)` is now a jump at the named site, even if the program means it.
+
+It stops four kinds of variant in `jumps.c` that passed. It does not follow a call through a pointer, a parameter after the fourth, a second helper, or a pointer that is stored or returned. Nor does it help a signature for a wild access, which names no object.
+
+Each such argument costs one test of the shadow. In Lua, the new calls had no sample in a profile with 32 signatures, and 0.5% of a detector's.
+
 ## The limit
 
-A server blocks no jump that C allows, if `cordon cc` laid out its globals. It still blocks pointer arithmetic that leaves its object at a named site, as in `a[b - a]`, even where the program means it.
+A server blocks no jump that C allows, if `cordon cc` laid out its globals. It still blocks pointer arithmetic that leaves its object at a named site, as in `a[distance]`, even where the program means it.
 A harness also blocks a sum of integers there that leads to memory of which it has no record, such as a mapped file.
 
 No design can pass all of those and stop the variants. Take a server that gives clients `b - a` as a handle, and later stores to `a[handle]` unchecked. The client that was given the handle and an attacker
