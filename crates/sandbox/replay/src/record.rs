@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_native::link::{self, Detect, Hello, ToAgent, ToSidecar};
-use cordon_native::{Fault, Table, Tolerated, Transcript};
+use cordon_native::{BugName, Fault, Table, Tolerated, Transcript};
 
 use crate::build::{describe, every_site};
 use crate::minimise::{Clients, minimise_for};
@@ -38,6 +38,7 @@ pub struct Recorded<T> {
 
 struct Recorder {
     sandbox: Sandbox,
+    names: Vec<BugName>,
     benign: PathBuf,
     state: Mutex<State>,
 }
@@ -50,15 +51,22 @@ struct State {
 }
 
 /// Adds samples to `benign/` in `dir`, from the servers that `tests` starts with `cordon run --api API`.
-pub fn record<T>(dir: &Path, api: &Path, tests: impl FnOnce() -> T) -> Result<Recorded<T>, Error> {
+/// With `jumps`, a jump from one object into another gets a sample too.
+pub fn record<T>(
+    dir: &Path,
+    api: &Path,
+    jumps: bool,
+    tests: impl FnOnce() -> T,
+) -> Result<Recorded<T>, Error> {
     let bundle = Arc::new(Bundle::open(crate::build(dir)?.bundle.into())?);
     let cache = tempfile::Builder::new().prefix("cordon-record-").tempdir()?;
     let state =
         State { tolerated: bundle.tolerated().iter().copied().collect(), ..State::default() };
     let sandbox = Sandbox::learning(bundle.clone(), cache.path());
-    sandbox.arm(&every_site(&bundle));
+    let names = if jumps { every_site(&bundle) } else { Vec::new() };
+    sandbox.arm(&names);
     sandbox.start()?;
-    let recorder = Recorder { sandbox, benign: dir.join("benign"), state: state.into() };
+    let recorder = Recorder { sandbox, names, benign: dir.join("benign"), state: state.into() };
     let socket = link::socket_path(api);
     let listener = listen(&socket).map_err(Error::file(&socket))?;
     let result = thread::scope(|threads| {
@@ -114,7 +122,7 @@ impl Recorder {
         state().servers += usize::from(chosen);
         let send_table = || {
             let tolerated = chosen.then(|| state().tolerated.clone());
-            let certified = every_site(self.sandbox.bundle()).into_iter().collect();
+            let certified = self.names.iter().copied().collect();
             let table =
                 Table { certified, tolerated, observed: true, recorded: true, ..Table::default() };
             send(ToSidecar::Table { table, chosen })

@@ -28,6 +28,10 @@ pub enum CliCommand {
         /// The socket that the tests give to `cordon run`. No agent may be using it
         #[arg(long, value_name = "SOCKET")]
         api: PathBuf,
+        // This is off because a jump that is not tolerated can be blocked. See journal/bugs/distant-variant.md.
+        /// Look for no jumps between objects, which is several times as fast. Use it if the tests time out
+        #[arg(long)]
+        no_jumps: bool,
         /// The command that runs the tests, and its arguments
         #[arg(last = true, required = true)]
         tests: Vec<OsString>,
@@ -53,7 +57,7 @@ pub fn run(command: CliCommand) -> anyhow::Result<()> {
             Ok(writeln!(std::io::stdout(), "built {}: {}", built.name, built.path.display())?)
         }
         CliCommand::Replay { dir, files } => replay(&dir, &files),
-        CliCommand::Record { dir, api, tests } => record(&dir, &api, &tests),
+        CliCommand::Record { dir, api, no_jumps, tests } => record(&dir, &api, !no_jumps, &tests),
     }
 }
 
@@ -93,10 +97,10 @@ fn judge(
     }
 }
 
-fn record(dir: &Path, api: &Path, tests: &[OsString]) -> anyhow::Result<()> {
+fn record(dir: &Path, api: &Path, jumps: bool, tests: &[OsString]) -> anyhow::Result<()> {
     let (program, arguments) = tests.split_first().expect("the command is required");
     let run = || std::process::Command::new(program).args(arguments).status();
-    let recorded = cordon_replay::record(dir, api, run)?;
+    let recorded = cordon_replay::record(dir, api, jumps, run)?;
     let status = recorded.result.with_context(|| format!("cannot run {}", program.display()))?;
     for (fault, sample) in &recorded.faults {
         match sample {

@@ -64,6 +64,9 @@ fn a_jump_that_a_test_run_makes_is_tolerated_at_any_distance() {
     text.insert_str(text.find(r#"if (strcmp(command, "NAME")"#).unwrap(), jump);
     fs::write(source, text).unwrap();
     make(&dir.join("depot"));
+    let mut quick = cordon(dir, "service record depot --api test.sock --no-jumps -- bash -ec");
+    let quick = quick.args([TESTS, env!("CARGO_BIN_EXE_cordon"), "JUMP 8"]).output().unwrap();
+    assert_eq!(quick.stdout, b"the tests tripped no new fault\n");
     let report = printed(dir, &["JUMP 8\nJUMP 800", "JUMP 80000"]);
     assert!(report.lines().count() == 1 && report.contains("lands in another object"), "{report}");
     assert_eq!(printed(dir, &["JUMP 800000"]), "the tests tripped no new fault\n");
