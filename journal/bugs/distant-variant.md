@@ -93,6 +93,8 @@ It stops four kinds of variant in `jumps.c` that passed. It does not follow a ca
 
 Each such argument costs one test of the shadow. In Lua, the new calls had no sample in a profile with 32 signatures, and 0.5% of a detector's.
 
+With all four changes, 109 csmith programs had no fault and the same output, both fully armed and with every site named. Those are seeds 3001 to 3120, less 11 that did not end well within a second when plain.
+
 ## The limit
 
 A server blocks no jump that C allows, if `cordon cc` laid out its globals. It still blocks pointer arithmetic that leaves its object at a named site, as in `a[distance]`, even where the program means it.
