@@ -452,7 +452,6 @@ void Checker::checkShadow(ArrayRef<const Access *> neighbours, Value *shadow) {
         test->accesses.push_back(access);
     }
 
-    Value *anchor = neighbours.front()->anchor;
     // In a harness, a pointer into the shadow crashes its check. See `forbid_shadow` in the runtime.
     if (isHarness()) labelForCrashes(*neighbours.front()->instruction);
     IRBuilder<> builder(neighbours.front()->instruction);
