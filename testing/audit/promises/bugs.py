@@ -25,14 +25,14 @@ ROWS_OF = {
     "outside-23": "B7 B8 B9 B10 D1 D17 D23",
     "outside-27": "B7 B8 B9 B13 B15 D1 D17 D28 D37",
     "outside-28": "D1 D17",
-    "replay-11": "",
+    "replay-11": "S11",
     "sandbox-7": "D2",
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-25": "D2",
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
     "sandbox-43": "B4 D2",
-    "sidecar-2": "S1 S5",
+    "sidecar-2": "S1 S5 S12",
 }
 
 

@@ -1,7 +1,10 @@
 """What operators' commands do to running servers. A request goes ahead if it is answered."""
 
 import asyncio
+import os
 import shutil
+import signal
+from pathlib import Path
 
 from promises.servers import tally
 from promises.servers.process import PATIENCE
@@ -113,4 +116,45 @@ async def private_keys(t):
     t.expect("S10", is_refused, f"a build with a private key: {done}")
 
 
-STEPS = [one_signature_on_one_host, two_builds, private_keys]
+async def other_clients_stay_private(t):
+    users = Users(t.fleet, t.rng.random())
+    try:
+        members, (detector, *_) = await t.up(7, 4)
+        await users.start({detector: "always"})
+        others = [tally.Request(tally.BEFORE, 0, number, tally.STORE, 0) for number in range(100, tally.BUGS)]
+        for request in others:
+            t.expect("S3", await is_answered(t, users.servers[detector], request.number, 0), f"dropped {request}")
+        await outbreak(t, users, detector, 0)
+        stores = b"".join((t.fleet.work / f"{host}/data/store").read_bytes() for host in members)
+        attack = tally.Request(tally.BEFORE, 0, 0, *tally.DETECTED)
+        t.expect("S11", str(attack).encode() in stores, "the search cannot see even the attack in the members' stores")
+        t.expect("S11", not any(str(it).encode() in stores for it in others), "a member has another client's request")
+    finally:
+        await users.stop()
+
+
+async def sidecar_and_standby_killed(t):
+    users = Users(t.fleet, t.rng.random())
+    try:
+        *_, host = await with_one_signature(t, users)
+        server = users.servers[host]
+        (sidecar,) = server.sidecars()
+        (standby,) = map(int, Path(f"/proc/{sidecar}/task/{sidecar}/children").read_text().split())
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            os.kill(sidecar, number)
+            os.kill(standby, number)
+
+        async def is_replaced():
+            t.expect("S12", not await is_answered(t, server, 0), "a server lost a signature with its sidecar")
+            return set(server.sidecars()) - {sidecar}
+
+        t.expect("S12", await t.comes(is_replaced), "no new sidecar came")
+        await outbreak(t, users, next(iter(users.servers)), 1, "S12")
+        await t.must("revoke", users.names[tally.label(0)])
+        await until_answered_by(t, "S12", users, 0, list(users.servers))
+        await until_answered_by(t, "S12", users, 1, [])
+    finally:
+        await users.stop()
+
+
+STEPS = [one_signature_on_one_host, two_builds, private_keys, other_clients_stay_private, sidecar_and_standby_killed]
