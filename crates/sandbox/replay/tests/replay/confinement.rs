@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::os::unix::net::{UnixDatagram, UnixListener};
 use std::path::Path;
@@ -269,9 +269,8 @@ fn a_sandbox_dies_with_its_agent() {
         let sandbox = Sandbox::new(bundle.unwrap().into(), folder);
         sandbox.start().unwrap();
         println!("\nstarted");
-        sandbox.replay(&sandbox.bundle().transcript_of(bytes("forks 256\nspin")), Duration::MAX);
-        _ = std::io::stdin().read(&mut [0]);
-        return;
+        let endless = sandbox.bundle().transcript_of(bytes("spin 250"));
+        panic!("the replay ended: {:?}", sandbox.replay(&endless, Duration::MAX));
     }
     let bundle = Service::new("daemon", "").build().unwrap().bundle;
     let folder = Service(tempfile::tempdir().unwrap()).with("bundle", bundle);
@@ -279,12 +278,13 @@ fn a_sandbox_dies_with_its_agent() {
     agent
         .args(["a_sandbox_dies_with_its_agent", "--nocapture"])
         .env("SANDBOX_FOLDER", folder.path());
-    let mut agent = agent.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut agent = agent.stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(agent.stdout.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap() == "started"));
-    let processes =
-        std::iter::repeat_with(|| processes_in(folder.path())).find(|it| it.len() > 200);
-    agent.kill().and_then(|()| agent.wait()).unwrap();
+    let processes = std::iter::repeat_with(|| processes_in(folder.path()))
+        .find(|it| it.len() > 200 || agent.try_wait().unwrap().is_some());
+    let status = agent.kill().and_then(|()| agent.wait()).unwrap();
+    assert_eq!(status.code(), None, "the agent ended by itself");
     await_end(&processes.unwrap());
     assert!(processes_in(folder.path()).is_empty());
 }

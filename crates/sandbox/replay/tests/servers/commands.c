@@ -294,6 +294,7 @@ void run_command(char *line) {
     if (!strcmp(line, "run") && system(argument) == 0) abort();
     if (!strcmp(line, "exit")) exit(0);
     if (!strcmp(line, "abort")) abort();
+    if (!strcmp(line, "spin")) count_forks(number);
     if (!strcmp(line, "spin-in-child") && fork() > 0) return;
     while (!strncmp(line, "spin", 4)) block_bytes = 16;
     while (!strcmp(line, "hog"))
