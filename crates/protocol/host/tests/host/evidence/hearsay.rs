@@ -144,11 +144,12 @@ fn a_traitor_s_copy_is_not_preferred_to_the_replicas() {
 #[test]
 fn a_member_that_ordered_the_signature_never_vouches_for_a_liar_s_copy() {
     let [lie, true_copy, variant] = ["harmless", "exploit", "exploit 2"].map(Some);
-    let lacks = |seats: [_; 3]| {
-        kept_by(certifier(3), |seat, _| seat.map_or(lie, |it| seats[it]).map(reported)).lacks
+    let kept = |seats: [_; 3]| {
+        kept_by(certifier(3), |seat, _| seat.map_or(lie, |it| seats[it]).map(reported))
     };
-    assert!(!lacks([lie, true_copy, true_copy]) && !lacks([lie, true_copy, variant]));
-    assert!(lacks([lie, None, None]));
+    let agreed = kept([lie, true_copy, true_copy]);
+    assert!(!agreed.lacks && agreed.inputs()[0] == "exploit", "the copy of f+1 members is first");
+    assert!(!kept([lie, true_copy, variant]).lacks && kept([lie, None, None]).lacks);
 }
 
 #[test]
