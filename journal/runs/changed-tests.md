@@ -843,10 +843,22 @@ The product's changes in 6af8eb05, 3ecf94f4, c2ef2478, 71bc6ef9 and ce560b32 wer
 - A host keeps the note of its next block even if the fleet has [given that block up](../../docs/recovery.md#a-lost-end-of-the-log). If the note is `keys/last-lift`, the host blocks by none of its log's signatures until another block comes, and answers `catching_up` for their exploits. Any command ends that.
 - Clean-up that reads a freed array of pointers now needs a stand-in. If there can be none, as for an array of over 1 MiB, the read is refused where it used to go ahead.
 
+## From aa2868e5 to a7b3c172
+
+The diff was read, apart from most of the benchmarks' scripts. Only `hearsay.rs` and the test that hung were run for the reading.
+
+| Change | Verdict |
+|---|---|
+| In `hearsay.rs`, a host may keep a liar's copy among rivals, where it had to keep a true one or none | **Looser**, and accepted: keeping none lost the evidence, and every case now checks that a host which claims a true copy has one. But nothing checked any more that a member prefers the copy on which f+1 agree. That copy must now come first |
+| The expected failures of network-44, sidecar-2 and sandbox-43 have narrower triggers | Stricter: each old case must now pass, and each known issue names what is left |
+| `forks 256` must be over budget | Stricter. But **a third use was overlooked**: `a_sandbox_dies_with_its_agent` no longer had an endless replay, and hung whenever its poll came too late. Its server now makes 250 processes and spins, and the test fails if the replay ends |
+| Not listed: the rigs outside the audit share `testing/driver.py` | As strict. Limits and intervals are the same, and an agent that gives no answer still ends a trial. The examples now add up each outcome over all its lines, where they took the last |
+| Not listed: contain-6's case is a fixed bug, and two `STRAY` cases of `variants.c` must be stopped | Stricter |
+| Not listed: the traitors of `split_rounds.rs` follow the steward, and the lying relay also falsifies `State` | Stricter. The limits and seeds are the same |
+| Not listed: the test of the lag meter, the scripted members of `clock_tests.rs` and the server of the verdicts' `servers.rs` moved. The lab yields after blocking work | As strict: no assertion changed |
+
 ## Unread
 
 | Test | Change |
 |---|---|
-| `host/tests/host/evidence/hearsay.rs` | Each case runs its whole minute, and also checks that the host vouches for no false copy, and says so if it has no true one. Where copies differ, a host must keep the true ones among rivals, and no longer one copy or none. The expected failure passes, and a new one shows the limit on size |
-| `sidecar/main.rs`: `a_server_that_loses_its_sidecar_and_its_standby_at_once_keeps_its_signatures`, and the expected failure of sidecar-2 | Both now run on a server whose seccomp filter forbids a new process, under new names. The unconfined server must link again, and keep its signatures meanwhile |
-| `forks 256`, twice in `confinement.rs` of `cordon-replay` | Stricter: it must be over budget, where it had only to be clean. The test's server stops at the number asked for, since the limit now ends a replay |
+| `a_sandbox_dies_with_its_agent`, and `a_member_that_ordered_the_signature_never_vouches_for_a_liar_s_copy` | The two repairs in [the reading above](#from-aa2868e5-to-a7b3c172) |

@@ -22,6 +22,10 @@ The offsets are 1,000 apart, and each run was stopped part of the way through it
 **Planted bugs.** All 51 were found: 40 by random seeds, and 11 by a scripted test. They ran at cfe21155, and the seeds and tests that found them pass without the bugs.
 `scripts/plant-bugs` itself was not run. Its patches, seeds and tests were, with incremental builds, and with the likeliest test first. So random seeds might also find some of the 11.
 
+There were 57 by a7b3c172. An earlier run had found 41, and the other 16 were found at that commit: `phase-not-sealed` by 3 of the first 250 seeds, and 15 by scripted tests.
+To save time, the 16 patches were copied by hand into one build, each behind a switch, and the likeliest tests ran first. The same seeds and tests pass with every switch off.
+`scripts/plant-bugs` ran only for `leader-refused-for-one-prevote` and `censoring-leader-followed`, and was stopped once about 4,000 seeds had missed each. The host's `leaders.rs` finds both.
+
 **The fuzzers.** Each of the 12 targets ran for three minutes at cfe21155. There was no panic, hang or excessive allocation in 42 million inputs.
 The two deepest had few: 32,079 for `host`, and 126,643 for `store`.
 
