@@ -304,13 +304,17 @@ private:
             save(arguments[0], builder.CreateMul(arguments[1], arguments[2]));
             return checkCallee(arguments[3]);
         }
-        if (!needsEntry(arguments[0])) return;
+        const bool formats = effects.effect == Effect::Formats || effects.effect == Effect::FormatsList;
+        if (!needsEntry(arguments[0]) && !formats) return;
         if (effects.effect == Effect::Copies) {
             callRuntime(builder, "save_copy", arguments.take_front(2));
         } else if (effects.effect == Effect::Appends) {
             callRuntime(builder, "save_append", {arguments[0], arguments[1], sizeIn(effects.amount)});
         } else {
-            SmallVector<Value *> passed{arguments[0], sizeIn(effects.pointer)};
+            const bool allocates = effects.name.contains("asprintf");
+            if (allocates) save(arguments[0], builder.getInt64(sizeof(char *)));
+            Value *to = needsEntry(arguments[0]) && !allocates ? arguments[0] : Constant::getNullValue(builder.getPtrTy());
+            SmallVector<Value *> passed{to, sizeIn(effects.pointer)};
             append_range(passed, arguments.drop_front(effects.amount));
             if (effects.effect == Effect::FormatsList) return void(callRuntime(builder, "save_vformat", passed));
             callRuntime(builder, "save_format", passed, 3);

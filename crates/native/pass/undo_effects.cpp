@@ -18,7 +18,7 @@ const Row Rows[] = {
      "__errno_location __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc __h_errno_location __tls_get_addr "
      "_setjmp __sigsetjmp getpid getppid gettid getuid geteuid pthread_self pthread_getspecific sysconf getpagesize "
      "random rand drand48 lrand48 clock access setsockopt posix_fadvise sched_yield getgid getegid "
-     "feof ferror fileno ftell ftello isatty fnmatch "
+     "feof ferror fileno ftell ftello isatty "
      "atoi atol atoll atof strlen strnlen strcmp strncmp strcasecmp strncasecmp strcoll strchr strrchr strchrnul strstr "
      "strcasestr strspn strcspn strpbrk memchr memrchr memmem memcmp bcmp tolower toupper localeconv getenv "
      "__fdelt_chk inet_addr htons htonl ntohs ntohl difftime free malloc_usable_size "
@@ -32,12 +32,12 @@ const Row Rows[] = {
      "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data"},
     {{Effect::None, NoArgument, NoArgument, true},
      "strerror strerrordesc_np syslog vsyslog __syslog_chk perror inet_ntoa localtime gmtime pcre2_match_8 "
-     "ctime asctime gai_strerror "
+     "ctime asctime gai_strerror fnmatch "
      "SSL_get_error ERR_peek_error ERR_clear_error"},
     {{Effect::Allocates},
      "malloc calloc realloc reallocarray strdup strndup memalign aligned_alloc _Znwm _Znam _ZnwmSt11align_val_t "
      "_ZnwmRKSt9nothrow_t _ZnamRKSt9nothrow_t cordon_pool_block"},
-    {{Effect::Allocates, 0, 8}, "posix_memalign asprintf vasprintf"},
+    {{Effect::Allocates, 0, 8}, "posix_memalign"},
     {{Effect::ReadsInput},
      "read:ipl __read_chk:ipll readv:ipi recv:ipli __recv_chk:iplli recvfrom:iplipp __recvfrom_chk:ipllipp recvmsg:ipi "
      "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
@@ -110,11 +110,13 @@ const Row Rows[] = {
     {{Effect::Copies}, "strcpy stpcpy"},
     {{Effect::Appends}, "strcat"},
     {{Effect::Appends, 0, 2}, "strncat"},
-    {{Effect::Formats, NoArgument, 1}, "sprintf"},
+    {{Effect::Formats, NoArgument, 1}, "sprintf asprintf"},
+    {{Effect::Formats, NoArgument, 2}, "__asprintf_chk"},
     {{Effect::Formats, 1, 2}, "snprintf"},
     {{Effect::Formats, NoArgument, 3}, "__sprintf_chk"},
     {{Effect::Formats, 1, 4}, "__snprintf_chk"},
-    {{Effect::FormatsList, NoArgument, 1}, "vsprintf"},
+    {{Effect::FormatsList, NoArgument, 1}, "vsprintf vasprintf"},
+    {{Effect::FormatsList, NoArgument, 2}, "__vasprintf_chk"},
     {{Effect::FormatsList, 1, 2}, "vsnprintf"},
     {{Effect::FormatsList, NoArgument, 3}, "__vsprintf_chk"},
     {{Effect::FormatsList, 1, 4}, "__vsnprintf_chk"},

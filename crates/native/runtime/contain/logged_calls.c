@@ -97,9 +97,22 @@ void cordon_undo_save_append(char *to, const char *from, size_t length_max) {
     if (cordon_undo_open()) cordon_undo_save(to + strlen(to), strnlen(from, length_max) + 1);
 }
 
+/* The C library allocates its tables for wide characters and for messages at their first use, and keeps them. */
+static bool may_keep_memory(const char *format) {
+    while (format && (format = strchr(format, '%'))) {
+        do format++;
+        while (*format && *format < 'A' && *format != '%');
+        if (*format == 'm' || *format == 'S' || *format == 'C') return true;
+        if (*format == 'l' && (format[1] == 's' || format[1] == 'c')) return true;
+        format += *format == '%';
+    }
+    return false;
+}
+
+/* `to` is null if the text needs no entry. The trial run also makes those tables, so that no rewind frees them. */
 void cordon_undo_save_vformat(char *to, size_t capacity, const char *format, va_list arguments) {
-    bool is_in_fresh_frame = to > (char *)THIS_FRAME && to < cordon_undo.fresh_stack_end;
-    if (!cordon_undo_open() || !capacity || is_in_fresh_frame) return;
+    if (!capacity || (to > (char *)THIS_FRAME && to < cordon_undo.fresh_stack_end)) to = NULL;
+    if (!cordon_undo_open() || (!to && !may_keep_memory(format))) return;
     va_list copy;
     va_copy(copy, arguments);
     int saved_errno = errno;

@@ -2,6 +2,7 @@
  * The reply is the count of requests, the lowest free descriptor, and what the calls have left in a global. */
 #include <arpa/inet.h>
 #include <fnmatch.h>
+#include <locale.h>
 #include <string.h>
 #include <time.h>
 
@@ -19,6 +20,8 @@ static FILE *log_stream, *journal;
 #define IS(name) !strncmp(request + 1, name "\n", sizeof(name))
 
 // NOLINTBEGIN: the results do not matter, and the last statement is the planted bug.
+__attribute__((noinline)) static int print_wide(void) { return snprintf((char[8]){0}, 8, "%2ls", L"\xe9"); }
+
 static void run(const char *request, int client) {
     total++;
     if (IS("log")) fprintf(log_stream, "%d\n", total), fflush(log_stream), dprintf(log_descriptor, "%d\n", total);
@@ -40,6 +43,16 @@ static void run(const char *request, int client) {
     if (IS("time")) timegm(&left.time), mktime(&left.time), strptime("7", "%S", &left.time), ctime_r(&(time_t){0}, left.text);
     if (IS("text")) asprintf(&left.pointer, "%d", fnmatch("*", request, 0));
     if (IS("option")) getsockopt(client, SOL_SOCKET, SO_TYPE, &left, &(socklen_t){sizeof left.number});
+    if (IS("locale")) setlocale(LC_ALL, "C.UTF-8");
+    if (IS("match")) left.number = !fnmatch("?", "\xc3\xa9", 0);
+    if (IS("wide")) left.number = print_wide();
+    if (IS("new-wide")) left.number = asprintf(&(char *){0}, "%ls", L"\xe9");
+    if (IS("message")) left.number = asprintf(&(char *){0}, "%%%.1m");
+    for (int count = 0; IS("churn") && count < 200000; count++) {
+        char *volatile block = malloc(count % 300 + 1);
+        memset(block, 'x', count % 300 + 1);
+        if (count % 7) free(block);
+    }
     if (*request == '!') *nowhere = 1;
 }
 

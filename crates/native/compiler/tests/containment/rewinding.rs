@@ -256,3 +256,17 @@ fn a_rewind_crosses_log_lines_and_reads_of_files_but_not_a_journal() {
     assert_eq!(std::fs::read(folder.path().join("var/log/server")).unwrap(), b"1\n1\nline\n3\n");
     assert_eq!(server.attack("!journal").1, How::WorkerEnded);
 }
+
+#[test]
+fn a_rewind_leaves_the_c_library_the_tables_that_it_makes_at_their_first_use() {
+    let folder = tempfile::tempdir().unwrap();
+    let flags = ["chores.c", "-O2", "-D_FORTIFY_SOURCE=2", "-Wno-unused-result"];
+    let program = crate::rig::build("fortified-chores", cordon_compiler::Language::C, &flags);
+    for (chore, result) in [("match", 1), ("wide", 2), ("new-wide", 2), ("message", 2)] {
+        let mut server = Server::start(&program, &[folder.path().to_str().unwrap()]);
+        server.connect().ask(" locale");
+        assert_eq!(server.attack(&format!("!{chore}")).1, How::Rewound, "{chore}");
+        server.connect().ask(" churn");
+        assert_eq!(server.connect().ask(&format!(" {chore}")), format!("3 1 0x{result}"));
+    }
+}
