@@ -1,6 +1,7 @@
 /* Answers the system calls that name files, from the overlay. */
 #include "replay.h"
 
+#include <linux/sockios.h>
 #include <sys/ioctl.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
@@ -179,6 +180,16 @@ static long pretend_on_path(const struct call *call) {
     return first_path(call, newer, path, &rest) ?: look_up(path, &status);
 }
 
+/* A build keeps no extended attributes, and none can be set. */
+static long answer_listxattr(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    if (call->number == SYS_flistxattr || call->number == SYS_fgetxattr) return pretend_on_descriptor(call);
+    return first_path(call, false, path, &rest) ?: look_up(path, &(struct stat){0});
+}
+
+static long answer_getxattr(const struct call *call) { return answer_listxattr(call) ?: -ENODATA; }
+
 static long pretend_to_sync(const struct call *call) {
     struct stat status = {0};
     return RAW(fstat, call->args[0], &status) ?: S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? 0 : -EINVAL;
@@ -226,6 +237,8 @@ static long answer_ioctl(const struct call *call) {
     switch (request) {
     case FIOASYNC: return 0;
     case FIONCLEX: return RAW(fcntl, call->args[0], F_SETFD, 0);
+    case SIOCATMARK:
+    case SIOCOUTQNSD:
     case TIOCOUTQ: return *(int *)call->args[2] = 0;
     /* A server has no terminal. */
     default: return _IOC_TYPE(request) == 'T' ? -ENOTTY : describe_interface(request, (struct ifreq *)call->args[2]);
@@ -284,5 +297,11 @@ const struct diversion file_calls[] = {
     {.number = SYS_fchown, pretend_on_descriptor},
     {.number = SYS_fchownat, pretend_on_path},
     {.number = SYS_utimensat, pretend_on_path},
+    {.number = SYS_getxattr, answer_getxattr},
+    {.number = SYS_lgetxattr, answer_getxattr},
+    {.number = SYS_fgetxattr, answer_getxattr},
+    {.number = SYS_listxattr, answer_listxattr},
+    {.number = SYS_llistxattr, answer_listxattr},
+    {.number = SYS_flistxattr, answer_listxattr},
     {0},
 };

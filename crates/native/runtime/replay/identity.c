@@ -2,6 +2,7 @@
 #include "replay.h"
 
 #include <linux/capability.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
@@ -78,6 +79,13 @@ static long answer_getpriority(const struct call *call) { return (unsigned)call-
 
 static long answer_setpriority(const struct call *call) { return (int)call->args[1] < 0 ? -ESRCH : 0; }
 
+/* Every page is in memory. `msync` fails for the same ranges. */
+static long answer_mincore(const struct call *call) {
+    const long result = RAW(msync, call->args[0], call->args[1], MS_ASYNC);
+    if (result == 0) memset((void *)call->args[2], 1, ((size_t)call->args[1] + getpagesize() - 1) / getpagesize());
+    return result;
+}
+
 /* A request to change a limit succeeds, and changes nothing. */
 static long answer_prlimit(const struct call *call) {
     const bool old_call = call->number == SYS_getrlimit;
@@ -129,6 +137,8 @@ const struct diversion identity_calls[] = {
     {.number = SYS_geteuid, answer_getuid},
     {.number = SYS_getgid, answer_getuid},
     {.number = SYS_getegid, answer_getuid},
+    {.number = SYS_setfsuid, answer_getuid},
+    {.number = SYS_setfsgid, answer_getuid},
     {.number = SYS_getresuid, answer_getresuid},
     {.number = SYS_getresgid, answer_getresuid},
     {.number = SYS_capget, answer_capget},
@@ -141,6 +151,8 @@ const struct diversion identity_calls[] = {
     {.number = SYS_getpriority, answer_getpriority},
     {.number = SYS_sched_getparam, answer_sched_getparam},
     {.number = SYS_sched_getscheduler, succeed},
+    {.number = SYS_ioprio_get, succeed},
+    {.number = SYS_mincore, answer_mincore},
     {.number = SYS_prlimit64, answer_prlimit},
     {.number = SYS_getrlimit, answer_prlimit},
     {.number = SYS_getrandom, answer_getrandom},
@@ -157,6 +169,9 @@ const struct diversion identity_calls[] = {
     {.number = SYS_setrlimit, succeed},
     {.number = SYS_setpriority, answer_setpriority},
     {.number = SYS_sched_setaffinity, succeed},
+    {.number = SYS_sched_setscheduler, succeed},
+    {.number = SYS_sched_setparam, succeed},
+    {.number = SYS_ioprio_set, succeed},
     {.number = SYS_prctl, succeed},
     {.number = SYS_seccomp, succeed},
     {.number = SYS_capset, succeed},

@@ -10,10 +10,14 @@ enum { LOOPBACK_INDEX = 1, MTU = 1500 };
 static const struct {
     char name[IFNAMSIZ];
     short flags;
-} interfaces[] = {{"lo", IFF_UP | IFF_RUNNING | IFF_LOOPBACK}, {"eth0", IFF_UP | IFF_RUNNING | IFF_MULTICAST}};
+    in_addr_t address;
+} interfaces[] = {{"lo", IFF_UP | IFF_RUNNING | IFF_LOOPBACK, INADDR_LOOPBACK},
+                  {"eth0", IFF_UP | IFF_RUNNING | IFF_MULTICAST, 192U << 24 | 2 << 8 | 1}};
 
 long describe_interface(unsigned request, struct ifreq *about) {
-    if (request != SIOCGIFNAME && request != SIOCGIFINDEX && request != SIOCGIFFLAGS && request != SIOCGIFMTU) return -ENOSYS;
+    if (request != SIOCGIFNAME && request != SIOCGIFINDEX && request != SIOCGIFFLAGS && request != SIOCGIFMTU &&
+        request != SIOCGIFADDR)
+        return -ENOSYS;
     for (int at = 0; at < (int)COUNT(interfaces); at++) {
         const bool is_meant = request == SIOCGIFNAME ? about->ifr_ifindex == LOOPBACK_INDEX + at
                                                      : strncmp(about->ifr_name, interfaces[at].name, IFNAMSIZ) == 0;
@@ -22,6 +26,8 @@ long describe_interface(unsigned request, struct ifreq *about) {
         if (request == SIOCGIFINDEX) about->ifr_ifindex = LOOPBACK_INDEX + at;
         if (request == SIOCGIFFLAGS) about->ifr_flags = interfaces[at].flags;
         if (request == SIOCGIFMTU) about->ifr_mtu = MTU;
+        const struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(interfaces[at].address)}};
+        if (request == SIOCGIFADDR) memcpy(&about->ifr_addr, &address, sizeof address);
         return 0;
     }
     return -ENODEV;

@@ -170,16 +170,17 @@ static long answer_alarm(const struct call *call) {
 }
 
 /* Timers that count processor time never ring. Only profilers and watchdogs use them. */
-static long answer_setitimer(const struct call *call) {
-    const struct itimerval given = call->args[1] ? *(struct itimerval *)call->args[1] : (struct itimerval){0};
-    struct itimerval *before = (struct itimerval *)call->args[2];
+static long answer_itimer(const struct call *call) {
+    const bool sets = call->number == SYS_setitimer;
+    const struct itimerval given = sets && call->args[1] ? *(struct itimerval *)call->args[1] : (struct itimerval){0};
+    struct itimerval *before = (struct itimerval *)call->args[sets ? 2 : 1];
     struct itimerspec setting = {0};
     if ((int)call->args[0] == ITIMER_REAL) get_timer(&alarm_timer, &setting);
     if (before) TIMESPEC_TO_TIMEVAL(&before->it_value, &setting.it_value);
     if (before) TIMESPEC_TO_TIMEVAL(&before->it_interval, &setting.it_interval);
     TIMEVAL_TO_TIMESPEC(&given.it_value, &setting.it_value);
     TIMEVAL_TO_TIMESPEC(&given.it_interval, &setting.it_interval);
-    if ((int)call->args[0] == ITIMER_REAL) set_timer(&alarm_timer, setting, false);
+    if (sets && (int)call->args[0] == ITIMER_REAL) set_timer(&alarm_timer, setting, false);
     return 0;
 }
 
@@ -189,6 +190,7 @@ const struct diversion timer_calls[] = {
     {.number = SYS_timerfd_settime, answer_timerfd_settime},
     {.number = SYS_timerfd_gettime, answer_timerfd_gettime},
     {.number = SYS_alarm, answer_alarm},
-    {.number = SYS_setitimer, answer_setitimer},
+    {.number = SYS_getitimer, answer_itimer},
+    {.number = SYS_setitimer, answer_itimer},
     {0},
 };

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/netlink.h>
 #include <linux/random.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <pthread.h>
 #include <pwd.h>
@@ -14,9 +15,11 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <sys/times.h>
 #include <sys/un.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 #include <syslog.h>
 #include <unistd.h>
 
@@ -36,6 +39,12 @@ static int succeeds(int line) {
     WORKS(!getpriority(PRIO_PROCESS, 0) && getsid(0) > 0 && !mlock(&number, 1) && !munlock(&number, 1))
     WORKS(syslog(LOG_INFO, "text"), !isatty(1) && errno == ENOTTY)
     WORKS(getpwuid(getuid()) != NULL)
+    WORKS(getxattr(".", "user.type", 0, 0) < 0 && errno == ENODATA && !flistxattr(1, 0, 0) && flistxattr(-1, 0, 0) < 0)
+    WORKS(!mincore((void *)((long)&number & -4096), 1, (void *)&number) && number == 1 && mincore(0, 1, (void *)&number))
+    WORKS(struct itimerval it; alarm(9), !getitimer(ITIMER_REAL, &it) && it.it_value.tv_sec >= 8 && alarm(0) == 9)
+    WORKS(struct ifreq it = {"lo"}; !ioctl(socket(AF_INET, SOCK_DGRAM, 0), SIOCGIFADDR, &it) && it.ifr_addr.sa_data[2] == 127)
+    WORKS(!sockatmark(socket(AF_INET, SOCK_STREAM, 0)) && syscall(SYS_setfsuid, -1) == getuid())
+    WORKS(!syscall(SYS_ioprio_set, 1, 0, 0) && !sched_setscheduler(0, SCHED_BATCH, (void *)&number))
     REFUSED(!kill(getppid(), 0))
     REFUSED(socket(AF_UNIX, SOCK_SEQPACKET, 0) >= 0)
     REFUSED(socket(AF_NETLINK, SOCK_RAW, NETLINK_GENERIC) >= 0)
