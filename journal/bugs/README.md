@@ -11,6 +11,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
 | contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
+| contain-6 | [An attack drops the last client of a batch](bystander-of-a-batch.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](silent-witnesses.md) |
@@ -26,7 +27,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
 | replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
-| sandbox-43 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
+| sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 
@@ -98,7 +99,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | contain-2, contain-4 | [A confirmed use after free could show the attacker the freed block](freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](wide-streams.md) |
 | contain-5 | [A stopped request that ran on could act on the zeros that it was given](running-on-zeros.md) |
-| contain-6 | [An attack drops the last client of a batch](bystander-of-a-batch.md) |
 | contain-7 | [One attack counted as several](attack-counted-again.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](data-deleted-under-agent.md) |

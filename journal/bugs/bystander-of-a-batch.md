@@ -1,6 +1,6 @@
 # An attack drops the last client of a batch
 
-Ids: contain-6. Fixed.
+Ids: contain-6. Partly fixed.
 
 **How it showed.** A small server polls, reads from every ready client, and then runs their requests, all in one function. An exploit and a harmless request arrived in one turn.
 The harmless client was dropped, and the record of the attack had its address, so fail2ban would have banned it. The exploit then ran on in an enlarged array, was answered, and got a second record.
@@ -43,4 +43,7 @@ None was dropped in 20 other shapes either, with threads or signals. One of thos
 **The examples.** `contain --seconds 2` then passed for Redis, memcached, nginx, gearmand and dnsmasq. With TLS, nginx lost 21 and 16 requests in two cases of `long-password`, and no worker was reported ended.
 Builds shared the disk both times, and the second case took 56 s in place of 6. Single workers do block on that disk, but we did not prove that cause. No request was lost in 57 repeats, or in 46 cases of aa2868e5.
 
-**Tests.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`, and `containment/batching.rs` for the shapes of loop.
+**Still open.** A read in a function of its own does not know that other clients wait. If it has the checkpoint, that client's further reads take their bytes from the kernel, so the run cannot be repeated, and step 5 drops that client.
+Peeking there too would add system calls to every long request. Nor can an input of one byte be cleared, if the program commits when a read fails with `EAGAIN`.
+
+**Tests.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`, and `containment/batching.rs` for the shapes of loop and the expected failure.

@@ -1,6 +1,6 @@
 # An exploit is allowed behind a system call that the sandbox refuses
 
-Ids: sandbox-43. Partly fixed.
+Ids: sandbox-43, sandbox-44. Partly fixed.
 
 **How it showed.** A harness made an overrun only if `inotify_init1`, `shmget`, `timer_create` or `io_uring_setup` succeeded. Its bug had a signature, and `check` gave each exploit a plain `allow`.
 
@@ -25,4 +25,7 @@ The limits on threads and files end a replay too, where they gave an error. Comm
 
 **Still open.** In those last two cases, a fault on the error's path can be signed. A real host that refused the call would have that fault too. A stored build has its own library, which reports at most the thirteen calls.
 
-**Tests.** `calls.rs` of `cordon-sandbox`, which has the expected failure too.
+**The fix's cost, sandbox-44.** A bug that follows a refused call has no signature, even if the program ignores the error. A small server made one of 68 groups of calls, and then overran a block. At aa2868e5 every replay found the fault, and after the fix 25 did not.
+The library now also answers reads of extended attributes, `mincore`, `getitimer`, `sockatmark`, an interface's address, and changes of priority. POSIX timers, symbolic links, FIFOs, System V memory and signals to other processes are among those left.
+
+**Tests.** `calls.rs` of `cordon-sandbox`, which has the expected failures too.

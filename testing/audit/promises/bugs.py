@@ -12,6 +12,7 @@ ROWS_OF = {
     "checks-21": "B4 S3",
     "committee-14": "D17",
     "contain-1": "B4 S3 S4",
+    "contain-6": "S3 S4",
     "crowded-1": "B8 B9 D28",
     "network-5": "B9",
     "network-6": "B7 B8 B12 D45",
@@ -32,6 +33,7 @@ ROWS_OF = {
     "sandbox-28": "D2",
     "sandbox-41": "D2 S1",
     "sandbox-43": "B4 D2",
+    "sandbox-44": "S1",
     "sidecar-2": "S1 S5 S12",
 }
 

@@ -113,6 +113,13 @@ mod known_bugs {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "sandbox-44: no fault is reported")]
+    fn a_bug_is_signed_behind_a_refused_call_whose_result_the_server_ignores() {
+        let (program, _) = server("0", &format!("({REFUSED}, 0)"));
+        assert!(!common::bugs(&program, b"s\x14").is_empty(), "sandbox-44: no fault is reported");
+    }
+
+    #[test]
     #[should_panic(expected = "sandbox-43: the fault is reported")]
     fn no_fault_is_signed_that_a_server_has_only_for_want_of_a_program_or_of_a_call_in_start_up() {
         let [(early, _), (late, _)] = [server(REFUSED, "0"), server("0", "system(\"true\")")];

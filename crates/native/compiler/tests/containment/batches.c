@@ -47,6 +47,11 @@ __attribute__((noinline)) static void run(int at) {
         char array[24];
         total++;
         if (*client->input == 'w') *nowhere = 1;
+        if (*client->input == 'h') {
+            char *volatile block = malloc(1);
+            memset(block, 'x', sizeof array);
+            free(block);
+        }
         memset(array, 'x', atoi(client->input + 1));
         __asm__ volatile("" : : "r"(array) : "memory");
         client->replied += sprintf(client->replies + client->replied, "%d\n", total);

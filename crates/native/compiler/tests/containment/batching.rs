@@ -107,3 +107,22 @@ fn the_last_datagram_of_a_batch_is_answered_if_another_attacks() {
     assert_eq!(server.contained(), How::Quarantined);
     assert_eq!(sockets[3].recv(&mut [0; 8]).unwrap(), 2);
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "contain-6: the last client is dropped")]
+    fn a_client_whose_request_takes_two_reads_is_not_dropped_for_an_earlier_attack() {
+        for padding in [0, 100] {
+            let (_server, mut clients) = start("thd");
+            let last = format!("a 1{:padding$}", "");
+            for (client, request) in clients.iter_mut().zip(["h 1", "a 1", "a 1", &last]) {
+                client.send(request);
+            }
+            let is_answered = clients[3].0.get_ref().peek(&mut [0]).is_ok_and(|bytes| bytes > 0);
+            assert!(is_answered || padding > 0);
+            assert!(is_answered, "contain-6: the last client is dropped");
+        }
+    }
+}
