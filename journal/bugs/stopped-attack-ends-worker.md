@@ -52,3 +52,6 @@ To run on rightly it must read back what it wrote. But the attacker chooses the 
 A freed block is the same: its bytes cannot be kept for ever, and [made-up ones are acted on](running-on-zeros.md). A design can only choose the sizes, and pays for them in memory.
 
 `containment/spilling.rs` holds the sizes from both sides, and `leaking.rs` the rule for freed blocks.
+
+**Replies that vary.** If an attack shares a read with requests that were answered, those run again, and the worker ends unless their replies are the same. A reply that follows the opening of a log, or of a file in `/proc`, `/sys` or `/dev`, therefore takes a new checkpoint.
+Doing so after every reading of the clock or `rand` would fail the many servers that ignore a failed reply. Giving the second run the first one's values is not built. `containment/rewinding.rs` has the expected failure.

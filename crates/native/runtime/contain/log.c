@@ -99,6 +99,7 @@ bool cordon_undo_begin(void) {
     undo->lock_count = 0;
     undo->strtok_position = NULL;
     undo->latest_origin = 0;
+    undo->replies_vary = false;
     undo->fresh_block_count = 0;
     undo->fresh_stream_count = 0;
     memset(undo->origins, 0, sizeof undo->origins);

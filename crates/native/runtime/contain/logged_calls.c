@@ -24,7 +24,9 @@ bool cordon_opened_since_checkpoint(int descriptor) { return opening_of(descript
 static int open_logged(int folder, const char *path, int flags, va_list rest) {
     if (takes_mode(flags) || flags & O_TRUNC) cordon_undo_commit();
     mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;
-    return opened(folder == AT_FDCWD ? open(path, flags, mode) : openat(folder, path, flags, mode));
+    int descriptor = opened(folder == AT_FDCWD ? open(path, flags, mode) : openat(folder, path, flags, mode));
+    if (descriptor >= 0 && (flags & O_ACCMODE) != O_WRONLY) cordon_note_reading(path);
+    return descriptor;
 }
 
 int cordon_logged_open(const char *path, int flags, ...) {

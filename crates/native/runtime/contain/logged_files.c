@@ -42,6 +42,12 @@ bool cordon_is_own_log(int descriptor) {
     return entry && entry->role == ROLE_LOG && entry->inode && entry->inode == cordon_inode_of(descriptor, S_IFREG);
 }
 
+void cordon_note_reading(const char *path) {
+    if (!cordon_undo_open()) return;
+    bool is_from_kernel = !strncmp(path, "/proc/", 6) || !strncmp(path, "/sys/", 5) || !strncmp(path, "/dev/", 5);
+    cordon_undo.replies_vary |= is_from_kernel || names_log(path, true);
+}
+
 void cordon_undo_print(FILE *stream) {
     if (!stream) stream = stdout;
     bool is_stray = stream->_fileno <= STDERR_FILENO && stream != stdout && stream != stderr;
@@ -67,6 +73,7 @@ FILE *cordon_logged_fopen(const char *path, const char *mode) {
     if (strchr(mode, '+') || (*mode != 'r' && !(path && names_log(path, *mode == 'a')))) cordon_undo_commit();
     FILE *stream = PAUSED(fopen(path, mode));
     if (stream && cordon_undo_open() && !cordon_inode_of(stream->_fileno, S_IFREG)) cordon_undo_abandon();
+    if (stream && *mode == 'r') cordon_note_reading(path);
     if (stream) cordon_undo_at_rewind(close_stream, stream);
     return stream;
 }

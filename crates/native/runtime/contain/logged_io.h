@@ -16,6 +16,8 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller);
 bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller);
 /* A line in the server's own log acknowledges nothing to a client. */
 bool cordon_is_own_log(int descriptor);
+/* Follows the opening of a file that the request may read. */
+void cordon_note_reading(const char *path);
 /* Returns false, with `errno` set, if the write must fail. */
 bool cordon_before_write(int descriptor);
 /* If this read can be undone, returns memory to read into. `cordon_unstage` then logs exactly the bytes that

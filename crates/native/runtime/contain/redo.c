@@ -193,6 +193,7 @@ bool cordon_redo_is_over(void) {
 bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t count) {
     const struct undo *undo = &cordon_undo;
     if (!cordon_undo_open() || undo->redo.stage != REDO_IDLE || !undo->redo.input_bytes || !undo->repeatable) return false;
+    if (undo->replies_vary) return false;
     const struct descriptor *entry = cordon_descriptor(descriptor);
     return undo->owned && undo->owner == descriptor && entry && !entry->dropped && entry->role == ROLE_CLIENT && count && cordon_undo_is_roomy() &&
            undo->redo.replied + total_bytes(parts, count) <= REPLIES_BYTES_MAX;

@@ -134,6 +134,7 @@ struct undo {
     enum checkpoint_kind kind;
     /* No input has been consumed since the checkpoint, so what followed it can run again. */
     bool repeatable;
+    bool replies_vary; /* A repeated run would probably answer otherwise. */
     uint64_t arming;
     struct frame *checkpoint_frame;
     struct registers registers;

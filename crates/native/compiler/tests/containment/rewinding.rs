@@ -270,3 +270,28 @@ fn a_rewind_leaves_the_c_library_the_tables_that_it_makes_at_their_first_use() {
         assert_eq!(server.connect().ask(&format!(" {chore}")), format!("3 1 0x{result}"));
     }
 }
+
+static TOKENS: std::sync::LazyLock<std::path::PathBuf> = std::sync::LazyLock::new(|| {
+    crate::rig::build("tokens", cordon_compiler::Language::C, &["tokens.c", "-O2"])
+});
+
+#[test]
+fn an_attack_is_undone_behind_a_reply_from_a_file_that_changes() {
+    let mut server = Server::start(&TOKENS, &[]);
+    for requests in ["fw", "ow", "sfw", "fsw"] {
+        let (replies, how) = server.attack(requests);
+        assert_eq!((replies.len(), how), (8 * (requests.len() - 1), How::Rewound), "{requests}");
+    }
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "contain-1: the worker ends")]
+    fn an_attack_is_undone_behind_a_reply_with_a_random_number() {
+        let mut server = Server::start(&TOKENS, &[]);
+        assert_eq!(server.attack("sw"), ("the same".into(), How::Rewound));
+        assert_eq!(server.attack("rw").1, How::Rewound, "contain-1: the worker ends");
+    }
+}
