@@ -57,7 +57,8 @@ pub(crate) fn serve_fleet(hosts: usize) {
     }
 }
 
-fn leave_real_time() {
+/// Takes the calling thread out of that class, unless it is the engine's.
+pub(crate) fn leave_real_time() {
     let is_engine = || ENGINE.get().is_some_and(|it| it.0 == rustix::thread::gettid());
     if HAS_BEEN_REAL_TIME.load(Relaxed) && !is_engine() {
         _ = cordon_replay::set_real_time(false);

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::api::{responses, views};
 use crate::limits::{ACCEPT_RETRY, SCRAPE_CACHE_LIFETIME, SCRAPE_CONNECTIONS_MAX, SCRAPE_TIMEOUT};
+use crate::niceness::leave_real_time;
 use crate::shared::Agent;
 
 pub(crate) fn start(agent: Arc<Agent>, address: SocketAddr) -> Result<()> {
@@ -24,7 +25,10 @@ pub(crate) fn start(agent: Arc<Agent>, address: SocketAddr) -> Result<()> {
     let listener = runtime.block_on(TcpListener::bind(address)).with_context(|| {
         format!("cannot listen on {address}; free that TCP port, or change `metrics`")
     })?;
-    let serve = move || runtime.block_on(serve(&agent, listener));
+    let serve = move || {
+        leave_real_time();
+        runtime.block_on(serve(&agent, listener))
+    };
     std::thread::Builder::new().name("metrics".into()).spawn(serve)?;
     Ok(())
 }

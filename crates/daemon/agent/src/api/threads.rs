@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::limits::{
     API_THREADS_MAX_DEFAULT, CONNECTIONS_PER_API_THREAD, WORKER_KEEP_ALIVE, WORKERS_MAX,
 };
-use crate::niceness::stay_alert;
+use crate::niceness::{leave_real_time, stay_alert};
 
 pub(crate) struct ApiThreads {
     /// Each connection holds a clone of its thread's handle, so the reference count is the load.
@@ -27,6 +27,7 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
         .max_io_events_per_tick(64)
         .max_blocking_threads(WORKERS_MAX)
         .thread_keep_alive(WORKER_KEEP_ALIVE)
+        .on_thread_start(leave_real_time)
         .build()
 }
 
@@ -79,6 +80,20 @@ impl ApiThreads {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Where the class is forbidden, there is none to inherit.
+    #[test]
+    fn a_worker_does_not_inherit_the_real_time_class() {
+        let policy = || {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.rsplit_once(") ").unwrap().1.split(' ').nth(38).unwrap().to_owned()
+        };
+        let (runtime, round_robin) = (runtime().unwrap(), "2");
+        crate::niceness::serve_fleet(usize::MAX);
+        let inherited = runtime.block_on(runtime.spawn_blocking(policy)).unwrap();
+        crate::niceness::serve_fleet(0);
+        assert_ne!(inherited, round_robin);
+    }
 
     #[tokio::test]
     async fn threads_are_added_only_under_load_and_share_it_evenly() {

@@ -347,7 +347,11 @@ fn idle_max(snapshot: &Snapshot) -> Duration {
 }
 
 fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<()> {
-    std::thread::Builder::new().name("sandbox".into()).spawn(|| drop(work())).map(drop)
+    let work = || {
+        _ = set_real_time(false);
+        drop(work())
+    };
+    std::thread::Builder::new().name("sandbox".into()).spawn(work).map(drop)
 }
 
 /// Returns whether the build has the site and the object that `fault` names.
