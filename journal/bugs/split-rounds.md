@@ -51,6 +51,9 @@ The first contested height of a term is as it was. So the two-second runs above 
 Traitors see the next round's lot before a round ends, so one that leads can give way in time to become the steward. Each steward after a term's first is therefore the winner of the lot *after* the block's round.
 By reasoning, that one is correct at least four times in nine, whatever they do with the lots that they have seen. They can still wait for a height at which their own tickets are low.
 
+A traitor that is the steward could keep an entry out of the log and stay in its post, because followers refuse its batch only if they saw a quorum prevote for that entry. One slow correct member prevents that.
+With seven seats, nine blocks in a row left out a revocation, which took 2.2 s. Members now ignore the steward while two blocks have left out an entry, and that run takes 0.8 s. So a long backlog has no steward.
+
 | Rejected by reasoning | Why |
 |---|---|
 | Bar a leader whose round failed | A traitor that shows its winning ticket to a few makes the runner-up's round fail, and so gets a correct seat barred |

@@ -12,6 +12,7 @@
 //! round 2 of the later heights until another needs a lot. A correct steward ends each of those, and so stays for the term.
 //! The term's first steward is the leader that ended its height. But a traitor can get that post, by giving way once it has
 //! seen that a correct member leads next. So each later steward is the winner of the lot for the round *after* the block's.
+//! A steward is not followed while some entry has been left out of two blocks, so a traitor cannot use the post to censor.
 
 use std::collections::BTreeMap;
 

@@ -12,6 +12,8 @@ impl Agreement {
         let is_barred = |seat| self.suspects.include(seat) || peers.lies(seat);
         // Traitors can make a correct seat suspect, so that must not unseat a steward.
         let steward = self.lottery.steward(self.round()).filter(|&seat| !peers.lies(seat));
+        // A traitor could otherwise leave one entry out of every block of the term.
+        let steward = steward.filter(|_| !pool.has_passed_over(cx));
         self.leader = steward.or(self.lottery.leader(cx.chain, self.rules.round(), is_barred));
         self.fetch_for_led_round(cx, pool);
         let deadline = self.pacemaker.proposal_deadline(cx);

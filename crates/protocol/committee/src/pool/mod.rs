@@ -311,6 +311,11 @@ impl Pool {
         })
     }
 
+    /// Whether two blocks have left out an entry that is due. The first may have been proposed before it came.
+    pub fn has_passed_over(&self, cx: Context) -> bool {
+        self.due(cx).any(|entry| self.checked[entry].since.next() < cx.chain.height())
+    }
+
     /// Until when round 0 should wait, if it should. It waits only while the pool does not fill a block
     /// and no other kind of entry is due. `earliest_start` is what the pacing of blocks allows.
     pub fn signatures_wait(&self, cx: Context, earliest_start: Time) -> Option<Time> {
