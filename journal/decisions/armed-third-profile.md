@@ -65,3 +65,14 @@ We did not unmap a server's code after start-up. That would lower its resident m
 - Redis's memory is over its limit by up to 4 MB when it starts armed and a use after free names its strings. Its long-lived blocks then keep 7 MB of one-way chunks.
 - A Redis that is armed late keeps growing, probably because rewritten values move to watched regions and leave holes. On draw 1 it had 61 MB in a run of 1.5 s, and 65 MB in one of 6 s.
 - nginx's detector peaks before its first clients have filled the recorder. The records of its stand-ins take 5 MB, and its shadow 9 MB.
+
+## On an idle machine
+
+aa2868e5 and a2957060 ran in turn, three times each, with `--rounds 3 --seconds 1 --seed 401`. The second also has more checks of jumps, and the search of batches. No speed changed beyond the noise.
+
+| Share of the plain build's speed | aa2868e5 | a2957060 |
+|---|---|---|
+| nginx, no signature | 0.92, 0.91, 0.92 | 0.96, 0.94, 0.93 |
+| nginx, 32 | 0.53, 0.58, 0.58 | 0.57, 0.57, 0.59 |
+| Redis, no signature | 0.99, 0.97, 0.99 | 0.98, 0.93, 0.99 |
+| Redis, 32 | 0.75, 0.74, 0.73 | 0.75, 0.71, 0.74 |

@@ -857,8 +857,8 @@ The diff was read, apart from most of the benchmarks' scripts. Only `hearsay.rs`
 | Not listed: the traitors of `split_rounds.rs` follow the steward, and the lying relay also falsifies `State` | Stricter. The limits and seeds are the same |
 | Not listed: the test of the lag meter, the scripted members of `clock_tests.rs` and the server of the verdicts' `servers.rs` moved. The lab yields after blocking work | As strict: no assertion changed |
 
+A third reader checked the two repairs. `a_sandbox_dies_with_its_agent` is stricter, since it also fails if the agent ends by itself. The test of a liar's copy keeps its three checks and adds one.
+
 ## Unread
 
-| Test | Change |
-|---|---|
-| `a_sandbox_dies_with_its_agent`, and `a_member_that_ordered_the_signature_never_vouches_for_a_liar_s_copy` | The two repairs in [the reading above](#from-aa2868e5-to-a7b3c172) |
+None.
