@@ -505,6 +505,20 @@ With seed 1 the relays ran below the agents, and lost up to 7.7 million datagram
 Each change to the audit is in [the list of changed tests](changed-tests.md). Seed 9041 ran after them, with the product of 0a870c6f. All 22 parts reached a verdict, and **only the eight checks of time failed**.
 Its median confirmation took 0.22 to 0.55 s with up to 30 hosts, 2.2 s with 48, and 6.8 s with 72. Seeds 1 and 7 were not run again.
 
+## The check of every row at 26d46591
+
+`promises --no-slow --seed 8629` ran once, on 32 cores of an otherwise idle machine. Its own fleets raised the load average to 111. **It failed: 88 rows held, twelve were breached, two were late, and three were not checked.**
+No part ran again. S11 and S12 are new, and held.
+
+| Rows | Part | What the record shows |
+|---|---|---|
+| D3, D14, D52, D54, D56 | `sequences` | One event: [`cordon revoke` refused a bug that was in force](../bugs/revoke-by-name-refused.md). A power cut came meanwhile, so the audit took the refusal to mean that it was done, and expected `allow`. Any difference from its model counts against all five rows, and ends the step |
+| D62 | `commands` | `cordon import` exited with 0 and imported nothing. It leaves out `fresh`, the service of drills, on purpose, and the step uses that service. **So no import was checked**, and the step needs another service |
+| B9 | `upgraded` | During an upgrade from 0.1.0, a host still said `no_module` 6.2 s after its return. The cause is unknown |
+| S6 | `faults` | One legitimate request took 1.60 s, with no stall of the machine. The cause is unknown |
+| B14, D1, D17, D45 | `liars`, and D17 in `31-seats` too | Under bad leaders, up to 1.22 s to confirm, and 1.49 s to reach a log |
+| B13, B15 (late) | `31-seats`, `liars` | 1.01 and 1.04 s to confirm |
+
 ## The method and the runs, as the page had them at 388460d0
 
 ### Rows that have changed

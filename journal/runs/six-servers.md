@@ -83,3 +83,25 @@ These had both of those fixes, seed 6211, a release build, and a load average of
 | OpenSSL: `stale-responders` ended 71 workers | [Clean-up followed a freed list](../bugs/running-on-zeros.md) | It passed |
 
 Only OpenSSL and gearmand were tried again after the last fix, and only with `trial`.
+
+## All six at a7b3c172 and a828d52b
+
+Someone who wrote none of the code ran `trial --variants 100 --legitimate 150` on release builds of both, at a load average of up to 170 on 32 cores. **All twelve passed.**
+The seed was 4103, or 5519 at a828d52b for all but Redis and OpenSSL. At a7b3c172, `contain nginx-tls --sites 10` lost 0 of 350,000 requests with its files in memory.
+The first blind set, with seed 7741, blocked all 3,600 variants, together and alone, and none of 6,000 legitimate requests.
+
+| From attack to immunity | ms |
+|---|---|
+| dnsmasq, three trials | 54 to 116 |
+| OpenSSL's `stale-responders` | **630**, while four other trials shared its cores; then 498, 420 and 444 |
+| OpenSSL's other bugs | 127 to 452 |
+| gearmand's `long-option` | **5,882 once**, nearly all before the detector's host submitted it. We do not know why. 18 further attacks took 40 to 87 |
+| All others | 56 to 429 |
+
+**Two failures at a load average of 900.** The first blind set had left 40 variants unblocked together and 306 alone, and Redis's `range-past-end` had once got no signature. We did not have those records, so we starved small fleets with busy loops.
+
+- One service of the first set, on two cores with up to 56 loops, failed with 3 of 2,400 variants. All three were `unchecked`, as `undecided`, and none was a plain `allow`. The trial counts both alike. It also does not repeat a detection that gets `busy`, though none did here.
+- `range-past-end` was signed on each of 120 fresh fleets that were not starved. 69 other first attacks were only short reads, which get no signature by design.
+- With eight hosts and 30 loops on one core, it had no signature after 50 s, twice. The trial waits 15 s. **The detection was not lost**: its signature came within 0.4 s of the loops' end.
+  aa2868e5 took 24 s in one run, so [doing less when starved](../decisions/starvation.md) may cost time if the load is not Cordon's own. With 10 loops the two took 12.3 and 9.5 s.
+- By the code, a host gives up a server's report, and logs `unreproduced`, if it is busy 20 times or its search gets nowhere in 10 s. The bug then needs another attack. No run showed that.
