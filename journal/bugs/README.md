@@ -30,6 +30,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
+| revoke-1 | [`cordon revoke` refused the name of a bug that was in force](revoke-by-name-refused.md) |
 
 ## Fixed
 
