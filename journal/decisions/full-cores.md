@@ -46,7 +46,7 @@ The third row also raised branches to -13, and the work that engines hand out. W
 | ... or a member's lag counts as 10 ms at most, not 50 | 505 to 581 | 194 to 269 | 1,077 to 1,455 |
 | ... or the fleet's folder is in memory, which only shows what sharing a disk costs | 317 to 494 | 156 to 191 | 796 to 1,044 |
 
-[The benchmarks](../../docs/benchmarks.md#2000-hosts-on-one-machine) have the unchanged scenario. There the hypervisor kept the cores waiting for 18, 116 and 44 s in f6e7cf17's runs, and for 2, 53 and 3 s in the others, so part of that gain is luck. A lone signature costs what it did.
+[The last table](#the-unchanged-scenario-at-c4a691a2) has the unchanged scenario. There the hypervisor kept the cores waiting for 18, 116 and 44 s in f6e7cf17's runs, and for 2, 53 and 3 s in the others, so part of that gain is luck. A lone signature costs what it did.
 
 **The prices.** Where a parent has just failed, a host that none of its six nearer sources reaches gets the news 20 ms later. A leaf's engine now outweighs a server on its machine nine times instead of three, until its turn begins, and a witness's replay outweighs a leaf three times instead of nine.
 
@@ -88,3 +88,25 @@ We think that this is each certificate's wave: 62 engines wake on its core, and 
 The aim of 90% is far off, with or without the two changes. We had guessed that members admit new work instead of finishing the old. Slowing their replays only gave the cores to the witnesses.
 Members did go on replaying about 14 candidates a second each, but behind queues of seconds, with two thirds of the fleet's time. Each also received 1,400 datagrams a second, whatever its progress.
 The longer lag looks promising, but we did not keep it: after one stall it would also delay a lone outbreak's seals by up to 250 ms. A real cure must stop detectors before their witnesses replay, which needs a word from the committee that liars cannot forge.
+
+## The unchanged scenario at c4a691a2
+
+Each commit ran `measure.py` three times, the last two in turn.
+
+| | 388460d0 | f6e7cf17 | c4a691a2 | Aim |
+|---|---|---|---|---|
+| **Thirty bugs in 1.5 s**, three of them storms, with 10% of hosts down | | | | |
+| Confirmed, worst outbreak, ms | 1,666 to 2,839 | 946 to 4,918 | 759 to **1,086** | |
+| Immune, median outbreak, ms | 414 to 479 | 579 to 948 | 447 to 622 | |
+| Immune, worst outbreak, ms | 2,378 to 4,742 | 1,497 to 6,338 | 933 to 1,284 | 900: **missed** |
+| CPU of the agents, s | 478 to 543 | 272 to 334 | 258 to 279 | Half: **missed** |
+| Datagrams, millions | 4.6 to 5.2 | 2.0 to 2.9 | 1.8 to 1.9 | |
+| **A lone signature** | | | | |
+| Confirmed, worst outbreak, ms | 52 to 53 | 101 to 105 | 101 to 118 | |
+| Immune, worst outbreak, ms | 142 to 147 | 189 to 331 | 181 to 199 | |
+| CPU of a host, ms | 3.1 to 3.7 | 2.0 to 2.3 | 2.0 to 2.2 | 0.9: **missed** |
+| Datagrams for each host | 36 | 12.4 to 14.4 | 12.2 to 13.4 | 12: **missed** |
+| **An idle second** | | | | |
+| CPU of a host, % of a core | 0.071 to 0.087 | 0.090 to 0.105 | 0.090 to **0.104** | 0.1 |
+| CPU of a member, % of a core | 3.5 to 4.4 | 1.7 to 2.1 | 1.6 to 1.9 | |
+| Datagrams for each host | 12.6 | 4.2 to 4.5 | 4.2 to 4.6 | |
