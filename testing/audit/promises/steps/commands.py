@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 from collections import Counter
 
 from promises.clients import MARK, padded
@@ -109,22 +110,27 @@ async def enrol_and_retire(t):
 
 async def export_and_import(t):
     """The export also has a signature that was revoked, which the new fleet must not enforce."""
-    _, (a, *_) = await t.up()
-    await t.certify(a, padded(bug(1), 1000))
-    await t.must("revoke", await t.certify(a, bug(2)))
-    await t.certify(a, bug(3) + bug(2))
+    # An import leaves out `fresh`, the service of drills.
+    settings = shutil.copytree(t.services / "fresh", t.services / (name := "routes")) / "service.toml"
+    settings.write_text(settings.read_text().replace('"fresh"', f'"{name}"'))
+    await t.fleet.run("service", "build", settings.parent, must=True)
+    _, (a, *_) = await t.up(services=[name])
+    await t.certify(a, padded(bug(1), 1000), name)
+    await t.must("revoke", await t.certify(a, bug(2), name))
+    await t.certify(a, bug(3) + bug(2), name)
     await t.must("audit", "--export", export := t.fleet.work / "export")
     t.expect("D62", (await t.fleet.run("audit", "--offline", export)).returncode == 0, "a true export fails")
     (changed := t.fleet.work / "changed").write_bytes(export.read_bytes().replace(MARK, MARK.upper(), 1))
     t.expect("D62", (await t.fleet.run("audit", "--offline", changed)).returncode, "a changed export passes")
     other = Stage(t.fleet.cordon, t.fleet.out / "other", 0)
+    shutil.copytree(settings.parent, other.services / name)
     try:
-        await other.up()
+        await other.up(services=[name])
         await other.must("import", export)
-        t.expect("D62", await other.everywhere(bug(1)) and await other.everywhere(bug(3)), "an imported bug passes")
-        t.expect(
-            "D52 D62", not await other.everywhere(bug(2), seconds=2), "the import puts a revoked signature in force"
-        )
+        imported = await other.everywhere(bug(1), name) and await other.everywhere(bug(3), name)
+        t.expect("D62", imported, "an imported bug passes")
+        in_force = await other.everywhere(bug(2), name, seconds=2)
+        t.expect("D52 D62", not in_force, "the import puts a revoked signature in force")
     finally:
         await other.fleet.down()
 

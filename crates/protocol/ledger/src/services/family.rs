@@ -167,6 +167,18 @@ impl Services {
         names.flat_map(on_each_build).filter_map(|it| Some((it, self.ordered_at(it)?))).collect()
     }
 
+    /// The signature's entry. If that was allowed and the bug has come back, under any name, it is the new entry.
+    pub fn current_entry(&self, signature: Signature) -> Option<LogIndex> {
+        let own = self.ordered_at(signature)?;
+        let stands = |it: &Signature| {
+            let mut lists =
+                self.build(it.build).into_iter().flat_map(|it| [&it.ordered, &it.revoked]);
+            lists.any(|list| list.get(&it.bug).is_some())
+        };
+        let standing = self.kin(signature).into_iter().filter(|it| stands(&it.0));
+        Some(standing.map(|it| it.1).max_by_key(|&it| (it == own, it)).unwrap_or(own))
+    }
+
     /// The entries that a [`Moved::link`] has tied to this bug.
     pub(super) fn linked_to(&self, signature: Signature) -> impl Iterator<Item = LogIndex> {
         let first = self.first_name(signature);

@@ -51,7 +51,7 @@ fn resolve(session: &Session, name: &str) -> Result<Option<FoundSignature>> {
         "several services have a bug of that name; give {}",
         choices.join(" or ")
     );
-    let in_log = logged.into_iter().filter_map(|it| Some((services.ordered_at(it)?, it.build)));
+    let in_log = logged.into_iter().filter_map(|it| Some((services.current_entry(it)?, it.build)));
     let oldest_first = (BTreeMap::from_iter(in_log).into_iter())
         .map(|(index, build)| (build, FoundSignature::Entry(index)))
         .chain(unordered.into_iter().map(|it| (it.signature.build, FoundSignature::Unordered(it))));

@@ -106,6 +106,22 @@ mod tests {
         assert_eq!([21, 22, 23].map(is_revoked), [None, Some(true), Some(true)]);
     }
 
+    #[test]
+    fn a_bug_that_came_back_under_another_name_is_found_by_its_first() {
+        let mut log = ToyLog::new();
+        let first = log.order(on(0, 1));
+        let moved = vec![Moved { from: [1; 16], to: [11; 16] }];
+        log.give(Command::AddBuild { module: toy(1), moved, is_newest: true });
+        let second = log.order(on(1, 11));
+        assert_eq!(log.services().current_entry(on(0, 1)), Some(first));
+        log.give(Command::Revoke(second));
+        log.give(Command::Allow(first));
+        assert_eq!(log.services().current_entry(on(0, 1)), Some(first));
+        let back = log.order(on(1, 11));
+        assert_eq!(log.services().in_force_at(first), None);
+        assert_eq!(log.services().current_entry(on(0, 1)), Some(back));
+    }
+
     /// An override goes by the log alone.
     #[test]
     fn the_log_links_a_signature_that_came_back_to_its_old_entry() {
