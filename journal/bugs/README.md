@@ -30,7 +30,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
-| revoke-1 | [`cordon revoke` refused the name of a bug that was in force](revoke-by-name-refused.md) |
 
 ## Fixed
 
@@ -303,3 +302,4 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | storage-26 | [A full disk under `keys` flooded the agent's log](full-keys-flood-log.md) |
 | storage-31 | [Lost evidence was never restored, and the fleet was called healthy](lost-evidence.md) |
 | upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
+| revoke-1 | [`cordon revoke` refused the name of a bug that was in force](revoke-by-name-refused.md) |

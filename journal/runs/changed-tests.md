@@ -861,4 +861,6 @@ A third reader checked the two repairs. `a_sandbox_dies_with_its_agent` is stric
 
 ## Unread
 
-None.
+| Test | Change |
+|---|---|
+| The audit's `export_and_import` | It uses a copy of `fresh` under another name, since an import leaves `fresh` out. Its checks are the same |

@@ -27,7 +27,6 @@ ROWS_OF = {
     "outside-27": "B7 B8 B9 B13 B15 D1 D17 D28 D37",
     "outside-28": "D1 D17",
     "replay-11": "S11",
-    "revoke-1": "D3 D14 D51 D52 D54 D56",
     "sandbox-7": "D2",
     "sandbox-23": "B2 B4 D2 D10",
     "sandbox-25": "D2",
