@@ -26,7 +26,7 @@ class Sequence:
     """An upgrade rightly refuses to guess at new names for an input with two bugs, so a sequence has one or the other."""
 
     def __init__(self, t, renaming):
-        self.renaming, self.other_entries = renaming, {}
+        self.renaming, self.revoked_apart = renaming, {}
         self.t, self.fleet, self.rng, self.history = t, t.fleet, t.rng, []
         # `decided` says of each detected route whether it is in force or revoked.
         self.decided, self.build, self.observing, self.away, self.power_fails = {}, 0, False, [], False
@@ -148,16 +148,17 @@ class Sequence:
 
     async def revoke(self):
         for route in self.rng.sample(routes := self.routes("in force"), len(routes))[:1]:
-            done = await self.must("revoke", await self.names(route))
+            done = await self.must("revoke", name := await self.names(route))
             # A bug that was detected under two names has two entries, and the command names the other.
-            self.other_entries[route] = re.findall(r"`cordon revoke (\d+)`", done.stderr)
-            for entry in self.other_entries[route]:
+            others = re.findall(r"`cordon revoke (\d+)`", done.stderr)
+            self.revoked_apart[route] = [name, *others] if others else []
+            for entry in others:
                 await self.must("revoke", entry)
             self.decided[route] = "revoked"
 
     async def allow(self):
         for route in self.routes("revoked")[:1]:
-            for name in await self.names(route), *self.other_entries.pop(route):
+            for name in self.revoked_apart.pop(route) or [await self.names(route)]:
                 await self.must("allow", name)
             del self.decided[route]
             await self.all_current()
