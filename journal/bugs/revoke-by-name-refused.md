@@ -9,3 +9,5 @@ The bug was revoked under its second name (entry 16), allowed under its first (e
 **Cause.** A name led only to the entries that had ordered that very name. The first name's entry had been allowed, and the bug had come back under its second.
 
 **Fix.** A name whose entry is neither in force nor revoked now leads to the bug's latest entry that is, under any of its names. The test is `a_bug_that_came_back_under_another_name_is_found_by_its_first`.
+
+**Afterwards.** With the same seed the step got further, and then failed by its own mistake: of a bug's two entries it allowed one twice. With that repaired, `sequences` and `commands` pass.

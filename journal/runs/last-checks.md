@@ -49,3 +49,8 @@ Eight of the 74 scenarios ran once each at 9fe8e970, with 2,000 hosts on 32 idle
 ## A fresh clone
 
 `scripts/check` passed from a fresh clone of cfe21155, in 25 minutes beside the checks above. `scripts/demo` passed in that clone at b1c092b3. The machine already had the Debian packages, and could not reach the database of advisories.
+
+## Two labs on one address
+
+`junk_and_bad_relays_neither_stop_the_truth_nor_pass_for_it` failed once because a host's port was in use, while two whole suites ran on one machine.
+A lab takes its loopback address from 16 bits of a hash of its folder, so we think that two fleets drew the same one. We did not see the other holder. It is not fixed.
