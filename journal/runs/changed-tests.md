@@ -859,8 +859,13 @@ The diff was read, apart from most of the benchmarks' scripts. Only `hearsay.rs`
 
 A third reader checked the two repairs. `a_sandbox_dies_with_its_agent` is stricter, since it also fails if the agent ends by itself. The test of a liar's copy keeps its three checks and adds one.
 
+## Two steps of the audit
+
+| Test | Second reading |
+|---|---|
+| `export_and_import` uses a copy of `fresh` under another name, since an import leaves `fresh` out | As strict |
+| `bugs_that_are_renamed` allows each of a bug's two entries once | The test was wrong. Our first repair no longer used the bug's current name, so we took the reader's: use it, and then allow the entry that it did not name. The reader also saw that `cordon allow` does not warn of that other entry, which is not fixed |
+
 ## Unread
 
-| Test | Change |
-|---|---|
-| The audit's `export_and_import` | It uses a copy of `fresh` under another name, since an import leaves `fresh` out. Its checks are the same |
+None.

@@ -22,6 +22,10 @@ COMMANDS = "detect detect revoke allow upgrade upgrade observe rotate renew move
 FAULTS = "traitor away away cut power power_during power_during wipe_member".split()
 
 
+def entries_named(done):
+    return re.findall(r"entry (\d+)", done.stdout)
+
+
 class Sequence:
     """An upgrade rightly refuses to guess at new names for an input with two bugs, so a sequence has one or the other."""
 
@@ -148,18 +152,19 @@ class Sequence:
 
     async def revoke(self):
         for route in self.rng.sample(routes := self.routes("in force"), len(routes))[:1]:
-            done = await self.must("revoke", name := await self.names(route))
+            done = await self.must("revoke", await self.names(route))
             # A bug that was detected under two names has two entries, and the command names the other.
             others = re.findall(r"`cordon revoke (\d+)`", done.stderr)
-            self.revoked_apart[route] = [name, *others] if others else []
+            self.revoked_apart[route] = [*entries_named(done), *others] if others else []
             for entry in others:
                 await self.must("revoke", entry)
             self.decided[route] = "revoked"
 
     async def allow(self):
         for route in self.routes("revoked")[:1]:
-            for name in self.revoked_apart.pop(route) or [await self.names(route)]:
-                await self.must("allow", name)
+            done = await self.must("allow", await self.names(route))
+            for entry in sorted({*self.revoked_apart.pop(route)} - {*entries_named(done)}):
+                await self.must("allow", entry)
             del self.decided[route]
             await self.all_current()
             await self.detect()
