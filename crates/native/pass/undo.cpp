@@ -242,7 +242,19 @@ private:
         callRuntime(builder, "call", {callee});
     }
 
+    // The runtime is in the program, which cannot see the OpenSSL of a module that it has loaded.
+    void nameTlsFunctions(CallBase &call) {
+        Value *getDescriptor = module.getNamedValue("SSL_get_fd");
+        if (!getDescriptor) {
+            auto *type = FunctionType::get(builder.getInt32Ty(), {builder.getPtrTy()}, false);
+            getDescriptor = Function::Create(type, GlobalValue::ExternalWeakLinkage, "SSL_get_fd", module);
+        }
+        before(isOriginal() ? runtime.ifPresent(&call) : &call);
+        callRuntime(builder, "tls", {call.getCalledOperand(), getDescriptor});
+    }
+
     void callStandIn(CallBase &call, const Effects &effects) {
+        if (effects.name.starts_with("SSL_")) nameTlsFunctions(call);
         before(&call);
         Function *known = runtime.function(("cordon_logged_" + effects.name).str(), call.getFunctionType());
         known->removeFnAttr(Attribute::NoUnwind); // A thread may be cancelled in any of them.

@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/single_threaded.h>
 
 #include "logged_io.h"
@@ -66,8 +67,10 @@ static bool may_join(int descriptor, int flags) {
                     (undo->redo.stage == REDO_IDLE || !first_run.count);
     if (undo->owner == descriptor ? is_alone : !__libc_single_threaded) return false;
     if (flags & ~(MSG_DONTWAIT | MSG_WAITALL) || !is_live_client(descriptor) || !cordon_undo_wanted()) return false;
-    return !cordon_descriptor(descriptor)->tls && !cordon_descriptor(descriptor)->duplicated &&
-           (undo->owner_awaits_reply || undo->redo.stage != REDO_IDLE || cordon_has_only_read());
+    if (cordon_descriptor(descriptor)->tls || cordon_descriptor(descriptor)->duplicated) return false;
+    /* A peek at any other type of socket shows only the first message. */
+    return (undo->owner_awaits_reply || undo->redo.stage != REDO_IDLE || cordon_has_only_read()) &&
+           cordon_socket_option(descriptor, SO_TYPE) == SOCK_STREAM;
 }
 
 /* How many of a client's bytes this run may get. */
@@ -80,10 +83,12 @@ static size_t allowance(int descriptor) {
     return bytes;
 }
 
-/* A peek at bytes that the program has had already hides the end of the stream. */
-static bool would_fail_for_now(int descriptor, int flags) {
-    return (flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK) &&
-           poll(&(struct pollfd){descriptor, POLLRDHUP, 0}, 1, 0) == 0;
+/* A peek at bytes that the program has had already hides the end of the stream. It also stops at an urgent byte, and
+ * at passed descriptors. */
+static bool would_fail_for_now(int descriptor, int flags, size_t unread) {
+    int queued;
+    return (flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK) && !ioctl(descriptor, FIONREAD, &queued) &&
+           (size_t)queued == unread && poll(&(struct pollfd){descriptor, POLLRDHUP | POLLPRI, 0}, 1, 0) == 0;
 }
 
 static void add(int descriptor, size_t bytes) {
@@ -115,7 +120,7 @@ bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags,
     ssize_t peeked = recv(descriptor, staged, wanted < allowed ? wanted : allowed, MSG_PEEK | MSG_DONTWAIT);
     cordon_serving.is_redone = is_redone;
     if (peeked < 0 && errno != EAGAIN) return errno != ENOTSOCK;
-    if (peeked <= (ssize_t)unread) return would_fail_for_now(descriptor, flags) && (errno = EAGAIN);
+    if (peeked <= (ssize_t)unread) return would_fail_for_now(descriptor, flags, unread) && (errno = EAGAIN);
     size_t bytes = peeked - unread;
     if (!__libc_single_threaded || peeked > UNREAD_BYTES_MAX || (flags & MSG_WAITALL && bytes < capacity && allowed >= wanted))
         return false;

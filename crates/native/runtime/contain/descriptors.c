@@ -48,14 +48,14 @@ static void give_role(struct descriptor *entry, enum role role) {
     if (is_connection(entry) || role == ROLE_DATAGRAM) entry->connection = cordon_new_connection_number();
 }
 
-static struct descriptor *find_or_add(int number) {
+struct descriptor *cordon_descriptor_added(int number) {
     if ((unsigned)number >= PAGES * PAGE_ENTRIES) return NULL;
     if (!cordon_descriptor(number)) add_page(&pages[number / PAGE_ENTRIES]);
     return cordon_descriptor(number);
 }
 
 struct descriptor *cordon_descriptor_reset(int number, enum role role) {
-    struct descriptor *entry = find_or_add(number);
+    struct descriptor *entry = cordon_descriptor_added(number);
     if (!entry) return NULL;
     *entry = (struct descriptor){0};
     give_role(entry, role);
@@ -79,13 +79,21 @@ static enum role ask_kernel(int number) {
 }
 
 struct descriptor *cordon_descriptor_classified(int number) {
-    struct descriptor *entry = find_or_add(number);
+    struct descriptor *entry = cordon_descriptor_added(number);
     if (entry && entry->role == ROLE_UNKNOWN) {
         int saved_errno = errno;
         give_role(entry, ask_kernel(number));
         errno = saved_errno;
     }
     return entry;
+}
+
+int cordon_socket_option(int number, int option) {
+    int saved_errno = errno;
+    int value = 0;
+    getsockopt(number, SOL_SOCKET, option, &value, &(socklen_t){sizeof value});
+    errno = saved_errno;
+    return value;
 }
 
 uint32_t cordon_inode_of(int number, mode_t type) {

@@ -24,6 +24,7 @@ struct descriptor {
     uint8_t role; /* An `enum role`. */
     bool tls;
     bool duplicated;
+    bool has_edges; /* It has been registered with EPOLLET. */
     bool finished; /* The peer has sent all that it will. */
     bool dropped;  /* Containment has cut the connection. */
     uint32_t inode; /* Of a log, or of a connection that has been cut. */
@@ -53,6 +54,8 @@ struct serving {
     struct sockaddr_storage sender; /* Only for a datagram. */
 };
 extern __thread struct serving cordon_serving;
+/* Whether any descriptor has been registered with EPOLLET. */
+extern bool cordon_any_has_edges;
 
 static inline bool is_connection(const struct descriptor *entry) {
     return entry && (entry->role == ROLE_CLIENT || entry->role == ROLE_BACK_END);
@@ -64,10 +67,14 @@ static inline bool is_live_client(int number) {
     const struct descriptor *entry = cordon_descriptor(number);
     return entry && entry->role == ROLE_CLIENT && !entry->dropped;
 }
+/* Like `cordon_descriptor`, but returns null only if the number is out of range, or memory is short. */
+struct descriptor *cordon_descriptor_added(int number);
 /* Starts a new entry. It returns null if the number is out of range, or memory is short. */
 struct descriptor *cordon_descriptor_reset(int number, enum role role);
 /* Like `cordon_descriptor`, but asks the kernel about a descriptor whose role is unknown. */
 struct descriptor *cordon_descriptor_classified(int number);
+/* Zero unless it is a socket. */
+int cordon_socket_option(int number, int option);
 /* Zero unless the file is of this type, such as S_IFSOCK. */
 uint32_t cordon_inode_of(int number, mode_t type);
 uint32_t cordon_new_connection_number(void);

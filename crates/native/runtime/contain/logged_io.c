@@ -218,14 +218,21 @@ ssize_t cordon_logged_recvmsg(int descriptor, struct msghdr *message, int flags)
     RECEIVE(descriptor, given.msg_iov, flags, (*message = given, recvmsg(descriptor, message, flags)), CALLER)
 }
 
-/* A fault cannot be traced to one datagram of a batch, so the program gets them one at a time. It may take a
- * short batch to mean that no more are queued, which is harmless unless it waits for edges. */
+/* A program may take a short batch to mean that no more are queued. That is harmless only if it is sure to learn of them. */
+static bool hears_of_leftovers(int descriptor, int flags) {
+    const struct descriptor *entry = cordon_descriptor_added(descriptor);
+    if (!entry || entry->has_edges || (entry->duplicated && cordon_any_has_edges)) return false;
+    int status = fcntl(descriptor, F_GETFL);
+    bool waits_here = !(flags & MSG_DONTWAIT || status & O_NONBLOCK);
+    return !(status & O_ASYNC) && (waits_here || entry->watched || cordon_undo.has_polled);
+}
+
+/* A fault cannot be traced to one datagram of a batch, so the program gets them one at a time. */
 int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags,
                            struct timespec *timeout) {
-    const struct descriptor *entry = cordon_descriptor(descriptor);
     cordon_undo_commit();
     cordon_undo.owned = false;
-    if (!count || !cordon_undo_wanted() || (entry && entry->watched && entry->watch.events & EPOLLET))
+    if (!count || !cordon_undo_wanted() || (count > 1 && !hears_of_leftovers(descriptor, flags)))
         return recvmmsg(descriptor, messages, count, flags, timeout);
     for (struct mmsghdr given = *messages;; *messages = given) {
         int received = recvmmsg(descriptor, messages, 1, flags, timeout);
@@ -305,6 +312,11 @@ static void before_wait(bool is_loop, struct frame *caller) {
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 
+static void before_poll(bool is_loop, struct frame *caller) {
+    cordon_undo.has_polled = true;
+    before_wait(is_loop, caller);
+}
+
 int cordon_logged_epoll_wait(int watcher, struct epoll_event *events, int capacity, int timeout_ms) {
     cordon_undo.watcher = watcher;
     before_wait(true, CALLER);
@@ -319,17 +331,17 @@ int cordon_logged_epoll_pwait(int watcher, struct epoll_event *events, int capac
 }
 
 int cordon_logged_poll(struct pollfd *descriptors, nfds_t count, int timeout_ms) {
-    before_wait(count > 1, CALLER);
+    before_poll(count > 1, CALLER);
     return poll(descriptors, count, timeout_ms);
 }
 
 int cordon_logged_ppoll(struct pollfd *descriptors, nfds_t count, const struct timespec *timeout,
                         const sigset_t *signals) {
-    before_wait(count > 1, CALLER);
+    before_poll(count > 1, CALLER);
     return ppoll(descriptors, count, timeout, signals);
 }
 
 int cordon_logged_select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct timeval *timeout) {
-    before_wait(true, CALLER);
+    before_poll(true, CALLER);
     return select(count, readable, writable, failed, timeout);
 }

@@ -3,15 +3,26 @@
 
 #include "descriptors.h"
 #include "logged_io.h"
+#include "next.h"
 
-/* These are weak because most programs have no OpenSSL. One that calls a stand-in has. */
-__attribute__((weak)) int SSL_get_fd(const void *session);
-__attribute__((weak)) int SSL_write(void *session, const void *bytes, int length);
 typedef int reader(void *session, void *buffer, int capacity);
 reader SSL_read, SSL_peek;
+int SSL_write(void *session, const void *bytes, int length);
+
+/* A module may have an OpenSSL that the program cannot see, so each caller says which functions it means. */
+static __thread void *meant;
+static __thread int (*get_descriptor)(const void *session);
+
+/* The pass calls this just before each stand-in. */
+void cordon_undo_tls(void *callee, int (*SSL_get_fd)(const void *)) {
+    meant = callee;
+    get_descriptor = SSL_get_fd;
+}
+
+#define MEANT(usual) ((__typeof__(usual))__atomic_exchange_n(&meant, NULL, __ATOMIC_RELAXED) ?: (usual))
 
 /* A program that links OpenSSL statically, and never asks for a session's descriptor, may lack the function. */
-static int descriptor_of(const void *session) { return SSL_get_fd ? SSL_get_fd(session) : -1; }
+static int descriptor_of(const void *session) { return get_descriptor ? get_descriptor(session) : -1; }
 
 static int read_paused(reader *call, void *session, void *buffer, int capacity) {
     cordon_undo_pause();
@@ -45,17 +56,17 @@ static int receive(reader *call, void *session, void *buffer, int capacity, stru
 }
 
 int cordon_logged_SSL_read(void *session, void *buffer, int capacity) {
-    return receive(SSL_read, session, buffer, capacity, CALLER);
+    return receive(MEANT(&SSL_read), session, buffer, capacity, CALLER);
 }
 
 int cordon_logged_SSL_peek(void *session, void *buffer, int capacity) {
-    return receive(SSL_peek, session, buffer, capacity, CALLER);
+    return receive(MEANT(&SSL_peek), session, buffer, capacity, CALLER);
 }
 
 int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
     cordon_undo_commit();
     int descriptor = descriptor_of(session);
-    int sent = SSL_write(session, bytes, length);
+    int sent = MEANT(NEXT(SSL_write))(session, bytes, length);
     if (!cordon_reply_rewound(descriptor, sent > 0, CALLER)) return sent;
     errno = EPIPE;
     return -1;

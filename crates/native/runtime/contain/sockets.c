@@ -11,6 +11,7 @@
 
 static uint16_t listeners;
 static uint16_t datagram_sockets;
+bool cordon_any_has_edges;
 
 static bool is_network(int family) { return family == AF_INET || family == AF_INET6; }
 
@@ -22,20 +23,14 @@ WRAPPER int socket(int family, int type, int protocol) {
     return made;
 }
 
-static int socket_option(int descriptor, int option) {
-    int saved_errno = errno;
-    int value = 0;
-    getsockopt(descriptor, SOL_SOCKET, option, &value, &(socklen_t){sizeof value});
-    errno = saved_errno;
-    return value;
-}
-
 /* A socket may have been registered with epoll before it got its role. */
 static struct descriptor *change_role(int descriptor, enum role role) {
     const struct descriptor *known = cordon_descriptor(descriptor);
     struct descriptor before = known ? *known : (struct descriptor){0};
     struct descriptor *entry = cordon_descriptor_reset(descriptor, role);
     if (!entry) return NULL;
+    entry->duplicated = before.duplicated;
+    entry->has_edges = before.has_edges;
     entry->watched = before.watched;
     entry->watcher = before.watcher;
     entry->watch = before.watch;
@@ -44,7 +39,7 @@ static struct descriptor *change_role(int descriptor, enum role role) {
 
 WRAPPER int bind(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
     int result = NEXT(bind)(descriptor, address, bytes);
-    if (result || !is_network(address.__sockaddr__->sa_family) || socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
+    if (result || !is_network(address.__sockaddr__->sa_family) || cordon_socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
     struct descriptor *entry = change_role(descriptor, ROLE_DATAGRAM);
     if (entry) entry->listener = __atomic_fetch_add(&datagram_sockets, 1, __ATOMIC_RELAXED) % CORDON_UNBOUND;
     return result;
@@ -79,7 +74,7 @@ WRAPPER int accept4(int listener, __SOCKADDR_ARG address, socklen_t *bytes, int 
 WRAPPER int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
     int result = NEXT(connect)(descriptor, address, bytes);
     if ((result && errno != EINPROGRESS) || is_connection(cordon_descriptor(descriptor))) return result;
-    if (socket_option(descriptor, SO_TYPE) != SOCK_STREAM) return result;
+    if (cordon_socket_option(descriptor, SO_TYPE) != SOCK_STREAM) return result;
     if (change_role(descriptor, ROLE_BACK_END) && cordon_contain_enabled) cordon_record(CORDON_OPEN, descriptor, NULL, 0);
     return result;
 }
@@ -103,7 +98,7 @@ WRAPPER int close(int descriptor) {
 static int copied(int original, int copy) {
     if (copy < 0 || copy == original) return copy;
     closing(copy);
-    struct descriptor *source = cordon_descriptor(original);
+    struct descriptor *source = cordon_descriptor_added(original);
     struct descriptor *entry = source ? cordon_descriptor_reset(copy, ROLE_UNKNOWN) : NULL;
     if (!entry) return copy;
     source->duplicated = true;
@@ -130,10 +125,11 @@ WRAP_FCNTL(fcntl64)
 
 WRAPPER int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
     int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
-    struct descriptor *entry = cordon_descriptor(descriptor);
-    if (result || !entry) return result;
+    struct descriptor *entry = result ? NULL : cordon_descriptor_added(descriptor);
+    if (!entry) return result;
     entry->watched = operation != EPOLL_CTL_DEL;
     entry->watcher = watcher;
     if (entry->watched) entry->watch = *event;
+    if (entry->watch.events & EPOLLET) entry->has_edges = cordon_any_has_edges = true;
     return result;
 }

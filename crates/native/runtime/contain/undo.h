@@ -176,6 +176,7 @@ struct undo {
     struct frame *loop_frames[LOOP_FRAMES_MAX];
     void *loop_returns[LOOP_FRAMES_MAX];
     unsigned loop_frame_count;
+    bool has_polled; /* It has waited by `poll` or `select`. */
     int watcher; /* The epoll descriptor that it last waited on. */
 
     struct redo redo;

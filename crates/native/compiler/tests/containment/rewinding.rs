@@ -3,7 +3,10 @@
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
+use cordon_compiler::Language;
+
 use crate::rig::{CATALOGUE, How, LEDGER, SHARED_LEDGER, Server, TLS_LEDGER, UNOPTIMISED_LEDGER};
+use crate::rig::{build, compile};
 
 const ENDED: Option<i32> = Some(86);
 
@@ -57,7 +60,22 @@ fn only_the_faulting_datagram_is_dropped() {
 
 #[test]
 fn a_connection_under_tls_is_dropped() {
-    let mut server = Server::start(&TLS_LEDGER, &["loop"]);
+    attack_under_tls(Server::start(&TLS_LEDGER, &["loop"]));
+}
+
+#[test]
+fn a_module_may_bring_an_openssl_that_the_program_cannot_see() {
+    let host = build("host", Language::C, &["host.c", "-O1"]);
+    let module = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-tls-ledger.so");
+    let object = &format!("{module}.o");
+    compile(Language::C, &["-c", "ledger.c", "-O1", "-DTLS", "-fPIC", "-o", object]);
+    for library in [&["-lssl"][..], &["-l:libssl.a", "-l:libcrypto.a", "-Wl,--exclude-libs=ALL"]] {
+        compile(Language::C, &[&[object, "-shared", "-o", module], library].concat());
+        attack_under_tls(Server::start(&host, &[module, "loop"]));
+    }
+}
+
+fn attack_under_tls(mut server: Server) {
     let port = server.port;
     let exchange = |request: &str| {
         let mut client = Command::new("openssl")

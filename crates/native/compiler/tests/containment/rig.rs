@@ -39,7 +39,7 @@ pub enum How {
     WorkerEnded,
 }
 
-fn compile(language: Language, arguments: &[&str]) {
+pub fn compile(language: Language, arguments: &[&str]) {
     let folder = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment"));
     let arguments = [arguments, &["-D_GNU_SOURCE=1", "-I../../../runtime/include"]].concat();
     let status = cordon_compiler::command(language, folder, &arguments).unwrap().status();

@@ -14,7 +14,7 @@ __attribute__((unused)) static void save(void) {
 }
 
 /* Prints the port, arms every check, and returns the listener. */
-static int start(void) {
+__attribute__((unused)) static int start(void) {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     const int listener = socket(AF_INET, SOCK_STREAM, 0);
     if (listener < 0 || bind(listener, (struct sockaddr *)&address, sizeof address) || listen(listener, 16)) return 1;
