@@ -16,7 +16,8 @@ namespace {
 
 constexpr uint64_t SmallBytesMax = 16, GuardPageBytes = 4096;
 
-enum class Reach { FixedOffsets, AnyOffset, Elsewhere };
+// The runtime checks a copy whose length is not constant, so it must know the variable, though no other code can.
+enum class Reach { FixedOffsets, AnyOffset, Runtime, Elsewhere };
 
 // How far the uses of a variable's address go.
 Reach reachOf(const Value &address) {
@@ -26,7 +27,8 @@ Reach reachOf(const Value &address) {
         if (auto *step = dyn_cast<GEPOperator>(user)) {
             reach = std::max({reach, reachOf(*step), step->hasAllConstantIndices() ? reach : Reach::AnyOffset});
         } else if (auto *range = dyn_cast<MemIntrinsic>(user)) {
-            if (!isa<Constant>(range->getLength())) reach = std::max(reach, Reach::AnyOffset);
+            if (!isa<ConstantInt>(range->getLength()))
+                reach = std::max(reach, isa<MemCpyInst>(range) ? Reach::Runtime : Reach::AnyOffset);
         } else if (auto *instruction = dyn_cast<Instruction>(user);
                    instruction && instruction->isLifetimeStartOrEnd()) {
             continue;
@@ -320,7 +322,7 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
                           storage->getAllocationSize(function.getDataLayout()).value_or(TypeSize::getZero())};
         Reach reach = reachOf(*storage);
         variable.escapes = reach == Reach::Elsewhere;
-        variable.isPublished = variable.escapes || ((isResumable || isHarness()) && reach == Reach::AnyOffset);
+        variable.isPublished = reach >= Reach::Runtime || ((isResumable || isHarness()) && reach == Reach::AnyOffset);
         variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();
         variable.isOpenArray = reach != Reach::FixedOffsets && storage->getAllocatedType()->isArrayTy();
         variables[storage] = std::move(variable);

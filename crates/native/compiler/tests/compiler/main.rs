@@ -4,4 +4,5 @@ mod builds;
 mod faults;
 mod known_bugs;
 mod names;
+mod overruns;
 mod rig;

@@ -1,0 +1,64 @@
+//! Each way to overrun each kind of object is found, whatever else the function does with the object.
+
+use std::fmt::Write;
+
+use cordon_native::Class;
+
+use crate::rig::{Armed, Folder};
+
+/// Each declares `OBJECT`, which has 24 bytes.
+const OBJECTS: [(&str, &str, &str); 5] = [
+    ("array", "char own[24] = {0};", "own"),
+    ("record", "struct { long a, b, c; } own = {0};", "((char *)&own)"),
+    ("sized", "char own[number(24)]; memset(own, 0, 24);", "own"),
+    ("global", "static char own[24];", "own"),
+    ("block", "char *own = calloc(number(24), 1);", "own"),
+];
+/// Each touches the first `count` bytes.
+const ACCESSES: [(&str, &str); 6] = [
+    ("copy_in", "memcpy(OBJECT, other, count);"),
+    ("copy_out", "OBJECT[number(0)] = 1; memcpy(other, OBJECT, count);"),
+    ("move_in", "memmove(OBJECT, other, count);"),
+    ("fill", "memset(OBJECT, 1, count);"),
+    ("loop", "for (long at = 0; at < count; at++) OBJECT[at] = other[at];"),
+    ("text", "strncpy(OBJECT, other, count);"),
+];
+const OTHER_USES: [(&str, &str); 2] = [("kept", ""), ("lent", "opaque(OBJECT);")];
+
+fn source() -> String {
+    let mut source =
+        "#include <string.h>\n#include \"probe.h\"\nchar other[64];\nlong count;\n".to_owned();
+    for (object, declaration, address) in OBJECTS {
+        for (access, statement) in ACCESSES {
+            for (other_use, last) in OTHER_USES {
+                let name = format!("{access}_{other_use}_{object}");
+                let body = format!("{declaration} {statement} number(OBJECT[number(0)]); {last}");
+                let body = body.replace("OBJECT", address);
+                writeln!(
+                    source,
+                    "APART void {name}(void) {{ {body} }}
+                    CASE({name}_fits) {{ count = 24; {name}(); }}
+                    CASE({name}_overruns) {{ count = 40; {name}(); }}"
+                )
+                .unwrap();
+            }
+        }
+    }
+    source
+}
+
+#[test]
+fn every_kind_of_overrun_is_found_and_then_stopped() {
+    for flags in ["-O0", "-O2", "-O2 -D_FORTIFY_SOURCE=2"] {
+        let folder = Folder::new();
+        folder.write("overruns.c", &source());
+        let program = folder.build(&format!("{flags} overruns.c"));
+        for name in program.cases().iter().filter_map(|case| case.strip_suffix("_fits")) {
+            assert_eq!(program.run(&format!("{name}_fits"), Armed::Fully), None, "{name} {flags}");
+            let case = format!("{name}_overruns");
+            let bug = program.name_of(&case);
+            let stopped = program.run(&case, Armed::For(bug)).map(|fault| fault.name);
+            assert_eq!((bug.class, stopped), (Class::Bounds, Some(bug)), "{name} {flags}");
+        }
+    }
+}
