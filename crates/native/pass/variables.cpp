@@ -202,12 +202,14 @@ public:
     void addSized(AllocaInst &variable) {
         builder.SetInsertPoint(&variable);
         Value *count = builder.CreateZExtOrTrunc(variable.getArraySize(), builder.getInt64Ty());
-        Value *bytes = builder.CreateMul(
-            count, builder.getInt64(variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType())));
+        const uint64_t elementBytes = variable.getDataLayout().getTypeAllocSize(variable.getAllocatedType());
+        Value *bytes = builder.CreateMul(count, builder.getInt64(elementBytes));
         if (isChecked) {
             Constant *site = unit.addSite(sites.publish(sites.ofVariable(variable)), 0, CORDON_SITE_STATIC);
-            builder.SetInsertPoint(rarely(builder.CreateICmpSGT(bytes, builder.getInt64(GuardPageBytes)), &variable));
-            runtime.callSparingly(builder, "cordon_check_sized", {site, bytes});
+            Value *wraps = builder.CreateICmpUGT(count, builder.getInt64(UINT64_MAX / std::max<uint64_t>(elementBytes, 1)));
+            Value *asked = builder.CreateSelect(wraps, builder.getInt64(UINT64_MAX), bytes);
+            builder.SetInsertPoint(rarely(builder.CreateICmpUGT(asked, builder.getInt64(GuardPageBytes)), &variable));
+            runtime.callSparingly(builder, "cordon_check_sized", {site, asked});
             builder.SetInsertPoint(&variable);
         }
         uint64_t mostPadding = cordon_padded_bytes(1 << 20) - (1 << 20) + CORDON_GRANULE;

@@ -22,27 +22,49 @@ static __thread struct {
     } callers[CALLERS_MAX];
 } own;
 
-void cordon_depth_start(void) { own.is_main = true; }
+/* The C library keeps a thread's descriptor at the top of its stack, with the stack's start, its size and its guard's size
+ * in three words in a row. Only those words can describe a stack that ends just above themselves. `pthread_getattr_np`
+ * would allocate, and the thread may be in a signal's handler, or in the program's own allocator. */
+static void find_thread_stack(void) {
+    enum { DESCRIPTOR_WORDS = 256, STACK_BYTES_MIN = 4 * PAGE_BYTES };
+    const uintptr_t *descriptor = (const uintptr_t *)pthread_self();
+    for (const uintptr_t *word = descriptor; word < descriptor + DESCRIPTOR_WORDS; word++) {
+        uintptr_t start = word[0], bytes = word[1], guard_bytes = word[2];
+        if (start < NULL_BYTES || bytes < STACK_BYTES_MIN || guard_bytes >= bytes) continue;
+        if (start + bytes - (uintptr_t)word > 2 * PAGE_BYTES) continue;
+        own.bottom = start + guard_bytes;
+        own.bytes = bytes - guard_bytes;
+    }
+}
+
+/* The kernel puts the program's name at the very top of the stack. */
+static uintptr_t top_of_main_stack(void) { return getauxval(AT_EXECFN); }
+
+static void find_main_stack(void) {
+    struct rlimit limit;
+    if (getrlimit(RLIMIT_STACK, &limit)) return;
+    own.bytes = limit.rlim_cur < top_of_main_stack() ? limit.rlim_cur : 0;
+    own.bottom = own.bytes ? top_of_main_stack() - own.bytes : 0;
+}
 
 /* A stack whose size is unknown or unlimited is not checked. */
 static void measure_stack(void) {
-    void *bottom = NULL;
-    size_t bytes = 0;
-    struct rlimit limit;
-    pthread_attr_t attributes;
-    cordon_stack_limit = 0;
-    if (!own.is_main && pthread_getattr_np(pthread_self(), &attributes) == 0) {
-        pthread_attr_getstack(&attributes, &bottom, &bytes);
-        pthread_attr_destroy(&attributes);
-    } else if (own.is_main && getrlimit(RLIMIT_STACK, &limit) == 0 && limit.rlim_cur < getauxval(AT_EXECFN)) {
-        /* The kernel puts the program's name at the very top of the stack. */
-        bytes = limit.rlim_cur;
-        bottom = (void *)(getauxval(AT_EXECFN) - bytes);
-    }
-    own.bottom = (uintptr_t)bottom;
-    own.bytes = bytes;
-    own.margin = smaller(bytes / 8, MARGIN_BYTES_MAX);
-    cordon_stack_limit = own.bottom + own.margin + bytes / 8;
+    if (own.is_main) find_main_stack();
+    else find_thread_stack();
+    own.margin = smaller(own.bytes / 8, MARGIN_BYTES_MAX);
+    cordon_stack_limit = own.bottom + own.margin + own.bytes / 8;
+}
+
+void cordon_depth_start(void) {
+    own.is_main = true;
+    measure_stack();
+}
+
+const char *cordon_stack_bottom(void) {
+    /* With no limit on the stack, the kernel maps nothing else near it. */
+    const uintptr_t unlimited_bytes = 1UL << 32;
+    if (cordon_stack_limit == UINTPTR_MAX) measure_stack();
+    return (const char *)(own.bytes ? own.bottom : own.is_main ? top_of_main_stack() - unlimited_bytes : UINTPTR_MAX);
 }
 
 bool cordon_is_shallow(const void *address, unsigned parts) {
@@ -90,8 +112,9 @@ COLD_ENTRY void cordon_check_depth(const struct cordon_site *site, uintptr_t fra
 COLD_ENTRY void cordon_check_sized(const struct cordon_site *variable, size_t bytes) {
     if (cordon_stack_limit == UINTPTR_MAX) measure_stack();
     uintptr_t here = (uintptr_t)__builtin_frame_address(0);
-    if (bytes < here - own.bottom) return;
+    if (bytes < smaller(here, here - own.bottom)) return;
     if (own.is_main) measure_stack();
-    if (bytes >= here - own.bottom && cordon_is_shallow((void *)here, 1))
+    /* A negative size fits on no stack, even one whose bounds are unknown. */
+    if (bytes >= here || (bytes >= here - own.bottom && cordon_is_shallow((void *)here, 1)))
         cordon_raise((struct cordon_fault){.kind = CORDON_STACK_OVERFLOW, .site = variable->key}, false);
 }

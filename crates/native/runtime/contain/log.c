@@ -230,25 +230,10 @@ static bool holds_saved_frame(struct entry entry) {
     return entry.old >= cordon_undo.saved_frame.entries.start && entry.old < cordon_undo.saved_frame.entries.end;
 }
 
-static void find_stack(void) {
-    pthread_attr_t attributes;
-    void *start = (void *)UINTPTR_MAX;
-    int saved_errno = errno;
-    cordon_undo_pause();
-    if (!pthread_getattr_np(pthread_self(), &attributes)) {
-        pthread_attr_getstack(&attributes, &start, &(size_t){0});
-        pthread_attr_destroy(&attributes);
-    }
-    cordon_undo_unpause();
-    cordon_undo.stack_start = start;
-    errno = saved_errno;
-}
-
 static bool is_fresh(const char *address) {
     const struct undo *undo = &cordon_undo;
     if (in_fresh_block(address, 1)) return true;
-    if (!undo->stack_start) find_stack();
-    return address >= undo->stack_start && address < undo->fresh_stack_end;
+    return address >= cordon_stack_bottom() && address < undo->fresh_stack_end;
 }
 
 bool cordon_undo_is_private_since(const char *cursor) {

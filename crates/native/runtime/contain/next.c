@@ -4,8 +4,21 @@
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 
-void *cordon_find_next(const char *name, void **cache) {
+#include "cordon_runtime.h"
+
+extern struct next first_next[] __asm__("__start_cordon_next"), end_of_next[] __asm__("__stop_cordon_next");
+
+/* OpenSSL may be loaded later, so its names wait for their first use. */
+void cordon_wrappers_start(void) {
+    for (struct next *next = first_next; next < end_of_next; next++)
+        if (strncmp(next->name, "SSL_", 4) != 0) next->found = dlsym(RTLD_NEXT, next->name);
+    (void)dlerror();
+}
+
+void *cordon_find_next(struct next *next) {
+    const char *name = next->name;
     int saved_errno = errno;
     void *found = dlsym(RTLD_NEXT, name);
     if (!found) {
@@ -17,7 +30,7 @@ void *cordon_find_next(const char *name, void **cache) {
         (void)fprintf(stderr, "cordon: no shared library defines %s\n", name);
         abort();
     }
-    __atomic_store_n(cache, found, __ATOMIC_RELAXED);
+    __atomic_store_n(&next->found, found, __ATOMIC_RELAXED);
     errno = saved_errno;
     return found;
 }

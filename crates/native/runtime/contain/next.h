@@ -7,14 +7,19 @@
 
 #define WRAPPER __attribute__((weak, visibility("default")))
 
-/* Looks `name` up, and stores it in `cache`. It ends the process if no library defines it. */
-void *cordon_find_next(const char *name, void **cache);
+struct next {
+    const char *name;
+    void *found;
+};
+
+/* Fills in `found`, and returns it. It ends the process if no library defines the name. */
+void *cordon_find_next(struct next *next);
 
 #define NEXT(name)                                                                     \
     ({                                                                                 \
-        static void *cache;                                                            \
-        void *found = __atomic_load_n(&cache, __ATOMIC_RELAXED);                       \
-        (__typeof__(&(name)))(found ? found : cordon_find_next(#name, &cache));        \
+        static struct next next __attribute__((section("cordon_next"))) = {#name, 0};  \
+        void *found = __atomic_load_n(&next.found, __ATOMIC_RELAXED);                  \
+        (__typeof__(&(name)))(found ? found : cordon_find_next(&next));                \
     })
 
 #endif

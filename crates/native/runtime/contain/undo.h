@@ -143,7 +143,6 @@ struct undo {
     struct saved_frame saved_frame;
     /* The stack below this address has been filled since the checkpoint. */
     const char *fresh_stack_end;
-    const char *stack_start;
     /* The latest blocks to be allocated since the checkpoint. */
     struct extent fresh_blocks[FRESH_BLOCKS_MAX];
     unsigned fresh_block_count;

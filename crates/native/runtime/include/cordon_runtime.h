@@ -47,6 +47,10 @@ bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resor
 /* Makes harmless the dangling pointers in the freed block of the fault that is being raised, or returns false. */
 bool cordon_cut_dangling(void);
 
+/* The lowest address of the thread's own stack, or the highest of all addresses if that is unknown. It neither
+ * allocates nor waits, so any caller may use it. */
+const char *cordon_stack_bottom(void);
+
 /* Drops only the records of variables that lie below `stack_pointer`. */
 void cordon_stack_restore(const char *stack_pointer);
 
@@ -119,6 +123,9 @@ void cordon_live_contained(const struct cordon_fault *fault, enum cordon_contain
 
 /* ---- contain/ */
 
+/* Finds the functions that the runtime wraps. A later search would wait for the loader's lock, which a plug-in's
+ * constructor may hold, and would clear the program's `dlerror`. */
+void cordon_wrappers_start(void);
 /* Starts or stops recording input, and preparing to contain faults. live/ keeps both on while armed. */
 void cordon_contain_enable(bool enabled);
 extern bool cordon_contain_enabled;

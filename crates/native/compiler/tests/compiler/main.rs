@@ -4,5 +4,6 @@ mod builds;
 mod faults;
 mod known_bugs;
 mod names;
+mod ordinary;
 mod overruns;
 mod rig;

@@ -11,7 +11,7 @@
 
 #include "cordon_runtime.h"
 
-enum { CASES_MAX = 256, NAMES_MAX = 64, FAULTED = 86 };
+enum { CASES_MAX = 256, NAMES_MAX = 64, FAULTED = 86, HUNG_SECONDS = 300 };
 
 static struct {
     const char *name;
@@ -55,6 +55,7 @@ void cordon_replay_fault(const struct cordon_fault *fault) {
 }
 
 int main(int count, char **arguments) {
+    alarm(HUNG_SECONDS);
     everything = count == 3;
     for (int at = 2; at + 2 < count && name_count < NAMES_MAX; at += 3) {
         names[name_count++] = (struct cordon_fault){.kind = strtoul(arguments[at], NULL, 10),

@@ -1,0 +1,18 @@
+/* A correct program that loads builds of plugin.cpp. */
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include "probe.h"
+
+static void ask(const char *file, int flags) {
+    void *plugin = dlopen(file, flags);
+    EXPECT(plugin && ((int (*)(const char *))dlsym(plugin, "answer"))("seven") == 7);
+}
+
+CASE(a_constructor_awaits_a_thread) { ask("./AWAITS_THREAD.so", RTLD_NOW); }
+
+CASE(a_loaders_error_outlasts_other_calls) {
+    EXPECT(!dlerror() && !dlopen("./absent.so", RTLD_NOW));
+    close(dup(STDERR_FILENO));
+    EXPECT(dlerror());
+}
