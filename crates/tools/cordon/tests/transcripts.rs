@@ -91,6 +91,11 @@ fn the_samples_of_every_released_version_open_whole() {
 }
 
 #[test]
+fn the_samples_of_native_builds_and_real_servers_open_whole() {
+    run_isolated("crates/tools/cordon/tests/transcripts/native_samples.md");
+}
+
+#[test]
 fn a_released_fleet_keeps_evidence_that_it_cannot_replay() {
     run_isolated("crates/tools/cordon/tests/transcripts/old_evidence.md");
 }

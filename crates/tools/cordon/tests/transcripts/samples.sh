@@ -5,17 +5,18 @@ ip link set lo up
 # sample VERSION: goes to a new copy of what that version stored.
 sample() {
     cd "$(mktemp -d)"
-    cp -rT "$source/testing/samples/$1" .
+    cp -rLT "$source/testing/samples/$1" .
     find . -name "*.toml" -exec sed -i "s|/tmp/cordon-sample|$PWD|" {} +
 }
 # shows FILE [FIELD]...: the JSON on standard input has all that shown/FILE has, or those fields of it. It may have more
-# fields and later items. Times and signers are left out, since they depend on which host was asked.
+# fields and later items. Times and signers are left out, since they depend on which host was asked, and so is
+# the version that a host runs now.
 shows() {
     python3 -c 'import json, sys
 def compare(new, old, path):
     if isinstance(old, dict):
         for key in old:
-            if key not in ("time", "timeline", "signers", "certificate", "round") and not key.endswith("_at_us"):
+            if key not in ("time", "timeline", "signers", "certificate", "round", "version") and not key.endswith("_at_us"):
                 compare(new[key], old[key], f"{path}.{key}")
     elif isinstance(old, list):
         for at, item in enumerate(old):

@@ -56,11 +56,20 @@ fn keys_of_all(fleet: &Fleet, secret: &LinkSecret, cache: &Path, cores: usize) -
 mod tests {
     use std::fs;
 
-    use cordon_agent::setup::sign_roster;
+    use cordon_agent::setup::{Secret, sign_roster};
 
     use super::*;
     use crate::client::history::History;
     use crate::testing::{OPERATOR, roster, toy};
+
+    #[test]
+    fn the_released_sample_of_the_cache_opens() {
+        let folder =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../testing/samples/0.2.0/large");
+        let secret = Secret::load(&folder.join("alice.key")).unwrap().link();
+        let keys = EncryptedKeys::load(&folder.join("links-1054d769974faa62")).unwrap();
+        assert!(keys.decrypt(&secret).is_some());
+    }
 
     #[test]
     fn the_cache_is_reused_and_is_replaced_only_if_it_is_damaged() {
