@@ -4,7 +4,10 @@
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
+#include <sys/socket.h>
+
 #include "checks.h"
+#include "prototypes.h"
 
 using namespace llvm;
 
@@ -55,6 +58,7 @@ constexpr Rule Rules[] = {
     {"stat stat64 lstat lstat64 opendir readlink realpath getpwnam getpwnam_r getgrnam getgrnam_r getaddrinfo "
      "gethostbyname",
      "name", "p0 b0"},
+    {"realpath", "realpath", "p0 p1 b1"},
     {"getaddrinfo strxfrm", "name", "p1 b1"},
     {"strnlen strndup", "string", "p0 n1 b0"},
     {"strcpy stpcpy", "strcpy", "p0 p1 max b0 b1"},
@@ -112,11 +116,11 @@ constexpr FillRule FillRules[] = {
      "p1 result limit one b1"},
     {"SSL_read_ex SSL_peek_ex", "input", "p1 n2 one", 2, "counted", "p1 result p3 b1"},
     {"fread fread_unlocked", "input", "p0 n2 n1", 2, "input", "p0 result limit n1 b0"},
-    {"__fread_chk", "input", "p0 n3 n2", 3, "input", "p0 result limit n2 b0"},
+    {"__fread_chk __fread_unlocked_chk", "input", "p0 n3 n2", 3, "input", "p0 result limit n2 b0"},
     {"mbstowcs mbsrtowcs", "input", "p0 n2 wide", 2, "input", "p0 result limit wide b0"},
     {"wcstombs wcsrtombs", "input", "p0 n2 one", 2, "input", "p0 result limit one b0"},
     {"fgets fgets_unlocked getcwd", "input", "p0 n1 one", 1, "line", "result b0"},
-    {"__fgets_chk", "input", "p0 n2 one", 2, "line", "result b0"},
+    {"__fgets_chk __fgets_unlocked_chk", "input", "p0 n2 one", 2, "line", "result b0"},
     {"inet_ntop", "input", "p2 n3 one", 3, "line", "result b2"},
     {"readv preadv preadv64", "vectors", "p1 n2", 1, "scattered", "p1 n2 result"},
     {"recvmsg", "message", "p1", std::nullopt, "received", "p1 limit result"},
@@ -148,6 +152,7 @@ StringRef calleeOf(const CallBase &call) {
     const Function *callee = call.getCalledFunction();
     if (!callee || !callee->isDeclarationForLinker()) return "";
     StringRef name = callee->getName();
+    if (isNamesake(call)) return "";
     if (name.consume_front("__isoc99_") || name.consume_front("__isoc23_")) return name;
     bool differs = name.contains("printf") || name.contains("syslog") || name.starts_with("__f");
     if (!differs && name.consume_back("_chk")) name.consume_front("__");
@@ -213,11 +218,11 @@ public:
         emit(builder, "cordon_check_" + check, builder.getVoidTy());
     }
 
+    Constant *site() { return record ? record : record = checker.siteOf(call); }
+
     SmallVector<Value *> values;
 
 private:
-    Constant *site() { return record ? record : record = checker.siteOf(call); }
-
     CallBase &call;
     Checker &checker;
     Constant *record = nullptr;
@@ -245,17 +250,71 @@ Value *emitLimit(const FillRule &rule, CallBase &call, Arguments &arguments) {
     return limit;
 }
 
-void apply(const FillRule &rule, CallBase &call, Checker &checker) {
+bool isFortified(const CallBase &call) { return call.getCalledOperand()->getName().ends_with("_chk"); }
+
+// `fread` stores part of an item without counting it, and one item may be far too large. So it is made to read bytes.
+void readBytes(CallBase &call) {
+    const unsigned first = isFortified(call) ? 2 : 1;
+    if (call.arg_size() < first + 2) return;
+    Value *size = call.getArgOperand(first), *count = call.getArgOperand(first + 1);
+    if (size->getType() != call.getType() || count->getType() != call.getType()) return;
+    IRBuilder<> builder(&call);
+    Constant *one = ConstantInt::get(call.getType(), 1);
+    call.setArgOperand(first, one);
+    call.setArgOperand(first + 1, builder.CreateMul(size, count));
+    builder.SetInsertPoint(afterCall(call));
+    Value *divisor = builder.CreateBinaryIntrinsic(Intrinsic::umax, size, one);
+    Value *items = builder.CreateUDiv(&call, divisor);
+    call.replaceUsesWithIf(items, [&](Use &use) { return use.getUser() != items; });
+}
+
+// A fortified call would end the process for a request that the checks can stop, and can name.
+void liftFortifiedBound(CallBase &call, Value *buffer, const Runtime &runtime) {
+    const StringRef callee = calleeOf(call);
+    const unsigned at = callee.starts_with("__f") ? 1 : callee.starts_with("recv") ? 3 : call.arg_size() - 1;
+    IRBuilder<> builder(&call);
+    Value *bound = call.getArgOperand(at);
+    call.setArgOperand(at, runtime.call(builder, "cordon_limit_fortified", {buffer, bound}, bound->getType()));
+}
+
+// Returns the argument that says where `recv` and its kin store, or null for a call that only discards its input.
+Value *destinationOf(CallBase &call, const Runtime &runtime) {
+    Value *given = call.getArgOperand(1), *socket = argumentOf(call, 0, false);
+    Value *flags = argumentOf(call, calleeOf(call) == "recvmsg" ? 2 : isFortified(call) ? 4 : 3, false);
+    auto *fixed = dyn_cast_or_null<ConstantInt>(flags);
+    if (!socket || !flags || (fixed && !(fixed->getZExtValue() & MSG_TRUNC))) return given;
+    IRBuilder<> builder(&call);
+    Value *discards = runtime.call(builder, "cordon_check_discards", {socket, flags}, builder.getInt1Ty());
+    return builder.CreateSelect(discards, Constant::getNullValue(given->getType()), given);
+}
+
+void surround(const FillRule &rule, CallBase &call, Checker &checker) {
     Arguments before(call, checker), after(call, checker);
-    if (!call.getType()->isIntOrPtrTy() || call.isMustTailCall() || !after.parse(rule.arguments)) return;
+    if (!after.parse(rule.arguments)) return;
     if (!rule.limit.empty()) {
         if (!before.parse(rule.limitArguments)) return;
+        if (rule.limit == "input") {
+            IRBuilder<> builder(&call);
+            Value *buffer = before.values[0], *count = before.values[1], *base = after.values.back();
+            checker.runtime.call(builder, "cordon_check_start", {after.site(), buffer, count, base});
+            if (isFortified(call)) liftFortifiedBound(call, buffer, checker.runtime);
+        }
         after.fill("limit", emitLimit(rule, call, before));
     }
     IRBuilder<> builder(&call);
     builder.SetInsertPoint(afterCall(call));
     after.fill("result", call.getType()->isPointerTy() ? &call : builder.CreateSExtOrTrunc(&call, builder.getInt64Ty()));
     after.emitCheck(builder, rule.check);
+}
+
+void apply(const FillRule &rule, CallBase &call, Checker &checker) {
+    if (!call.getType()->isIntOrPtrTy() || call.isMustTailCall()) return;
+    if (calleeOf(call).contains("fread")) readBytes(call);
+    if (!calleeOf(call).starts_with("recv")) return surround(rule, call, checker);
+    Value *given = call.getArgOperand(1);
+    call.setArgOperand(1, destinationOf(call, checker.runtime));
+    surround(rule, call, checker);
+    call.setArgOperand(1, given);
 }
 
 } // namespace

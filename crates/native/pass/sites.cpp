@@ -60,6 +60,7 @@ bool standsForItsCaller(const Function &function) {
 // Clang drops `no_sanitize` unless that sanitizer is on, so `cordon cc` has macros turn it into what is kept.
 bool isExempt(const Function &function) {
     return function.hasFnAttribute(Attribute::DisableSanitizerInstrumentation) ||
+           function.hasFnAttribute(Attribute::NoProfile) ||
            any_of(function.users(), [](const User *user) {
                auto *annotation = dyn_cast<ConstantStruct>(user);
                StringRef text;

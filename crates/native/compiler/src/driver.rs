@@ -36,12 +36,14 @@ const AFTER: [&str; 5] = [
     "-Xclang=-fsanitize-address-use-after-scope",
 ];
 /// Clang drops these attributes unless AddressSanitizer is on. The pass needs to see them, since a function such as a
-/// stack scanner reads outside its objects on purpose.
-const EXEMPTIONS: [&str; 4] = [
+/// stack scanner reads outside its objects on purpose. A name that may follow `gnu::` must become another that may.
+const EXEMPTIONS: [&str; 6] = [
     r#"-Dno_sanitize(...)=annotate("cordon.no_sanitize " #__VA_ARGS__)"#,
     r#"-D__no_sanitize__(...)=annotate("cordon.no_sanitize " #__VA_ARGS__)"#,
-    "-Dno_sanitize_address=disable_sanitizer_instrumentation",
-    "-D__no_sanitize_address__=disable_sanitizer_instrumentation",
+    "-Dno_sanitize_address=no_profile_instrument_function",
+    "-D__no_sanitize_address__=no_profile_instrument_function",
+    "-Dno_address_safety_analysis=no_profile_instrument_function",
+    "-D__no_address_safety_analysis__=no_profile_instrument_function",
 ];
 /// Shared libraries find the runtime by these symbols.
 const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";

@@ -58,6 +58,15 @@ static bool is_harmless_read(const struct cordon_site *site, const char *address
     return site->flags & CORDON_SITE_STEERS || !bytes || (!*address && !memcmp(address, address + 1, bytes - 1));
 }
 
+/* A variable whose scope has ended keeps its place and its bytes until its function returns, or until another variable
+ * takes the place and becomes the object there. So reading it can neither change nor reveal anything else. A harness is as
+ * strict as AddressSanitizer, since it speaks for programs that have no such frames. */
+static bool outlasts_scope(const struct object *variable, const char *address, size_t bytes) {
+    struct object recorded;
+    return !cordon_harness && contains(variable, address, bytes) &&
+           (cordon_find_variable(address, &recorded) || cordon_find_in_any_thread(address, &recorded));
+}
+
 static void report_misuse(const struct cordon_site *site, const struct object *object, const char *address,
                           size_t bytes, bool write, enum blame blame) {
     if (object->state == BLOCK_LIVE) {
@@ -65,6 +74,7 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
         return;
     }
     uint8_t kind = in_heap(object->start) ? CORDON_FREED : CORDON_STALE;
+    if (kind == CORDON_STALE && !write && outlasts_scope(object, address, bytes)) return;
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
     cordon_misused = object->start;

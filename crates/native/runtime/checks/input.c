@@ -2,6 +2,10 @@
  *
  * Correct programs give `read` more capacity than the buffer has, if they know that less will come. So the call is
  * limited to the buffer and its padding, and what it did write is judged afterwards. */
+#include <errno.h>
+#include <limits.h>
+#include <netinet/in.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/uio.h>
 
@@ -10,10 +14,46 @@
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
     struct object object;
     if (!item_bytes || !cordon_find_object(buffer, &object)) return count;
-    size_t offset = (uintptr_t)buffer - (uintptr_t)object.start;
     size_t padded = in_heap(buffer) ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
     if (in_heap(buffer) && is_annex(slot_at(buffer))) padded = object.bytes + PIECE_PADDING;
-    return offset < padded ? smaller(count, (padded - offset) / item_bytes ?: 1) : count;
+    const char *end = object.start + padded;
+    return buffer < end ? smaller(count, (size_t)(end - buffer) / item_bytes ?: 1) : count;
+}
+
+/* No limit makes a call harmless if it starts before its base's object, or in another. So that is judged beforehand. */
+void cordon_check_start(const struct cordon_site *site, const char *buffer, size_t count, const char *base) {
+    if (!buffer || !count || is_clear(site, buffer, 1)) return;
+    struct object landed, meant;
+    bool has_landed = cordon_find_object(buffer, &landed) && buffer >= landed.start;
+    bool is_inside = has_landed && landed.state == BLOCK_LIVE && contains(&landed, buffer, 1);
+    bool has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
+    if (is_inside || (has_base && !(has_landed && landed.start == meant.start))) cordon_check_write(site, buffer, 1, base);
+}
+
+/* A bound that ends before the object does is that of a field, which only the C library checks. */
+size_t cordon_limit_fortified(const char *buffer, size_t bound) {
+    struct object object;
+    return cordon_find_object(buffer, &object) && bound == (size_t)(object.start + object.bytes - buffer) ? SIZE_MAX : bound;
+}
+
+/* On TCP, this flag makes a call drop the bytes that it receives. */
+bool cordon_check_discards(long socket, long flags) {
+    if (!(flags & MSG_TRUNC)) return false;
+    int protocol = 0, saved_errno = errno;
+    getsockopt((int)socket, SOL_SOCKET, SO_PROTOCOL, &protocol, &(socklen_t){sizeof protocol});
+    errno = saved_errno;
+    return protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP;
+}
+
+/* This call takes no size, so it is tried first. Even one that fails stores the part of the path that it has resolved. */
+void cordon_check_realpath(const struct cordon_site *site, const char *path, const char *to, const char *base) {
+    char *trial = to && cordon_limit_input(to, PATH_MAX, 1) < PATH_MAX ? cordon_thread_scratch() : NULL;
+    if (!trial) return cordon_check_start(site, to, 1, base);
+    int saved_errno = errno;
+    *trial = 0;
+    (void)!realpath(path, trial);
+    errno = saved_errno;
+    if (*trial) cordon_check_write(site, to, strlen(trial) + 1, base);
 }
 
 void cordon_check_input(const struct cordon_site *site, const char *buffer, long result, size_t limit,

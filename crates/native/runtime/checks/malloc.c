@@ -9,8 +9,11 @@
 enum { MALLOC_ALIGNMENT = 16, ZERO_BY_KERNEL_BYTES = 1 << 20 };
 
 __thread uint32_t cordon_origin;
-/* The block that this thread is about to free again. Another may be given its slot first. */
-static __thread const void *freed_again;
+/* What checked code is about to release, if that is no live block. */
+static __thread struct {
+    const void *block;
+    const struct cordon_site *site;
+} suspect;
 
 static inline void *allocate(size_t bytes) {
     if (UNLIKELY(cordon_mode || !has_cached_slot(bytes))) return cordon_allocate(bytes, MALLOC_ALIGNMENT, cordon_origin);
@@ -21,22 +24,46 @@ static inline bool is_live_block(struct slot slot, const void *block) {
     return slot.index && slot_start(slot) == block && is_live(slot_state(slot));
 }
 
-/* Anything but a live block is ignored. Armed code has reported it already. */
+/* Returns whether the release is to be skipped. `realloc` cannot be, since it would pass a freed block's bytes on. */
+static __attribute__((noinline, cold)) bool judge_release(const char *block) {
+    const struct cordon_site *site = suspect.site;
+    struct object object;
+    suspect.block = NULL;
+    /* An unknown address may have come from an allocator that the program links for itself. */
+    if (!cordon_find_object(block, &object)) return false;
+    /* The program's own function may have kept the address, and the slot may have been given out since. */
+    if (in_heap(block) && is_live_block(slot_at(block), block)) return false;
+    bool again = object.state != BLOCK_LIVE && in_heap(block);
+    struct cordon_fault fault = {.kind = again ? CORDON_FREED : CORDON_BAD_FREE,
+                                 .site = named_site(site)->key,
+                                 .object = object.key,
+                                 .write = true};
+    cordon_misused = NULL;
+    const bool is_skipped = again && !(site->flags & CORDON_SITE_MOVES);
+    cordon_raise(fault, is_skipped);
+    return is_skipped;
+}
+
+static inline bool is_refused(const void *block) {
+    return UNLIKELY(cordon_mode && block == suspect.block) && block && judge_release(block);
+}
+
+/* Anything but a live block is ignored. */
 static inline void release(void *block) {
     if (!in_heap(block)) return;
     struct slot slot = slot_at(block);
     if (UNLIKELY(!slot.index || slot_start(slot) != block)) return;
     if (LIKELY(slot_state(slot) == BLOCK_LIVE && !cordon_mode)) {
         recycle_slot(slot);
-    } else if (UNLIKELY(block == freed_again)) {
-        freed_again = NULL;
     } else if (is_live_block(slot, block)) {
         cordon_release(slot);
     }
 }
 
 REPLACES_LIBC void *malloc(size_t bytes) { return allocate(bytes); }
-REPLACES_LIBC void free(void *block) { release(block); }
+REPLACES_LIBC void free(void *block) {
+    if (!is_refused(block)) release(block);
+}
 
 REPLACES_LIBC void *calloc(size_t count, size_t size) {
     size_t bytes;
@@ -56,6 +83,7 @@ REPLACES_LIBC size_t malloc_usable_size(void *block) {
 
 REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     if (!block) return allocate(bytes);
+    if (is_refused(block)) return NULL;
     if (!bytes) {
         release(block);
         return NULL;
@@ -96,19 +124,10 @@ REPLACES_LIBC int posix_memalign(void **result, size_t alignment, size_t bytes) 
     return 0;
 }
 
-/* Checked code calls this before `free`, `realloc` and `delete`. `realloc` would pass a freed block's bytes on. */
+/* Checked code calls this before `free`, `realloc` and `delete`. The program may define those itself, and give out any
+ * address, so the release is judged only if the same address reaches this allocator. The outermost call is to blame. */
 void cordon_check_release(const struct cordon_site *site, const char *block) {
-    if (!block || (in_heap(block) && is_live_block(slot_at(block), block))) return;
-    struct object object = {0};
-    /* An unknown address may have come from an allocator that the program links for itself. */
-    if (!cordon_find_object(block, &object)) return;
-    bool again = object.state != BLOCK_LIVE && in_heap(block);
-    struct cordon_fault fault = {.kind = again ? CORDON_FREED : CORDON_BAD_FREE,
-                                 .site = named_site(site)->key,
-                                 .object = object.key,
-                                 .write = true};
-    cordon_misused = NULL;
-    const bool is_skipped = again && !(site->flags & CORDON_SITE_MOVES);
-    cordon_raise(fault, is_skipped);
-    if (is_skipped) freed_again = block;
+    if (block == suspect.block) return;
+    suspect.block = in_heap(block) && is_live_block(slot_at(block), block) ? NULL : block;
+    suspect.site = site;
 }

@@ -24,3 +24,10 @@ fn a_program_may_load_plugins() {
     }
     never_faults(&folder.build("-O2 -D_GNU_SOURCE -rdynamic plugins.c"));
 }
+
+#[test]
+fn no_check_takes_correct_code_for_a_fault() {
+    for flags in ["-O0", "-O2 -static-libgcc -static-libstdc++"] {
+        never_faults(&Program::build(&format!("{flags} ordinary.cpp namesakes.cpp")));
+    }
+}

@@ -1,5 +1,8 @@
 /* Each case whose name ends in `_plainly` trips a bug. The others with the same first word try to slip past its signature. */
+#include <fcntl.h>
+#include <stdio.h>
 #include <string.h>
+#include <unistd.h>
 
 #include "probe.h"
 
@@ -11,3 +14,50 @@ APART static void reserve(long count) {
 CASE(size_plainly) { reserve(number(1L << 37)); }
 CASE(size_that_is_negative) { reserve(number(-1500)); }
 CASE(size_that_wraps_around) { reserve(number((1L << 61) + 1)); }
+
+/* Returns a block of 32 bytes, with one beyond it that must not have changed by the time of the fault. */
+APART static char *guarded_block(char **beyond) {
+    char *block = NULL;
+    for (long at = 0; at < number(2); at++) {
+        block = *beyond;
+        *beyond = calloc(32, 1);
+    }
+    EXPECT(*beyond > block && *beyond < block + 500);
+    probe_guard(memset(*beyond, 1, 32));
+    return block;
+}
+
+APART static void read_item(long claimed, long sent) {
+    static char input[600];
+    char *beyond = NULL;
+    number((long)fread(guarded_block(&beyond), claimed, 1, fmemopen(input, sent, "r")));
+}
+
+CASE(item_plainly) { read_item(number(33), 33); }
+CASE(item_that_is_large) { read_item(number(600), 600); }
+CASE(item_that_ends_short) { read_item(number(601), 600); }
+
+APART static void read_to_array(long count) {
+    char memo[32];
+    number((long)fread(memo, 1, count, fopen("/dev/zero", "r")));
+}
+
+CASE(fortified_plainly) { read_to_array(number(33)); }
+CASE(fortified_and_long) { read_to_array(number(600)); }
+
+APART static void read_at(bool is_far) {
+    char *beyond = NULL, *block = guarded_block(&beyond);
+    number(read(open("/dev/zero", O_RDONLY), block + number(is_far ? beyond - block : 32), 8));
+}
+
+CASE(offset_plainly) { read_at(false); }
+CASE(offset_that_is_far) { read_at(true); }
+
+APART static void resolve(long length) {
+    char path[256] = "/", *beyond = NULL;
+    memset(path + 1, 'x', length);
+    opaque(realpath(path, guarded_block(&beyond)));
+}
+
+CASE(path_plainly) { resolve(number(33)); }
+CASE(path_that_is_long) { resolve(number(250)); }

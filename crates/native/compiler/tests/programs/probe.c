@@ -50,7 +50,11 @@ void probe_fail(const char *condition, int line) {
     _exit(1);
 }
 
+static const char *guarded;
+void probe_guard(const char *byte) { guarded = byte; }
+
 void cordon_replay_fault(const struct cordon_fault *fault) {
+    EXPECT(!guarded || *guarded == 1);
     _exit(write(STDOUT_FILENO, fault, sizeof *fault) == sizeof *fault ? FAULTED : 1);
 }
 
