@@ -290,21 +290,25 @@ Value *destinationOf(CallBase &call, const Runtime &runtime) {
 
 void surround(const FillRule &rule, CallBase &call, Checker &checker) {
     Arguments before(call, checker), after(call, checker);
-    if (!after.parse(rule.arguments)) return;
-    if (!rule.limit.empty()) {
-        if (!before.parse(rule.limitArguments)) return;
-        if (rule.limit == "input") {
-            IRBuilder<> builder(&call);
-            Value *buffer = before.values[0], *count = before.values[1], *base = after.values.back();
-            checker.runtime.call(builder, "cordon_check_start", {after.site(), buffer, count, base});
-            if (isFortified(call)) liftFortifiedBound(call, buffer, checker.runtime);
-        }
-        after.fill("limit", emitLimit(rule, call, before));
-    }
+    if (!after.parse(rule.arguments) || (!rule.limit.empty() && !before.parse(rule.limitArguments))) return;
+    Value *limit = rule.limit.empty() ? nullptr : emitLimit(rule, call, before), *place = nullptr;
+    after.fill("limit", limit);
     IRBuilder<> builder(&call);
+    if (rule.limit == "input") {
+        Value *buffer = before.values[0], *start[] = {after.site(), buffer, limit, after.values.back()};
+        if (isFortified(call)) liftFortifiedBound(call, buffer, checker.runtime);
+        if (rule.check == "input" && takesInput(call)) {
+            place = checker.runtime.call(builder, "cordon_check_place", start, buffer->getType());
+            call.setArgOperand(rule.limitArguments[1] - '0', place);
+        } else {
+            checker.runtime.call(builder, "cordon_check_start", start);
+        }
+    }
     builder.SetInsertPoint(afterCall(call));
-    after.fill("result", call.getType()->isPointerTy() ? &call : builder.CreateSExtOrTrunc(&call, builder.getInt64Ty()));
+    Value *result = call.getType()->isPointerTy() ? &call : builder.CreateSExtOrTrunc(&call, builder.getInt64Ty());
+    after.fill("result", result);
     after.emitCheck(builder, rule.check);
+    if (place) checker.runtime.call(builder, "cordon_check_delivery", {before.values[0], place, result, limit});
 }
 
 void apply(const FillRule &rule, CallBase &call, Checker &checker) {
@@ -314,7 +318,9 @@ void apply(const FillRule &rule, CallBase &call, Checker &checker) {
     Value *given = call.getArgOperand(1);
     call.setArgOperand(1, destinationOf(call, checker.runtime));
     surround(rule, call, checker);
-    call.setArgOperand(1, given);
+    IRBuilder<> builder(&call);
+    Value *place = call.getArgOperand(1);
+    call.setArgOperand(1, builder.CreateSelect(builder.CreateIsNull(place), given, place));
 }
 
 } // namespace

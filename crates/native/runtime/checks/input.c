@@ -10,6 +10,7 @@
 #include <sys/uio.h>
 
 #include "checks.h"
+#include "cordon_undo.h"
 
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
     struct object object;
@@ -20,14 +21,32 @@ size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
     return buffer < end ? smaller(count, (size_t)(end - buffer) / item_bytes ?: 1) : count;
 }
 
-/* No limit makes a call harmless if it starts before its base's object, or in another. So that is judged beforehand. */
-void cordon_check_start(const struct cordon_site *site, const char *buffer, size_t count, const char *base) {
-    if (!buffer || !count || is_clear(site, buffer, 1)) return;
+/* No limit makes a call harmless if it starts before its base's object, or in another. */
+static bool starts_astray(const struct cordon_site *site, const char *buffer, size_t count, const char *base) {
+    if (!buffer || !count || is_clear(site, buffer, 1)) return false;
     struct object landed, meant;
-    bool has_landed = cordon_find_object(buffer, &landed) && buffer >= landed.start;
-    bool is_inside = has_landed && landed.state == BLOCK_LIVE && contains(&landed, buffer, 1);
-    bool has_base = cordon_find_object(base, &meant) && contains(&meant, base, 0);
-    if (is_inside || (has_base && !(has_landed && landed.start == meant.start))) cordon_check_write(site, buffer, 1, base);
+    if (cordon_find_array(site, base, &meant)) return true;
+    if (!cordon_find_object(base, &meant) || !contains(&meant, base, 0)) return false;
+    return buffer < meant.start || !cordon_find_object(buffer, &landed) || landed.start != meant.start;
+}
+
+void cordon_check_start(const struct cordon_site *site, const char *buffer, size_t count, const char *base) {
+    if (starts_astray(site, buffer, count, base)) cordon_check_write(site, buffer, 1, base);
+}
+
+/* Returns where a read is to store. A fault can be contained only after the read, which takes the checkpoint. So input
+ * that would land astray waits in the runtime's memory until it has been judged, if it fits there. */
+char *cordon_check_place(const struct cordon_site *site, char *buffer, size_t bytes, const char *base) {
+    if (!starts_astray(site, buffer, bytes, base)) return buffer;
+    char *scratch = bytes <= THREAD_SCRATCH_BYTES ? cordon_thread_scratch() : NULL;
+    if (!scratch) cordon_check_write(site, buffer, 1, base);
+    return scratch ?: buffer;
+}
+
+void cordon_check_delivery(char *buffer, const char *place, long result, size_t limit) {
+    if (LIKELY(place == buffer) || result <= 0) return;
+    cordon_undo_save(buffer, smaller(result, limit));
+    memcpy(buffer, place, smaller(result, limit));
 }
 
 /* A bound that ends before the object does is that of a field, which only the C library checks. */

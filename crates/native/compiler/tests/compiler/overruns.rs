@@ -70,7 +70,8 @@ fn no_disguise_slips_past_a_signature() {
         for case in program.cases() {
             let bug = program.name_of(&format!("{}_plainly", case.split('_').next().unwrap()));
             let fault = program.run(&case, Armed::For(bug));
-            assert_eq!(fault.map(|fault| fault.name), Some(bug), "{case}, {line}");
+            let wanted = (!case.ends_with("_rightly")).then_some(bug);
+            assert_eq!(fault.map(|fault| fault.name), wanted, "{case}, {line}");
         }
     }
 }

@@ -1,4 +1,5 @@
-/* Each case whose name ends in `_plainly` trips a bug. The others with the same first word try to slip past its signature. */
+/* Each case whose name ends in `_plainly` trips a bug. The others with the same first word try to slip past its signature,
+ * except that those which end in `_rightly` are legitimate. */
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
@@ -61,3 +62,18 @@ APART static void resolve(long length) {
 
 CASE(path_plainly) { resolve(number(33)); }
 CASE(path_that_is_long) { resolve(number(250)); }
+
+struct record {
+    char text[2000];
+};
+
+APART static void read_record(long index) {
+    struct record *records = NULL;
+    for (long at = 0; at < number(2); at++) records = opaque(malloc(sizeof *records));
+    *records->text = 1;
+    records = opaque(records - 1);
+    EXPECT(read(open("/dev/zero", O_RDONLY), records[index].text, 8) == 8 && !*records[index].text);
+}
+
+CASE(record_plainly) { read_record(number(2)); }
+CASE(record_counted_from_one_rightly) { read_record(number(1)); }
