@@ -86,7 +86,9 @@ paths:
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }
         "413": { $ref: "#/components/responses/Refused" }
-        "422": { $ref: "#/components/responses/Refused" }
+        "422":
+          $ref: "#/components/responses/Refused"
+          description: "`not_an_exploit`: a finished replay tripped nothing. `revoked`: it tripped only revoked bugs. `unchecked`: the input used up its budget, ended the program or needed something that the sandbox lacks, so it may be an exploit"
         "429": { $ref: "#/components/responses/Later" }
   /v1/log:
     get:
@@ -200,7 +202,7 @@ components:
             required: [status, error]
             properties:
               status:
-                enum: [bad_request, unknown_service, too_large, not_an_exploit, revoked, damaged, bad_override]
+                enum: [bad_request, unknown_service, too_large, not_an_exploit, unchecked, revoked, damaged, bad_override]
               error: { type: string, description: What went wrong and what to do about it }
     Later:
       description: The host is busy or catching up, so send the call again later. A host that is catching up still blocks requests that match the signatures it has

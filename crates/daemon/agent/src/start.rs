@@ -145,7 +145,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let host = Host::new(Time::ZERO, setup.clone(), recovery)
         .with_context(|| forged_log_advice(config))?;
     verifier.warm_up(host.chain());
-    let guard = Guard::default();
+    let guard = Arc::new(Guard::default());
     guard.follow_log(&host);
     let lease = host.lease().into();
     let mut stage_times = StageTimes::default();
@@ -153,7 +153,9 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let name = host.chain().fleet().name(me).unwrap_or(me.default_name());
     let (event_log, hosts) = (EventLog::new(), host.chain().fleet().count());
     let servers = Servers::new(config, secret, name, hosts, event_log.started_us);
-    let programs = Programs::open(config, host.chain());
+    let lifter = guard.clone();
+    let lifts = Arc::new(move |module, fault| lifter.lifts_fault(module, fault));
+    let programs = Programs::open(config, host.chain(), lifts);
     let protocol: Box<dyn Protocol> = match hooks.protocol {
         Some(wrap) => wrap(host, &setup),
         None => Box::new(host),

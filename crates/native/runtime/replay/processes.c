@@ -37,6 +37,7 @@ static long answer_fork(const struct call *call) {
     /* A signal can interrupt the wait for the supervisor's consent. */
     do result = plain ? RAW(clone, SIGCHLD) : pass_on(call);
     while (result == -EINTR);
+    if (result > 0) __atomic_add_fetch(&world->children, 1, __ATOMIC_RELAXED);
     if (result == 0) virtual_process = child, waiting_for_client = false, cancel_alarm();
     if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
     return result;

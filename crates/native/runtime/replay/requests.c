@@ -44,6 +44,7 @@ static void answer(enum request_end end) { tell(MESSAGE_ANSWER, answer_number(en
 /* A server would end here too, so the request has done all that it can. */
 static _Noreturn void end_program(long status) {
     if (RAW(getpid) == serving_process) answer(REQUEST_EXITED);
+    __atomic_sub_fetch(&world->children, 1, __ATOMIC_RELAXED);
     RAW(exit_group, status);
     __builtin_unreachable();
 }

@@ -88,7 +88,8 @@ struct world {
     uint64_t started_ns;  /* The date at which `uptime_ns` was zero. */
     uint64_t earliest_ns; /* The first uptime at which a thread wants to wake. */
     uint64_t timed;       /* A bit for each thread that does, by its id modulo 64. */
-    uint64_t forks;       /* How many times start-up has forked. */
+    uint32_t forks;       /* How many times start-up, or the replay, has forked. */
+    int32_t children;     /* How many of those processes have not exited. */
     uint64_t held;        /* While this is set, a thread that gets WAKE_SIGNAL stays in its handler. */
     uint64_t dials;       /* How many more outgoing connections succeed. */
     uint64_t peer;        /* The sender of the latest datagram. */

@@ -32,7 +32,7 @@ pub(crate) const LIBRARIES: &str = "/.cordon/lib";
 pub(crate) const REPLAY_LIBRARY: &str = "/.cordon/replay.so";
 
 /// The first byte of a TLS handshake.
-const TLS_HANDSHAKE: u8 = 0x16;
+pub(crate) const TLS_HANDSHAKE: u8 = 0x16;
 
 /// How the sandbox starts a server. Every path is absolute, as the server sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,5 +25,7 @@ pub use error::Error;
 pub use harness::{FIXED_DATE, Harness};
 pub use minimise::{Clients, last_client, minimise};
 pub use record::{Recorded, record};
-pub use sandbox::{Called, Mode, Request, Sandbox, Unknown, check_machine, set_real_time};
+pub use sandbox::{
+    Called, End, Finished, Judged, Mode, Request, Sandbox, Unknown, check_machine, set_real_time,
+};
 pub use site_table::SiteTable;

@@ -90,7 +90,7 @@ fn judge(
     let evidence = evidence.as_deref().unwrap_or(request);
     if !outcome.bugs.is_empty() {
         Ok(("fault", program.explain(evidence)?, None))
-    } else if outcome.over_budget {
+    } else if outcome.is_unfinished() {
         unchecked(program.why_unfinished(evidence)?)
     } else {
         Ok(("clean", program.explain(evidence)?, None))

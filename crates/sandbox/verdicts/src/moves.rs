@@ -75,7 +75,7 @@ impl Program {
             Elsewhere::OtherBug(fault.bug)
         } else if !new.is_empty() || other.may_still_trip(bug, theirs)? {
             Elsewhere::OtherRead
-        } else if outcome.over_budget {
+        } else if outcome.is_unfinished() {
             Elsewhere::Unfinished
         } else if kind(self) != kind(other) {
             Elsewhere::Unmapped

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cordon_native::BugName;
-use cordon_replay::evidence;
+use cordon_replay::{End, evidence};
 
 use crate::BugId;
 
@@ -30,9 +30,9 @@ pub struct Outcome {
     /// Every fault is tolerated, but what the program does next depends on the bytes that it read
     /// outside an object. Only [`Program::screen`](crate::Program::screen) finds this out.
     pub depends_on_guess: bool,
-    /// The replay could not be finished. That alone is never an exploit, but any `bugs` that were
-    /// found before it stopped still count.
-    pub over_budget: bool,
+    /// How far the replay got. That it was unfinished is never an exploit, but any `bugs` that were
+    /// found before it stopped still count. So an empty `bugs` means nothing: ask [`Outcome::is_clean`].
+    pub end: End,
     /// The time that the request's [evidence](Self::evidence) must carry, if any.
     pub date: Option<u64>,
     /// The request's evidence, if it was replayed in a real server.
@@ -60,6 +60,17 @@ impl Tripped {
 }
 
 impl Outcome {
+    /// Whether the input is known to trip nothing, which only a finished, faithful replay can show.
+    pub fn is_clean(&self) -> bool {
+        let faults = self.bugs.len() + self.faults.len() + self.doubtful.len() + self.far.len();
+        matches!(self.end, End::Finished(_)) && faults == 0 && !self.depends_on_guess
+    }
+
+    /// Whether the replay stopped for another reason than a fault.
+    pub fn is_unfinished(&self) -> bool {
+        self.end.unfinished().is_some()
+    }
+
     /// Whether this outcome has every bug of `other`.
     pub(crate) fn covers(&self, other: &Outcome) -> bool {
         other.bugs.iter().all(|bug| self.bugs.contains(bug))

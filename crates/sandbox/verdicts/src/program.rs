@@ -200,12 +200,11 @@ impl Program {
         self.harness().map_or(Ok(None), Harness::tolerated_request)
     }
 
-    /// Those of the `known` signatures whose bugs a request to a harness may go on to trip, if its faults go ahead.
+    /// Those of the `known` signatures whose bugs a request may go on to trip, if its faults go ahead.
     /// It is `None` if they may be any, as when it uses several bytes from outside its objects. This can take hundreds
     /// of replays, so it is for a request whose own bugs are all revoked or overridden.
     pub fn suspects(&self, request: &[u8], known: &[BugId]) -> Result<Option<Vec<BugId>>, Error> {
-        let Some(harness) = self.harness() else { return Ok(Some(Vec::new())) };
-        let Some(faults) = harness.suspects(request)? else { return Ok(None) };
+        let Some(faults) = replay!(self.suspects(request))? else { return Ok(None) };
         // A fault's own name decides first.
         let (mut suspects, others): (Vec<_>, Vec<_>) =
             faults.into_iter().map(BugName::id).partition(|bug| known.contains(bug));

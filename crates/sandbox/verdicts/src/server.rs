@@ -1,5 +1,6 @@
 //! A build of a real server, in the terms that the guard and the protocol use.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
-use cordon_replay::{Bundle, Sandbox};
+use cordon_replay::{Bundle, End, Judged, Sandbox};
 
 use crate::outcome::{Tripped, distinct};
 use crate::program::fits;
@@ -20,6 +21,7 @@ const WITNESS_BUDGET: Duration = Duration::from_millis(100);
 const WITNESS_BUDGET_PER_BYTE: Duration = Duration::from_micros(1);
 /// A member allows this many times as long, so that it finishes what f+1 witnesses have finished.
 const MEMBER_BUDGET_FACTOR: f64 = 2.5;
+const BEHIND_A_WRITE: &str = "the fault comes after a faulting write that is not lifted";
 
 /// Whose budget a replay has. A detector has a witness's, so that it reports only what they can check.
 #[derive(Clone, Copy)]
@@ -115,17 +117,17 @@ impl Server {
     fn replay_raw(
         &self,
         request: &[u8],
-        replay: fn(&Sandbox, &Bytes, Duration) -> (Transcript, Verdict),
+        replay: fn(&Sandbox, &Bytes, Duration) -> (Transcript, Judged),
     ) -> Result<Outcome, Error> {
         let budget = self.budget(request.len(), Role::Witness);
-        let (transcript, verdict) = replay(&self.sandbox, &Bytes::copy_from_slice(request), budget);
-        Ok(Outcome { transcript: Some(transcript.encode()), ..outcome(&available(verdict)?, None) })
+        let (transcript, judged) = replay(&self.sandbox, &Bytes::copy_from_slice(request), budget);
+        Ok(Outcome { transcript: Some(transcript.encode()), ..outcome(&available(judged)?, None) })
     }
 
     fn detect(&self, transcript: &Transcript) -> Result<Outcome, Error> {
         let evidence = transcript.encode();
-        let verdict = self.replay(transcript, evidence.len(), Role::Witness)?;
-        Ok(Outcome { transcript: Some(evidence), ..outcome(&verdict, None) })
+        let judged = self.replay(transcript, evidence.len(), Role::Witness)?;
+        Ok(Outcome { transcript: Some(evidence), ..outcome(&judged, None) })
     }
 
     pub fn proves(&self, evidence: &[u8], bug: BugId) -> Result<bool, Error> {
@@ -135,42 +137,90 @@ impl Server {
     /// Whether the evidence trips a fault with exactly this name. A name that only covered the fault
     /// could have any site or object as its other half.
     pub fn finds(&self, evidence: &[u8], bug: BugId, role: Role) -> Result<bool, Error> {
-        match self.replay_evidence(evidence, role)? {
-            Verdict::Abstained(why) => Err(Error::Abstained(describe(why))),
-            verdict => Ok(outcome(&verdict, None).bugs.contains(&bug)),
+        // Evidence that is not a transcript trips nothing on any host.
+        let Ok(transcript) = Transcript::decode(Bytes::copy_from_slice(evidence)) else {
+            return Ok(false);
+        };
+        let Judged { verdict, end } = self.replay(&transcript, evidence.len(), role)?;
+        let budget = self.budget(evidence.len(), role);
+        self.weigh_claim(bug, &verdict, end, || {
+            Ok(self.sandbox.judge_past_writes(&transcript, budget))
+        })
+    }
+
+    /// Says whether a replay shows `bug`, or shows that the claim is false. `past_writes` repeats the replay with
+    /// every faulting write going ahead.
+    ///
+    /// A host's own replay has passed the writes that its log lifts. It may yet learn of another lift, so a bug behind
+    /// any other write gets neither a vote nor blame. A program with no log only checks what hosts have signed.
+    pub fn weigh_claim(
+        &self,
+        bug: BugId,
+        verdict: &Verdict,
+        end: End,
+        past_writes: impl FnOnce() -> Result<Judged, Error>,
+    ) -> Result<bool, Error> {
+        let has_bug = |verdict| faults(verdict, false).any(|fault| fault.name.id() == bug);
+        match end {
+            _ if has_bug(verdict) => Ok(true),
+            End::Finished(_) => Ok(false),
+            End::Unfinished(why) => Err(Error::Abstained(describe(why))),
+            End::AtFault => {
+                let further = available(past_writes()?)?;
+                match faults(&further.verdict, false).any(|fault| fault.name.id() == bug) {
+                    true if self.sandbox.follows_lifts() => Err(Error::Abstained(BEHIND_A_WRITE)),
+                    is_found => Ok(is_found),
+                }
+            }
         }
     }
 
+    /// The faults that a request may trip if its faulting writes go ahead, unless they cannot be listed.
+    pub fn suspects(&self, request: &[u8]) -> Result<Option<BTreeSet<BugName>>, Error> {
+        let budget = self.budget(request.len(), Role::Witness);
+        let Judged { verdict, end } =
+            available(self.sandbox.survey_raw(&Bytes::copy_from_slice(request), budget))?;
+        let names = faults(&verdict, false).chain(faults(&verdict, true)).map(|it| it.name);
+        Ok(end.unfinished().is_none().then(|| names.collect()))
+    }
+
     pub fn explain(&self, evidence: &[u8]) -> Result<Vec<Fault>, Error> {
-        let verdict = self.replay_evidence(evidence, Role::Member)?;
+        let verdict = self.replay_evidence(evidence, Role::Member)?.verdict;
         Ok(faults(&verdict, false).map(|fault| self.for_people(fault)).collect())
     }
 
     pub fn fault(&self, evidence: &[u8], bug: BugId) -> Option<Fault> {
+        let Judged { verdict, end } = self.replay_evidence(evidence, Role::Member).ok()?;
+        self.fault_in(&verdict, bug).or_else(|| {
+            let transcript = Transcript::decode(Bytes::copy_from_slice(evidence)).ok();
+            let transcript = transcript.filter(|_| end == End::AtFault)?;
+            let budget = self.budget(evidence.len(), Role::Member);
+            self.fault_in(&self.sandbox.judge_past_writes(&transcript, budget).verdict, bug)
+        })
+    }
+
+    /// The first of a verdict's faults that a signature for `bug` blocks.
+    pub fn fault_in(&self, verdict: &Verdict, bug: BugId) -> Option<Fault> {
         let name = BugName::from_id(bug)?;
-        let verdict = self.replay_evidence(evidence, Role::Member).ok()?;
-        let mut faults = faults(&verdict, false).chain(faults(&verdict, true));
+        let mut faults = faults(verdict, false).chain(faults(verdict, true));
         Some(Fault { bug, ..self.for_people(faults.find(|fault| name.covers(fault.name))?) })
     }
 
     pub fn why_unfinished(&self, evidence: &[u8]) -> Result<String, Error> {
-        Ok(match self.replay_evidence(evidence, Role::Witness)? {
-            Verdict::Abstained(why) => describe(why),
-            _ => describe(Abstention::OverBudget),
-        }
-        .into())
+        let why = self.replay_evidence(evidence, Role::Witness)?.end.unfinished();
+        Ok(describe(why.unwrap_or(Abstention::OverBudget)).into())
     }
 
-    /// Evidence that is not a transcript trips nothing on any host, so it counts as clean.
-    fn replay_evidence(&self, evidence: &[u8], role: Role) -> Result<Verdict, Error> {
+    /// Evidence that is not a transcript cannot be replayed, so it shows nothing.
+    fn replay_evidence(&self, evidence: &[u8], role: Role) -> Result<Judged, Error> {
         match Transcript::decode(Bytes::copy_from_slice(evidence)) {
             Ok(transcript) => self.replay(&transcript, evidence.len(), role),
-            Err(_) => Ok(Verdict::Clean),
+            Err(_) => Ok(Judged::abstained(Abstention::Inconclusive)),
         }
     }
 
-    fn replay(&self, transcript: &Transcript, bytes: usize, role: Role) -> Result<Verdict, Error> {
-        available(self.sandbox.replay(transcript, self.budget(bytes, role)))
+    fn replay(&self, transcript: &Transcript, bytes: usize, role: Role) -> Result<Judged, Error> {
+        available(self.sandbox.judge(transcript, self.budget(bytes, role)))
     }
 
     fn budget(&self, bytes: usize, role: Role) -> Duration {
@@ -214,10 +264,11 @@ impl Server {
     }
 }
 
-fn available(verdict: Verdict) -> Result<Verdict, Error> {
-    match verdict {
+/// A failure of this machine is an error, unless the replay had found a fault by then.
+fn available(judged: Judged) -> Result<Judged, Error> {
+    match judged.verdict {
         Verdict::Abstained(why @ Abstention::Unavailable) => Err(Error::engine(describe(why))),
-        verdict => Ok(verdict),
+        _ => Ok(judged),
     }
 }
 
@@ -234,7 +285,7 @@ pub(crate) fn faults(
 }
 
 /// A faulting read is reportable only if `short_read_bytes` is set, and it is not within that of its object.
-pub(crate) fn outcome(verdict: &Verdict, short_read_bytes: Option<u64>) -> Outcome {
+pub(crate) fn outcome(Judged { verdict, end }: &Judged, short_read_bytes: Option<u64>) -> Outcome {
     let is_reportable = |fault: &&cordon_native::Fault| {
         let is_long = |max| fault.name.class != Class::Bounds || fault.extent > max;
         !fault.is_read() || short_read_bytes.is_some_and(is_long)
@@ -245,7 +296,7 @@ pub(crate) fn outcome(verdict: &Verdict, short_read_bytes: Option<u64>) -> Outco
         bugs: distinct(faults.clone().map(|fault| fault.name.id())),
         faults: distinct(faults.clone().map(|fault| Tripped::new(fault.name))),
         reportable: faults.filter(is_reportable).map(|fault| fault.name.id()).collect(),
-        over_budget: matches!(verdict, Verdict::Abstained(_)),
+        end: *end,
         ..Outcome::default()
     }
 }
@@ -254,6 +305,6 @@ pub(crate) fn describe(why: Abstention) -> &'static str {
     match why {
         Abstention::OverBudget => "the server used up the replay's processor time or memory",
         Abstention::Inconclusive => "the server ended or hung without a fault",
-        Abstention::Unavailable => "the server could not be started and confined",
+        Abstention::Unavailable => "the server could not be started and confined, or was killed",
     }
 }

@@ -78,14 +78,14 @@ fn no_date_proves_a_fault_after_2038_or_one_that_comes_of_the_leap_since_start_u
     let program = program();
     let [last, late] = [(1 << 31) - 1, 1 << 31].map(|time| dated(&attack(time), time));
     assert_eq!(program.run(&last).unwrap().bugs.len(), 1);
-    assert_eq!(program.run(&late).unwrap(), Outcome::default());
+    assert!(program.run(&late).unwrap().is_clean());
 
     let outcome = started.screen(b"x").unwrap();
     assert!(outcome.reportable.is_empty() && outcome.date.is_none());
     assert!(
         !started.proves(&dated(b"x", present()), *outcome.possible_bugs().next().unwrap()).unwrap()
     );
-    assert_eq!(started.detect(b"x").unwrap(), Outcome::default());
+    assert!(started.detect(b"x").unwrap().is_clean());
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn an_exploit_that_looks_like_dated_evidence_is_checked_and_confirmed_as_it_is()
         return name[size] = 1;
     }";
     let (program, request) = (common::load_with(source, &[], ""), dated(&[b'x'; 20], present()));
-    assert_eq!(program.run(&request).unwrap(), Outcome::default());
+    assert!(program.run(&request).unwrap().is_clean());
     for outcome in [program.screen(&request).unwrap(), program.detect(&request).unwrap()] {
         assert!(
             program.proves(&outcome.evidence(&request).unwrap(), outcome.reportable[0]).unwrap()
@@ -168,17 +168,17 @@ fn no_date_turns_a_benign_request_into_an_exploit() {
     for time in [present(), (1 << 31) - 1] {
         let evidence = dated(b"benign", time);
         assert!(!yearly.proves(&evidence, bug).unwrap());
-        assert_eq!(yearly.run(&evidence).unwrap(), Outcome::default());
+        assert!(yearly.run(&evidence).unwrap().is_clean());
         assert!(yearly.explain(&evidence).unwrap()[0].tolerated);
         assert!(yearly.proves(&dated(&attack(time), time), bug).unwrap());
     }
-    assert_eq!(yearly.detect(b"benign").unwrap(), Outcome::default());
+    assert!(yearly.detect(b"benign").unwrap().is_clean());
 }
 
 #[test]
 fn the_guard_tolerates_what_a_benign_request_trips_at_present() {
     let yearly = yearly();
-    assert_eq!(yearly.screen(b"benign").unwrap(), Outcome::default());
+    assert!(yearly.screen(b"benign").unwrap().is_clean());
     assert!(common::blocks(&yearly, b"!", &attack(present())));
 }
 
@@ -245,7 +245,7 @@ fn a_leap_of_years_does_not_excuse_a_bug_behind_a_revoked_read() {
     let program = common::load_with(source, &[b"benign"], "");
     let overflow = program.run(&[190, 0]).unwrap().bugs[0];
     let outcome = program.screen(&[190]).unwrap();
-    assert!(outcome.bugs.len() == 1 && outcome.bugs != [overflow] && !outcome.over_budget);
+    assert!(outcome.bugs.len() == 1 && outcome.bugs != [overflow] && !outcome.is_unfinished());
     assert!(common::suspects(&program, &[190], overflow));
     assert!(!common::suspects(&program, &[100], overflow));
 }
@@ -268,7 +268,7 @@ fn a_variant_that_needs_the_present_time_is_blocked_even_if_start_up_reads_the_c
     let (fresh, expired, aged) =
         ((present() - 60, b'f'), (1_710_000_000, b'e'), (1_700_000_000, b'a'));
     let passed = [fresh, expired, aged].map(|(time, kind)| {
-        assert_eq!(program.run(&request(time, kind)).unwrap(), Outcome::default());
+        assert!(program.run(&request(time, kind)).unwrap().is_clean());
         !common::blocks(&program, &request(0, b'e'), &request(time, kind))
     });
     assert_eq!(passed, [false; 3]);
@@ -286,13 +286,13 @@ fn a_request_that_trips_a_confirmed_bug_only_after_a_leap_of_years_is_not_blocke
         }";
     let program = common::load_with(source, &[b"benign"], "");
     assert!(common::blocks(&program, &[190, 0], &[200, 0]));
-    assert_eq!(program.run(b"x").unwrap(), Outcome::default());
+    assert!(program.run(b"x").unwrap().is_clean());
     let is_blocked = common::blocks(&program, &[190, 0], b"x");
     assert!(!is_blocked, "sandbox-21: a legitimate request is blocked");
     let (outcome, bug) = (program.screen(b"x").unwrap(), program.run(&[190, 0]).unwrap().bugs[0]);
     assert!(outcome.possible_bugs().any(|it| *it == bug), "an old server would have the fault");
     assert_eq!(outcome.unreported_read(|_| false), Some(bug));
-    assert!(!outcome.over_budget, "sandbox-29: no revocation can let the request pass");
+    assert!(!outcome.is_unfinished(), "sandbox-29: no revocation can let the request pass");
 }
 
 /// A request is a letter and an index. `o` uses the index on a server that has run for an hour, and `y` on one
@@ -340,7 +340,7 @@ fn a_fault_that_comes_of_the_leap_is_excused_whatever_its_extent_and_excuses_no_
 fn an_exploit_that_needs_a_young_server_is_not_called_clean() {
     let by_uptime = by_uptime();
     assert_eq!(by_uptime.run(b"y\x08").unwrap().bugs.len(), 1);
-    let is_clean = by_uptime.screen(b"y\x08").unwrap() == Outcome::default();
+    let is_clean = by_uptime.screen(b"y\x08").unwrap().is_clean();
     assert!(!is_clean, "an exploit for a young server is called clean");
 }
 

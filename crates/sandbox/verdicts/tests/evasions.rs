@@ -4,7 +4,6 @@
 mod common;
 
 use common::{Loaded, blocks, bugs, outcome};
-use cordon_sandbox::Outcome;
 
 const SOURCE: &str = include_str!("cases/evasions.c");
 
@@ -19,7 +18,7 @@ fn request(letter: u8, first: i64, second: i64) -> Vec<u8> {
 #[test]
 fn a_cursor_that_follows_its_block_overruns_it_as_the_same_bug() {
     let program = program();
-    assert_eq!(outcome(&program, &request(b'r', 1, 64)), Outcome::default());
+    assert!(outcome(&program, &request(b'r', 1, 64)).is_clean());
     assert!(blocks(&program, &request(b'r', 0, 17), &request(b'r', 1, 65)));
 }
 
@@ -35,7 +34,7 @@ fn an_index_that_changes_the_generation_is_the_same_bug() {
 #[test]
 fn a_small_number_in_a_function_pointer_is_a_fault() {
     let program = program();
-    assert_eq!(outcome(&program, &request(b'f', 4, 1)), Outcome::default());
+    assert!(outcome(&program, &request(b'f', 4, 1)).is_clean());
     for (depth, state) in [6, 9].into_iter().flat_map(|depth| (0..9).map(move |it| (depth, it))) {
         assert_eq!(bugs(&program, &request(b'f', depth, state)).len(), 1, "{depth} {state}");
     }
@@ -91,6 +90,6 @@ fn no_offset_turns_a_pointer_into_one_whose_use_is_excused() {
 fn a_tolerated_fault_is_tolerated_whether_or_not_its_block_holds_the_whole_request() {
     for [benign, other] in [["ab\ncd\n", "ab"], ["ab", "ab\ncd\n"]] {
         let program = common::load(common::folder(SOURCE, &[benign.as_bytes()]).path());
-        assert_eq!(outcome(&program, other.as_bytes()), Outcome::default());
+        assert!(outcome(&program, other.as_bytes()).is_clean());
     }
 }

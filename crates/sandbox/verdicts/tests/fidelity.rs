@@ -27,8 +27,8 @@ fn check_cases(source: &str, build: fn(&Path) -> Native) {
             }
             let outcomes = requests.each_ref().map(|request| program.run(request).unwrap());
             let screened = program.screen(&requests[0]).unwrap();
-            let found = outcomes.each_ref().map(|it| (it.bugs.len(), it.over_budget));
-            if found != expected || (screened.bugs.len(), screened.over_budget) != expected[0] {
+            let found = outcomes.each_ref().map(|it| (it.bugs.len(), it.is_unfinished()));
+            if found != expected || (screened.bugs.len(), screened.is_unfinished()) != expected[0] {
                 let faults = program.explain(&requests[0]).unwrap();
                 let first = faults.first().map(ToString::to_string);
                 wrong.push(format!("line {line}: {found:?} {first:?}"));
@@ -101,7 +101,7 @@ fn agrees(mark: &str, faults: bool) -> Outcome {
     }
     let outcome = BUILDS.0.run(&request).unwrap();
     assert!(faults || outcome.bugs.is_empty(), "sandbox-23: a correct program has a fault");
-    let is_noticed = outcome.over_budget || !outcome.bugs.is_empty();
+    let is_noticed = outcome.is_unfinished() || !outcome.bugs.is_empty();
     assert!(!faults || is_noticed, "a crash is called clean");
     outcome
 }
@@ -109,7 +109,7 @@ fn agrees(mark: &str, faults: bool) -> Outcome {
 /// The control of every case in `differences.c`, which all share its start-up.
 #[test]
 fn a_request_that_meets_no_difference_is_clean() {
-    assert_eq!(BUILDS.0.run(&[0, 0]).unwrap(), Outcome::default());
+    assert!(BUILDS.0.run(&[0, 0]).unwrap().is_clean());
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn an_access_that_a_pages_protection_forbids_is_a_fault() {
 #[test]
 fn a_program_may_rely_on_the_top_bytes_of_a_pointer_being_zeros() {
     for way in ["", " in a library call", " in arithmetic", " overwritten", " in a wide copy"] {
-        assert_eq!(agrees(&format!("/* top bits{way} */"), false), Outcome::default(), "{way}");
+        assert!(agrees(&format!("/* top bits{way} */"), false).is_clean(), "{way}");
     }
 }
 
@@ -159,7 +159,7 @@ fn an_exploit_that_overwrites_a_pointer_with_its_own_bytes_is_blocked() {
     let program = common::load_with(source, &[b"1 short"], "");
     assert!(common::blocks(&program, b"1 too long", b"2 too long"));
     let outcome = program.screen(b"= too long").unwrap();
-    assert!(outcome.over_budget || !outcome.bugs.is_empty(), "it must not pass as clean");
+    assert!(outcome.is_unfinished() || !outcome.bugs.is_empty(), "it must not pass as clean");
     let is_blocked = common::blocks(&program, b"1 too long", b"= too long");
     assert!(is_blocked, "a confirmed exploit is only unchecked");
 }

@@ -32,7 +32,7 @@ fn listed_files_are_read_through_streams_and_descriptors_and_the_reads_are_check
             let faults = [10, 11].map(|size| common::bugs(&program, &[letter, size]).len());
             assert_eq!(faults, [0, 1], "{}", letter as char);
         }
-        assert!((0..4).all(|path| program.run(&[b'?', path]).unwrap().over_budget));
+        assert!((0..4).all(|path| program.run(&[b'?', path]).unwrap().is_unfinished()));
     }
 }
 

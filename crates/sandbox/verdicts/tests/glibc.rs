@@ -82,7 +82,7 @@ fn every_call_gives_the_result_that_it_has_without_checks() {
         for (arguments, expected) in requests.iter().zip(native.lines(&requests)) {
             let request = [arguments, expected.as_bytes()].concat();
             let outcome = program.screen(&request).unwrap();
-            unchecked += usize::from(outcome.over_budget);
+            unchecked += usize::from(outcome.is_unfinished());
             if !outcome.bugs.is_empty() {
                 let faults = program.explain(&request).unwrap();
                 differences.push(format!("{}: {faults:?}", request[1..].escape_ascii()));

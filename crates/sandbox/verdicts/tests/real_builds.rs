@@ -96,7 +96,7 @@ fn a_call_of_the_wrong_type_works_as_on_x86_64() {
     let program = common::load(dir.path());
     for request in &requests {
         let outcome = common::outcome(&program, request);
-        assert!(outcome.bugs.len() == 1 && !outcome.over_budget, "line {}", request[0]);
+        assert!(outcome.bugs.len() == 1 && !outcome.is_unfinished(), "line {}", request[0]);
     }
     if cfg!(target_arch = "x86_64") {
         assert!(common::Native::unoptimized(dir.path()).faults(&requests).iter().all(|it| *it));

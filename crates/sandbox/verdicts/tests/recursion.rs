@@ -4,7 +4,6 @@
 mod common;
 
 use common::{Native, outcome};
-use cordon_sandbox::Outcome;
 
 fn request(letter: u8, depth: i64, work: i64) -> Vec<u8> {
     [&[letter][..], &depth.to_le_bytes(), &work.to_le_bytes()].concat()
@@ -21,9 +20,9 @@ fn runaway_recursion_is_one_fault_and_recursion_that_fits_natively_is_clean() {
         let runaways = [(overflows, 0), (-1, 0), (-1, 500)].map(|it| request(letter, it.0, it.1));
         let deep = request(letter, fits, 100);
         assert_eq!(native.faults(&[deep.clone(), runaways[0].clone()]), [false, true]);
-        assert_eq!(outcome(&program, &deep), Outcome::default());
+        assert!(outcome(&program, &deep).is_clean());
         let first = outcome(&program, &runaways[0]);
-        assert!(first.bugs.len() == 1 && !first.over_budget, "{}", letter as char);
+        assert!(first.bugs.len() == 1 && !first.is_unfinished(), "{}", letter as char);
         assert!(runaways.iter().all(|runaway| program.screen(runaway).unwrap().bugs == first.bugs));
         assert_eq!(program.explain(&runaways[0]).unwrap()[0].kind, "stack-overflow");
         assert!(!names.contains(&first.bugs));

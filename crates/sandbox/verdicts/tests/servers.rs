@@ -35,7 +35,7 @@ fn evidence_is_a_transcript_that_proves_exactly_its_own_name() {
 fn a_replay_that_runs_out_of_time_abstains_and_is_not_clean() {
     let program = server();
     let endless = program.screen(b"l\0").unwrap();
-    assert!(endless.over_budget && endless.bugs.is_empty());
+    assert!(endless.is_unfinished() && endless.bugs.is_empty());
     let (evidence, bug) = (endless.evidence(b"l\0").unwrap(), overflow(&program, b'a').1);
     assert!(matches!(program.confirms(&evidence, bug), Err(Error::Abstained(_))));
 }

@@ -3,7 +3,7 @@
 mod common;
 
 use common::outcome;
-use cordon_sandbox::{Outcome, build};
+use cordon_sandbox::build;
 
 const HARNESS: &str = "int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size)";
 const INITIALIZE: &str = "int LLVMFuzzerInitialize(int *count, char ***words)";
@@ -17,8 +17,8 @@ fn every_request_finds_the_state_of_start_up_whatever_came_before() {
     for &letter in b"sfcpFRPX1234" {
         let first = outcome(&program, &request(letter));
         assert_eq!(first.bugs.is_empty(), letter.is_ascii_alphabetic(), "{}", letter as char);
-        assert!(!first.over_budget);
-        assert_eq!(outcome(&program, b"-"), Outcome::default(), "after {}", letter as char);
+        assert!(!first.is_unfinished());
+        assert!(outcome(&program, b"-").is_clean(), "after {}", letter as char);
         outcome(&program, &request(letter));
         assert_eq!(b"1234".map(|letter| outcome(&program, &request(letter))), faults);
     }

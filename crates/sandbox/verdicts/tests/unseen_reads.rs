@@ -4,8 +4,6 @@ mod common;
 
 use std::sync::LazyLock;
 
-use cordon_sandbox::Outcome;
-
 const SOURCE: &str = include_str!("cases/unseen_reads.c");
 
 /// Tolerates the reads of one byte that may change.
@@ -23,7 +21,7 @@ fn assert_withheld(letter: u8) {
 }
 
 fn calls_the_exploit_clean(letter: u8) -> bool {
-    PROGRAM.screen(&[letter, 200]).unwrap() == Outcome::default()
+    PROGRAM.screen(&[letter, 200]).unwrap().is_clean()
 }
 
 #[test]

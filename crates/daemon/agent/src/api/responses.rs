@@ -59,6 +59,11 @@ pub(super) fn detected(service: &str, detection: DetectionOutcome) -> Response {
                           confirmed again";
             refuse(StatusCode::UNPROCESSABLE_ENTITY, name, advice)
         }
+        DetectionOutcome::Unchecked => {
+            let advice = "the input's replay could not be finished, so it may be an exploit; \
+                          `cordon service replay` says why";
+            refuse(StatusCode::UNPROCESSABLE_ENTITY, name, advice)
+        }
         DetectionOutcome::NotAnExploit => {
             let advice = "the input trips no fault, or only tolerated ones; \
                           `cordon service replay` shows what it does";

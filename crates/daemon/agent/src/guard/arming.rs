@@ -1,16 +1,17 @@
-//! Tells the sandboxes of real servers which signatures are decided.
+//! Tells the sandboxes of real servers which signatures are decided, and which are lifted.
 //!
 //! A replay notices an access that lands in another object only at a site that it was told of. Without
 //! this, `check` would allow the far variants of a bug that a running server stops.
 
 use std::sync::{Arc, Weak};
 
-use cordon_ledger::BuildId;
+use cordon_ledger::{BugId, BuildId, Digest, Signature};
+use cordon_native::BugName;
 use cordon_sandbox::Program;
 use tokio::sync::watch;
 
 use crate::guard::Guard;
-use crate::locks::lock_mutex;
+use crate::locks::{lock_mutex, read_lock};
 
 /// The programs that have been armed since the signatures last changed.
 #[derive(Default)]
@@ -20,6 +21,32 @@ pub(super) struct Armed {
 }
 
 impl Guard {
+    /// Whether the log lets any server of this module go on after a fault. An override does not count, since
+    /// other hosts could not repeat what a replay found behind it.
+    pub fn lifts_fault(&self, module: Digest, fault: BugName) -> bool {
+        let services = self.services();
+        let mut builds = services.live().filter(|it| it.1.module.digest == module);
+        builds.any(|(build, _)| {
+            let is_lifted = |bug| {
+                let observers =
+                    services.observing_groups(Signature { build, bug }, BugName::id_covers);
+                self.is_revoked(build, bug) || observers.is_some()
+            };
+            if self.is_decided(build, &fault.id()) {
+                return is_lifted(fault.id());
+            }
+            let has_lifts = services.observations(build).is_some()
+                || services.sharing(build).any(|it| !it.1.revoked.is_empty());
+            let mut covering = if has_lifts { self.decided_names(build) } else { Vec::new() };
+            covering.retain(|name| name.covers(fault));
+            !covering.is_empty() && covering.iter().all(|name| is_lifted(name.id()))
+        })
+    }
+
+    pub(super) fn is_revoked(&self, build: BuildId, bug: BugId) -> bool {
+        self.is_decided(build, &bug) && read_lock(&self.table).basis(build, bug).is_none()
+    }
+
     pub(super) fn arm_sandbox(&self, build: BuildId, program: &Arc<Program>) {
         let Some(sandbox) = program.native() else { return };
         let mut armed = lock_mutex(&self.armed);

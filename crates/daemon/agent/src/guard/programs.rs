@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, chunk_hashes};
+use cordon_native::BugName;
 use cordon_sandbox::Program;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -20,6 +21,9 @@ use crate::files::config::Config;
 use crate::files::replace::create;
 use crate::files::setup::module_path;
 use crate::locks::{lock_mutex, read_lock, write_lock};
+
+/// Says whether the log lets the servers of a module go on after a fault.
+pub(crate) type Lifts = Arc<dyn Fn(Digest, BugName) -> bool + Send + Sync>;
 
 pub(crate) struct Programs {
     /// The folders to search for modules. Fetched modules are saved in the first.
@@ -32,6 +36,7 @@ pub(crate) struct Programs {
     /// The hashes of the chunks of each module that a peer has asked about.
     hashes: Mutex<BTreeMap<Digest, Vec<Digest>>>,
     warmth: Mutex<Warmth>,
+    lifts: Option<Lifts>,
 }
 
 /// What decides which sandboxes keep running between replays.
@@ -44,7 +49,7 @@ struct Warmth {
 
 impl Programs {
     /// Loads the builds that have signatures, so that a restarted host blocks at once.
-    pub fn open(config: &Config, chain: &Chain) -> Self {
+    pub fn open(config: &Config, chain: &Chain, lifts: Lifts) -> Self {
         let programs = Self {
             folders: [config.data.join("modules")]
                 .into_iter()
@@ -55,6 +60,7 @@ impl Programs {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             warmth: Mutex::default(),
+            lifts: Some(lifts),
         };
         let has_signatures = |id| chain.services().sharing(id).any(|it| !it.1.ordered.is_empty());
         for (_, build) in chain.services().live().filter(|it| has_signatures(it.0)) {
@@ -197,6 +203,10 @@ impl Programs {
         if vet {
             program.check_tolerance()?;
         }
+        if let Some((sandbox, lifts)) = program.native().zip(self.lifts.clone()) {
+            let digest = module.digest;
+            sandbox.follow_lifts(move |name| lifts(digest, name));
+        }
         let (program, file) = (Arc::new(program), File::open(path)?);
         // A program that is loaded again stays as it is, since the code cache's notes offer its copies.
         let mut loaded = write_lock(&self.loaded);
@@ -282,6 +292,7 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             warmth: Mutex::default(),
+            lifts: None,
         }
     }
 
@@ -342,6 +353,7 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             warmth: Mutex::default(),
+            lifts: None,
         };
         fs::write(&folder, "a file is in the folder's place").unwrap();
         assert!(programs.load(&module, Some(bytes.clone()), false).unwrap());
@@ -374,6 +386,7 @@ mod tests {
             unsaved: Mutex::default(),
             hashes: Mutex::default(),
             warmth: Mutex::default(),
+            lifts: None,
         };
         let [retired, live] = builds.each_ref().map(|(_, module)| {
             assert!(programs.load(module, None, false).unwrap());

@@ -43,7 +43,7 @@ impl Repeats {
         }
         let outcome = replay()?;
         let is_small = conditions.request.len() <= SMALL_BODY_BYTES_MAX;
-        if is_small && !outcome.bugs.is_empty() && !outcome.over_budget {
+        if is_small && !outcome.bugs.is_empty() && !outcome.is_unfinished() {
             let mut latest = lock_mutex(&self.0);
             latest.retain(|(earlier, _)| earlier.date == conditions.date);
             latest.truncate(REPEATED_ATTACKS_MAX - 1);
@@ -55,7 +55,7 @@ impl Repeats {
 
 #[cfg(test)]
 mod tests {
-    use cordon_sandbox::BugId;
+    use cordon_sandbox::{BugId, End};
 
     use super::*;
 
@@ -70,7 +70,8 @@ mod tests {
 
     #[test]
     fn only_a_finished_attack_is_recalled_and_only_under_the_same_conditions() {
-        let attack = Outcome { bugs: vec![BugId::default()], ..Outcome::default() };
+        let attack =
+            Outcome { bugs: vec![BugId::default()], end: End::AtFault, ..Outcome::default() };
         assert!(!is_replayed_again(&attack, FIRST));
         for other in [
             Conditions { module: [1; 32], ..FIRST },
@@ -81,6 +82,6 @@ mod tests {
             assert!(is_replayed_again(&attack, other));
         }
         assert!(is_replayed_again(&Outcome::default(), FIRST));
-        assert!(is_replayed_again(&Outcome { over_budget: true, ..attack }, FIRST));
+        assert!(is_replayed_again(&Outcome { end: End::default(), ..attack }, FIRST));
     }
 }

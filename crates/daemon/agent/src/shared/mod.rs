@@ -61,7 +61,7 @@ pub(crate) struct Agent {
     /// The protocol's state machine. Only the engine steps it; other threads lock it to read.
     pub protocol: Mutex<Box<dyn Protocol>>,
     pub store: Mutex<Store<FileDisk>>,
-    pub guard: Guard,
+    pub guard: Arc<Guard>,
     /// One permit for each request that may be held at a time.
     pub held_requests: Semaphore,
     /// Where checks are replayed, by the size of their input.

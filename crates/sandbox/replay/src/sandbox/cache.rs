@@ -4,6 +4,7 @@
 //! copy, and only a copy that nobody has locked is ever deleted. A copy's name includes the id of this
 //! boot, because its files are not synced, and may be damaged after a loss of power.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
@@ -22,6 +23,7 @@ const UNUSED_MAX: Duration = Duration::from_secs(24 * 3600);
 const USE_NOTED_EVERY: Duration = Duration::from_secs(600);
 /// Every file seems to date from the middle of 2025, shortly before the sandbox's clock starts.
 const MODIFIED: Duration = Duration::from_secs(1_750_000_000);
+const URANDOM: &str = "/dev/urandom";
 const URANDOM_BYTES: u64 = 1 << 20;
 
 pub struct Unpacked {
@@ -29,8 +31,31 @@ pub struct Unpacked {
     pub root: PathBuf,
     /// An empty folder, in which a mount namespace can build its own root.
     pub jail: PathBuf,
+    /// Each of the copy's folders, as it was when the copy was known to be whole.
+    folders: Vec<(PathBuf, Option<Stamp>)>,
     _lock: File,
     _spare: Option<TempDir>,
+}
+
+/// An inode, and the time of its last change. A folder's changes whenever it gains or loses an entry.
+pub type Stamp = (u64, i64, i64);
+
+pub fn stamp(path: &Path) -> Option<Stamp> {
+    fs::metadata(path).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
+impl Unpacked {
+    /// Whether no file has been deleted or replaced. Operators may delete the cache at any time.
+    pub fn is_intact(&self) -> bool {
+        self.folders.iter().all(|(path, then)| then.is_some() && stamp(path) == *then)
+    }
+}
+
+fn stamp_folders(copy: &Path, launch: &Launch) -> Vec<(PathBuf, Option<Stamp>)> {
+    let paths = launch.entries.iter().map(|it| it.path.as_str()).chain([URANDOM]);
+    let folders = BTreeSet::from_iter(paths.filter_map(|it| Some(it.rsplit_once('/')?.0)));
+    let real = folders.into_iter().map(|it| inside(&copy.join("root"), it));
+    real.map(|path| (path.clone(), stamp(&path))).collect()
 }
 
 /// If the cache's disk is full or read-only, the copy is a temporary one, so that the host still replays.
@@ -76,6 +101,8 @@ fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
         guard.unlock()?;
         guard.lock()?;
     }
+    // The stamps come before the check, so that they miss no deletion after it.
+    let mut folders = stamp_folders(&copy, launch);
     if !is_whole(&copy, launch) {
         let contents = bundle.contents.read()?;
         if blake3::hash(&contents) != launch.contents {
@@ -84,6 +111,10 @@ fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
         sweep(&cache, &boot)
             .and_then(|()| replace(&copy, launch, &contents))
             .map_err(Error::file(&copy))?;
+        folders = stamp_folders(&copy, launch);
+        if !is_whole(&copy, launch) {
+            return Err(Error::file(&copy)(rustix::io::Errno::NOENT.into()));
+        }
     }
     let lock = File::open(&copy)?;
     lock.lock_shared()?;
@@ -92,7 +123,13 @@ fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
     }
     // A child that another thread is starting may hold a copy of this descriptor, so closing is not enough.
     guard.unlock()?;
-    Ok(Unpacked { root: copy.join("root"), jail: copy.join("jail"), _lock: lock, _spare: None })
+    Ok(Unpacked {
+        root: copy.join("root"),
+        jail: copy.join("jail"),
+        folders,
+        _lock: lock,
+        _spare: None,
+    })
 }
 
 /// The programs in the cache are run, so nobody else may be able to change them.
@@ -117,12 +154,13 @@ pub fn inside(root: &Path, path: &str) -> PathBuf {
 /// Notices files that another program has deleted or written to, which would silently change verdicts.
 fn is_whole(copy: &Path, launch: &Launch) -> bool {
     let (root, modified) = (copy.join("root"), SystemTime::UNIX_EPOCH + MODIFIED);
-    launch.entries.iter().all(|entry| {
-        fs::symlink_metadata(inside(&root, &entry.path)).is_ok_and(|it| {
-            it.is_file().then_some(it.len()) == entry.size
-                && (!it.is_file() || it.modified().is_ok_and(|at| at == modified))
+    inside(&root, URANDOM).exists()
+        && launch.entries.iter().all(|entry| {
+            fs::symlink_metadata(inside(&root, &entry.path)).is_ok_and(|it| {
+                it.is_file().then_some(it.len()) == entry.size
+                    && (!it.is_file() || it.modified().is_ok_and(|at| at == modified))
+            })
         })
-    })
 }
 
 fn sweep(cache: &Path, boot: &str) -> io::Result<()> {
@@ -162,7 +200,7 @@ fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
         fs::rename(&draft, path)
     };
     let mut random = blake3::Hasher::new_derive_key("cordon sandbox urandom 1").finalize_xof();
-    write("/dev/urandom", 0o600, &mut (&mut random).take(URANDOM_BYTES))?;
+    write(URANDOM, 0o600, &mut (&mut random).take(URANDOM_BYTES))?;
     let mut contents = zstd::Decoder::with_buffer(contents)?;
     for entry in &launch.entries {
         let (path, mode) = (inside(&root, &entry.path), entry.mode & 0o755);

@@ -5,8 +5,8 @@ use std::io;
 use cordon_native::{Abstention, BugName, Fault, Verdict};
 
 use super::{
-    BENIGN_PROCESSOR, Mode, Outcome, Request, Sandbox, Snapshot, Stop, Unknown, is_known, lesson,
-    verdict,
+    BENIGN_PROCESSOR, End, Judged, Mode, Outcome, Request, Sandbox, Snapshot, Stop, Unknown,
+    is_known, judge, lesson, play_past,
 };
 use crate::{Bundle, Error, evidence};
 
@@ -23,8 +23,8 @@ pub struct Called {
     pub depends_on_date: bool,
     /// Whether the same is true of its start-up.
     pub start_up_depends_on_date: bool,
-    /// Why it stopped, unless it returned, ended the program, or tripped a fault that cannot go ahead.
-    pub unfinished: Option<Abstention>,
+    /// A request that ends the program has finished.
+    pub end: End,
     /// Whether it stopped for want of time, room, a file or a program, where a server would have gone on.
     pub was_cut_short: bool,
     /// Set by a caller whose further replay of the request was unfinished.
@@ -60,7 +60,11 @@ impl Sandbox {
     ) -> Result<Called, Error> {
         self.0.with_snapshot(|snapshot| {
             let call = |request| {
-                play(snapshot, request).map(|it| Called::new(self.bundle(), snapshot, &it))
+                let play = |passes: Option<_>| match passes {
+                    Some(passes) => snapshot.request_past(request, &passes),
+                    None => play(snapshot, request),
+                };
+                play_past(self.bundle(), self.0.lifts.get(), play).map(|it| Called::new(self.bundle(), snapshot, &it))
             };
             let called = call(request)?;
             let faults =
@@ -74,6 +78,10 @@ impl Sandbox {
             }
             let followed = call(Request { follows: true, ..request })?;
             Ok(if followed.verdict == called.verdict { followed } else { called })
+        })
+        .and_then(|called| match called.verdict {
+            Verdict::Abstained(Abstention::Unavailable) => Err(io::Error::other("the replay was killed, or could not be watched").into()),
+            _ => Ok(called),
         })
     }
 
@@ -174,7 +182,7 @@ impl Sandbox {
 impl Called {
     fn new(bundle: &Bundle, snapshot: &Snapshot, outcome: &Outcome) -> Self {
         let is_tolerated = |fault: &&Fault| is_known(bundle, fault) && bundle.tolerates(fault);
-        let (verdict, heard) = (verdict(bundle, outcome), &outcome.heard);
+        let (Judged { verdict, end }, heard) = (judge(bundle, outcome), &outcome.heard);
         let names = |faults: &[Fault]| -> Vec<_> {
             faults.iter().filter(|it| !it.far && !bundle.tolerates(it)).map(|it| it.name).collect()
         };
@@ -187,18 +195,11 @@ impl Called {
         let has_read = heard.faults.iter().any(reads_outside);
         let unless_answered = if has_read { Unknown::Several } else { Unknown::Unused };
         Self {
-            unfinished: match (&verdict, &outcome.stop) {
-                (Verdict::Abstained(why), _) => Some(*why),
-                (_, None | Some(Stop::Faulted)) => None,
-                (_, Some(Stop::OverBudget)) => Some(Abstention::OverBudget),
-                (_, Some(_)) => Some(Abstention::Inconclusive),
-            },
+            end,
             was_cut_short: matches!(
                 outcome.stop,
                 Some(Stop::OverBudget | Stop::Hung | Stop::Failed(_))
-            ) || heard.refused.is_some()
-                || heard.gave_up
-                || !heard.unknown_paths.is_empty(),
+            ) || heard.has_met_limit(),
             verdict,
             tolerated: outcome.heard.faults.iter().filter(is_tolerated).copied().collect(),
             may_hide_more: false,

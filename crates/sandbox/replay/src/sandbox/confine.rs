@@ -18,7 +18,7 @@ use rustix::thread::{CapabilitySet, CapabilitySets};
 use super::cache::{Unpacked, inside};
 use super::child::{Child, CommandLine};
 use super::filters;
-use super::jail::{DEVICES, Jail};
+use super::jail::{DEVICES, Namespaces};
 use crate::Error;
 use crate::bundle::{LIBRARIES, LOADER, Launch, REPLAY_LIBRARY};
 
@@ -126,7 +126,7 @@ pub fn check_machine(cache: &Path) -> Result<(), Error> {
 pub fn spawn(
     launch: &Launch,
     unpacked: &Unpacked,
-    jail: &Jail,
+    namespaces: &Namespaces,
     channel: OwnedFd,
     output: OwnedFd,
 ) -> Result<Child, Error> {
@@ -134,7 +134,6 @@ pub fn spawn(
     let command = command_line(launch, &unpacked.root)?;
     let root =
         CString::new(unpacked.root.as_os_str().as_encoded_bytes()).map_err(io::Error::from)?;
-    let namespaces = jail.namespaces(unpacked)?;
     let rules = landlock_rules(&unpacked.root, true)?;
     let filter = filters::start_up().map_err(io::Error::other)?;
     let is_root = rustix::process::getuid().is_root() || rustix::process::geteuid().is_root();

@@ -3,6 +3,7 @@
 //! The kernel's own limit on processes counts the whole user, and exempts root, so the supervisor counts
 //! instead. Each answer depends only on the call's registers, which the replay cannot change meanwhile.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use super::tasks::Tasks;
@@ -16,13 +17,15 @@ const FILES_MAX: u32 = 1024;
 
 pub struct Consent {
     pub listener: OwnedFd,
+    /// The processes to which the replay has sent a signal that may end them, other than by `abort`.
+    pub signalled: BTreeSet<i32>,
     clones: u32,
     files: u32,
 }
 
 impl Consent {
     pub fn new(listener: OwnedFd) -> Self {
-        Self { listener, clones: 0, files: 0 }
+        Self { listener, signalled: BTreeSet::new(), clones: 0, files: 0 }
     }
 
     /// Answers one call. The listener must be readable.
@@ -35,11 +38,10 @@ impl Consent {
         if unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) } != 0 {
             return Ok(());
         }
-        let (flags, error) =
-            match self.allows(call.data.nr.into(), call.data.args[0] as i32, tasks)? {
-                true => (libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32, 0),
-                false => (0, -libc::EPERM),
-            };
+        let (flags, error) = match self.allows(call.data.nr.into(), call.data.args, tasks)? {
+            true => (libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32, 0),
+            false => (0, -libc::EPERM),
+        };
         let answer = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
         // SAFETY: This request reads one such structure.
         unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
@@ -47,7 +49,12 @@ impl Consent {
     }
 
     /// A limit ends the replay, since an error would lead it where no server goes.
-    fn allows(&mut self, call: libc::c_long, target: i32, tasks: &mut Tasks) -> Result<bool, Stop> {
+    fn allows(
+        &mut self,
+        call: libc::c_long,
+        arguments: [u64; 6],
+        tasks: &mut Tasks,
+    ) -> Result<bool, Stop> {
         let is_over = match call {
             libc::SYS_clone => {
                 tasks.expect_more();
@@ -60,7 +67,14 @@ impl Consent {
             }
             libc::SYS_kill | libc::SYS_tgkill => {
                 tasks.expect_more();
-                return Ok(tasks.processes().contains(&target));
+                let target = arguments[0] as i32;
+                let signal = arguments[if call == libc::SYS_kill { 1 } else { 2 }] as i32;
+                let is_own = tasks.processes().contains(&target);
+                self.signalled.extend(
+                    (is_own && ![0, libc::SIGSTOP, libc::SIGCONT, libc::SIGABRT].contains(&signal))
+                        .then_some(target),
+                );
+                return Ok(is_own);
             }
             _ => return Ok(false),
         };

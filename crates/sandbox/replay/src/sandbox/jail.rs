@@ -3,10 +3,11 @@
 //! The kernel makes and destroys namespaces under locks that the whole machine queues for. So each sandbox makes its
 //! own once, and keeps them while it is stopped.
 
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsStr};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -15,7 +16,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::mount::mount_bind_recursive;
 use rustix::thread::{UnshareFlags, move_into_link_name_space};
 
-use super::cache::Unpacked;
+use super::cache::{Stamp, Unpacked, stamp};
 use super::child::Child;
 use super::wire::{Channel, Kind};
 
@@ -78,6 +79,14 @@ impl Namespaces {
         })
     }
 
+    /// Whether each mount point is still there.
+    pub fn are_intact(&self) -> bool {
+        let mut mounts = self.root.iter().flat_map(|root| &root.mounts);
+        mounts.all(|it| {
+            stamp(OsStr::from_bytes(it.target.as_bytes()).as_ref()) == Some(it.target_stamp)
+        })
+    }
+
     pub fn enter(&self) -> io::Result<()> {
         Ok(self
             .descriptors
@@ -98,8 +107,8 @@ struct Mount {
     source: CString,
     target: CString,
     /// A mount is lost if either end is deleted. These tell when one has been made again.
-    inodes: [u64; 2],
-    target_changed: [i64; 2],
+    source_inode: u64,
+    target_stamp: Stamp,
 }
 
 impl Root {
@@ -111,8 +120,8 @@ impl Root {
             Ok(Mount {
                 source: text(source)?,
                 target: text(&target)?,
-                inodes: [source.metadata()?.ino(), status.ino()],
-                target_changed: [status.ctime(), status.ctime_nsec()],
+                source_inode: source.metadata()?.ino(),
+                target_stamp: (status.ino(), status.ctime(), status.ctime_nsec()),
             })
         };
         let sources =

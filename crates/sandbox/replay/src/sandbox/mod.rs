@@ -12,6 +12,8 @@ mod consent;
 mod crashes;
 mod filters;
 mod jail;
+mod judge;
+mod lifts;
 mod peers;
 mod player;
 mod ranges;
@@ -25,17 +27,21 @@ mod watch;
 mod wire;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
-use cordon_native::{Abstention, BugName, Fault, SiteKey, Tolerated, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Fault, Tolerated, Transcript, Verdict};
 
 use crate::{Bundle, Error};
 pub use calls::Called;
 pub use confine::{check_machine, set_real_time};
 pub(crate) use jail::Jail;
+pub(crate) use judge::is_known;
+use judge::judge;
+pub use judge::{End, Finished, Judged};
+use lifts::{Lifts, play_past};
 pub(crate) use player::{Progress, is_answer};
-pub(crate) use readings::each_reading;
+pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
 pub(crate) use snapshot::{Outcome, Snapshot};
 pub(crate) use watch::Stop;
@@ -62,6 +68,8 @@ struct Shared {
     cache: PathBuf,
     learning: bool,
     jail: Jail,
+    lifts: OnceLock<Lifts>,
+    entrances: OnceLock<Vec<Entrance>>,
     state: Mutex<State>,
     changed: Condvar,
     /// Held while a snapshot starts, so that `state` is never held for long.
@@ -106,8 +114,18 @@ impl Sandbox {
             last_used: Instant::now(),
         };
         let (state, changed, starting) = (Mutex::new(state), Condvar::new(), Mutex::new(()));
-        let jail = Jail::default();
-        Self(Arc::new(Shared { bundle, cache, learning, jail, state, changed, starting }))
+        let (jail, lifts, entrances) = Default::default();
+        Self(Arc::new(Shared {
+            bundle,
+            cache,
+            learning,
+            jail,
+            lifts,
+            entrances,
+            state,
+            changed,
+            starting,
+        }))
     }
 
     pub fn bundle(&self) -> &Arc<Bundle> {
@@ -176,6 +194,15 @@ impl Sandbox {
         }
     }
 
+    /// Has replays go on after each faulting write that `is_lifted`, as servers do. Only the first call counts.
+    pub fn follow_lifts(&self, is_lifted: impl Fn(BugName) -> bool + Send + Sync + 'static) {
+        self.0.lifts.get_or_init(|| Arc::new(is_lifted));
+    }
+
+    pub fn follows_lifts(&self) -> bool {
+        self.0.lifts.get().is_some()
+    }
+
     /// How many times the names have changed.
     pub fn arming(&self) -> u64 {
         self.0.state().arming
@@ -183,7 +210,21 @@ impl Sandbox {
 
     /// `cpu` limits the processor time of all the server's threads and processes together.
     pub fn replay(&self, transcript: &Transcript, cpu: Duration) -> Verdict {
-        self.replay_with_progress(transcript, cpu).0
+        self.judge(transcript, cpu).verdict
+    }
+
+    /// Like [`Sandbox::replay`], and also says how a replay with faults ended.
+    pub fn judge(&self, transcript: &Transcript, cpu: Duration) -> Judged {
+        self.judge_if_any(self.outcome(transcript, cpu))
+    }
+
+    /// The same, with every faulting write going ahead. The later faults may be the doing of the earlier.
+    pub fn judge_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Judged {
+        self.judge_if_any(self.outcome_past_writes(transcript, cpu))
+    }
+
+    fn judge_if_any(&self, outcome: Option<Outcome>) -> Judged {
+        outcome.map_or(Judged::abstained(Abstention::Unavailable), |it| judge(self.bundle(), &it))
     }
 
     /// Also returns how far the replay got. It counts no event as played if the server took them all and fell idle.
@@ -196,7 +237,7 @@ impl Sandbox {
             return (Verdict::Abstained(Abstention::Unavailable), Progress::default());
         };
         let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
-        (verdict(&self.0.bundle, &outcome), Progress { played, ..outcome.progress })
+        (judge(&self.0.bundle, &outcome).verdict, Progress { played, ..outcome.progress })
     }
 
     /// Every fault that the transcript trips, however its replay ends.
@@ -205,7 +246,15 @@ impl Sandbox {
     }
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
-        self.0.with_snapshot(|snapshot| snapshot.replay(transcript, cpu)).ok()
+        let replay = |snapshot: &Snapshot| {
+            let play = |passes| snapshot.replay_past(transcript, cpu, passes);
+            play_past(self.bundle(), self.0.lifts.get(), play)
+        };
+        self.0.with_snapshot(replay).ok()
+    }
+
+    fn outcome_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
+        self.0.with_snapshot(|it| it.replay_past(transcript, cpu, Some(Arc::new(|_| true)))).ok()
     }
 }
 
@@ -290,7 +339,7 @@ impl Shared {
         Ok(snapshot)
     }
 
-    /// The snapshot may have been killed since its last use, so a failure earns one fresh start.
+    /// The snapshot may have been killed, or have lost its files, since its last use, so a failure earns one fresh start.
     fn with_snapshot<T>(
         self: &Arc<Self>,
         work: impl Fn(&Snapshot) -> std::io::Result<T>,
@@ -354,37 +403,7 @@ fn spawn<T>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<()> {
     std::thread::Builder::new().name("sandbox".into()).spawn(work).map(drop)
 }
 
-/// Returns whether the build has the site and the object that `fault` names.
-pub(crate) fn is_known(bundle: &Bundle, fault: &Fault) -> bool {
-    let has = |key| bundle.sites().get(key).is_some();
-    has(fault.name.site) && (fault.name.object == SiteKey::NONE || has(fault.name.object))
-}
-
 /// What to tolerate once a benign request has tripped `fault`. How far apart two objects lie differs from run to run.
 pub(crate) fn lesson(fault: &Fault) -> Tolerated {
     Tolerated(Fault { extent: if fault.far { u64::MAX } else { fault.extent }, ..*fault })
-}
-
-fn verdict(bundle: &Bundle, outcome: &Outcome) -> Verdict {
-    let Outcome { stop, heard, .. } = outcome;
-    if heard.garbled || !heard.faults.iter().all(|fault| is_known(bundle, fault)) {
-        return Verdict::Abstained(Abstention::Inconclusive);
-    }
-    let faults = heard.faults.iter().copied().filter(|it| !bundle.tolerates(it));
-    let (doubtful, faults): (Vec<_>, Vec<_>) =
-        faults.partition(|it| outcome.doubtful.contains(&it.name));
-    match stop {
-        _ if faults.iter().any(|fault| !fault.far) => Verdict::Faulted(faults),
-        None if outcome.called_for_help || heard.refused.is_some() || !doubtful.is_empty() => {
-            Verdict::Abstained(Abstention::Inconclusive)
-        }
-        // Far accesses alone are as good as clean to most callers, so the replay must have finished.
-        None if !faults.is_empty() => Verdict::Faulted(faults),
-        None => Verdict::Clean,
-        Some(Stop::OverBudget) => Verdict::Abstained(Abstention::OverBudget),
-        Some(Stop::Faulted | Stop::Ended | Stop::Hung) => {
-            Verdict::Abstained(Abstention::Inconclusive)
-        }
-        Some(Stop::Failed(_)) => Verdict::Abstained(Abstention::Unavailable),
-    }
 }

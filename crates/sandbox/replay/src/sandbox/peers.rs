@@ -3,7 +3,7 @@
 //! The server may pass any descriptor as a socket, so every call here is one that cannot block, and a
 //! peer that gives an error is simply dropped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
@@ -22,6 +22,8 @@ const CONNECTIONS_MAX: usize = 256;
 const SOCKETS_MAX: usize = 256;
 /// The kernel may lower this, to about 400 KB by default.
 const SEND_BUFFER_BYTES: usize = 4 << 20;
+/// The longest datagrams that UDP carries over IPv4 and over IPv6.
+const DATAGRAM_BYTES_MAX: [usize; 2] = [65_507, 65_527];
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
@@ -43,6 +45,7 @@ struct Peer {
     is_routing: bool,
     /// Whether the server takes it for a UDP socket.
     is_udp: bool,
+    is_ipv6: bool,
     last_used: u64,
 }
 
@@ -69,6 +72,7 @@ impl Peers {
             self.insert(Key::Socket(inode), socket);
             let peer = self.peers.entry(Key::Socket(inode));
             peer.and_modify(|peer| {
+                peer.is_ipv6 = family == libc::AF_INET6 as u32;
                 (peer.is_routing, peer.is_udp) = (family == libc::AF_NETLINK as u32, is_udp)
             });
         }
@@ -86,6 +90,7 @@ impl Peers {
             drained: false,
             is_routing: false,
             is_udp: false,
+            is_ipv6: false,
             last_used,
         };
         self.peers.insert(key, peer);
@@ -108,28 +113,30 @@ impl Peers {
 
     /// Gives the first that is still open from `position` on. Of those that share an address, only the
     /// first is served by the worker in the snapshot.
-    fn listener(&self, among: &[Listener], position: u16) -> Option<BorrowedFd<'_>> {
+    fn listener(&self, among: &[Listener], position: u16) -> Option<&Peer> {
         let open = |(inode, _): &Listener| self.peers.get(&Key::Socket(*inode));
         let first = usize::from(position).checked_rem(among.len())?;
         let mut onwards = among[first..].iter().chain(&among[..first]);
-        let peer = onwards.find_map(|(_, address)| {
+        onwards.find_map(|(_, address)| {
             among.iter().filter(|(_, other)| other == address).find_map(open)
-        });
-        Some(peer?.socket.as_fd())
+        })
     }
 
     pub fn has_listener(&self) -> bool {
         self.listener(&self.listeners, 0).is_some()
     }
 
-    pub fn takes_datagrams(&self) -> bool {
-        self.listener(&self.datagram_sockets, 0).is_some()
+    /// Returns one position for each of these sockets' addresses that is still open.
+    pub fn positions(&self, among: &[Listener]) -> Vec<u16> {
+        let mut seen = BTreeSet::new();
+        let open = (0..).zip(among).filter(|(_, it)| self.peers.contains_key(&Key::Socket(it.0)));
+        open.filter(|(_, it)| seen.insert(it.1)).map(|(position, _)| position).collect()
     }
 
     pub fn open(&mut self, number: u32, position: u16, tls: bool) -> io::Result<()> {
         let Some(listener) = self.listener(&self.listeners, position) else { return Ok(()) };
         let (near, far) = pair(SocketType::STREAM)?;
-        match send_with(listener, &[tls.into()], &[far.as_fd()]) {
+        match send_with(listener.socket.as_fd(), &[tls.into()], &[far.as_fd()]) {
             Ok(()) => self.insert(Key::Connection(number), near),
             // The server has closed the listener, or its backlog is full.
             Err(error)
@@ -144,13 +151,17 @@ impl Peers {
 
     pub fn send_datagram(&self, position: u16, bytes: &[u8]) {
         // As on a network, a datagram is lost if it is too large or the server's queue is full.
-        let send = |socket| _ = send_with(socket, bytes, &[]);
+        let send = |peer: &Peer| {
+            if bytes.len() <= DATAGRAM_BYTES_MAX[usize::from(peer.is_ipv6)] {
+                _ = send_with(peer.socket.as_fd(), bytes, &[]);
+            }
+        };
         if position != Event::UNBOUND {
             return self.listener(&self.datagram_sockets, position).into_iter().for_each(send);
         }
         let is_bound = |key| self.datagram_sockets.iter().any(|it| Key::Socket(it.0) == key);
         let unbound = self.peers.iter().filter(|(key, peer)| peer.is_udp && !is_bound(**key));
-        unbound.for_each(|(_, peer)| send(peer.socket.as_fd()));
+        unbound.for_each(|(_, peer)| send(peer));
     }
 
     pub fn queue(&mut self, number: u32, bytes: &Bytes) {

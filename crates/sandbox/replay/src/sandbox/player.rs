@@ -15,9 +15,12 @@ const AFTER_CLOSING_MS: [u64; 2] = [128, 1024];
 const DIALS_MAX: usize = 256;
 
 /// What a replay shows of how else its input could have ended.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Outlook {
-    pub takes_datagrams: bool,
+    /// A position for each address at which the server listens.
+    pub listeners: Vec<u16>,
+    /// The same for its datagram sockets.
+    pub datagram_sockets: Vec<u16>,
     /// Whether the server was waiting for a later time when the clients closed, or at the end.
     pub has_timer: bool,
     /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
@@ -42,7 +45,8 @@ pub fn play(
     progress: &mut Progress,
     outlook: &mut Outlook,
 ) -> Result<(), Stop> {
-    outlook.takes_datagrams = watch.peers.takes_datagrams();
+    outlook.listeners = watch.peers.positions(&watch.peers.listeners);
+    outlook.datagram_sockets = watch.peers.positions(&watch.peers.datagram_sockets);
     set_clock(watch, transcript.clock)?;
     watch.world.set(Word::Dozing, 1)?;
     for events in transcript.events.chunk_by(|_, next| is_answer(next)) {

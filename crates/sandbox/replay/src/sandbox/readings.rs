@@ -1,18 +1,20 @@
 //! The transcripts that a raw request stands for.
 //!
-//! Its bytes say neither how they arrive nor how long their client waits. A client that leaves soon
+//! Its bytes say neither where and how they arrive, nor how long their client waits. A client that leaves soon
 //! misses a fault behind a long wait. One that stays is dropped by the idle time-out of a server that
 //! reads to the end of the stream. So a request is clean only if each reading of it is.
 
+use std::io;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cordon_native::{Abstention, Event, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Event, Transcript, Verdict};
 
 use super::player::Outlook;
-use super::{Outcome, Sandbox, verdict};
+use super::{BENIGN_PROCESSOR, End, Judged, Outcome, Sandbox, Snapshot, Stop, judge};
 use crate::Bundle;
+use crate::bundle::TLS_HANDSHAKE;
 
 /// A patient client's first pause. Each is four times the last, up to a day. A pause ends one wait of a
 /// chain, because the next begins only after it.
@@ -23,20 +25,61 @@ const PAUSES: [usize; 4] = [16, 64, 256, 1024];
 /// A periodic timer never runs out, so a server that says nothing for this many pauses has finished.
 const SILENT_PAUSES: usize = 12;
 
+/// An address at which a server takes clients, by its position in a transcript.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Entrance {
+    Listener { position: u16, takes_tls: bool },
+    Datagrams { position: u16 },
+}
+
+impl Entrance {
+    /// For TLS the request is plaintext, unless it begins with a handshake.
+    fn transcript_of(self, bytes: Bytes) -> Transcript {
+        let events = match self {
+            Self::Listener { position, takes_tls } => {
+                let tls = takes_tls && bytes.first() != Some(&TLS_HANDSHAKE);
+                let open = Event::Open { connection: 0, listener: position, tls };
+                vec![open, Event::Data { connection: 0, bytes }]
+            }
+            Self::Datagrams { position } => {
+                vec![Event::Datagram { peer: 0, listener: position, bytes }]
+            }
+        };
+        Transcript { events, ..Transcript::default() }
+    }
+}
+
+/// Finds a server's entrances. A connection that claims to be TLS shows whether a listener takes that.
+pub(crate) fn entrances(snapshot: &Snapshot) -> io::Result<Vec<Entrance>> {
+    let probe = |position| {
+        let probe = Entrance::Listener { position, takes_tls: true };
+        match snapshot.replay(&probe.transcript_of(Bytes::from_static(b"\n")), BENIGN_PROCESSOR)? {
+            Outcome { stop: Some(Stop::Failed(cause)), .. } => Err(cause),
+            outcome => Ok(outcome),
+        }
+    };
+    let first = probe(0)?;
+    let listener = |&position: &u16| {
+        let takes_tls =
+            if position == 0 { first.heard.plaintext } else { probe(position)?.heard.plaintext };
+        Ok(Entrance::Listener { position, takes_tls })
+    };
+    let Outlook { listeners, datagram_sockets, .. } = &first.outlook;
+    let datagrams = datagram_sockets.iter().map(|&position| Ok(Entrance::Datagrams { position }));
+    listeners.iter().map(listener).chain(datagrams).collect()
+}
+
 /// Gives `replay` each reading that could end differently from the earlier ones, until it breaks.
 /// Otherwise returns whether the server finished with the request.
 pub(crate) fn each_reading<T>(
-    bundle: &Bundle,
+    entrances: &[Entrance],
     request: &Bytes,
     mut replay: impl FnMut(&Transcript) -> ControlFlow<T, Outlook>,
 ) -> ControlFlow<T, bool> {
-    let usual = bundle.transcript_of(request.clone());
-    let outlook = replay(&usual)?;
-    let mut hasty = vec![(usual, outlook)];
-    let datagram = Transcript::of_datagram(request.clone());
-    if outlook.takes_datagrams && datagram != hasty[0].0 {
-        let outlook = replay(&datagram)?;
-        hasty.push((datagram, outlook));
+    let mut hasty = Vec::new();
+    for transcript in entrances.iter().map(|it| it.transcript_of(request.clone())) {
+        let outlook = replay(&transcript)?;
+        hasty.push((transcript, outlook));
     }
     let mut has_finished = true;
     for (transcript, _) in hasty.into_iter().filter(|(_, outlook)| outlook.has_timer) {
@@ -67,49 +110,70 @@ fn wait_out<T>(
 impl Sandbox {
     /// Replays the bytes of one connection or datagram, and returns the transcript that gave the
     /// verdict. `cpu` limits each of the few replays that this takes.
-    pub fn replay_raw(&self, request: &Bytes, cpu: Duration) -> (Transcript, Verdict) {
-        self.judge_readings(request, cpu, verdict)
+    pub fn replay_raw(&self, request: &Bytes, cpu: Duration) -> (Transcript, Judged) {
+        self.judge_readings(request, |it| self.outcome(it, cpu), judge, |it| !self.is_lifted(it))
     }
 
     /// The same, for the guard. After a refused call, a replay says nothing of what a real server does.
-    pub fn screen_raw(&self, request: &Bytes, cpu: Duration) -> (Transcript, Verdict) {
-        self.judge_readings(request, cpu, |bundle, outcome| {
-            match outcome.refused_in_start_up.or(outcome.heard.refused) {
-                Some(_) => Verdict::Abstained(Abstention::Inconclusive),
-                None => verdict(bundle, outcome),
-            }
-        })
+    pub fn screen_raw(&self, request: &Bytes, cpu: Duration) -> (Transcript, Judged) {
+        let judge = |bundle: &Bundle, outcome: &Outcome| match outcome
+            .refused_in_start_up
+            .or(outcome.heard.refused)
+        {
+            Some(_) => Judged::abstained(Abstention::Inconclusive),
+            None => judge(bundle, outcome),
+        };
+        self.judge_readings(request, |it| self.outcome(it, cpu), judge, |it| !self.is_lifted(it))
     }
 
+    /// Every fault of every reading of a request, if its faulting writes go ahead.
+    pub fn survey_raw(&self, request: &Bytes, cpu: Duration) -> Judged {
+        self.judge_readings(request, |it| self.outcome_past_writes(it, cpu), judge, |_| false).1
+    }
+
+    fn is_lifted(&self, name: BugName) -> bool {
+        self.0.lifts.get().is_some_and(|is_lifted| is_lifted(name))
+    }
+
+    /// Returns the first reading with a fault that `settles` the matter. If there is none, it returns the faults of
+    /// them all, with the transcript of the gravest.
     fn judge_readings(
         &self,
         request: &Bytes,
-        cpu: Duration,
-        verdict: fn(&Bundle, &Outcome) -> Verdict,
-    ) -> (Transcript, Verdict) {
-        let gravity = |verdict: &Verdict| match verdict {
-            Verdict::Clean => 0,
-            Verdict::Faulted(_) => 1,
-            Verdict::Abstained(_) => 2,
-        };
-        let mut gravest = (self.bundle().transcript_of(request.clone()), Verdict::Clean);
-        let end = each_reading(self.bundle(), request, |transcript| {
-            let Some(outcome) = self.outcome(transcript, cpu) else {
-                return Break((transcript.clone(), Verdict::Abstained(Abstention::Unavailable)));
-            };
-            let verdict = verdict(self.bundle(), &outcome);
-            if matches!(&verdict, Verdict::Faulted(faults) if faults.iter().any(|it| !it.far)) {
-                return Break((transcript.clone(), verdict));
+        replay: impl Fn(&Transcript) -> Option<Outcome>,
+        judge: fn(&Bundle, &Outcome) -> Judged,
+        settles: impl Fn(BugName) -> bool,
+    ) -> (Transcript, Judged) {
+        let usual = self.bundle().transcript_of(request.clone());
+        let unavailable = (usual.clone(), Judged::abstained(Abstention::Unavailable));
+        let find =
+            || self.0.with_snapshot(entrances).ok().map(|it| self.0.entrances.get_or_init(|| it));
+        let Some(entrances) = self.0.entrances.get().or_else(find) else { return unavailable };
+        let (mut gravest, mut all, mut ends) = ((false, false, usual), Vec::new(), Vec::new());
+        let flow = each_reading(entrances, request, |transcript| {
+            let Some(outcome) = replay(transcript) else { return Break(unavailable.clone()) };
+            let judged = judge(self.bundle(), &outcome);
+            let faults =
+                if let Verdict::Faulted(faults) = &judged.verdict { &faults[..] } else { &[] };
+            if faults.iter().any(|it| !it.far && settles(it.name))
+                || judged.end == unavailable.1.end
+            {
+                return Break((transcript.clone(), judged));
             }
-            if gravity(&verdict) > gravity(&gravest.1) {
-                gravest = (transcript.clone(), verdict);
+            let gravity = (faults.iter().any(|it| !it.far), judged.end.unfinished().is_some());
+            if gravity > (gravest.0, gravest.1) {
+                gravest = (gravity.0, gravity.1, transcript.clone());
             }
+            all.extend(faults);
+            ends.push(judged.end);
             Continue(outcome.outlook)
         });
-        match end {
+        match flow {
             Break(found) => found,
-            Continue(true) => gravest,
-            Continue(false) => (gravest.0, Verdict::Abstained(Abstention::OverBudget)),
+            Continue(has_finished) => {
+                ends.extend((!has_finished).then_some(End::Unfinished(Abstention::OverBudget)));
+                (gravest.2, Judged::new(all, ends.into_iter().reduce(End::and).unwrap_or_default()))
+            }
         }
     }
 }

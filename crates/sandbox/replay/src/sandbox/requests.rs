@@ -7,7 +7,7 @@ use std::time::Duration;
 use cordon_native::BugName;
 
 use super::snapshot::{Fork, Outcome, Snapshot, budget};
-use super::watch::{Stop, TIME_MAX_NS, Watch};
+use super::watch::{Passes, Stop, TIME_MAX_NS, Watch};
 use super::wire::{Kind, RequestEnd, Word, World};
 
 /// A reusable fork costs as much to prepare as several plain ones, so this many requests come before the first.
@@ -100,7 +100,15 @@ impl Default for Reuse {
 
 impl Snapshot {
     pub fn request(&self, request: Request) -> io::Result<Outcome> {
-        self.in_fork(request.processor, |watch| play(watch, request))
+        self.in_fork(request.processor, |watch, _| play(watch, request))
+    }
+
+    /// The same, where `passes` decides which faulting writes go ahead.
+    pub fn request_past(&self, request: Request, passes: &Passes) -> io::Result<Outcome> {
+        self.in_fork(request.processor, |watch, _| {
+            watch.passes = Some(passes.clone());
+            play(watch, Request { mode: Mode::PastWrites, ..request })
+        })
     }
 
     /// Returns `None` unless a reusable fork can play the request.

@@ -13,11 +13,11 @@ use rustix::process::getpriority_process;
 
 use super::cache::{Unpacked, unpack};
 use super::child::Child;
-use super::jail::Jail;
-use super::requests::{Request, Reuse};
+use super::jail::{Jail, Namespaces};
+use super::requests::{Mode, Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
-use super::watch::{Budget, Heard, Stop, Watch};
+use super::watch::{Budget, Heard, Passes, Stop, Watch};
 use super::wire::{self, Channel, Kind, RequestEnd, Word, World};
 use super::{confine, filters, player};
 use crate::{Bundle, Error, FIXED_DATE, Harness};
@@ -33,6 +33,8 @@ pub struct Outcome {
     /// `None` means that the server took everything, and fell idle.
     pub stop: Option<Stop>,
     pub heard: Heard,
+    /// Whether the server made a call that a real machine might refuse.
+    pub is_doubted: bool,
     /// The faults that come only if a call succeeds which a real machine might refuse.
     pub doubtful: Vec<BugName>,
     pub progress: player::Progress,
@@ -84,7 +86,20 @@ pub struct Snapshot {
     pub left_out: Option<LeftOut>,
     /// The first process. When its channel closes, it kills all the others and exits.
     keeper: Child,
-    _unpacked: Unpacked,
+    files: Files,
+}
+
+struct Files {
+    unpacked: Unpacked,
+    namespaces: Arc<Namespaces>,
+}
+
+impl Files {
+    /// Whatever a program did without its files shows nothing about the real server.
+    fn check(&self) -> io::Result<()> {
+        let are_intact = self.unpacked.is_intact() && self.namespaces.are_intact();
+        are_intact.then_some(()).ok_or_else(|| io::Error::other("the code cache has lost files"))
+    }
 }
 
 impl Snapshot {
@@ -115,19 +130,23 @@ impl Snapshot {
         }
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 
-        let keeper = confine::spawn(launch, &unpacked, jail, far, printed.into())?;
+        let files = Files { namespaces: jail.namespaces(&unpacked)?, unpacked };
+        let keeper =
+            confine::spawn(launch, &files.unpacked, &files.namespaces, far, printed.into());
+        let keeper = keeper.map_err(|error| files.check().map_or_else(Error::from, |()| error))?;
         let first = keeper.id();
         let budget = Budget::new(START_UP_PROCESSOR, START_UP_MEMORY_BYTES);
         let mut watch = Watch::new(channel, world, Tasks::new(first, false), budget);
         watch.output = Some(output);
         watch.harness = bundle.harness().cloned().map(Arc::new);
-        // The program may fail before the library can start the keeper.
+        let left_out = start_up::run(&mut watch, first);
         let left_out =
-            start_up::run(&mut watch, first).inspect_err(|_| signal(-first, libc::SIGKILL));
-        let left_out = left_out.map_err(|error| match error {
-            Error::NeverListens(why) if bundle.harness().is_some() => Error::StartUp(why),
-            error => error,
-        })?;
+            files.check().map_err(Error::from).and(left_out).map_err(|error| match error {
+                Error::NeverListens(why) if bundle.harness().is_some() => Error::StartUp(why),
+                error => error,
+            });
+        // The program may fail before the library can start the keeper.
+        let left_out = left_out.inspect_err(|_| signal(-first, libc::SIGKILL))?;
         Ok(Self {
             uptime_ns: watch.world.get(Word::UptimeNs)?,
             start_up_processor: watch.harness.is_none().then(|| watch.tasks.processor_time()),
@@ -150,7 +169,7 @@ impl Snapshot {
             refused: watch.heard.refused,
             harness: watch.harness,
             keeper,
-            _unpacked: unpacked,
+            files,
         })
     }
 
@@ -193,33 +212,36 @@ impl Snapshot {
 
     /// An error means that the snapshot is of no more use. The transcript cannot cause one.
     pub fn replay(&self, transcript: &Transcript, processor: Duration) -> io::Result<Outcome> {
-        let mut first = None;
-        let outcome = self.in_fork(processor, |watch| {
-            let (mut progress, mut outlook) = Default::default();
-            let end = player::play(watch, transcript, &mut progress, &mut outlook);
-            first.get_or_insert((progress, outlook));
-            end
-        })?;
-        let (progress, outlook) = first.unwrap_or_default();
-        Ok(Outcome { progress, outlook, ..outcome })
+        self.replay_past(transcript, processor, None)
+    }
+
+    /// With `passes`, that decides which faulting writes go ahead.
+    pub fn replay_past(
+        &self,
+        transcript: &Transcript,
+        processor: Duration,
+        passes: Option<Passes>,
+    ) -> io::Result<Outcome> {
+        self.in_fork(processor, |watch, Outcome { progress, outlook, .. }| {
+            if passes.is_some() {
+                watch.passes.clone_from(&passes);
+                watch.world.set(Word::ModeAndGuess, Mode::PastWrites as u64)?;
+            }
+            player::play(watch, transcript, progress, outlook)
+        })
     }
 
     /// If a fault follows a call that a real machine might refuse, this plays again and refuses it.
     pub(super) fn in_fork(
         &self,
         processor: Duration,
-        mut play: impl FnMut(&mut Watch) -> Result<(), Stop>,
+        play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
-        let mut is_doubted = false;
-        let mut outcome = self.in_one_fork(processor, |watch| {
-            let end = play(watch);
-            is_doubted = watch.world.get(Word::Doubted)? != 0;
-            end
-        })?;
-        if is_doubted && !outcome.heard.faults.is_empty() {
-            let refused = self.in_one_fork(processor, |watch| {
+        let mut outcome = self.in_unharmed_fork(processor, &play)?;
+        if outcome.is_doubted && !outcome.heard.faults.is_empty() {
+            let refused = self.in_unharmed_fork(processor, |watch, outcome| {
                 watch.world.set(Word::Refuses, 1)?;
-                play(watch)
+                play(watch, outcome)
             })?;
             let recurs = |name: &BugName| refused.heard.faults.iter().any(|it| it.name == *name);
             let names = outcome.heard.faults.iter().map(|it| it.name);
@@ -228,10 +250,25 @@ impl Snapshot {
         Ok(outcome)
     }
 
+    /// Plays once more if a process ends for no reason that the replay gave, since the host may have ended it.
+    fn in_unharmed_fork(
+        &self,
+        processor: Duration,
+        play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
+    ) -> io::Result<Outcome> {
+        let first = self.in_one_fork(processor, &play)?;
+        let has_ended = matches!(first.stop, Some(Stop::Ended | Stop::Failed(_)));
+        if has_ended && !first.heard.has_met_limit() {
+            self.in_one_fork(processor, &play)
+        } else {
+            Ok(first)
+        }
+    }
+
     fn in_one_fork(
         &self,
         processor: Duration,
-        play: impl FnOnce(&mut Watch) -> Result<(), Stop>,
+        play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
         let spare = self.spare.lock().unwrap_or_else(PoisonError::into_inner).take();
         let Fork { id, channel, world } = match spare {
@@ -242,25 +279,29 @@ impl Snapshot {
         watch.harness = self.harness.clone();
         let outcome = self.begin(&mut watch).and_then(|()| {
             watch.allow(processor);
-            let has_listener = watch.peers.has_listener();
-            let refused_in_start_up = self.refused.or(watch.heard.refused.take());
-            let stop = play(&mut watch).err();
-            let stop = watch.heard.crashes.conclude(&mut watch.heard.faults, stop);
-            let (called_for_help, heard) =
-                (watch.has_called_for_help(), std::mem::take(&mut watch.heard));
-            let clock_moved = watch.world.get(Word::UptimeNs)? != self.uptime_ns;
-            Ok(Outcome {
-                stop,
-                heard,
-                has_listener,
-                called_for_help,
-                clock_moved,
-                refused_in_start_up,
+            let mut outcome = Outcome {
+                has_listener: watch.peers.has_listener(),
+                refused_in_start_up: self.refused.or(watch.heard.refused.take()),
                 ..Outcome::default()
+            };
+            let stop = match play(&mut watch, &mut outcome).err() {
+                None if self.harness.is_none() && watch.has_lost_child()? => Some(Stop::Ended),
+                Some(Stop::Ended) if !watch.heard.has_met_limit() && watch.was_killed() => {
+                    Some(io::Error::other("the replay was killed").into())
+                }
+                stop => stop,
+            };
+            Ok(Outcome {
+                stop: watch.heard.crashes.conclude(&mut watch.heard.faults, stop),
+                called_for_help: watch.has_called_for_help(),
+                clock_moved: watch.world.get(Word::UptimeNs)? != self.uptime_ns,
+                is_doubted: watch.world.get(Word::Doubted)? != 0,
+                heard: std::mem::take(&mut watch.heard),
+                ..outcome
             })
         });
         self.end(id)?;
-        outcome
+        self.files.check().and(outcome)
     }
 
     /// Waits until a new fork can be given its input, and gives it the calling thread's priority.

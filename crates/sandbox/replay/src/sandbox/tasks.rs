@@ -39,6 +39,8 @@ pub struct Usage {
     pub processor: Duration,
     pub resident_bytes: u64,
     pub wants_processor: bool,
+    /// Whether a signal or a debugger has stopped a thread.
+    pub is_paused: bool,
 }
 
 pub struct Tasks {
@@ -67,6 +69,10 @@ impl Tasks {
         self.root != 0
     }
 
+    pub fn root(&self) -> i32 {
+        self.root
+    }
+
     /// The root must lead a process group.
     pub fn set_niceness(&self, niceness: i32) {
         set_group_niceness(self.root, niceness);
@@ -88,7 +94,7 @@ impl Tasks {
             {
                 let Ok(id) = entry.file_name().to_string_lossy().parse() else { continue };
                 let mut thread = Thread { process, id, status: None, call: None };
-                processes.extend(thread.children());
+                processes.extend(thread.children().into_iter().flatten());
                 if self.threads.len() < OPEN_FILES_MAX {
                     (thread.status, thread.call) = (thread.open("status"), thread.open("syscall"));
                 }
@@ -129,12 +135,12 @@ impl Tasks {
         self.threads.iter().any(|it| it.read().is_some_and(|status| status.state == b'R'))
     }
 
-    /// Returns each thread's status, if they all look asleep.
+    /// Returns each thread's status, if they all look asleep. One that is stopped will go on with its work.
     fn sleepers(&mut self) -> Option<Vec<Status>> {
         let look = |thread: &Thread| {
             let status = thread.read();
             self.stale |= status.is_none();
-            status.filter(|status| b"STZ".contains(&status.state))
+            status.filter(|status| b"SZ".contains(&status.state))
         };
         self.threads.iter().map(look).collect()
     }
@@ -146,13 +152,24 @@ impl Tasks {
         self.threads.iter().for_each(|thread| *listed.entry(thread.process).or_default() += 1);
         self.threads.iter().zip(statuses).rev().all(|(thread, status)| {
             status.threads == listed[&thread.process]
-                && thread.children().iter().all(|child| listed.contains_key(child))
+                && thread.children().is_some_and(|all| all.iter().all(|it| listed.contains_key(it)))
         })
     }
 
     pub fn root_has_ended(&self) -> bool {
         let mut threads = self.threads.iter().filter(|thread| thread.process == self.root);
         threads.all(|thread| thread.read().is_none_or(|status| status.state == b'Z'))
+    }
+
+    /// Whether one of the signals with which a host ends programs has ended the root. Its parent keeps its status
+    /// until the replay is over, unless that was killed too.
+    pub fn root_was_killed(&self) -> bool {
+        let stat = fs::read(format!("/proc/{}/stat", self.root)).unwrap_or_default();
+        let stat = String::from_utf8_lossy(&stat);
+        let status = stat.split_whitespace().last().and_then(|it| it.parse().ok());
+        status.is_none_or(|it| {
+            [libc::SIGKILL, libc::SIGTERM, libc::SIGINT, libc::SIGHUP].contains(&it)
+        })
     }
 
     pub fn processor_time(&mut self) -> Duration {
@@ -167,12 +184,14 @@ impl Tasks {
     /// Each process's memory counts beyond `baseline_bytes`, which a fork shares.
     pub fn usage(&mut self, baseline_bytes: u64) -> Usage {
         let processor = self.processor_time();
-        let mut usage = Usage { processor, resident_bytes: 0, wants_processor: false };
+        let mut usage =
+            Usage { processor, resident_bytes: 0, wants_processor: false, is_paused: false };
         for threads in self.threads.chunk_by(|one, other| one.process == other.process) {
             let mut size = 0;
             for status in threads.iter().filter_map(Thread::read) {
                 size = status.resident_bytes.max(size);
                 usage.wants_processor |= status.state == b'R';
+                usage.is_paused |= b"Tt".contains(&status.state);
                 if size > 0 && usage.wants_processor {
                     break;
                 }
@@ -235,16 +254,18 @@ impl Thread {
         Some(&room[..size.ok()?])
     }
 
-    fn children(&self) -> Vec<i32> {
-        let children = fs::read_to_string(self.path("children")).unwrap_or_default();
-        children.split_whitespace().flat_map(str::parse).collect()
+    fn children(&self) -> Option<Vec<i32>> {
+        let children = fs::read_to_string(self.path("children")).ok()?;
+        Some(children.split_whitespace().flat_map(str::parse).collect())
     }
 
     /// A thread marks itself as asleep before it looks whether it need sleep, and may be preempted in
     /// between. Only these two files ask the scheduler. Yama may forbid the first, and the second can lag.
+    ///
+    /// A thread of a frozen cgroup also looks asleep, but is in no system call if it was at work.
     fn is_blocked(&self) -> bool {
         match self.start_of("syscall", self.call.as_ref(), &mut [0; 8]) {
-            Some(call) => call != b"running\n",
+            Some(call) => call != b"running\n" && !call.starts_with(b"-1"),
             None => self.start_of("wchan", None, &mut [0; 2]).is_some_and(|place| place != b"0"),
         }
     }

@@ -42,6 +42,9 @@ const SUPERVISOR_MIN: Duration = Duration::from_millis(100);
 /// The virtual clock stops at about 140 years, well before anything overflows.
 pub const TIME_MAX_NS: u64 = 1 << 62;
 
+/// Says whether a replay goes on after a fault, if the program can.
+pub type Passes = Arc<dyn Fn(&Fault) -> bool + Send + Sync>;
+
 /// Why a server can take no more input.
 #[derive(Debug)]
 pub enum Stop {
@@ -112,6 +115,13 @@ pub struct Heard {
     pub output: Vec<u8>,
 }
 
+impl Heard {
+    /// Whether the program needed a call, a file or more room than the sandbox has.
+    pub fn has_met_limit(&self) -> bool {
+        self.refused.is_some() || self.gave_up || !self.unknown_paths.is_empty()
+    }
+}
+
 pub struct Watch {
     pub channel: Channel,
     pub world: World,
@@ -124,6 +134,7 @@ pub struct Watch {
     pub trusted: bool,
     /// A fault with this name ends the replay.
     pub wanted: Option<BugName>,
+    pub passes: Option<Passes>,
     pub harness: Option<Arc<Harness>>,
     /// The ends of pipes and pairs that only a process outside the snapshot had.
     loose_ends: Vec<OwnedFd>,
@@ -150,6 +161,7 @@ impl Watch {
             output: None,
             trusted: true,
             wanted: None,
+            passes: None,
             harness: None,
             loose_ends: Vec::new(),
             consent: None,
@@ -232,7 +244,7 @@ impl Watch {
     /// Returns whether the server wants a processor.
     pub fn check_budget(&mut self) -> Result<bool, Stop> {
         self.checks += 1;
-        let Usage { processor: used, resident_bytes: mut bytes, wants_processor } =
+        let Usage { processor: used, resident_bytes: mut bytes, wants_processor, is_paused } =
             self.tasks.usage(self.budget.baseline_bytes);
         if self.checks.is_multiple_of(CHECKS_PER_FILE_CHECK) {
             bytes += self.tasks.written_bytes();
@@ -244,7 +256,7 @@ impl Watch {
         if let Some((_, own_earlier)) = self.used.replace((used, own)).filter(|it| it.0 == used) {
             self.interval = (interval * 4).min(STARVED_CHECK_INTERVAL);
             // The input is not to blame for the cost of watching a server that gets no processor.
-            if wants_processor {
+            if wants_processor || is_paused {
                 let watching = own.saturating_sub(own_earlier);
                 self.budget.own_processor = self.budget.own_processor.saturating_add(watching);
             }
@@ -262,6 +274,24 @@ impl Watch {
             self.loose_ends.iter().map(|it| PollFd::new(it, PollFlags::IN)).collect();
         _ = poll(&mut ends, Some(&Timespec::default()));
         ends.iter().any(|end| end.revents() == PollFlags::IN)
+    }
+
+    /// Whether a process that the replay made has ended, although it neither exited nor was told to by another.
+    pub fn has_lost_child(&mut self) -> io::Result<bool> {
+        let expected = self.world.children()?;
+        if expected == 0 {
+            return Ok(false);
+        }
+        self.tasks.expect_more();
+        let living = BTreeSet::from_iter(self.tasks.living().into_iter().map(|it| it.0));
+        let told = self.consent.iter().flat_map(|it| it.signalled.difference(&living)).count();
+        Ok(living.len() + told <= expected)
+    }
+
+    /// Whether something outside the replay has ended its first process, as the kernel does for lack of memory.
+    pub fn was_killed(&self) -> bool {
+        let root = self.tasks.root();
+        self.tasks.root_was_killed() && !self.consent.iter().any(|it| it.signalled.contains(&root))
     }
 
     /// Lets the clock run until `done`, or until nothing is waiting for a time before `limit_ns`.
@@ -422,7 +452,9 @@ impl Watch {
             self.heard.garbled = true;
             return Err(Stop::Ended);
         };
-        let last = last || (self.wanted == Some(fault.name) && !fault.far);
+        let last = last
+            || (self.wanted == Some(fault.name) && !fault.far)
+            || self.passes.as_ref().is_some_and(|passes| !passes(&fault));
         let faults = &mut self.heard.faults;
         let kind = |fault: &Fault| (fault.name, fault.write, fault.far, fault.sides);
         match faults.iter().position(|known| kind(known) == kind(&fault)) {

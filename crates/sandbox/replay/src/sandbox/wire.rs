@@ -208,7 +208,7 @@ pub enum Word {
     StartedNs,
     EarliestNs,
     Timed,
-    _Forks,
+    ForksAndChildren,
     Held,
     Dials,
     Peer,
@@ -267,6 +267,11 @@ impl World {
         let mut bytes = [0; 8];
         self.0.read_exact_at(&mut bytes, word as u64 * 8)?;
         Ok(u64::from_le_bytes(bytes))
+    }
+
+    /// How many processes the replay has made that have not exited. The library of an older build says none.
+    pub fn children(&self) -> io::Result<usize> {
+        Ok(usize::try_from((self.get(Word::ForksAndChildren)? >> 32) as i32).unwrap_or(0))
     }
 
     pub fn set(&self, word: Word, value: u64) -> io::Result<()> {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cordon_compiler::Language;
 use cordon_native::{BugName, Class, Event, SiteKey, Transcript, Verdict};
 use cordon_replay::{Built, Bundle, Error, Sandbox};
+use rustix::process::Pid;
 use tempfile::TempDir;
 
 /// Far more than any request needs, unless it is meant to run out.
@@ -80,7 +81,7 @@ impl Running {
     }
 
     pub fn request(&self, text: &str) -> Verdict {
-        self.sandbox.replay_raw(&bytes(text), CPU).1
+        self.sandbox.replay_raw(&bytes(text), CPU).1.verdict
     }
 
     /// Returns whether the request trips the server's overflow. The only other verdict allowed is clean.
@@ -148,4 +149,14 @@ pub fn close(connection: u32) -> Event {
 
 pub fn pause_seconds(seconds: u64) -> Event {
     Event::Pause { ns: seconds * 1_000_000_000 }
+}
+
+/// The processes whose command line names `cache`.
+pub fn ids_in(cache: &Path) -> Vec<Pid> {
+    let is_ours = |entry: &fs::DirEntry| {
+        fs::read_to_string(entry.path().join("cmdline"))
+            .is_ok_and(|it| it.starts_with(cache.to_str().unwrap()))
+    };
+    let ours = fs::read_dir("/proc").unwrap().flatten().filter(is_ours);
+    ours.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)).collect()
 }

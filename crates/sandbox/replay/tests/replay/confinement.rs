@@ -12,7 +12,7 @@ use std::time::Duration;
 use cordon_native::{Abstention, Verdict};
 use cordon_replay::{Error, Sandbox};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
 
 use crate::common::*;
@@ -214,16 +214,6 @@ fn only_names_from_the_build_are_believed_and_never_a_tolerated_one() {
     assert_eq!(server.request("peek 1\nforge 12345"), INCONCLUSIVE);
     let tolerated = server.sandbox.bundle().tolerated()[0].0.name.site;
     assert_eq!(server.request(&format!("forge {}", tolerated.get())), Verdict::Clean);
-}
-
-/// The processes whose command line names `cache`.
-fn ids_in(cache: &Path) -> Vec<Pid> {
-    let is_ours = |entry: &fs::DirEntry| {
-        fs::read_to_string(entry.path().join("cmdline"))
-            .is_ok_and(|it| it.starts_with(cache.to_str().unwrap()))
-    };
-    let ours = fs::read_dir("/proc").unwrap().flatten().filter(is_ours);
-    ours.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)).collect()
 }
 
 fn processes_in(cache: &Path) -> Vec<rustix::fd::OwnedFd> {

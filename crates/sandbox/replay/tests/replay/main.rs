@@ -4,5 +4,6 @@ mod building;
 mod common;
 mod confinement;
 mod minimising;
+mod mishaps;
 mod readings;
 mod servers;

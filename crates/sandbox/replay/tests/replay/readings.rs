@@ -1,6 +1,7 @@
 //! A raw request is clean only if it is so however it arrives, and however long its client waits.
 
 use cordon_native::{Abstention, Verdict};
+use cordon_replay::End;
 
 use crate::common::*;
 
@@ -8,8 +9,8 @@ use crate::common::*;
 fn a_raw_request_that_faults_after_a_long_wait_is_not_clean() {
     let server = Running::shaped("epoll");
     for wait in ["wait 300\n", "wait 30000\n", "wait 90000000\n", &"wait 30000\n".repeat(5)] {
-        let (evidence, verdict) = server.sandbox.replay_raw(&bytes(&format!("{wait}boom")), CPU);
-        assert!(server.is_overflow(verdict), "{wait}");
+        let (evidence, judged) = server.sandbox.replay_raw(&bytes(&format!("{wait}boom")), CPU);
+        assert!(server.is_overflow(judged.verdict), "{wait}");
         assert!(server.plays(&evidence.events), "a witness needs only the evidence");
         assert!(!server.trips(&format!("{wait}hello")));
     }
@@ -49,4 +50,30 @@ fn a_benign_fault_behind_a_long_wait_is_tolerated() {
 fn a_server_with_both_kinds_of_socket_gets_a_datagram_too_and_sees_its_interface() {
     let server = Service::new("interfaces", "").with("benign/a", "peek 2").run();
     assert!(server.trips("boom") && !server.trips("peek 2"));
+}
+
+#[test]
+fn a_raw_request_and_a_benign_sample_reach_every_port() {
+    for shape in ["epoll", "tls", "datagrams"] {
+        let server =
+            Service::new(shape, "").with("health-ports", "").with("benign/a", "other").run();
+        assert!(server.trips("boom") && !server.trips("other"), "{shape}");
+    }
+}
+
+#[test]
+fn no_datagram_is_longer_than_udp_allows() {
+    let server = Running::shaped("datagrams");
+    let padded = |bytes: usize| format!("boom\n{}", "x".repeat(bytes - 5));
+    assert!(server.trips(&padded(65_507)) && !server.trips(&padded(65_508)));
+}
+
+#[test]
+fn a_faulting_read_does_not_hide_how_its_replay_ended() {
+    let server = Running::shaped("epoll");
+    let end = |text| server.sandbox.replay_raw(&bytes(text), CPU).1.end;
+    assert!(matches!(end("peek 1"), End::Finished(_)));
+    assert_eq!(end("peek 1\nboom"), End::AtFault);
+    assert_eq!(end("peek 1\nhog"), End::Unfinished(Abstention::OverBudget));
+    assert_eq!(end("peek 1\nexit"), End::Unfinished(Abstention::Inconclusive));
 }

@@ -292,6 +292,7 @@ void run_command(char *line) {
     if (!strcmp(line, "forge")) forge(number, 1);
     if (!strcmp(line, "fingerprint")) forge(number, fingerprint());
     if (!strcmp(line, "run") && system(argument) == 0) abort();
+    if (!strcmp(line, "stop")) raise(SIGSTOP);
     if (!strcmp(line, "exit")) exit(0);
     if (!strcmp(line, "abort")) abort();
     if (!strcmp(line, "spin")) count_forks(number);

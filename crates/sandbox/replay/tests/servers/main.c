@@ -137,6 +137,14 @@ static void to_end_of_file(void) {
     }
 }
 
+/* Opens a port of each kind that ignores what it is sent. */
+static void open_health_ports(void) {
+    const struct sockaddr_in address = loopback(7100);
+    const int stream = socket(AF_INET, SOCK_STREAM, 0), datagrams = socket(AF_INET, SOCK_DGRAM, 0);
+    if (stream < 0 || bind(stream, (const void *)&address, sizeof address) || listen(stream, 16)) abort();
+    if (datagrams < 0 || bind(datagrams, (const void *)&address, sizeof address)) abort();
+}
+
 static void with_tls(void) {
     SSL_CTX *context = SSL_CTX_new(TLS_server_method());
     for (long client; (client = accept_client()) >= 0; close((int)client)) {
@@ -210,6 +218,7 @@ int main(int count, char **words) {
     if (!strcmp(shape, "quitter")) return fputs("no such setting\n", stderr), 3;
     if (!strcmp(shape, "daemon") && daemon(1, 0) == 0) closefrom(3), sleep(5);
     prepare_commands();
+    if (access("health-ports", F_OK) == 0) open_health_ports();
     struct addrinfo *found;
     if (getaddrinfo(NULL, "7000", &(struct addrinfo){.ai_flags = AI_PASSIVE}, &found)) return 1;
     const struct sockaddr_in address = loopback(7000);

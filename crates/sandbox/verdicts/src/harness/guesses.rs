@@ -69,7 +69,7 @@ impl Harness {
         let needs_missing_file = || {
             let calls =
                 self.sandbox().call_after_start_up(&[Request { guess: Some(0), ..request }]);
-            calls.iter().flatten().any(|it| it.unfinished.is_none() && crash_of(it).is_none())
+            calls.iter().flatten().any(|it| it.end.unfinished().is_none() && crash_of(it).is_none())
         };
         Ok(is_proven && !(called.start_up_missed_files && needs_missing_file()))
     }
@@ -103,7 +103,8 @@ impl Harness {
         }
         // Checking a report is urgent, and a liar could make its request too costly for a sweep.
         if !doubted.is_empty() && request.wanted.is_none() {
-            for other in self.sandbox().sweep(request)?.iter().filter(|it| it.unfinished.is_none())
+            for other in
+                self.sandbox().sweep(request)?.iter().filter(|it| it.end.unfinished().is_none())
             {
                 excuse_avoided(&mut called, &mut doubted, other);
             }
@@ -126,7 +127,7 @@ impl Harness {
         let mut uses = false;
         for (bytes, date) in self.sandbox().bundle().benign().into_iter().map(evidence::split) {
             let called = self.sandbox().call(self.request(bytes, date, Role::Member))?;
-            uses = called.unknown == Unknown::Several && called.unfinished.is_none();
+            uses = called.unknown == Unknown::Several && called.end.unfinished().is_none();
             if uses {
                 break;
             }
@@ -163,7 +164,7 @@ fn excuse_avoided(called: &mut Called, doubted: &mut Vec<BugName>, guessed: &Cal
     let found: BTreeSet<_> = names(guessed).collect();
     let avoided: BTreeSet<_> = doubted.extract_if(.., |it| !found.contains(it)).collect();
     if !avoided.is_empty() {
-        called.unfinished = called.unfinished.or(guessed.unfinished);
+        called.end = guessed.end.unfinished().map_or(called.end, |_| called.end.and(guessed.end));
         excuse(called, |fault| avoided.contains(&fault.name));
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Deref;
 use std::sync::OnceLock;
 
 use cordon_native::{Abstention, BugName, Class, Fault as NativeFault, Tolerated, Verdict};
-use cordon_replay::{Called, FIXED_DATE, Mode, Request, Unknown, evidence};
+use cordon_replay::{Called, End, FIXED_DATE, Judged, Mode, Request, Unknown, evidence};
 
 use crate::program::{fits, present};
 use crate::server::{Role, Server, describe, faults, outcome};
@@ -69,12 +69,23 @@ impl Harness {
         self.check_size(input)?;
         let Some(name) = BugName::from_id(bug) else { return Ok(false) };
         let called = self.seek(input, role, Some(name))?;
-        let found = faults(&called.verdict, false).any(|fault| fault.name.id() == bug);
-        let doubt = called.unfinished.or(called.may_hide_more.then_some(Abstention::OverBudget));
-        match doubt.filter(|_| !found) {
-            Some(why) => Err(Error::Abstained(describe(why))),
-            None => Ok(found),
-        }
+        let end = if called.may_hide_more {
+            called.end.and(End::Unfinished(Abstention::OverBudget))
+        } else {
+            called.end
+        };
+        self.weigh_claim(bug, &called.verdict, end, || self.past_writes(input, role, name))
+    }
+
+    /// Seeks a fault in some evidence, with every faulting write going ahead.
+    fn past_writes(&self, input: &[u8], role: Role, name: BugName) -> Result<Judged, Error> {
+        let (bytes, date) = evidence::split(input);
+        let request = Request {
+            mode: Mode::PastWrites,
+            wanted: Some(name),
+            ..self.request(bytes, date, role)
+        };
+        self.call_with_guesses(request).map(|Called { verdict, end, .. }| Judged { verdict, end })
     }
 
     pub fn detect_request(&self, request: &[u8]) -> Result<Outcome, Error> {
@@ -165,7 +176,8 @@ impl Harness {
             seen.doubtful = doubtful.copied().collect();
             seen.has_guessed_fault = all_doubted && !seen.doubtful.is_empty();
             (seen.bugs, seen.faults) = (agreed.bugs, agreed.faults);
-            seen.over_budget |= agreed.over_budget;
+            // The replay that gives the faults also says whether any may lie behind them.
+            seen.end = if seen.is_unfinished() { seen.end } else { agreed.end };
         }
         Ok(Outcome { date: agreed.date, ..seen })
     }
@@ -178,13 +190,16 @@ impl Harness {
 
     pub fn fault(&self, input: &[u8], bug: BugId) -> Option<Fault> {
         let name = BugName::from_id(bug)?;
-        let verdict = self.seek(input, Role::Member, Some(name)).ok()?.verdict;
-        let mut faults = faults(&verdict, false).chain(faults(&verdict, true));
-        Some(Fault { bug, ..self.for_people(faults.find(|fault| name.covers(fault.name))?) })
+        let called = self.seek(input, Role::Member, Some(name)).ok()?;
+        self.fault_in(&called.verdict, bug).or_else(|| {
+            let further =
+                (called.end == End::AtFault).then(|| self.past_writes(input, Role::Member, name));
+            self.fault_in(&further?.ok()?.verdict, bug)
+        })
     }
 
     pub fn why_unfinished(&self, input: &[u8]) -> Result<String, Error> {
-        let why = self.replay(input, Role::Witness)?.unfinished;
+        let why = self.replay(input, Role::Witness)?.end.unfinished();
         Ok(describe(why.unwrap_or(Abstention::OverBudget)).into())
     }
 
@@ -194,7 +209,8 @@ impl Harness {
     }
 
     fn outcome(&self, called: &Called) -> Outcome {
-        let mut outcome = outcome(&called.verdict, self.settings.short_read_bytes);
+        let judged = Judged { verdict: called.verdict.clone(), end: called.end };
+        let mut outcome = outcome(&judged, self.settings.short_read_bytes);
         // A read through a wild pointer can only be the last fault.
         let last = faults(&called.verdict, false).last();
         if last.is_some_and(|it| it.name.class == Class::Wild && !it.write)
@@ -202,7 +218,7 @@ impl Harness {
         {
             outcome.reportable.pop();
         }
-        Outcome { over_budget: called.unfinished.is_some(), ..outcome }
+        outcome
     }
 
     fn replay(&self, input: &[u8], role: Role) -> Result<Called, Error> {
@@ -217,14 +233,14 @@ impl Harness {
         };
         let request = Request { wanted, ..self.request(bytes, date, role) };
         let plain = self.call_with_guesses(request)?;
-        if has_one(&plain) || plain.unfinished == Some(Abstention::OverBudget) {
+        if has_one(&plain) || plain.end.unfinished() == Some(Abstention::OverBudget) {
             return Ok(plain);
         }
         let spaced = self.call_with_guesses(Request { mode: Mode::Spaced, ..request })?;
         Ok(if has_one(&spaced) {
             spaced
         } else {
-            Called { may_hide_more: spaced.unfinished.is_some(), ..plain }
+            Called { may_hide_more: spaced.end.unfinished().is_some(), ..plain }
         })
     }
 
@@ -273,7 +289,7 @@ fn excuse(called: &mut Called, is_excused: impl Fn(&NativeFault) -> bool) {
     if let Verdict::Faulted(found) = &mut called.verdict {
         called.tolerated.extend(found.extract_if(.., |fault| is_excused(fault)));
         if found.is_empty() {
-            called.verdict = called.unfinished.map_or(Verdict::Clean, Verdict::Abstained);
+            called.verdict = called.end.unfinished().map_or(Verdict::Clean, Verdict::Abstained);
         }
     }
 }

@@ -165,7 +165,9 @@ pub fn verdict(program: &Program, signatures: &[BugId], request: &[u8]) -> Verdi
         it if covers(signatures, &it) => Verdict::Block,
         it if !it.reportable.is_empty() => Verdict::Hold,
         it if it.possible_bugs().next().is_some() => Verdict::Unchecked,
-        it if it.over_budget || it.depends_on_guess || !it.bugs.is_empty() => Verdict::Unchecked,
+        it if it.is_unfinished() || it.depends_on_guess || !it.bugs.is_empty() => {
+            Verdict::Unchecked
+        }
         _ => Verdict::Allow,
     }
 }
@@ -187,7 +189,7 @@ pub fn weakest_verdict(program: &Program, variants: &[Vec<u8>]) -> Verdict {
 /// Returns a request's outcome, after asserting that the guard and a witness agree on whether it faults.
 pub fn outcome(program: &Program, request: &[u8]) -> Outcome {
     let [screened, outcome] = [program.screen(request), program.run(request)].map(Result::unwrap);
-    let verdict = |it: &Outcome| (it.bugs.is_empty(), it.over_budget);
+    let verdict = |it: &Outcome| (it.bugs.is_empty(), it.is_unfinished());
     assert_eq!(verdict(&screened), verdict(&outcome), "{}", request.escape_ascii());
     outcome
 }

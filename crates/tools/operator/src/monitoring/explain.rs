@@ -121,7 +121,7 @@ pub(crate) fn explain_request(
         false => Some(Vec::new()),
     };
     let unchecked = enforces
-        && (outcome.over_budget
+        && (outcome.is_unfinished()
             || outcome.depends_on_guess
             || outcome.possible_bugs().any(is_in_force)
             || suspects.iter().flatten().any(is_in_force)

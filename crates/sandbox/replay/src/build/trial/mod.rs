@@ -13,7 +13,8 @@ use cordon_native::{BugName, Class, Event, Fault, Sides, SiteKey, Tolerated, Tra
 use super::config::Config;
 use crate::bundle::Transport;
 use crate::sandbox::{
-    BENIGN_PROCESSOR, Jail, Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading, is_known, lesson,
+    BENIGN_PROCESSOR, Entrance, Jail, Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading,
+    entrances, is_known, lesson,
 };
 use crate::{Bundle, Error};
 
@@ -97,8 +98,9 @@ impl Lessons {
 
         let benign = folder.join("benign");
         let paths = files_in(&benign).map_err(Error::file(&benign))?;
+        let entrances = entrances(snapshot)?;
         for path in &paths {
-            lessons.replay_benign(bundle, snapshot, path)?;
+            lessons.replay_benign(bundle, snapshot, &entrances, path)?;
         }
         lessons.warnings.extend(paths.is_empty().then(|| NO_BENIGN.into()));
         Ok(lessons)
@@ -108,11 +110,12 @@ impl Lessons {
         &mut self,
         bundle: &Bundle,
         snapshot: &Snapshot,
+        entrances: &[Entrance],
         path: &Path,
     ) -> Result<(), Error> {
         let mut replay = |transcript: &Transcript| {
             let outcome = snapshot.replay(transcript, BENIGN_PROCESSOR)?;
-            let outlook = outcome.outlook;
+            let outlook = outcome.outlook.clone();
             self.learn_from_benign(bundle, path, outcome).map(|()| outlook)
         };
         if path.extension().is_some_and(|ending| ending == "transcript") {
@@ -121,7 +124,7 @@ impl Lessons {
             return replay(&transcript).map(drop);
         }
         let request = read_sample(path, bundle.max_request_bytes())?;
-        let end = each_reading(bundle, &request, |it| replay(it).map_or_else(Break, Continue));
+        let end = each_reading(entrances, &request, |it| replay(it).map_or_else(Break, Continue));
         end.break_value().map_or(Ok(()), Err)
     }
 

@@ -74,7 +74,7 @@ impl RetiredSites {
             (Some(fault), _) => Elsewhere::Named(fault.bug),
             (None, it) if !it.reportable.is_empty() => Elsewhere::OtherBug(it.reportable[0]),
             (None, it) if !it.bugs.is_empty() => Elsewhere::OtherRead,
-            (None, it) if it.over_budget => Elsewhere::Unfinished,
+            (None, it) if it.is_unfinished() => Elsewhere::Unfinished,
             (None, _) => Elsewhere::Unmapped,
         };
         Ok((found, evidence))

@@ -1,0 +1,59 @@
+//! What befalls a host during a replay may cost time, but never changes a verdict.
+
+use std::fs;
+
+use cordon_native::{Abstention, Verdict};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::common::*;
+
+/// A stopped process is looked at this many times before it is signalled, so that the supervisor sees it too.
+const LOOKS: usize = 1000;
+
+fn is_stopped(process: &Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", process.as_raw_pid()));
+    status.is_ok_and(|it| it.contains("\nState:\tT"))
+}
+
+/// Replays an exploit that first stops its process. Each process that does so gets the next of these signals.
+fn verdict_with(server: &Running, signals: &[Signal]) -> Verdict {
+    let (exploit, mut signals) = (transcript(&[open(0), data(0, "stop\nboom")]), signals.iter());
+    std::thread::scope(|scope| {
+        let replay = scope.spawn(|| server.sandbox.replay(&exploit, CPU));
+        while !replay.is_finished() {
+            let mut processes = ids_in(server.cache.path()).into_iter();
+            if let Some(process) = processes.find(|it| (0..LOOKS).all(|_| is_stopped(it))) {
+                kill_process(process, *signals.next().unwrap()).unwrap();
+            }
+        }
+        replay.join().unwrap()
+    })
+}
+
+#[test]
+fn a_paused_replay_is_waited_for() {
+    for server in ["epoll", "forks"].map(Running::shaped) {
+        assert!(server.is_overflow(verdict_with(&server, &[Signal::CONT])));
+    }
+}
+
+#[test]
+fn a_killed_replay_is_repeated_once_and_is_never_clean() {
+    for (shape, why) in [("epoll", Abstention::Unavailable), ("forks", Abstention::Inconclusive)] {
+        let server = Running::shaped(shape);
+        assert!(server.is_overflow(verdict_with(&server, &[Signal::KILL, Signal::CONT])));
+        assert_eq!(verdict_with(&server, &[Signal::KILL; 2]), Verdict::Abstained(why));
+        assert_eq!(server.request("abort"), Verdict::Abstained(Abstention::Inconclusive));
+    }
+}
+
+#[test]
+fn deleting_the_cache_or_any_part_of_it_changes_no_verdict() {
+    let server = Running::shaped("epoll");
+    assert!(server.trips("exists page"));
+    for part in ["root/service/page", "root/dev/urandom", "root", "jail", ""] {
+        let copy = fs::read_dir(server.cache.path()).unwrap().next().unwrap().unwrap().path();
+        fs::remove_file(copy.join(part)).or_else(|_| fs::remove_dir_all(copy.join(part))).unwrap();
+        assert!(server.trips("exists page") && server.trips("exists /dev/urandom"), "{part}");
+    }
+}
