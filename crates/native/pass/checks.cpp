@@ -16,8 +16,10 @@
 #include "gaps.h"
 #include "harness.h"
 #include "library.h"
+#include "sharing.h"
 #include "steering.h"
 #include "steps.h"
+#include "tail_calls.h"
 
 using namespace llvm;
 
@@ -171,7 +173,7 @@ void keepApart(BasicBlock &block) {
 
 SmallVector<Checker::Access, 2> Checker::accessesOf(Instruction &instruction) const {
     SmallVector<Access, 2> found;
-    if (instruction.hasMetadata(LLVMContext::MD_nosanitize)) return found;
+    if (instruction.hasMetadata(LLVMContext::MD_nosanitize) || namesOccupant(instruction)) return found;
     auto add = [&](Value *address, uint64_t bytes, MaybeAlign alignment, bool writes) {
         if (bytes && !address->getType()->getPointerAddressSpace() && !sites.of(instruction).front().isExempt) {
             found.push_back({&instruction, address, bytes, alignment.valueOrOne(), writes, useOf(instruction)});
@@ -499,8 +501,8 @@ size_t Checker::lookCloser(IRBuilder<> &builder, ArrayRef<const Access *> access
 // call, if that starts after a mark, as a named object does.
 void Checker::noteElements(CallBase &call) {
     const Function *callee = call.getCalledFunction();
-    if (!callee || callee->isIntrinsic() || callee->getName().starts_with("cordon_") || isChecked(call) || call.isMustTailCall())
-        return;
+    if (!callee || callee->isIntrinsic() || callee->getName().starts_with("cordon_") || isChecked(call)) return;
+    if (call.isMustTailCall() && !isOptionalJump(call)) return;
     for (unsigned at = 0; at < std::min<size_t>(callee->arg_size(), CORDON_PARAMETERS_MAX); at++) {
         Value *element = call.getArgOperand(at);
         IRBuilder<> builder(&call);
@@ -510,6 +512,10 @@ void Checker::noteElements(CallBase &call) {
         if (!isHarness()) {
             Value *mark = builder.CreateConstGEP1_64(builder.getInt8Ty(), shadowOf(call, array), CORDON_SHADOW_OFFSET - 1);
             isMarked = builder.CreateIsNotNull(bookkeeping(builder.CreateLoad(builder.getInt8Ty(), mark)));
+        }
+        if (call.isMustTailCall()) {
+            noteElements(callInsteadIf(isMarked, call));
+            continue;
         }
         builder.SetInsertPoint(rarely(isMarked, &call));
         runtime.callSparingly(builder, "cordon_check_element",

@@ -21,8 +21,10 @@
 #include "resume.h"
 #include "room.h"
 #include "steps.h"
+#include "tail_calls.h"
 #include "undo.h"
 #include "unknowns.h"
+#include "unwinding.h"
 
 using namespace llvm;
 
@@ -75,17 +77,24 @@ public:
         SmallVector<Function *> functions;
         for (Function &function : module) {
             function.removeFnAttr(Attribute::SanitizeAddress);
+            unit.measuresStack |= measuresStack(function);
             if (needsCopy(function)) functions.push_back(&function);
         }
         for (Function *function : functions) prepare(*function);
         globals = padGlobals(module, names.sites, unit);
         requireWrappedLibraries(module);
         const Waits waits(module);
-        for (Function *function : functions) checked[function] = cloneForChecks(*function);
+        for (Function *function : functions) {
+            markJumps(*(checked[function] = cloneForChecks(*function)), /*isChecked=*/true);
+            // Any other dormant function keeps its tail calls, since nothing is added to its end.
+            if (waits.livesLong(*function)) markJumps(*function, /*isChecked=*/false);
+        }
         for (Function *function : functions) instrument(*function, waits);
         undo::instrument(module, cloned);
         rooms.offer(names.sites, unit);
         gaps.offer(unit);
+        followDepartures(module);
+        settleJumps(module);
         unit.emit(names.origins);
         names.sites.emitTable(module);
     }

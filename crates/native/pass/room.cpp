@@ -1,7 +1,10 @@
 #include "room.h"
 
+#include "llvm/IR/InlineAsm.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
+
+#include "sharing.h"
 
 using namespace llvm;
 
@@ -9,7 +12,27 @@ namespace cordon {
 
 static bool describesFrame(const Use &use) {
     auto *call = dyn_cast<CallBase>(use.getUser());
-    return call && (call->isLifetimeStartOrEnd() || call->getCalledOperand()->getName().starts_with("cordon_stack_"));
+    if (!call) return namesOccupant(*cast<Instruction>(use.getUser()));
+    return call->isLifetimeStartOrEnd() || call->getCalledOperand()->getName().starts_with("cordon_stack_");
+}
+
+static bool isOnlyMeasured(const AllocaInst &variable) {
+    return !variable.getAllocatedType()->isAggregateType() && variable.isStaticAlloca() &&
+           any_of(variable.uses(), [](const Use &use) {
+               const bool isStored = isa<StoreInst>(use.getUser()) && use.getOperandNo() == 0;
+               return isa<PtrToIntInst, ICmpInst, ReturnInst>(use.getUser()) ||
+                      (isStored && cast<AllocaInst>(use.get())->getAllocatedType()->isIntegerTy(8));
+           }) &&
+           none_of(variable.users(), IsaPred<LoadInst>);
+}
+
+bool measuresStack(const Function &function) {
+    return any_of(instructions(function), [](const Instruction &instruction) {
+        if (auto *variable = dyn_cast<AllocaInst>(&instruction)) return isOnlyMeasured(*variable);
+        auto *call = dyn_cast<CallBase>(&instruction);
+        if (call && call->isInlineAsm()) return StringRef(cast<InlineAsm>(call->getCalledOperand())->getAsmString()).contains("%rsp");
+        return call && is_contained({Intrinsic::frameaddress, Intrinsic::read_register}, call->getIntrinsicID());
+    });
 }
 
 void Rooms::note(Function &copy, const Variables &frame) {

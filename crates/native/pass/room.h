@@ -6,6 +6,9 @@
 
 namespace cordon {
 
+// Whether the function uses a place in its frame only as a position, as one that guards against deep recursion does.
+bool measuresStack(const llvm::Function &function);
+
 class Rooms {
 public:
     // Notes a checked copy's arrays, while each still has its own storage.

@@ -1,5 +1,8 @@
 #include "runtime.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "llvm/IR/MDBuilder.h"
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
@@ -48,6 +51,22 @@ Instruction *Runtime::ifPresent(Instruction *before) const {
     Value *isPresent = builder.CreateIsNotNull(function("cordon_poll", FunctionType::get(builder.getVoidTy(), false)));
     return SplitBlockAndInsertIfThen(isPresent, before, false,
                                      MDBuilder(module.getContext()).createLikelyBranchWeights());
+}
+
+void Runtime::refuseEarlier() const {
+    if (!mayBeAbsent()) return;
+    IRBuilder<> builder(module.getContext());
+    Function *test = createSanitizerCtor(module, "cordon.refuse_earlier");
+    builder.SetInsertPoint(ifPresent(test->getEntryBlock().getTerminator()));
+    Value *isEarlier = builder.CreateIsNull(module.getFunction("cordon_unit_added"));
+    builder.SetInsertPoint(rarely(isEarlier, &*builder.GetInsertPoint()));
+    StringRef text = "cordon: this program was linked by an earlier `cordon cc` than its library. Rebuild all of it.\n";
+    auto *type = FunctionType::get(builder.getInt64Ty(), {builder.getInt64Ty()}, /*isVarArg=*/true);
+    builder.CreateCall(module.getOrInsertFunction("syscall", type),
+                       {builder.getInt64(SYS_write), builder.getInt64(STDERR_FILENO),
+                        builder.CreateGlobalString(text, "cordon.refusal"), builder.getInt64(text.size())});
+    builder.CreateIntrinsic(Intrinsic::trap, {}, {});
+    appendToGlobalCtors(module, test, 0);
 }
 
 GlobalVariable *Runtime::flag(StringRef name) const {
@@ -181,7 +200,9 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
         return function;
     };
     // Programs may use priorities from 101 on.
-    appendToGlobalCtors(module, announcer("cordon_unit_loaded"), 1);
+    appendToGlobalCtors(module, announcer("cordon_unit_added"), 1);
+    if (measuresStack) appendToGlobalCtors(module, announcer("cordon_stack_is_measured"), 1);
+    runtime.refuseEarlier();
     appendToGlobalDtors(module, announcer("cordon_unit_unloaded"), 1);
 }
 

@@ -25,6 +25,8 @@ public:
                                   llvm::ArrayRef<llvm::Value *> arguments, llvm::Type *result = nullptr) const;
     // Returns a place just ahead of `before` that is reached only if the program has the runtime.
     llvm::Instruction *ifPresent(llvm::Instruction *before) const;
+    // Makes a library end the process with a message if the program's runtime lacks the functions that it calls.
+    void refuseEarlier() const;
     // A byte that starts as zero, and that all units of an ELF file share.
     llvm::GlobalVariable *flag(llvm::StringRef name) const;
     // The flag that is 1 while functions must run their checked copies.
@@ -64,6 +66,8 @@ public:
     llvm::Constant *addLayout(llvm::ArrayRef<cordon_variable> variables);
     void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t paddedBytes, uint64_t key);
     void emit(llvm::ArrayRef<uint64_t> origins);
+
+    bool measuresStack = false;
 
 private:
     llvm::GlobalVariable *table(llvm::Constant *value, bool isConstant, llvm::GlobalVariable *placeholder = nullptr);

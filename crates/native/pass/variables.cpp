@@ -8,6 +8,7 @@
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 
 #include "harness.h"
+#include "sharing.h"
 
 using namespace llvm;
 
@@ -37,6 +38,13 @@ Reach reachOf(const Value &address) {
         }
     }
     return reach;
+}
+
+// A coroutine that copies its stack away starts at a variable of one byte.
+bool marksTopOfStack(const AllocaInst &variable) {
+    return variable.getAllocatedType()->isIntegerTy(8) && none_of(variable.users(), [&](const User *user) {
+               return isa<MemCpyInst>(user) && cast<MemCpyInst>(user)->getRawDest() == &variable;
+           });
 }
 
 // The program may walk a section as an array.
@@ -77,9 +85,9 @@ uint64_t spaceAfter(const GlobalVariable &global) {
 uint64_t paddingBefore(const AllocaInst &variable) { return alignTo(CORDON_PAD_BEFORE, variable.getAlign()); }
 
 // Turns `variable` into storage of `bytes` in all, which starts with padding.
-void pad(AllocaInst &variable, Value *bytes, Instruction *before) {
+void pad(AllocaInst &variable, uint64_t offset, Value *bytes, Instruction *before) {
     IRBuilder<> builder(before);
-    Value *start = builder.CreateConstGEP1_64(builder.getInt8Ty(), &variable, paddingBefore(variable));
+    Value *start = builder.CreateConstGEP1_64(builder.getInt8Ty(), &variable, offset);
     variable.replaceAllUsesWith(start);
     cast<Instruction>(start)->setOperand(0, &variable);
     auto *fixed = dyn_cast<ConstantInt>(bytes);
@@ -98,32 +106,25 @@ bool returnsAfterJump(const CallBase &call) {
 struct Layout {
     explicit Layout(const Variables &variables) {
         for (const auto &[storage, variable] : variables) {
-            if (!variable.isPublished) continue;
+            if (!variable.isPublished || offsets.contains(storage)) continue;
             // The padding before a variable is a multiple of its alignment.
-            bytes = offsets[storage] = alignTo(bytes, variable.offset);
-            bytes += variable.offset + cordon_padded_bytes(variable.bytes);
+            const uint64_t offset = alignTo(bytes, variable.offset);
+            add(storage, variable, offset);
+            if (!variable.place) continue;
+            for (const auto &[otherStorage, other] : variables) {
+                if (other.place == variable.place) add(otherStorage, other, offset);
+            }
         }
+    }
+
+    void add(Value *storage, const Variable &variable, uint64_t offset) {
+        offsets[storage] = offset;
+        bytes = std::max(bytes, offset + variable.offset + cordon_padded_bytes(variable.bytes));
     }
 
     MapVector<Value *, uint64_t> offsets;
     uint64_t bytes = 0;
 };
-
-// The marks of each variable's scope. If the optimiser has left one that may be about several, none can be trusted.
-MapVector<Value *, SmallVector<IntrinsicInst *>> findScopes(Function &function, const Variables &variables) {
-    MapVector<Value *, SmallVector<IntrinsicInst *>> scopes;
-    for (Instruction &instruction : instructions(function)) {
-        if (!instruction.isLifetimeStartOrEnd()) continue;
-        SmallVector<const Value *> objects;
-        getUnderlyingObjects(instruction.getOperand(1), objects, nullptr, 0);
-        auto *storage = const_cast<Value *>(objects.front());
-        if (objects.size() != 1 || !variables.contains(storage)) return {};
-        scopes[storage].push_back(cast<IntrinsicInst>(&instruction));
-    }
-    return scopes;
-}
-
-bool endsScope(const IntrinsicInst *mark) { return mark->getIntrinsicID() == Intrinsic::lifetime_end; }
 
 // The instructions that may touch memory after a scope has ended, or with `!ended` started, and before its next mark.
 SmallPtrSet<const Instruction *, 1> accessesAfter(ArrayRef<IntrinsicInst *> marks, bool ended) {
@@ -184,8 +185,14 @@ public:
         for (auto [number, entry] : enumerate(layout.offsets)) {
             const SmallVector<IntrinsicInst *> marks = scopes.lookup(entry.first);
             auto outside = accessesAfter(marks, true);
-            if (number >= CORDON_SCOPES_MAX || outside.empty() || all_of(marks, endsScope)) continue;
-            if (hasTwin(variables[entry.first], variables)) continue;
+            if (number >= CORDON_SCOPES_MAX || outside.empty() || all_of(marks, endsScope) ||
+                hasTwin(variables[entry.first], variables)) {
+                // A variable that takes over a shared place needs its own marks there.
+                for (IntrinsicInst *mark : marks) {
+                    if (variables[entry.first].place && !endsScope(mark)) followed.emplace_back(mark, number);
+                }
+                continue;
+            }
             set_subtract(outside, accessesAfter(marks, false));
             variables[entry.first].outsideScope = std::move(outside);
             for (IntrinsicInst *mark : marks) followed.emplace_back(mark, number);
@@ -214,7 +221,7 @@ public:
         }
         uint64_t mostPadding = cordon_padded_bytes(1 << 20) - (1 << 20) + CORDON_GRANULE;
         Instruction *next = variable.getNextNode();
-        pad(variable, builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);
+        pad(variable, paddingBefore(variable), builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);
         builder.SetInsertPoint(next);
         add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE)}, &variable, bytes,
             loadMask());
@@ -324,19 +331,22 @@ Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
                           storage->getAllocationSize(function.getDataLayout()).value_or(TypeSize::getZero())};
         Reach reach = reachOf(*storage);
         variable.escapes = reach == Reach::Elsewhere;
+        if (reach == Reach::Runtime && marksTopOfStack(*storage)) reach = Reach::AnyOffset;
         variable.isPublished = reach >= Reach::Runtime || ((isResumable || isHarness()) && reach == Reach::AnyOffset);
         variable.isSmall = variable.bytes <= SmallBytesMax && !storage->getAllocatedType()->isArrayTy();
         variable.isOpenArray = reach != Reach::FixedOffsets && storage->getAllocatedType()->isArrayTy();
         variables[storage] = std::move(variable);
     }
+    sharePlaces(function, variables);
     Instruction *body = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
     for (auto &[value, variable] : variables) {
         if (!variable.isPublished) continue;
         auto *storage = cast<AllocaInst>(value);
-        variable.offset = paddingBefore(*storage);
+        variable.offset = variable.place ? uint64_t(CORDON_PAD_BEFORE_SHARED) : paddingBefore(*storage);
         Type *size = Type::getInt64Ty(function.getContext());
-        pad(*storage, ConstantInt::get(size, variable.offset + cordon_padded_bytes(variable.bytes)), body);
+        pad(*storage, variable.offset, ConstantInt::get(size, variable.offset + cordon_padded_bytes(variable.bytes)), body);
     }
+    nameOccupants(function, variables);
     return variables;
 }
 

@@ -179,9 +179,15 @@ static void number_origins(struct cordon_unit *unit) {
     origin_count += unit->origin_count;
 }
 
+/* Units from before version 0.3 call this. They do not say when they are unwound, so they would cause false faults. */
+void cordon_unit_loaded(void) {
+    cordon_give_up("cordon: part of this program was compiled by an earlier `cordon cc`. Rebuild all of it from clean.\n");
+}
+
 /* Each unit's first constructor calls this. */
-void cordon_unit_loaded(struct cordon_unit *unit) {
+void cordon_unit_added(struct cordon_unit *unit) {
     cordon_globals_add(unit);
+    cordon_is_arming = true;
     lock(&cordon_units_lock);
     number_origins(unit);
     unit->next = cordon_units;
@@ -196,15 +202,18 @@ void cordon_unit_loaded(struct cordon_unit *unit) {
         *unit->armed = true;
     }
     unlock(&cordon_units_lock);
+    cordon_is_arming = false;
 }
 
 /* Each unit's last destructor calls this. */
 void cordon_unit_unloaded(struct cordon_unit *unit) {
+    cordon_is_arming = true;
     lock(&cordon_units_lock);
     struct cordon_unit **link = &cordon_units;
     while (*link && *link != unit) link = &(*link)->next;
     if (*link) *link = unit->next;
     unlock(&cordon_units_lock);
+    cordon_is_arming = false;
     cordon_globals_remove(unit);
     cordon_forget_finished();
 }

@@ -2,7 +2,18 @@
  *
  * The shadow is only a filter: an access whose shadow is zero goes ahead, and any other is looked up in the records
  * of heap blocks, stack variables and globals. Only the surroundings of watched objects are marked in it. A stale
- * mark therefore costs time, and can never cause a fault. */
+ * mark therefore costs time, and can never cause a fault.
+ *
+ * Armed code runs wherever the program's own does, so the runtime keeps these rules.
+ *
+ *   Re-entry.   A check calls nothing that takes the loader's lock, and never finds out about its thread by a call that
+ *               allocates. The program may be inside its own allocator. Wrapped functions are looked up at start.
+ *   Signals.    A handler may run any check. Each lock that a check or `cordon_poll` takes has a thread-local flag, which
+ *               is set while the thread holds it, and a handler that finds the flag set does without.
+ *   Forks.      start.c takes every lock, after the C library's list of streams and with signals blocked.
+ *   Unloading.  A record may point into a unit only while one of that unit's calls is running. The others are dropped
+ *               when it is unloaded.
+ *   The kernel. confinement.c lists the system calls that the runtime makes for itself, and limits.c allows for its memory. */
 #ifndef CORDON_CHECKS_H
 #define CORDON_CHECKS_H
 
@@ -21,6 +32,7 @@ void cordon_check_string(const struct cordon_site *site, const char *text, size_
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes);
 COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const char *storage, size_t bytes,
                                  const void *frame, uint64_t mask);
+COLD_ENTRY void cordon_stack_leave(const void *frame);
 COLD_ENTRY void cordon_stack_rest(const char *stack_pointer);
 /* Null until the thread has noted a stray. They lie by a hash, and a later one replaces an earlier. */
 extern __thread struct stray *cordon_strays;
@@ -62,18 +74,18 @@ struct finished_frame {
     const struct cordon_variable *layout;
     uint64_t number;
 };
-enum { THREAD_FRAMES_MAX = 8192, FINISHED_FRAMES_MAX = 1024 };
+enum { FIRST_FRAMES = 1024, FINISHED_FRAMES_MAX = 1024 };
 struct variables {
-    uint32_t count;
-    uint32_t doubted; /* This many of the oldest are not to be relied on. */
-    uint32_t marked;  /* Only this many of the oldest can have marks to clear. */
+    struct variable_frame *list; /* It moves when it is full. */
+    uint32_t count, capacity;
+    uint32_t marked; /* Only this many of the oldest can have marks to clear. */
     uint64_t finished_count;
     /* The stack pointer while the thread waits in the C library, or else null, and how often that has changed. */
     const char *volatile resting;
     volatile uint64_t rests;
     volatile bool is_restless; /* Whether another thread has waited in vain since the last rest. */
     const char *finished_low, *finished_high;
-    struct variable_frame list[THREAD_FRAMES_MAX];
+    struct variable_frame first_list[FIRST_FRAMES];
     struct finished_frame finished[FINISHED_FRAMES_MAX]; /* By a hash. A later one replaces an earlier. */
 };
 extern __thread struct variables *cordon_variables;
@@ -343,13 +355,22 @@ extern cordon_lock cordon_globals_lock;
 void cordon_watch_variables(void);
 /* In the child of a fork, drops the variables of the threads that are gone. */
 void cordon_forget_other_threads(void);
-/* Whether the thread runs on its own stack, and this much more would fit in the top of that many equal parts. */
-bool cordon_stack_can_spare(size_t bytes, unsigned parts);
+bool cordon_is_on_own_stack(void);
+/* Whether it is, and this much more would fit in the top of that many equal parts, or for a named variable of these. */
+enum { NAMED_STACK_PARTS = 8 };
+bool cordon_stack_can_spare(size_t bytes, unsigned parts, bool is_named);
+/* Drops all but this many of the thread's oldest records, because the calls that made the others will not return. */
+void cordon_stack_keep(uint32_t count);
 bool cordon_find_variable(const char *address, struct object *found);
 bool cordon_find_in_any_thread(const char *address, struct object *found);
 bool cordon_find_global(const char *address, struct object *found);
 void cordon_globals_add(const struct cordon_unit *unit);
 void cordon_globals_remove(const struct cordon_unit *unit);
+
+/* ---- jumps.c and coroutines.c */
+
+extern __thread bool cordon_switches_stacks;
+extern cordon_lock cordon_coroutines_lock;
 
 /* ---- gaps.c */
 
@@ -410,6 +431,8 @@ void cordon_depth_start(void);
 
 /* Finds the object whose bytes or padding include `address`. */
 bool cordon_find_object(const char *address, struct object *found);
+/* Whether the object that starts here is a block, and no variable. */
+bool cordon_is_block(const char *start);
 /* Of the sites that the optimiser merged into one, returns the one that a signature names, or else the first. */
 static inline const struct cordon_site *named_site(const struct cordon_site *first) {
     for (const struct cordon_site *site = first; UNLIKELY(site->flags & CORDON_SITE_MERGED);) {

@@ -12,13 +12,26 @@
 
 __thread const char *cordon_misused, *cordon_emptied;
 
+/* A coroutine's stack may be a heap block. */
+static inline bool is_running_stack(struct slot slot) {
+    return UNLIKELY((size_t)((char *)__builtin_frame_address(0) - slot_start(slot)) < slot.region->slot_bytes);
+}
+
 bool cordon_find_object(const char *address, struct object *found) {
-    if (in_heap(address)) return cordon_find_block(address, found);
+    if (in_heap(address)) {
+        /* A coroutine that copies its stack away starts at a variable of one byte. */
+        bool is_variable = is_running_stack(slot_at(address)) && cordon_find_variable(address, found) && found->bytes > 1;
+        return is_variable || cordon_find_block(address, found);
+    }
     if (cordon_find_variable(address, found) || cordon_find_global(address, found)) return true;
     if (cordon_find_request(address, found)) return true;
     if (in_shadow(address)) return false;
     /* There may be thousands of threads, so they are searched only with a reason. */
     return *shadow_of(address) && (cordon_find_in_any_thread(address, found) || cordon_find_finished(address, found));
+}
+
+bool cordon_is_block(const char *start) {
+    return in_heap(start) && !(is_running_stack(slot_at(start)) && cordon_find_variable(start, &(struct object){0}));
 }
 
 void cordon_raise(struct cordon_fault fault, bool intact) {
@@ -73,7 +86,7 @@ static void report_misuse(const struct cordon_site *site, const struct object *o
         cordon_raise_bounds(site, object, address, bytes, write, blame);
         return;
     }
-    uint8_t kind = in_heap(object->start) ? CORDON_FREED : CORDON_STALE;
+    uint8_t kind = cordon_is_block(object->start) ? CORDON_FREED : CORDON_STALE;
     if (kind == CORDON_STALE && !write && outlasts_scope(object, address, bytes)) return;
     struct cordon_fault fault = {.kind = kind, .site = site->key, .object = object->key, .write = write};
     if (cordon_harness && write) cordon_weigh_write(object, address, bytes);
@@ -212,7 +225,7 @@ static inline __attribute__((always_inline)) bool stays_in_block(const struct co
     struct slot slot = slot_at(address);
     if (UNLIKELY(cordon_has_poison || base == cordon_element.pointer || !slot.index)) return false;
     if (is_annex(slot)) return stays_in_piece(site, address, base, bytes, count);
-    return stays_in(whole_block(slot), site, count, address, bytes, base);
+    return stays_in(whole_block(slot), site, count, address, bytes, base) && !is_running_stack(slot);
 }
 
 static FLAT __attribute__((noinline)) void look(const struct cordon_site *site, const char *address, size_t bytes,

@@ -25,10 +25,10 @@ static bool is_running(const struct variables *own, uint64_t key) {
 bool cordon_stack_wants_gap(const struct cordon_variable *layout) {
     cordon_thread_attach();
     const struct variables *own = cordon_variables;
-    if (!own || own->count == THREAD_FRAMES_MAX || (own->count && is_gap(&own->list[own->count - 1]))) return false;
+    if (!own || own->count == own->capacity || (own->count && is_gap(&own->list[own->count - 1]))) return false;
     bool is_named = has_named(layout);
     return (is_named || cordon_mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING)) &&
-           cordon_stack_can_spare(GAP_BYTES + GAP_STEP * GAP_STEPS, is_named ? 8 : 32) &&
+           cordon_stack_can_spare(GAP_BYTES + GAP_STEP * GAP_STEPS, 32, is_named) &&
            (is_named || !is_running(own, layout->key));
 }
 
@@ -37,7 +37,7 @@ size_t cordon_stack_gap_bytes(const struct cordon_variable *layout) {
     static __thread size_t turn;
     if (has_named(layout)) {
         size_t bytes = NAMED_GAP_BYTES + turn++ * 13 % GAP_STEPS * NAMED_GAP_STEP;
-        if (cordon_stack_can_spare(bytes, 8)) return bytes;
+        if (cordon_stack_can_spare(bytes, NAMED_STACK_PARTS, true)) return bytes;
     }
     return GAP_BYTES + layout->key % GAP_STEPS * GAP_STEP;
 }
@@ -62,7 +62,7 @@ void cordon_note_finished(const struct cordon_variable *layout, const char *stor
 COLD_ENTRY void cordon_stack_rest(const char *stack_pointer) {
     struct variables *own = cordon_variables;
     if (LIKELY(!own || !own->finished_high)) return;
-    own->resting = stack_pointer && cordon_stack_can_spare(0, 1) ? stack_pointer : NULL;
+    own->resting = stack_pointer && cordon_is_on_own_stack() ? stack_pointer : NULL;
     own->rests++;
     own->is_restless = false;
 }
@@ -71,7 +71,8 @@ void cordon_stack_wake(void) { cordon_stack_rest(NULL); }
 
 static bool is_vacant(const struct variables *owner, const char *address, const char *stack_pointer) {
     if (address < stack_pointer) return true;
-    for (const struct variable_frame *record = owner->list; record < owner->list + owner->count; record++) {
+    for (uint32_t at = __atomic_load_n(&owner->count, __ATOMIC_ACQUIRE); at--;) {
+        const struct variable_frame *record = &owner->list[at];
         if (is_gap(record) && (size_t)(address - record->storage) < record->ended_or_bytes) return true;
     }
     return false;
@@ -111,9 +112,9 @@ static bool is_vacant_at_rest(struct variables *owner, const char *address, unsi
 static bool search_finished(struct variables *owner, void *context) {
     const struct search *search = context;
     const char *address = search->address;
-    if (address < owner->finished_low || address >= owner->finished_high || owner->doubted) return false;
+    if (address < owner->finished_low || address >= owner->finished_high) return false;
     if (owner == cordon_variables) {
-        if (!cordon_stack_can_spare(0, 1)) return false;
+        if (!cordon_is_on_own_stack()) return false;
         if (is_vacant(owner, address, __builtin_frame_address(0))) return name_finished(owner, address, search->found);
     } else if (name_finished(owner, address, search->found)) {
         if (is_vacant_at_rest(owner, address, roles_of(search->found->key) & NAMED_FOR_STALE ? NAPS_MAX : 0)) return true;

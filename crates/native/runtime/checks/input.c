@@ -15,8 +15,9 @@
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes) {
     struct object object;
     if (!item_bytes || !cordon_find_object(buffer, &object)) return count;
-    size_t padded = in_heap(buffer) ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
-    if (in_heap(buffer) && is_annex(slot_at(buffer))) padded = object.bytes + PIECE_PADDING;
+    const bool is_block = cordon_is_block(object.start);
+    size_t padded = is_block ? slot_at(object.start).region->slot_bytes : cordon_padded_bytes(object.bytes);
+    if (is_block && is_annex(slot_at(buffer))) padded = object.bytes + PIECE_PADDING;
     const char *end = object.start + padded;
     return buffer < end ? smaller(count, (size_t)(end - buffer) / item_bytes ?: 1) : count;
 }

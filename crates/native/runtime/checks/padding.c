@@ -59,7 +59,7 @@ static bool ends_in_padding(bool find(const char *, struct object *), size_t ext
 
 bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort) {
     if (fault->kind != CORDON_BOUNDS || !cordon_misused || !fault->extent) return false;
-    bool is_block = in_heap(cordon_misused);
+    bool is_block = cordon_is_block(cordon_misused);
     if (!is_last_resort && (!fault->write || is_block)) return false;
     struct object meant;
     if (!ends_in_padding(is_block ? cordon_find_block : cordon_find_global, fault->extent, &meant))

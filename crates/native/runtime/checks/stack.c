@@ -1,9 +1,7 @@
 /* Each thread's list of the stack variables whose addresses other functions may have.
  *
- * A record that outlived its frame could cause a false fault. A jump or an exception therefore puts the whole list
- * in doubt, and the records are used again only once checked code says which frame it arrived in. */
-#include <dlfcn.h>
-
+ * A record that outlived its frame could cause a false fault, and one that went too early would hide a real one.
+ * jumps.c keeps the list right when frames end without returning. */
 #include "checks.h"
 
 static bool is_watched(uint64_t key) { return cordon_mode & WATCHES_EVERYTHING || roles_of(key); }
@@ -19,13 +17,26 @@ static struct object object_of(const struct variable_frame *record, const struct
     return object;
 }
 
+static bool shares_place(const struct variable_frame *record, const struct cordon_variable *variable) {
+    return variable[1].offset == variable->offset || (variable != record->layout && variable[-1].offset == variable->offset);
+}
+
+static bool has_its_place(const struct variable_frame *record, const struct cordon_variable *variable) {
+    if (LIKELY(!shares_place(record, variable))) return true;
+    const struct cordon_variable *first = variable;
+    while (first != record->layout && first[-1].offset == variable->offset) first--;
+    return *(const volatile uint32_t *)(record->storage + variable->offset - CORDON_PAD_BEFORE_SHARED) == variable - first;
+}
+
 /* The storage starts with padding, whose mark says that there are others to clear. */
 static __attribute__((noinline)) COLD_ENTRY void mark_watched(const struct variable_frame *record) {
     for (const struct cordon_variable *variable = record->layout; variable->key; variable++) {
         if (!is_watched(variable->key)) continue;
         struct object object = object_of(record, variable);
         cordon_shadow_mark(object.start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
-        cordon_shadow_mark_after(object.start + object.bytes, object.start + cordon_padded_bytes(object.bytes));
+        /* Variables that share a place may end at different bytes of one granule. */
+        size_t unmarked = shares_place(record, variable) ? round_down(object.bytes, CORDON_GRANULE) : object.bytes;
+        cordon_shadow_mark_after(object.start + unmarked, object.start + cordon_padded_bytes(object.bytes));
         if (!*shadow_of(record->storage)) cordon_shadow_mark(record->storage, CORDON_GRANULE);
     }
 }
@@ -42,7 +53,7 @@ static __attribute__((noinline)) COLD_ENTRY void unmark(const struct variable_fr
     cordon_shadow_clear(record->storage, CORDON_GRANULE);
     for (const struct cordon_variable *variable = record->layout; variable->key; variable++) {
         struct object object = object_of(record, variable);
-        if (!shadow_of(object.start)[-1]) continue;
+        if (!shadow_of(object.start)[-1] && !shares_place(record, variable)) continue;
         size_t clear = object.state == BLOCK_LIVE ? round_down(object.bytes, CORDON_GRANULE) : 0;
         cordon_shadow_clear(object.start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
         cordon_shadow_clear(object.start + clear, cordon_padded_bytes(object.bytes) - clear);
@@ -57,18 +68,28 @@ static inline void drop(struct variable_frame *record) {
 static inline void keep_only(struct variables *own, uint32_t kept) {
     for (; own->count > kept; own->count--) drop(&own->list[own->count - 1]);
     if (own->marked > kept) own->marked = kept;
-    if (own->doubted > kept) own->doubted = kept;
 }
 
 static __attribute__((noinline)) COLD_ENTRY void attach(void) { cordon_thread_attach(); }
 
-/* `frame` is the address of the function's return address, and `mask` is its variables' address mask. When the list
- * is full, the variables go unchecked. */
+/* Other threads may be reading the old list, so it stays mapped. */
+static __attribute__((noinline)) COLD_ENTRY bool lengthen(struct variables *own) {
+    enum { GROWTH = 8 };
+    const uint32_t capacity = own->capacity * GROWTH;
+    struct variable_frame *list = reserve(capacity * sizeof *list, PROT_READ | PROT_WRITE);
+    if (!list) return false;
+    __builtin_memcpy(list, own->list, own->count * sizeof *list);
+    __atomic_store_n(&own->list, list, __ATOMIC_SEQ_CST);
+    own->capacity = capacity;
+    return true;
+}
+
+/* `frame` is the address of the function's return address, and `mask` is its variables' address mask. */
 COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const char *storage, size_t bytes,
                                  const void *frame, uint64_t mask) {
     if (UNLIKELY(!cordon_variables)) attach();
     struct variables *own = cordon_variables;
-    if (UNLIKELY(!own || own->count == THREAD_FRAMES_MAX)) return;
+    if (UNLIKELY(!own || (own->count == own->capacity && !lengthen(own)))) return;
     /* A signal handler may add and remove its own variables at any point. */
     struct variable_frame *record = &own->list[own->count++];
     __atomic_signal_fence(__ATOMIC_SEQ_CST);
@@ -81,13 +102,17 @@ COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const cha
     mark_afresh(record);
 }
 
-static void switch_scope(struct variable_frame *record, unsigned number) {
-    record->ended_or_bytes ^= 1UL << number;
+static void mark_scope(const struct variable_frame *record, unsigned number) {
     struct object object = object_of(record, record->layout + number);
     if (!shadow_of(object.start)[-1]) return;
     if (object.state != BLOCK_LIVE) return cordon_shadow_mark(object.start, object.bytes);
     cordon_shadow_clear(object.start, object.bytes);
-    cordon_shadow_mark_after(object.start + object.bytes, object.start + object.bytes + 1);
+    cordon_shadow_mark_after(object.start + object.bytes, object.start + cordon_padded_bytes(object.bytes));
+}
+
+static void switch_scope(struct variable_frame *record, unsigned number) {
+    record->ended_or_bytes ^= 1UL << number;
+    mark_scope(record, number);
 }
 
 /* Checked code calls this where the scope of a layout's variable starts or ends, if it follows scopes. */
@@ -97,7 +122,8 @@ COLD_ENTRY void cordon_stack_scope(const char *storage, unsigned number, unsigne
     do {
         if (!own || record-- == own->list) return;
     } while (record->storage != storage);
-    if ((record->ended_or_bytes >> number & 1) != has_ended) switch_scope(record, number);
+    if (number < CORDON_SCOPES_MAX && (record->ended_or_bytes >> number & 1) != has_ended) switch_scope(record, number);
+    else if (shares_place(record, record->layout + number)) mark_scope(record, number);
     /* The variable may have moved. */
     for (struct variable_frame *moved = record; moved != own->list && moved[-1].frame == record->frame;) {
         moved--;
@@ -105,19 +131,39 @@ COLD_ENTRY void cordon_stack_scope(const char *storage, unsigned number, unsigne
     }
 }
 
-static __thread bool switches_stacks;
-
 static bool is_on_record(const struct cordon_variable *layout) {
     for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++)
         if (cordon_variables->list[at].layout == layout) return true;
     return false;
 }
 
+static bool is_measured;
+
+/* A unit's constructor calls this if one of its functions seems to measure how deep the stack is. */
+void cordon_stack_is_measured(void) { is_measured = true; }
+
+/* Such a program refuses to go deeper than it expects, so it gets only one room at a time, and a few gaps. */
+static bool would_be_noticed(size_t bytes, bool is_named) {
+    enum { UNNAMED_BYTES_MAX = 12 << 10, NAMED_BYTES_MAX = CORDON_ROOM_BYTES + UNNAMED_BYTES_MAX };
+    if (!is_measured) return false;
+    for (uint32_t at = 0; cordon_variables && at < cordon_variables->count && bytes <= NAMED_BYTES_MAX; at++) {
+        const struct variable_frame *record = &cordon_variables->list[at];
+        if (!record->storage) continue;
+        if (is_gap(record)) bytes += record->ended_or_bytes;
+        else if (!record->layout[1].key) bytes += record->layout[1].bytes;
+    }
+    return bytes > (is_named ? NAMED_BYTES_MAX : UNNAMED_BYTES_MAX);
+}
+
 /* A coroutine's small stack may be an array on the thread's own. */
-bool cordon_stack_can_spare(size_t bytes, unsigned parts) {
+bool cordon_is_on_own_stack(void) {
     const char *here = __builtin_frame_address(0);
-    return !switches_stacks && cordon_is_shallow(here, 1) && cordon_is_shallow(here - bytes, parts) &&
-           !cordon_find_variable(here, &(struct object){0});
+    return !cordon_switches_stacks && cordon_is_shallow(here, 1) && !cordon_find_variable(here, &(struct object){0});
+}
+
+bool cordon_stack_can_spare(size_t bytes, unsigned parts, bool is_named) {
+    return cordon_is_shallow((char *)__builtin_frame_address(0) - bytes, is_named ? NAMED_STACK_PARTS : parts) &&
+           !would_be_noticed(bytes, is_named) && cordon_is_on_own_stack();
 }
 
 /* Checked code asks this before it moves an array. Rooms use only the top of the stack, so that they do not exhaust it,
@@ -125,7 +171,8 @@ bool cordon_stack_can_spare(size_t bytes, unsigned parts) {
 bool cordon_stack_wants_room(const struct cordon_variable *array) {
     bool is_named = roles_of(array->key) & NAMED_FOR_BOUNDS;
     return cordon_contain_enabled && (is_named || cordon_mode & WATCHES_EVERYTHING) &&
-           cordon_stack_can_spare(array->bytes + CORDON_ROOM_BYTES, is_named ? 8 : 16) && (is_named || !is_on_record(array));
+           cordon_is_shallow((char *)__builtin_frame_address(0) - array->bytes, is_named ? NAMED_STACK_PARTS : 16) &&
+           cordon_stack_can_spare(CORDON_ROOM_BYTES, 16, is_named) && (is_named || !is_on_record(array));
 }
 
 bool cordon_stack_enlarge(void) {
@@ -133,7 +180,7 @@ bool cordon_stack_enlarge(void) {
         struct variable_frame *record = &cordon_variables->list[at];
         const struct cordon_variable *array = record->layout;
         if (record->storage + array->offset != cordon_misused) continue;
-        if (at < cordon_variables->doubted || array[1].key || !array[1].bytes) return false;
+        if (array[1].key || !array[1].bytes) return false;
         unmark(record);
         /* What earlier calls left there must not reach anyone. */
         __builtin_memset((char *)cordon_misused + array->bytes, 0, CORDON_ROOM_BYTES);
@@ -189,36 +236,19 @@ void cordon_stack_restore(const char *stack_pointer) {
     for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++) {
         struct variable_frame *record = &cordon_variables->list[at];
         if (!record->storage || record->layout->bytes == CORDON_VARIABLE_SIZE) continue;
+        if (!record->ended_or_bytes) continue;
         while (record->ended_or_bytes) switch_scope(record, __builtin_ctzl(record->ended_or_bytes));
+        /* That may have cleared the marks of a smaller variable in a shared place. */
+        mark_watched(record);
     }
 }
 
-/* Checked code calls this when it catches an exception, and when `setjmp` returns again. */
-void cordon_stack_arrive(const char *stack_pointer) {
-    cordon_stack_restore(stack_pointer);
-    if (cordon_variables) cordon_variables->doubted = 0;
+void cordon_stack_keep(uint32_t count) {
+    end_calls();
+    if (cordon_variables) keep_only(cordon_variables, count);
 }
 
-void cordon_stack_forget(void) {
-    end_calls();
-    if (cordon_variables) keep_only(cordon_variables, 0);
-}
-
-static void doubt(void) {
-    end_calls();
-    struct variables *own = cordon_variables;
-    if (!own) return;
-    /* Nothing can now say which of the records that were in doubt already are still good. */
-    if (own->doubted) {
-        uint32_t good = own->count - own->doubted;
-        for (uint32_t at = 0; at < own->count; at++) {
-            if (at < own->doubted) drop(&own->list[at]);
-            if (at >= own->doubted) own->list[at - own->doubted] = own->list[at];
-        }
-        for (; own->count > good; own->count--) own->list[own->count - 1].storage = NULL;
-    }
-    own->doubted = own->count;
-}
+void cordon_stack_forget(void) { cordon_stack_keep(0); }
 
 /* Copies a record whose thread may be changing it, and returns whether the copy is whole. */
 static bool read_record(const struct variable_frame *record, struct variable_frame *copy) {
@@ -231,10 +261,10 @@ static bool read_record(const struct variable_frame *record, struct variable_fra
 static bool watch_list(struct variables *variables, void *unused) {
     (void)unused;
     struct variable_frame record;
-    for (uint32_t at = 0; at < variables->count; at++) {
+    for (uint32_t at = 0; at < __atomic_load_n(&variables->count, __ATOMIC_ACQUIRE); at++) {
         if (read_record(&variables->list[at], &record)) mark_watched(&record);
     }
-    variables->marked = THREAD_FRAMES_MAX;
+    variables->marked = UINT32_MAX;
     return false;
 }
 
@@ -250,19 +280,44 @@ static bool forget_if_other(struct variables *variables, void *unused) {
 
 void cordon_forget_other_threads(void) { cordon_threads_visit(forget_if_other, NULL); }
 
-static bool search_list(struct variables *variables, void *context) {
-    const struct search *search = context;
+static bool search_record(const struct variable_frame *shared, const struct search *search) {
     struct variable_frame record;
-    for (uint32_t at = variables->count; at > variables->doubted; at--) {
-        if (!read_record(&variables->list[at - 1], &record) || search->address < record.storage) continue;
-        for (const struct cordon_variable *each = record.layout; each->key; each++) {
-            struct object variable = object_of(&record, each);
-            uintptr_t offset = (uintptr_t)search->address - (uintptr_t)variable.start + CORDON_PAD_BEFORE;
-            if (offset >= CORDON_PAD_BEFORE + cordon_padded_bytes(variable.bytes)) continue;
-            *search->found = variable;
-            return true;
-        }
+    if (!read_record(shared, &record) || search->address < record.storage) return false;
+    for (const struct cordon_variable *each = record.layout; each->key; each++) {
+        struct object variable = object_of(&record, each);
+        uintptr_t offset = (uintptr_t)search->address - (uintptr_t)variable.start + CORDON_PAD_BEFORE;
+        if (offset >= CORDON_PAD_BEFORE + cordon_padded_bytes(variable.bytes) || !has_its_place(&record, each)) continue;
+        *search->found = variable;
+        return true;
     }
+    return false;
+}
+
+/* Returns the first of `count` records whose frame lies below `address`. */
+static uint32_t first_below(const struct variable_frame *list, uint32_t count, const void *address) {
+    uint32_t low = 0;
+    while (low < count) {
+        uint32_t middle = low + (count - low) / 2;
+        if (list[middle].frame < address) count = middle;
+        else low = middle + 1;
+    }
+    return low;
+}
+
+/* A client may choose how deep a recursion goes, so the older records of a long list are searched by their addresses. */
+static bool search_list(struct variables *variables, void *context) {
+    enum { SCANNED_RECORDS = 1024 };
+    const struct search *search = context;
+    uint32_t at = __atomic_load_n(&variables->count, __ATOMIC_ACQUIRE);
+    const struct variable_frame *list = variables->list;
+    for (const uint32_t older = at - smaller(at, SCANNED_RECORDS); at > older;)
+        if (search_record(&list[--at], search)) return true;
+    if (!at || search->address < (const char *)list[at].frame) return false;
+    at = first_below(list, at, search->address);
+    /* A resumed copy's variables lie in its caller's frame. */
+    if (search_record(&list[at], search)) return true;
+    for (const void *frame = at ? list[at - 1].frame : NULL; at && list[at - 1].frame == frame;)
+        if (search_record(&list[--at], search)) return true;
     return false;
 }
 
@@ -273,30 +328,3 @@ bool cordon_find_variable(const char *address, struct object *found) {
 bool cordon_find_in_any_thread(const char *address, struct object *found) {
     return cordon_threads_visit(search_list, &(struct search){address, found});
 }
-
-static void switch_stacks(void) {
-    switches_stacks = true;
-    cordon_stack_forget();
-}
-
-/* The C library declares these with several types. Each takes at most two arguments, in integer registers. */
-#define LEAVES_FRAMES(name, action)                                                                                    \
-    REPLACES_LIBC long cordon_##name(void *first, long second) __asm__(#name);                                         \
-    long cordon_##name(void *first, long second) {                                                                     \
-        static long (*next)(void *, long);                                                                             \
-        if (!next) next = (long (*)(void *, long))dlsym(RTLD_NEXT, #name);                                             \
-        if (!next) cordon_give_up("cordon: no library defines " #name "\n");                                           \
-        cordon_check_recovery(NULL);                                                                                   \
-        action();                                                                                                      \
-        __attribute__((musttail)) return next(first, second);                                                          \
-    }
-
-LEAVES_FRAMES(longjmp, doubt)
-LEAVES_FRAMES(_longjmp, doubt)
-LEAVES_FRAMES(siglongjmp, doubt)
-LEAVES_FRAMES(__longjmp_chk, doubt)
-LEAVES_FRAMES(_Unwind_RaiseException, doubt)
-LEAVES_FRAMES(_Unwind_Resume_or_Rethrow, doubt)
-LEAVES_FRAMES(pthread_exit, cordon_stack_forget)
-LEAVES_FRAMES(setcontext, switch_stacks)
-LEAVES_FRAMES(swapcontext, switch_stacks)

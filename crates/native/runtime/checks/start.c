@@ -1,6 +1,7 @@
 /* Start-up, forks, and noticing that the agent has new signatures. */
 #include <errno.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -35,24 +36,48 @@ void cordon_poll(void) {
 
 /* A child must not inherit a lock that another thread holds. This is the order in which they may nest. */
 static cordon_lock *const locks[] = {&refresh_lock,      &cordon_units_lock,      &cordon_globals_lock,
-                                     &cordon_pools_lock, &cordon_quarantine_lock, &cordon_threads_lock};
+                                     &cordon_pools_lock, &cordon_quarantine_lock, &cordon_threads_lock,
+                                     &cordon_coroutines_lock};
 enum { LOCK_COUNT = sizeof locks / sizeof locks[0] };
 
+/* The C library's lock on its list of streams. It is recursive. */
+void _IO_list_lock(void);
+void _IO_list_unlock(void);
+void _IO_list_resetlock(void);
+
+static __thread struct {
+    bool has_threads;
+    uint64_t signals;
+} forking;
+
+/* A stream's reader may be waiting for the heap, and `fork` will wait for the list of streams, so that comes first. */
 static void before_fork(void) {
+    forking.has_threads = !__libc_single_threaded;
+    if (forking.has_threads) {
+        /* A blocked SIGSYS would end a process whose filter traps `clone`. */
+        const uint64_t blocked = ~(1UL << (SIGSYS - 1));
+        _IO_list_lock();
+        syscall(SYS_rt_sigprocmask, SIG_BLOCK, &blocked, &forking.signals, sizeof blocked);
+    }
     cordon_is_arming = true;
     for (size_t at = 0; at < LOCK_COUNT; at++) lock(locks[at]);
     cordon_heap_lock_all();
 }
 
-static void after_fork(void) {
+static void after_fork(void release_streams(void)) {
     cordon_heap_unlock_all();
     for (size_t at = LOCK_COUNT; at--;) unlock(locks[at]);
     cordon_is_arming = false;
+    if (!forking.has_threads) return;
+    release_streams();
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &forking.signals, NULL, sizeof forking.signals);
 }
+
+static void after_fork_in_parent(void) { after_fork(_IO_list_unlock); }
 
 static void after_fork_in_child(void) {
     cordon_forget_other_threads();
-    after_fork();
+    after_fork(_IO_list_resetlock);
 }
 
 static void start(int argument_count, char **arguments, char **environment) {
@@ -65,7 +90,7 @@ static void start(int argument_count, char **arguments, char **environment) {
     cordon_wrappers_start();
     cordon_threads_start();
     cordon_depth_start();
-    pthread_atfork(before_fork, after_fork, after_fork_in_child);
+    pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
     cordon_live_start();
 }
 

@@ -45,6 +45,8 @@ void cordon_thread_attach(void) {
     if (records) {
         spares = records->next_spare;
     } else if ((records = reserve(sizeof *records, PROT_READ | PROT_WRITE))) {
+        records->variables.list = records->variables.first_list;
+        records->variables.capacity = FIRST_FRAMES;
         records->next = all;
         __atomic_store_n(&all, records, __ATOMIC_RELEASE);
     }

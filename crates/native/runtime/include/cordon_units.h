@@ -23,6 +23,9 @@ enum { CORDON_UNINITIALISED = 1 };
 
 /* Variables are followed, and stack variables also preceded, by bytes that belong to no object. */
 enum { CORDON_PAD_BEFORE = 16 };
+/* Variables whose scopes never overlap may share a place. They then follow each other in their layout, with one offset, and
+ * this far before it a uint32_t says which of them started its scope last, counting from 0. */
+enum { CORDON_PAD_BEFORE_SHARED = 32 };
 static inline uint64_t cordon_padded_bytes(uint64_t bytes) {
     if (bytes > 4 && bytes <= 16) return 32; /* As far as AddressSanitizer looks. */
     uint64_t pad = bytes <= 4 ? 16 : bytes < 1792 ? 32 + bytes / 8 : 256;

@@ -22,12 +22,28 @@ fn a_program_may_load_plugins() {
     for kind in ["AWAITS_THREAD", "MENTIONS_ABSENT", "THROWS"] {
         folder.compile(&format!("-O2 -fPIC -shared -D{kind} plugin.cpp -o {kind}.so"));
     }
-    never_faults(&folder.build("-O2 -D_GNU_SOURCE -rdynamic plugins.c"));
+    let program = folder.build("-O2 -D_GNU_SOURCE -rdynamic plugins.c");
+    never_faults(&program);
+    never_faults(&program.0.build("-O2 plugins.cpp"));
 }
 
 #[test]
 fn no_check_takes_correct_code_for_a_fault() {
-    for flags in ["-O0", "-O2 -static-libgcc -static-libstdc++"] {
+    for flags in ["-O0", "-O2 -DSTATIC_UNWINDER -static-libgcc -static-libstdc++"] {
         never_faults(&Program::build(&format!("{flags} ordinary.cpp namesakes.cpp")));
     }
+}
+
+#[test]
+fn a_program_may_rely_on_the_stack_that_its_plain_build_uses() {
+    let program = Program::build("-O2 stacks.c");
+    never_faults(&program);
+    let program = program.0.build("-O2 -DOVERRUNS stacks.c");
+    let signature = program.name_of("a_guarded_array_is_overrun");
+    assert_eq!(program.run("a_guard_measures_the_stack", Armed::For(signature)), None);
+}
+
+#[test]
+fn a_program_with_threads_may_fork() {
+    never_faults(&Program::build("-O2 -Wl,--wrap=pthread_atfork forks.c"));
 }

@@ -65,7 +65,7 @@ fn every_kind_of_overrun_is_found_and_then_stopped() {
 
 #[test]
 fn no_disguise_slips_past_a_signature() {
-    for line in ["-O0 disguises.c", "-O2 -D_FORTIFY_SOURCE=2 disguises.c"] {
+    for line in ["-O0 disguises.c", "-O2 -D_FORTIFY_SOURCE=2 disguises.c", "-O2 disguises.cpp"] {
         let program = Folder::new().build(line);
         for case in program.cases() {
             let bug = program.name_of(&format!("{}_plainly", case.split('_').next().unwrap()));

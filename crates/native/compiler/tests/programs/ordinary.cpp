@@ -1,5 +1,6 @@
 // Correct programs that the checks once mistook. This is linked with namesakes.cpp.
 #include <netinet/in.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -45,3 +46,51 @@ CASE(a_recv_that_discards) {
     msghdr message = {nullptr, 0, &part, 1, nullptr, 0, 0};
     EXPECT(recvmsg(server, &message, number(MSG_TRUNC | MSG_WAITALL)) == 100);
 }
+
+// Arguments that are passed by value cover the stack where abandoned frames were, and have no records of their own.
+struct Timings {
+    long steps[40];
+};
+
+APART static long total(Timings timings, long parts) {
+    for (volatile long &step : static_cast<Timings *>(opaque(&timings))->steps) step = 1;
+    return number(parts ? total(timings, parts - 1) : 0) + timings.steps[0];
+}
+
+struct Timer {
+    ~Timer() { total({}, number(300)); }
+};
+
+APART static void abandon(void (*leave)()) {
+    char word[40];
+    opaque(word);
+    leave();
+    opaque(word);
+}
+
+CASE(a_destructor_runs_during_an_exception) {
+    try {
+        const Timer timer;
+        abandon([] { throw 1; });
+    } catch (int) {
+    }
+}
+
+CASE(a_child_of_vfork_ends_in_a_function) {
+    const Timer timer;
+    if (!vfork()) abandon([] { _exit(0); });
+    EXPECT(wait(nullptr) > 0);
+}
+
+// Even a plain build cannot cancel a thread through a static unwinder.
+#ifndef STATIC_UNWINDER
+CASE(a_destructor_runs_during_a_cancellation) {
+    auto cancelled = [](void *) -> void * {
+        const Timer timer;
+        abandon([] { pthread_cancel(pthread_self()), pthread_testcancel(); });
+        return nullptr;
+    };
+    pthread_t thread;
+    EXPECT(!pthread_create(&thread, nullptr, cancelled, nullptr) && !pthread_join(thread, nullptr));
+}
+#endif

@@ -5,6 +5,7 @@
 #include "probe.h"
 
 #include <pthread.h>
+#include <setjmp.h>
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
@@ -43,6 +44,11 @@ void probe_lend_to_thread(char *place, void *(*borrow)(void *)) {
     pthread_t thread;
     EXPECT(place >= array && place < array + sizeof array);
     EXPECT(!pthread_create(&thread, NULL, borrow, place) && !pthread_join(thread, NULL));
+}
+
+void probe_jump(void) {
+    jmp_buf landing;
+    if (!setjmp(landing)) longjmp(landing, 1);
 }
 
 void probe_fail(const char *condition, int line) {

@@ -20,6 +20,8 @@ long number(long value);
 void probe_lend(char *place, void (*borrow)(char *));
 /* Likewise, but `borrow` runs in a new thread, which unchecked code waits for. */
 void probe_lend_to_thread(char *place, void *(*borrow)(void *));
+/* Makes a `longjmp` from unchecked code to unchecked code. */
+void probe_jump(void);
 /* Makes the case fail if this byte, which is 1, has changed when a fault is raised. */
 void probe_guard(const char *byte);
 void probe_fail(const char *condition, int line);

@@ -1,0 +1,140 @@
+#include "tail_calls.h"
+
+#include "llvm/IR/CFG.h"
+#include "llvm/IR/InstIterator.h"
+#include "llvm/Transforms/Utils/BasicBlockUtils.h"
+#include "llvm/Transforms/Utils/Local.h"
+
+#include "library.h"
+#include "runtime.h"
+#include "undo_effects.h"
+
+using namespace llvm;
+
+namespace cordon {
+namespace {
+
+constexpr const char *JumpKind = "cordon.jump";
+constexpr unsigned IntegerRegisters = 6, FloatRegisters = 8, StackAlignment = 16;
+
+bool isInteger(const Type *type) { return type->isPointerTy() || (type->isIntegerTy() && type->getIntegerBitWidth() <= 64); }
+bool isFloat(const Type *type) { return type->isFloatTy() || type->isDoubleTy(); }
+
+bool isPlain(CallingConv::ID convention, const FunctionType &type, const AttributeList &attributes) {
+    const auto special = {Attribute::ByVal, Attribute::InReg, Attribute::Nest};
+    return is_contained({CallingConv::C, CallingConv::Fast}, convention) && !type.isVarArg() &&
+           none_of(special, [&](Attribute::AttrKind kind) { return attributes.hasAttrSomewhere(kind); });
+}
+
+bool hasCallersType(const CallInst &call) {
+    const Function &caller = *call.getFunction();
+    return call.getFunctionType() == caller.getFunctionType() && call.getCallingConv() == caller.getCallingConv() &&
+           call.getAttributes().getParamStructRetType(0) == caller.getAttributes().getParamStructRetType(0);
+}
+
+// The runtime is told that the frame has ended before the call, so the back end must be certain to make it a jump.
+bool willBeJump(const CallInst &call) {
+    const Function &caller = *call.getFunction();
+    if (!isPlain(call.getCallingConv(), *call.getFunctionType(), call.getAttributes())) return false;
+    for (Attribute::AttrKind kind : {Attribute::ZExt, Attribute::SExt}) {
+        if (call.getAttributes().hasRetAttr(kind) != caller.hasRetAttribute(kind)) return false;
+    }
+    if (hasCallersType(call)) return true;
+    const ArrayRef<Type *> types = call.getFunctionType()->params();
+    const size_t integers = count_if(types, isInteger), floats = count_if(types, isFloat);
+    auto realignsStack = [](const Instruction &each) {
+        auto *variable = dyn_cast<AllocaInst>(&each);
+        return variable ? variable->getAlign() > StackAlignment : each.getType()->getPrimitiveSizeInBits() > 8 * StackAlignment;
+    };
+    return call.getType() == caller.getReturnType() && !call.hasStructRetAttr() && !caller.hasStructRetAttr() &&
+           integers + floats == types.size() && integers <= IntegerRegisters && floats <= FloatRegisters &&
+           !caller.hasFnAttribute("stackrealign") && none_of(instructions(caller), realignsStack);
+}
+
+bool mayLeadBack(const CallInst &call) {
+    const Function *callee = call.getCalledFunction();
+    if (!callee) return call.isIndirectCall();
+    const StringRef name = callee->getName();
+    return !callee->isIntrinsic() && !callee->doesNotRecurse() && !name.starts_with("cordon") && name != "swapcontext" &&
+           !undo::effectsOf(name) && !isChecked(call) && !takesInput(call) && !waits(call);
+}
+
+bool isInert(const Instruction &instruction) {
+    return instruction.isLifetimeStartOrEnd() || instruction.isDebugOrPseudoInst();
+}
+
+// Returns the return that follows a block's last call, if nothing happens between them.
+ReturnInst *returnAfter(CallInst &call) {
+    BasicBlock *own = call.getParent(), *next = isa<BranchInst>(own->getTerminator()) ? own->getSingleSuccessor() : nullptr;
+    auto *exit = dyn_cast<ReturnInst>((next ? next : own)->getTerminator());
+    auto doesNothing = [&](const Instruction &each) { return &each == exit || isa<PHINode>(each) || isInert(each); };
+    if (!exit || (next && !all_of(*next, doesNothing))) return nullptr;
+    const Value *result = exit->getReturnValue();
+    return !result || (next ? result->DoPHITranslation(next, own) : result) == &call ? exit : nullptr;
+}
+
+// A jump elsewhere would leave no trace of the call, whose site a crash there is named after.
+Value *leavesCompiledCode(CallInst &call) {
+    IRBuilder<> builder(&call);
+    auto bound = [&](StringRef name) {
+        auto *found = cast<GlobalVariable>(call.getModule()->getOrInsertGlobal(name, builder.getInt8Ty()));
+        found->setVisibility(GlobalValue::HiddenVisibility);
+        return builder.CreatePtrToInt(found, builder.getInt64Ty());
+    };
+    Value *target = builder.CreatePtrToInt(call.getCalledOperand(), builder.getInt64Ty());
+    return builder.CreateOr(builder.CreateICmpULT(target, bound("__start_cordon_entries")),
+                            builder.CreateICmpUGE(target, bound("__stop_cordon_entries")));
+}
+
+Value *needsFrame(CallInst &call) {
+    IRBuilder<> builder(&call);
+    Value *frame = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
+    const Runtime runtime(*call.getModule());
+    Value *isNeeded = runtime.callSparingly(builder, "cordon_stack_needs_frame", {frame}, builder.getInt1Ty());
+    return call.isIndirectCall() ? builder.CreateOr(isNeeded, leavesCompiledCode(call)) : isNeeded;
+}
+
+} // namespace
+
+void markJumps(Function &function, bool isChecked) {
+    if (function.doesNotRecurse() || function.getFnAttribute("disable-tail-calls").getValueAsBool() ||
+        !isPlain(function.getCallingConv(), *function.getFunctionType(), function.getAttributes()))
+        return;
+    for (BasicBlock *block : to_vector(make_pointer_range(function))) {
+        Instruction *last = block->getTerminator()->getPrevNode();
+        while (last && isInert(*last)) last = last->getPrevNode();
+        auto *call = dyn_cast_or_null<CallInst>(last);
+        ReturnInst *exit = call && call->getTailCallKind() == CallInst::TCK_Tail ? returnAfter(*call) : nullptr;
+        if (!exit || !mayLeadBack(*call) || !willBeJump(*call)) continue;
+        if (exit->getParent() != block) exit->getParent()->removePredecessor(block, /*KeepOneInputPHIs=*/true);
+        while (call->getNextNode()) call->getNextNode()->eraseFromParent();
+        ReturnInst::Create(function.getContext(), function.getReturnType()->isVoidTy() ? nullptr : call, block)
+            ->setDebugLoc(call->getDebugLoc());
+        call->setTailCallKind(CallInst::TCK_MustTail);
+        call->setMetadata(JumpKind, MDNode::get(function.getContext(), {}));
+        if (isChecked) callInsteadIf(needsFrame(*call), *call);
+    }
+    removeUnreachableBlocks(function);
+}
+
+void settleJumps(Module &module) {
+    for (Function &function : module) {
+        for (BasicBlock &block : function) {
+            CallInst *jump = block.getTerminatingMustTailCall();
+            if (jump && isOptionalJump(*jump) && !hasCallersType(*jump)) jump->setTailCallKind(CallInst::TCK_Tail);
+        }
+    }
+}
+
+bool isOptionalJump(const CallBase &call) { return call.hasMetadata(JumpKind); }
+
+CallBase &callInsteadIf(Value *condition, CallBase &jump) {
+    Instruction *end = SplitBlockAndInsertIfThen(condition, &jump, /*Unreachable=*/true);
+    auto *call = cast<CallInst>(jump.clone());
+    call->setTailCallKind(CallInst::TCK_NoTail);
+    call->insertBefore(end);
+    ReplaceInstWithInst(end, ReturnInst::Create(call->getContext(), call->getType()->isVoidTy() ? nullptr : call));
+    return *call;
+}
+
+} // namespace cordon
