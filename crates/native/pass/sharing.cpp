@@ -48,7 +48,9 @@ void sharePlaces(Function &function, Variables &variables) {
         const Variable &variable = variables[const_cast<Value *>(storage)];
         return variable.isPublished ? CORDON_PAD_BEFORE + cordon_padded_bytes(variable.bytes) : variable.bytes;
     };
-    stable_sort(scoped, [&](const Value *left, const Value *right) { return footprint(left) > footprint(right); });
+    sort(scoped, [&](const AllocaInst *left, const AllocaInst *right) {
+        return footprint(left) == footprint(right) ? left->comesBefore(right) : footprint(left) > footprint(right);
+    });
     StackLifetime lifetimes(function, scoped, StackLifetime::LivenessType::May);
     lifetimes.run();
 
