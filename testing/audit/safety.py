@@ -15,7 +15,7 @@ from services import build_of
 COPYING = 10
 REPLIES = {
     "check": {(200, "allow"), (200, "unchecked"), (200, "block"), (503, "catching_up")},
-    "detections": {(200, "covered"), (202, "reported"), (422, "not_an_exploit"), (422, "revoked"), (429, "busy")},
+    "detections": {(200, "covered"), (202, "reported"), (422, "not_an_exploit"), (422, "unchecked"), (422, "revoked"), (429, "busy")},
 }
 
 
@@ -258,7 +258,7 @@ def explicit_busy(h):
                 continue
         if (call["code"], reply.get("verdict") or reply.get("status")) not in REPLIES[call["what"]]:
             yield f"host {host} answered {call['what']} with {call['code']} {reply} {h.when(call['at'])}"
-        elif call["code"] == 429 and not call["retry"] or call["bug"] and reply.get("status") == "not_an_exploit":
+        elif call["code"] == 429 and not call["retry"] or call["bug"] and reply.get("status") in ("not_an_exploit", "unchecked"):
             yield f"host {host} refused {call['bug']} with {reply} {h.when(call['at'])}"
     for death in h.of["died"]:
         yield f"host {death['host']} died with code {death['code']} {h.when(death['at'])}"
