@@ -31,7 +31,7 @@ constexpr StringLiteral ClonesSection = "cordon_clones";
 constexpr StringLiteral RareClonesSection = "cordon_rare_clones";
 
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
-enum LogField { Cursor, End, InvertedTop };
+enum LogField { Cursor, End, InvertedTop, Allocations, HasUsedAtomics };
 constexpr uint64_t ArgumentListBytes = 24;
 constexpr unsigned SizeShift = 48, UsualSize = 8;
 constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
@@ -85,6 +85,11 @@ public:
             saved.insert(run.stores.begin(), run.stores.end());
         }
         for (Instruction *instruction : original) {
+            // An exception leaves frames with no return that would save the next.
+            if (isa<LandingPadInst, ResumeInst>(instruction)) {
+                before(isa<ResumeInst>(instruction) ? instruction : instruction->getNextNode());
+                commit();
+            }
             if (saved.contains(instruction)) continue;
             if (instruction->hasMetadata(LLVMContext::MD_nosanitize) || !instruction->mayWriteToMemory()) continue;
             before(instruction);
@@ -142,6 +147,7 @@ private:
     Value *sizeOf(const AllocaInst &variable) {
         return builder.getInt64(variable.getAllocationSize(module.getDataLayout()).value_or(TypeSize::getZero()));
     }
+    void countAllocation() { builder.CreateStore(builder.CreateAdd(asNumber(load(Allocations)), builder.getInt64(1)), field(Allocations)); }
     void commit() { callRuntime(builder, "commit", {}); }
 
     // The runtime saves a frame whole before it runs again, so stores to its own variables need no entries.
@@ -188,7 +194,11 @@ private:
             if (!isHarmless(*intrinsic)) commit();
         } else if (auto *call = dyn_cast<CallBase>(&instruction)) {
             logCall(*call);
-        } else if (!isa<LoadInst, VAArgInst>(instruction)) {
+        } else if (auto *loaded = dyn_cast<LoadInst>(&instruction)) {
+            // The guard of a function's static variable changes only once.
+            if (loaded->isAtomic() && !loaded->getPointerOperand()->getName().starts_with("_ZGV"))
+                builder.CreateStore(builder.getInt64(1), field(HasUsedAtomics));
+        } else if (!isa<VAArgInst>(instruction)) {
             commit();
         }
     }
@@ -216,6 +226,8 @@ private:
         if (!update.use_empty() || isStrongerThanMonotonic(update.getOrdering()) ||
                 !(adds || update.getOperation() == AtomicRMWInst::Sub) || (size != 4 && size != 8))
             return commit();
+        // The addition may fault, and then there is nothing to subtract.
+        before(update.getNextNode());
         Value *amount = asSize(update.getValOperand());
         callRuntime(builder, "add", {update.getPointerOperand(), adds ? amount : builder.CreateNeg(amount), builder.getInt64(size)});
     }
@@ -277,10 +289,14 @@ private:
         case Effect::StandIn:
         case Effect::ReadsInput:
             return callStandIn(call, effects);
+        case Effect::Frees:
+            return logFreeing(call);
         case Effect::Allocates:
+            if (effects.name.starts_with("realloc")) logFreeing(call);
             onlyIf(builder.CreateIsNull(load(End)), true);
             callRuntime(builder, "allocating", {});
             before(&call);
+            countAllocation();
             if (effects.pointer == NoArgument) break;
             [[fallthrough]];
         case Effect::WritesFixed:
@@ -290,8 +306,12 @@ private:
             callRuntime(builder, effects.name, arguments);
             if (effects.pointer != NoArgument) save(arguments[effects.pointer], builder.getInt64(effects.amount));
             break;
+        case Effect::Varies:
+            return logReading(call, effects);
         case Effect::GivesUp:
+            if (effects.pointer != NoArgument) onlyIf(builder.CreateIsNotNull(arguments[effects.pointer]), false);
             callRuntime(builder, "failing", {});
+            before(&call);
             return commit();
         case Effect::Prints:
             callRuntime(builder, "print", {effects.pointer == NoArgument ? Constant::getNullValue(builder.getPtrTy()) : arguments[effects.pointer]});
@@ -305,6 +325,27 @@ private:
         callRuntime(builder, "pause", {});
         before(call.getNextNode());
         callRuntime(builder, "unpause", {});
+    }
+
+    void logFreeing(CallBase &call) {
+        if (call.arg_empty() || !call.getArgOperand(0)->getType()->isPointerTy()) return commit();
+        callRuntime(builder, "freeing", {call.getArgOperand(0), call.getCalledOperand()});
+    }
+
+    void logReading(CallBase &call, const Effects &effects) {
+        const bool fills = effects.pointer != NoArgument;
+        Value *filled = fills ? call.getArgOperand(effects.pointer) : Constant::getNullValue(builder.getPtrTy());
+        Value *bytes = builder.getInt64(fills ? effects.amount : 0);
+        const unsigned bits = call.getType()->getPrimitiveSizeInBits();
+        if (!bits || bits > 64 || !filled->getType()->isPointerTy()) return commit();
+        save(filled, bytes);
+        if (!isa<CallInst>(call) || call.isMustTailCall()) return void(callRuntime(builder, "looking", {}));
+        SmallVector<Use *> uses(make_pointer_range(call.uses()));
+        before(call.getNextNode());
+        Value *result = asSize(builder.CreateBitCast(&call, builder.getIntNTy(bits)));
+        result = runtime.call(builder, "cordon_undo_reading", {result, filled, bytes}, builder.getInt64Ty());
+        result = builder.CreateBitCast(builder.CreateTrunc(result, builder.getIntNTy(bits)), call.getType());
+        for (Use *use : uses) use->set(result);
     }
 
     void logOutput(ArrayRef<Value *> arguments, const Effects &effects) {
@@ -324,6 +365,7 @@ private:
             callRuntime(builder, "save_append", {arguments[0], arguments[1], sizeIn(effects.amount)});
         } else {
             const bool allocates = effects.name.contains("asprintf");
+            if (allocates) countAllocation();
             if (allocates) save(arguments[0], builder.getInt64(sizeof(char *)));
             Value *to = needsEntry(arguments[0]) && !allocates ? arguments[0] : Constant::getNullValue(builder.getPtrTy());
             SmallVector<Value *> passed{to, sizeIn(effects.pointer)};
@@ -338,21 +380,48 @@ private:
     void noteVariables() {
         if (!mayHoldCheckpoint()) return;
         Instruction *start = &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
+        bool sharesGrownPart = false;
         for (Instruction *instruction : original) {
             auto *variable = dyn_cast<AllocaInst>(instruction);
-            if (!variable || !variable->isStaticAlloca() || !PointerMayBeCaptured(variable, true, true)) continue;
+            if (!variable || !PointerMayBeCaptured(variable, true, true)) continue;
+            sharesGrownPart |= !variable->isStaticAlloca();
+            if (!variable->isStaticAlloca()) continue;
             notedVariables.insert(variable);
-            before(&function.getEntryBlock().front());
-            Value *note = builder.CreateAlloca(ArrayType::get(builder.getInt64Ty(), 2));
-            before(variable->comesBefore(start) ? start : variable->getNextNode());
-            Value *caller = builder.CreateIntrinsic(Intrinsic::returnaddress, {}, {builder.getInt32(0)});
-            Value *offset = builder.CreateShl(builder.CreateSub(asNumber(variable), asNumber(note)), 32);
-            Value *words[] = {builder.CreateXor(builder.CreateXor(asNumber(note), asNumber(caller)), VariableNoteSeal),
-                              builder.CreateOr(offset, sizeOf(*variable))};
-            for (auto [index, word] : enumerate(words))
-                builder.CreateStore(word, builder.CreateConstGEP1_32(builder.getInt64Ty(), note, index), true);
-            seals.push_back(note);
+            describe(addNote(variable->comesBefore(start) ? start : variable->getNextNode()), variable, sizeOf(*variable));
         }
+        if (sharesGrownPart) noteGrownPart(start);
+    }
+
+    // Variables of no fixed size lie below the rest of the frame. One note covers them all.
+    void noteGrownPart(Instruction *start) {
+        Value *note = addNote(start);
+        Value *top = builder.CreateStackSave();
+        describe(note, top, builder.getInt64(0));
+        for (Instruction *instruction : original) {
+            auto *variable = dyn_cast<AllocaInst>(instruction);
+            auto *call = dyn_cast<CallInst>(instruction);
+            if (variable && !variable->isStaticAlloca()) notedVariables.insert(variable);
+            else if (!call || !(call->getIntrinsicID() == Intrinsic::stackrestore || call->canReturnTwice())) continue;
+            before(instruction->getNextNode());
+            Value *bottom = builder.CreateStackSave();
+            describe(note, bottom, builder.CreateSub(asNumber(top), asNumber(bottom)));
+        }
+    }
+
+    // Leaves the builder just ahead of `place`.
+    Value *addNote(Instruction *place) {
+        before(&function.getEntryBlock().front());
+        Value *note = builder.CreateAlloca(ArrayType::get(builder.getInt64Ty(), 2));
+        before(place);
+        Value *caller = builder.CreateIntrinsic(Intrinsic::returnaddress, {}, {builder.getInt32(0)});
+        builder.CreateStore(builder.CreateXor(builder.CreateXor(asNumber(note), asNumber(caller)), VariableNoteSeal), note, true);
+        seals.push_back(note);
+        return note;
+    }
+
+    void describe(Value *note, Value *variable, Value *size) {
+        Value *offset = builder.CreateShl(builder.CreateSub(asNumber(variable), asNumber(note)), 32);
+        builder.CreateStore(builder.CreateOr(offset, size), builder.CreateConstGEP1_32(builder.getInt64Ty(), note, 1), true);
     }
 
     // A checkpoint is only ever taken inside a call.

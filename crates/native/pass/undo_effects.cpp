@@ -16,24 +16,24 @@ struct Row {
 const Row Rows[] = {
     {{Effect::None},
      "__errno_location __ctype_b_loc __ctype_tolower_loc __ctype_toupper_loc __h_errno_location __tls_get_addr "
-     "_setjmp __sigsetjmp getpid getppid gettid getuid geteuid pthread_self pthread_getspecific sysconf getpagesize "
-     "random rand drand48 lrand48 clock access setsockopt posix_fadvise sched_yield getgid getegid "
+     "getpid getppid gettid getuid geteuid pthread_self pthread_getspecific sysconf getpagesize "
+     "posix_fadvise sched_yield getgid getegid "
      "feof ferror fileno ftell ftello isatty "
      "atoi atol atoll atof strlen strnlen strcmp strncmp strcasecmp strncasecmp strcoll strchr strrchr strchrnul strstr "
      "strcasestr strspn strcspn strpbrk memchr memrchr memmem memcmp bcmp tolower toupper localeconv getenv "
-     "__fdelt_chk inet_addr htons htonl ntohs ntohl difftime free malloc_usable_size "
+     "__fdelt_chk inet_addr htons htonl ntohs ntohl difftime malloc_usable_size "
      "pow powl exp exp2 log log2 log10 sqrt fmod ldexp sin cos tan asin acos atan atan2 sinh cosh tanh floor ceil round "
      "floorl ceill lround llround llroundl lrint llrint llrintl "
-     "_ZdlPv _ZdlPvm _ZdaPv _ZdaPvm _ZdlPvSt11align_val_t _ZdlPvmSt11align_val_t __dynamic_cast _ZSt11_Hash_bytesPKvmm "
-     "_ZNSt6chrono3_V212steady_clock3nowEv _ZNSt6chrono3_V212system_clock3nowEv "
+     "__dynamic_cast _ZSt11_Hash_bytesPKvmm "
      "_ZNKSt5ctypeIcE13_M_widen_initEv "
      "_ZNSaIcEC1Ev _ZNSaIcEC2Ev _ZNSaIcEC1ERKS_ _ZNSaIcEC2ERKS_ _ZNSaIcED1Ev _ZNSaIcED2Ev "
      "pcre2_get_ovector_count_8 pcre2_get_ovector_pointer_8 SSL_get_fd SSL_pending SSL_in_init SSL_get_shutdown "
      "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data"},
     {{Effect::None, NoArgument, NoArgument, true},
-     "strerror strerrordesc_np syslog vsyslog __syslog_chk perror inet_ntoa localtime gmtime pcre2_match_8 "
+     "strerror strerrordesc_np syslog vsyslog __syslog_chk inet_ntoa localtime gmtime pcre2_match_8 "
      "ctime asctime gai_strerror fnmatch "
      "SSL_get_error ERR_peek_error ERR_clear_error"},
+    {{Effect::Frees}, "free _ZdlPv _ZdlPvm _ZdaPv _ZdaPvm _ZdlPvSt11align_val_t _ZdlPvmSt11align_val_t"},
     {{Effect::Allocates},
      "malloc calloc realloc reallocarray strdup strndup memalign aligned_alloc _Znwm _Znam _ZnwmSt11align_val_t "
      "_ZnwmRKSt9nothrow_t _ZnamRKSt9nothrow_t cordon_pool_block"},
@@ -41,11 +41,21 @@ const Row Rows[] = {
     {{Effect::ReadsInput},
      "read:ipl __read_chk:ipll readv:ipi recv:ipli __recv_chk:iplli recvfrom:iplipp __recvfrom_chk:ipllipp recvmsg:ipi "
      "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
-     "poll:pli ppoll:plpp select:ipppp SSL_peek:ppi"},
+     "poll:pli ppoll:plpp select:ipppp SSL_peek:ppi pselect:ippppp epoll_pwait2:ipipp __fread_chk:plllp fscanf:pp"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "SSL_read_ex"}, "SSL_read_ex:pplp SSL_peek_ex:pplp"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p"},
     {{Effect::StandIn},
-     "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendfile:iipl SSL_write:ppi open:pi openat:ipi close:i "
+     "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendmmsg:ipii sendfile:iipl SSL_write:ppi open:pi openat:ipi close:i "
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
-     "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p fopen:pp fclose:p fseek:pli"},
+     "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p fopen:pp fclose:p fseek:pli "
+     "pthread_mutex_timedlock:pp pthread_mutex_clocklock:pip pthread_rwlock_tryrdlock:p pthread_rwlock_trywrlock:p "
+     "pthread_rwlock_timedrdlock:pp pthread_rwlock_timedwrlock:pp pthread_rwlock_clockrdlock:pip pthread_rwlock_clockwrlock:pip"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "next_job"}, "swapcontext setcontext mq_receive mq_timedreceive msgrcv"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "control"}, "ioctl"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "set_option"}, "setsockopt"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "print_error"}, "perror"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "looking"}, "access"},
+    {{Effect::Helper, 1, 144, false, "looking"}, "stat lstat fstat"},
     {{Effect::Helper, NoArgument, NoArgument, false, "jump"}, "longjmp _longjmp siglongjmp __longjmp_chk"},
     {{Effect::Helper, NoArgument, NoArgument, false, "accept"}, "accept accept4"},
     {{Effect::Helper, NoArgument, NoArgument, false, "address"}, "getpeername getsockname"},
@@ -91,18 +101,23 @@ const Row Rows[] = {
      "_ZSt7getlineIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EES4_ "
      "_ZStrsIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EE"},
     {{Effect::WritesFixed, 0, 16},
-     "gettimeofday _ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm "
+     "_ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm "
      "_ZNKSt8__detail20_Prime_rehash_policy11_M_next_bktEm"},
-    {{Effect::WritesFixed, 0, 8}, "time"},
+    // The registers and one word of the signal mask. The buffer of `pthread_cleanup_push` is smaller than a `jmp_buf`.
+    {{Effect::WritesFixed, 0, 80}, "_setjmp __sigsetjmp"},
+    {{Effect::Varies},
+     "random rand drand48 lrand48 clock _ZNSt6chrono3_V212steady_clock3nowEv _ZNSt6chrono3_V212system_clock3nowEv"},
+    {{Effect::Varies, 0, 8}, "time"},
+    {{Effect::Varies, 0, 16}, "gettimeofday"},
+    {{Effect::Varies, 1, 16}, "clock_gettime"},
+    {{Effect::Varies, 1, 144}, "getrusage"},
     {{Effect::WritesFixed, 0, 4}, "rand_r"},
     {{Effect::WritesFixed, 1, 4}, "frexp inet_aton"},
     {{Effect::WritesFixed, 1, 8}, "strtol strtoll strtoul strtoull strtod strtof strtold strtoimax strtoumax modf"},
-    {{Effect::WritesFixed, 1, 16}, "clock_gettime"},
     {{Effect::WritesFixed, 1, 56, true}, "localtime_r gmtime_r"},
     {{Effect::WritesFixed, 0, 56, true}, "mktime timegm"},
     {{Effect::WritesFixed, 2, 56, true}, "strptime"},
     {{Effect::WritesFixed, 1, 26, true}, "ctime_r asctime_r"},
-    {{Effect::WritesFixed, 1, 144}, "stat lstat fstat getrusage"},
     {{Effect::WritesCounted, 0, 2}, "memcpy memmove mempcpy memset strncpy stpncpy"},
     {{Effect::WritesCounted, 0, 1}, "bzero explicit_bzero"},
     {{Effect::WritesCounted, 0, 1, true}, "strftime"},
@@ -124,7 +139,8 @@ const Row Rows[] = {
     {{Effect::Prints, 0, NoArgument, true}, "fprintf vfprintf fflush"},
     {{Effect::Prints, 1, NoArgument, true}, "fputs fputc putc"},
     {{Effect::Prints, 3, NoArgument, true}, "fwrite"},
-    {{Effect::GivesUp}, "abort exit _exit _Exit __assert_fail err errx _ZSt9terminatev"},
+    {{Effect::GivesUp}, "abort __assert_fail _ZSt9terminatev"},
+    {{Effect::GivesUp, 0}, "exit _exit _Exit err errx"},
     {{Effect::Sorts}, "qsort"},
     {{Effect::Scans}, "sscanf"},
 };

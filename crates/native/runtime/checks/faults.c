@@ -37,7 +37,7 @@ bool cordon_is_block(const char *start) {
 void cordon_raise(struct cordon_fault fault, bool intact) {
     int saved_errno = errno;
     uint32_t origin = cordon_origin;
-    if (fault.kind == CORDON_WILD) cordon_undo_failing();
+    if (fault.kind == CORDON_WILD) cordon_undo_crashing(&fault);
     bool is_stopped = cordon_judge(&fault) == CORDON_STOP;
     cordon_may_recover = false;
     if (is_stopped) cordon_contain(&fault, intact);

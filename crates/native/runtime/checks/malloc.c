@@ -1,10 +1,12 @@
 /* The C library's allocator. While the program is dormant, a block only gets its tag. */
 #include <errno.h>
+#include <link.h>
 #include <malloc.h>
 #include <stdlib.h>
 #include <string.h>
 
 #include "checks.h"
+#include "cordon_undo.h"
 
 enum { MALLOC_ALIGNMENT = 16, ZERO_BY_KERNEL_BYTES = 1 << 20 };
 
@@ -60,12 +62,40 @@ static inline void release(void *block) {
     }
 }
 
-REPLACES_LIBC void *malloc(size_t bytes) { return allocate(bytes); }
+/* The loader runs with no call that the pass could see, to bind a symbol or to make a module's thread-local variables.
+ * It keeps what it allocates, so no rewind may undo that. */
+static uintptr_t loader_start, loader_bytes;
+
+__attribute__((constructor(101))) static void find_loader(void) {
+    const Elf64_Ehdr *header = (const Elf64_Ehdr *)(loader_start = _r_debug.r_ldbase);
+    for (int at = 0; header && at < header->e_phnum; at++) {
+        const Elf64_Phdr *segment = (const Elf64_Phdr *)(loader_start + header->e_phoff) + at;
+        if (segment->p_type == PT_LOAD) loader_bytes = segment->p_vaddr + segment->p_memsz;
+    }
+}
+
+static inline bool pause_for(const void *caller) {
+    return UNLIKELY((uintptr_t)caller - loader_start < loader_bytes) && (cordon_undo_pause(), true);
+}
+
+static inline void unpause(const bool *is_paused) {
+    if (UNLIKELY(*is_paused)) cordon_undo_unpause();
+}
+
+#define UNLOGGED_FOR_LOADER const bool is_paused __attribute__((cleanup(unpause), unused)) = pause_for(__builtin_return_address(0))
+
+REPLACES_LIBC void *malloc(size_t bytes) {
+    UNLOGGED_FOR_LOADER;
+    return allocate(bytes);
+}
+
 REPLACES_LIBC void free(void *block) {
+    UNLOGGED_FOR_LOADER;
     if (!is_refused(block)) release(block);
 }
 
 REPLACES_LIBC void *calloc(size_t count, size_t size) {
+    UNLOGGED_FOR_LOADER;
     size_t bytes;
     if (__builtin_mul_overflow(count, size, &bytes)) bytes = SIZE_MAX;
     void *block = allocate(bytes);
@@ -75,13 +105,17 @@ REPLACES_LIBC void *calloc(size_t count, size_t size) {
     return memset(block, 0, bytes);
 }
 
+bool cordon_is_on_heap(const void *address) { return in_heap(address); }
+
 REPLACES_LIBC size_t malloc_usable_size(void *block) {
     if (!in_heap(block)) return 0;
     struct slot slot = slot_at(block);
+    cordon_forget_loan(block);
     return slot.index ? block_bytes(slot) : 0;
 }
 
 REPLACES_LIBC void *realloc(void *block, size_t bytes) {
+    UNLOGGED_FOR_LOADER;
     if (!block) return allocate(bytes);
     if (is_refused(block)) return NULL;
     if (!bytes) {

@@ -74,7 +74,7 @@ static bool mark_afresh(const char *start, size_t bytes) {
 
 static bool start_cycle(struct region *region, struct cycle *cycle) {
     if (!marks) {
-        void *shared = mmap(NULL, MARKS_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+        void *shared = cordon_map_unnoted(NULL, MARKS_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
         if (shared == MAP_FAILED) return false;
         marks = shared;
     }

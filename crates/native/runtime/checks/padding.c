@@ -33,6 +33,12 @@ static bool note_spill(const char *start, const char *end) {
     return spill != NULL;
 }
 
+void cordon_keep_spill(const char *start, size_t bytes, size_t lent_bytes) {
+    size_t used = lent_bytes;
+    while (used > bytes && !start[used - 1]) used--;
+    if (used && start[used - 1]) note_spill(start, start + smaller(used + 1, lent_bytes));
+}
+
 bool cordon_has_spilled(const char *start, const char *end) {
     const struct spill *spill = find_spill(start);
     return spill && end <= spill->end;

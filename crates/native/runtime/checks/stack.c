@@ -54,6 +54,7 @@ static __attribute__((noinline)) COLD_ENTRY void unmark(const struct variable_fr
     for (const struct cordon_variable *variable = record->layout; variable->key; variable++) {
         struct object object = object_of(record, variable);
         if (!shadow_of(object.start)[-1] && !shares_place(record, variable)) continue;
+        cordon_forget_spill(object.start);
         size_t clear = object.state == BLOCK_LIVE ? round_down(object.bytes, CORDON_GRANULE) : 0;
         cordon_shadow_clear(object.start - CORDON_PAD_BEFORE, CORDON_PAD_BEFORE);
         cordon_shadow_clear(object.start + clear, cordon_padded_bytes(object.bytes) - clear);
@@ -175,7 +176,29 @@ bool cordon_stack_wants_room(const struct cordon_variable *array) {
            cordon_stack_can_spare(CORDON_ROOM_BYTES, 16, is_named) && (is_named || !is_on_record(array));
 }
 
+/* The records whose arrays are enlarged, each with the layout that it had. */
+enum { STACK_LOANS_MAX = 16 };
+static __thread struct stack_loan {
+    struct variable_frame *record;
+    const struct cordon_variable *array;
+} stack_loans[STACK_LOANS_MAX];
+static __thread unsigned stack_loan_count;
+
+static bool is_running(const struct stack_loan *loan) { return loan->record->storage && loan->record->layout == loan->array + 2; }
+
+void cordon_stack_end_loans(void) {
+    while (UNLIKELY(stack_loan_count)) {
+        const struct stack_loan *loan = &stack_loans[--stack_loan_count];
+        if (!is_running(loan)) continue;
+        unmark(loan->record);
+        cordon_keep_spill(loan->record->storage + loan->array->offset, loan->array->bytes, loan->array->bytes + CORDON_ROOM_BYTES);
+        loan->record->layout = loan->array;
+        mark_watched(loan->record);
+    }
+}
+
 bool cordon_stack_enlarge(void) {
+    while (stack_loan_count && !is_running(&stack_loans[stack_loan_count - 1])) stack_loan_count--;
     for (uint32_t at = cordon_variables && cordon_misused ? cordon_variables->count : 0; at--;) {
         struct variable_frame *record = &cordon_variables->list[at];
         const struct cordon_variable *array = record->layout;
@@ -185,6 +208,7 @@ bool cordon_stack_enlarge(void) {
         /* What earlier calls left there must not reach anyone. */
         __builtin_memset((char *)cordon_misused + array->bytes, 0, CORDON_ROOM_BYTES);
         record->layout = array + 2;
+        if (stack_loan_count < STACK_LOANS_MAX) stack_loans[stack_loan_count++] = (struct stack_loan){record, array};
         mark_watched(record);
         return true;
     }

@@ -96,7 +96,7 @@ static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t al
         if (UNLIKELY(is_first_use)) cordon_mark_surroundings(slot);
         if (UNLIKELY(cordon_harness)) prepare_for_harness(slot, space);
     }
-    if (added) memset(block + bytes - added, 0, added);
+    if (added) memset(block + bytes - added, 0, added), cordon_lend(slot, added);
     if (cordon_undo_open()) cordon_undo_allocated(block, bytes, take_back);
     return block;
 }
@@ -196,6 +196,7 @@ static void finish_at_commit(struct slot slot) {
 static FLAT __attribute__((noinline)) void release_any(struct slot slot) {
     char *start = slot_start(slot);
     bool marks = is_held_long(slot_origin(slot)) || is_one_way(slot) || cordon_mode & WATCHES_EVERYTHING;
+    cordon_forget_loan(start);
     if (cordon_undo_open()) log_tag(slot, true);
     cordon_forget_spill(start);
     if (slot_state(slot) == BLOCK_MARKED && slot.region->has_parents) {

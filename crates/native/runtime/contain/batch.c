@@ -30,11 +30,21 @@ static struct batch {
     } inputs[INPUTS_MAX];
 } batch, first_run;
 
-size_t cordon_batch_count(void) { return batch.count; }
+size_t cordon_batch_count(void) { return cordon_undo.checkpoint.kind == AT_READ ? batch.count : 0; }
+
+/* A signal's handler may read from the same clients, so it must never find the batch half changed. */
+static sigset_t block_signals(void) {
+    sigset_t all, before;
+    sigfillset(&all);
+    sigdelset(&all, SIGSEGV);
+    pthread_sigmask(SIG_BLOCK, &all, &before);
+    return before;
+}
 
 void cordon_batch_settle(void) {
     static char taken[UNREAD_BYTES_MAX];
     if (!batch.count) return;
+    sigset_t mask = block_signals();
     int saved_errno = errno;
     size_t count = batch.count;
     batch.count = 0;
@@ -46,6 +56,7 @@ void cordon_batch_settle(void) {
         if (length > 0 && !entry->dropped)
             cordon_record(CORDON_DATA, input->descriptor, &(struct iovec){taken, length}, length);
     }
+    pthread_sigmask(SIG_SETMASK, &mask, NULL);
     errno = saved_errno;
 }
 
@@ -56,8 +67,8 @@ void cordon_batch_remember(void) {
 void cordon_batch_drop(size_t index) { cordon_drop(first_run.inputs[index].descriptor, first_run.inputs[index].recorded_ns); }
 
 bool cordon_has_only_read(void) {
-    return cordon_undo_open() && cordon_undo.kind == AT_CLIENT &&
-           cordon_undo_is_short_since(batch.count ? batch.inputs[batch.count - 1].cursor : cordon_undo.memory);
+    return cordon_undo_open() && is_at_client() &&
+           cordon_undo_is_short_since(batch.count ? batch.inputs[batch.count - 1].cursor : cordon_undo.checkpoint.cursor);
 }
 
 static bool may_join(int descriptor, int flags) {
@@ -69,8 +80,7 @@ static bool may_join(int descriptor, int flags) {
     if (flags & ~(MSG_DONTWAIT | MSG_WAITALL) || !is_live_client(descriptor) || !cordon_undo_wanted()) return false;
     if (cordon_descriptor(descriptor)->tls || cordon_descriptor(descriptor)->duplicated) return false;
     /* A peek at any other type of socket shows only the first message. */
-    return (undo->owner_awaits_reply || undo->redo.stage != REDO_IDLE || cordon_has_only_read()) &&
-           cordon_socket_option(descriptor, SO_TYPE) == SOCK_STREAM;
+    return (undo->owner_awaits_reply || undo->redo.stage != REDO_IDLE || cordon_has_only_read()) && cordon_is_stream(descriptor);
 }
 
 /* How many of a client's bytes this run may get. */
@@ -85,10 +95,14 @@ static size_t allowance(int descriptor) {
 
 /* A peek at bytes that the program has had already hides the end of the stream. It also stops at an urgent byte, and
  * at passed descriptors. */
-static bool would_fail_for_now(int descriptor, int flags, size_t unread) {
+static bool finds_nothing(int descriptor, int flags, size_t unread, ssize_t *length) {
+    struct pollfd state = {descriptor, POLLRDHUP | POLLPRI, 0};
     int queued;
-    return (flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK) && !ioctl(descriptor, FIONREAD, &queued) &&
-           (size_t)queued == unread && poll(&(struct pollfd){descriptor, POLLRDHUP | POLLPRI, 0}, 1, 0) == 0;
+    if (poll(&state, 1, 0) < 0 || state.revents & (POLLPRI | POLLERR)) return false;
+    if (ioctl(descriptor, FIONREAD, &queued) || (size_t)queued != unread) return false;
+    /* The end of a stream can be read again. */
+    if (state.revents & POLLRDHUP) return *length = 0, true;
+    return (flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK) && (errno = EAGAIN);
 }
 
 static void add(int descriptor, size_t bytes) {
@@ -104,12 +118,10 @@ static void add(int descriptor, size_t bytes) {
     if (cordon_undo.redo.stage == REDO_IDLE) cordon_undo.redo.input_bytes = input->bytes;
 }
 
-bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *length) {
-    struct undo *undo = &cordon_undo;
-    if (!capacity || !may_join(descriptor, flags) || batch.count == INPUTS_MAX || undo->redo.reads++ >= READS_MAX) return false;
+static bool join(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *length) {
     size_t unread = cordon_descriptor(descriptor)->unread, allowed = allowance(descriptor);
     size_t wanted = capacity > UNREAD_BYTES_MAX - unread ? UNREAD_BYTES_MAX + 1 : unread + capacity;
-    cordon_undo_save(&undo->owned, (char *)undo->loop_frames - (char *)&undo->owned);
+    cordon_save_ownership();
     cordon_undo_save(&cordon_serving, offsetof(struct serving, has_peeked));
     *length = -1;
     if (allowed <= unread) return errno = EAGAIN, true;
@@ -120,7 +132,7 @@ bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags,
     ssize_t peeked = recv(descriptor, staged, wanted < allowed ? wanted : allowed, MSG_PEEK | MSG_DONTWAIT);
     cordon_serving.is_redone = is_redone;
     if (peeked < 0 && errno != EAGAIN) return errno != ENOTSOCK;
-    if (peeked <= (ssize_t)unread) return would_fail_for_now(descriptor, flags, unread) && (errno = EAGAIN);
+    if (peeked <= (ssize_t)unread) return finds_nothing(descriptor, flags, unread, length);
     size_t bytes = peeked - unread;
     if (!__libc_single_threaded || peeked > UNREAD_BYTES_MAX || (flags & MSG_WAITALL && bytes < capacity && allowed >= wanted))
         return false;
@@ -128,4 +140,12 @@ bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags,
     cordon_unstage(buffer, staged + unread, *length);
     add(descriptor, bytes);
     return true;
+}
+
+bool cordon_batch_read(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *length) {
+    if (!capacity || !may_join(descriptor, flags) || batch.count == INPUTS_MAX || cordon_undo.redo.reads++ >= READS_MAX) return false;
+    sigset_t mask = block_signals();
+    bool has_joined = cordon_undo_open() && join(descriptor, buffer, capacity, flags, length);
+    pthread_sigmask(SIG_SETMASK, &mask, NULL);
+    return has_joined;
 }

@@ -37,15 +37,6 @@ void cordon_undo_arming(bool complete) {
 
 void cordon_undo_invalidate(void) { __atomic_add_fetch(&arming, 2, __ATOMIC_SEQ_CST); }
 
-void cordon_unblock_fault_signals(void) {
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGSEGV);
-    sigaddset(&signals, SIGBUS);
-    sigaddset(&signals, SIGFPE);
-    pthread_sigmask(SIG_UNBLOCK, &signals, NULL);
-}
-
 /* Each module's constructor and destructor call these, under the loader's lock. */
 void cordon_undo_add_module(const struct module *module) {
     unsigned index = 0;
@@ -60,7 +51,7 @@ void cordon_undo_remove_module(const struct module *module) {
         if (modules[index].clones_start == module->clones_start) modules[index] = (struct module){0};
 }
 
-static bool is_clone(const char *code) {
+bool cordon_is_clone(const char *code) {
     for (unsigned index = 0, count = __atomic_load_n(&module_count, __ATOMIC_ACQUIRE); index < count; index++) {
         if (code >= modules[index].clones_start && code < modules[index].clones_end) return true;
         if (code >= modules[index].rare_clones_start && code < modules[index].rare_clones_end) return true;
@@ -74,7 +65,7 @@ static bool is_entry(const char *code) {
     return false;
 }
 
-bool cordon_is_compiled(const char *code) { return is_entry(code) || is_clone(code); }
+bool cordon_is_compiled(const char *code) { return is_entry(code) || cordon_is_clone(code); }
 
 void cordon_undo_call(const void *callee) {
     if (!is_entry(callee)) cordon_undo_commit();
@@ -90,6 +81,7 @@ void cordon_watch_return(const struct frame *frame) {
 
 static void save_frame(const void *low, const struct frame *frame) {
     cordon_undo.fresh_stack_end = low;
+    if (cordon_undo.checkpoint.stack_end < (const char *)low) cordon_undo.checkpoint.stack_end = low;
     char *start = cordon_undo_log.cursor;
     cordon_undo_save(low, (const char *)(frame + 1) - (const char *)low);
     cordon_undo.saved_frame = (struct saved_frame){low, frame, {start, cordon_undo_log.cursor}};
@@ -99,44 +91,59 @@ static void save_frame(const void *low, const struct frame *frame) {
 /* Its own frame lies below all of its caller's. */
 __attribute__((noinline)) static void save_frames_up_to(const struct frame *frame) { save_frame(THIS_FRAME + 1, frame); }
 
+static void copy_holdings(struct holdings *to, const struct holdings *from) {
+    to->count = from->count;
+    for (to->listed = 0; to->listed < from->listed; to->listed++) to->locks[to->listed] = from->locks[to->listed];
+}
+
+static void extend_read_checkpoint(void) {
+    struct undo *undo = &cordon_undo;
+    if (undo->checkpoint.kind == AT_READ) undo->read_checkpoint = undo->checkpoint;
+    if (undo->read_checkpoint.stack_end < undo->checkpoint.stack_end) undo->read_checkpoint.stack_end = undo->checkpoint.stack_end;
+}
+
 __attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind kind, struct frame *frame) {
     struct undo *undo = &cordon_undo;
     uint64_t current_arming = __atomic_load_n(&arming, __ATOMIC_ACQUIRE);
     int saved_errno = errno;
-    if (!cordon_undo_wanted() || !(current_arming & 1) || !cordon_undo_begin()) return FIRST_TIME;
-    undo->kind = kind;
-    undo->checkpoint_frame = frame;
+    if (!cordon_undo_wanted() || !(current_arming & 1)) return FIRST_TIME;
+    if (kind == AT_REPLY && undo->redo.replied && undo->redo.stage == REDO_IDLE && undo->valid && undo->arming == current_arming) {
+        extend_read_checkpoint();
+        cordon_undo_save(&undo->saved_frame, sizeof undo->saved_frame);
+        cordon_rebase_locks();
+    } else if (!cordon_undo_begin()) {
+        return FIRST_TIME;
+    }
     undo->arming = current_arming;
     undo->repeatable = true;
-    undo->attempt_at_checkpoint = undo->attempt;
-    undo->locks_held_at_checkpoint = undo->locks_held;
-    if (cordon_save_registers(&undo->registers)) {
-        pthread_sigmask(SIG_SETMASK, &cordon_undo.signal_mask, NULL);
-        cordon_unblock_fault_signals();
+    undo->resumption = FIRST_TIME;
+    undo->checkpoint.kind = kind;
+    undo->checkpoint.frame = frame;
+    undo->checkpoint.attempt = undo->attempt;
+    copy_holdings(&undo->checkpoint.holdings, &undo->holdings);
+    cordon_save_registers(&undo->checkpoint.registers);
+    if (cordon_undo.resumption == RESUME_FAILING) {
         cordon_watch_return(frame);
-        errno = saved_errno;
-        return cordon_undo.resumption;
+    } else {
+        /* A repeated run may have to be undone too. */
+        cordon_undo_open_here();
+        save_frames_up_to(frame);
     }
-    save_frames_up_to(frame);
-    return FIRST_TIME;
+    if (cordon_undo.resumption != FIRST_TIME) pthread_sigmask(SIG_SETMASK, &cordon_undo.signal_mask, NULL);
+    errno = saved_errno;
+    return cordon_undo.resumption;
 }
-
-bool cordon_undo_is_loop(const struct frame *frame) {
-    for (unsigned index = 0; index < cordon_undo.loop_frame_count; index++)
-        if (cordon_undo.loop_frames[index] == frame) return cordon_undo.loop_returns[index] == frame->return_address;
-    return false;
-}
-
-static void end_handler(void) { cordon_undo.owned = cordon_undo.owner_awaits_reply = cordon_undo.is_handler_shared = false; }
 
 void cordon_undo_leave(struct frame *frame) {
     struct undo *undo = &cordon_undo;
     if (undo->pauses) return; /* A signal handler may run on a stack of its own. */
     bool expected = ~cordon_undo_log.inverted_top == (uintptr_t)&frame->return_address;
-    bool logged = expected && is_clone(frame->return_address);
-    if (!logged || cordon_undo_is_loop(frame->caller)) {
-        if (!logged || undo->kind != AT_CLIENT || !undo->valid || undo->redo.replied) cordon_undo_commit();
-        end_handler();
+    bool logged = expected && cordon_is_clone(frame->return_address);
+    if (!logged || cordon_ends_handler(frame)) {
+        if (!logged || undo->checkpoint.kind != AT_READ || !undo->valid || undo->redo.replied) cordon_undo_commit();
+        bool is_same_turn = logged && (undo->owned || undo->has_left_handler);
+        cordon_end_handler();
+        undo->has_left_handler = is_same_turn;
     }
     if (undo->valid)
         save_frame(frame + 1, frame->caller);
@@ -153,52 +160,53 @@ void cordon_undo_leave_noted(struct frame *frame) {
     cordon_undo_leave(frame);
 }
 
-void cordon_undo_waiting(struct frame *frame) {
-    struct undo *undo = &cordon_undo;
-    end_handler();
-    undo->has_refused = false;
-    cordon_watch_return(NULL);
-    for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
-        undo->loop_frames[undo->loop_frame_count] = frame;
-        undo->loop_returns[undo->loop_frame_count++] = frame->return_address;
-        if (!is_clone(frame->return_address)) break;
-    }
-}
-
-/* After a rewind it takes the checkpoint again, because this very block may need to grow further. */
 void cordon_undo_allocating(void) {
     uint32_t origin = cordon_origin;
-    struct enlargement enlargement;
-    do enlargement = cordon_undo.enlargement;
-    while (cordon_checkpoint(AT_ALLOCATION, THIS_FRAME->caller) != FIRST_TIME);
-    cordon_undo.enlargement = enlargement;
+    cordon_checkpoint(AT_ALLOCATION, THIS_FRAME->caller);
     cordon_origin = origin;
 }
 
-bool cordon_prepare_rewind(void) {
+static bool prepare(bool secure_locks(void)) {
     struct undo *undo = &cordon_undo;
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &undo->signal_mask);
-    if (cordon_undo_open() && cordon_undo_log.cursor < cordon_undo_log.end &&
-        undo->arming == __atomic_load_n(&arming, __ATOMIC_SEQ_CST) && cordon_retake_locks())
-        return true;
+    bool is_ready = cordon_undo_open() && cordon_undo_log.cursor < cordon_undo_log.end &&
+                    undo->arming == __atomic_load_n(&arming, __ATOMIC_SEQ_CST) && secure_locks();
+    if (!is_ready) return pthread_sigmask(SIG_SETMASK, &undo->signal_mask, NULL), false;
+    if (undo->crash_mask) undo->signal_mask = *undo->crash_mask;
+    undo->crash_mask = NULL;
+    return true;
+}
+
+bool cordon_prepare_rewind(void) {
+    if (!cordon_undo.checkpoint.is_spoiled && prepare(cordon_retake_locks)) return true;
     cordon_undo_abandon();
-    pthread_sigmask(SIG_SETMASK, &undo->signal_mask, NULL);
     return false;
 }
 
+bool cordon_prepare_rewind_to_read(void) {
+    if (!prepare(cordon_keep_locks)) return false;
+    extend_read_checkpoint();
+    cordon_undo.checkpoint = cordon_undo.read_checkpoint;
+    return true;
+}
+
 static _Noreturn void undo_and_resume(void) {
+    struct undo *undo = &cordon_undo;
     cordon_undo_apply();
+    copy_holdings(&undo->holdings, &undo->checkpoint.holdings);
+    /* With nothing acknowledged, the undone state is one that others may see. */
+    if (!undo->redo.acknowledged) cordon_release_kept_locks();
     cordon_withdraw_claims();
-    cordon_stack_restore(cordon_undo.fresh_stack_end);
-    cordon_restore_registers(&cordon_undo.registers);
+    cordon_stack_restore(undo->checkpoint.stack_end);
+    cordon_restore_registers(&undo->checkpoint.registers);
 }
 
 void cordon_rewind(enum resumption resumption) {
     struct undo *undo = &cordon_undo;
     undo->resumption = resumption;
-    undo->attempt = undo->attempt_at_checkpoint;
-    undo->locks_held = undo->locks_held_at_checkpoint;
+    undo->attempt = undo->checkpoint.attempt;
+    undo->redo.replied = 0;
     cordon_run_on_stack(undo->memory + REPLIES_OFFSET, undo_and_resume);
 }

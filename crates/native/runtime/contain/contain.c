@@ -2,15 +2,15 @@
  *
  * 1. Rewind to where the running handler read from its client or replied to it, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
- *    answered, redo.c runs them again. If several clients have been read, it finds the one to drop.
+ *    answered, redo.c may run them again. If the work may be another client's, it finds the one to drop.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. That excludes a read
  *    whose bytes the program could pass on.
  * 3. Rewind to before the overrun block was allocated, and run again with a block that is large enough. Or
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
  *    in its variable's padding.
- * 5. Rewind to the read that the fault needs, although its handler has returned. That client may be innocent,
- *    but it would be lost anyway in the last step.
+ * 5. Rewind to a read that cannot be searched, or to a back end's. That peer may be innocent, but it would be lost
+ *    anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
  *    Or let a read end in a global's padding, or a write in a heap block's.
  * 7. End the process.
@@ -48,12 +48,12 @@ void cordon_end_worker(const struct cordon_fault *fault) {
     _exit(WORKER_ENDED_STATUS);
 }
 
-/* A library may have closed the connection, and another thread may have given its number to a new client. */
+/* A loop that has answered its client may have gone on to other work. The next reply will show whose that is. */
 static void drop_owner(void) {
-    if (cordon_undo.is_handler_shared) return (void)(cordon_serving.is_redone = true);
-    if (!cordon_undo.owned || cordon_descriptor(cordon_undo.owner)->connection != cordon_undo.owner_connection) return;
-    cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
-    cordon_serving.is_dropped = true;
+    struct undo *undo = &cordon_undo;
+    if (undo->owned_by_loop && !undo->owner_awaits_reply && undo->verdict == UNJUDGED) undo->verdict = SUSPECTED;
+    if (undo->owned && undo->verdict != UNJUDGED) cordon_serving.is_redone = true;
+    cordon_drop_owner();
 }
 
 /* With no client to go by, all the uses of one freed block are one attack. */
@@ -77,7 +77,8 @@ static void let_pass(const struct cordon_fault *fault) {
 
 static void try_rewinding(const struct cordon_fault *fault) {
     if (!cordon_prepare_rewind()) return;
-    if (cordon_undo.kind == AT_ATTEMPT)
+    if (cordon_undo.checkpoint.kind == AT_BACK_END) drop_owner();
+    if (cordon_undo.checkpoint.kind == AT_ATTEMPT)
         recovering = *fault;
     else
         cordon_live_contained(fault, CORDON_REWOUND);
@@ -90,7 +91,7 @@ static void try_enlarging_object(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
     if (fault->kind != CORDON_BOUNDS || !fault->object || fault->extent > ENLARGEMENT_BYTES_MAX) return;
     if (!undo->repeatable || !(*origin_word(fault->object) & origin_bit(fault->object))) return;
-    if (undo->enlargement.bytes == CORDON_UNDO_REFUSED) return;
+    if (undo->enlargement.refusal_count || undo->enlargement.is_refusal_futile) return;
     size_t bytes = 4 * undo->enlargement.bytes + fault->extent + ENLARGEMENT_BYTES_MIN;
     if (bytes > ENLARGEMENT_BYTES_MAX || !cordon_prepare_rewind()) return;
     cordon_live_contained(fault, CORDON_REWOUND);
@@ -101,29 +102,48 @@ static void try_enlarging_object(const struct cordon_fault *fault) {
     cordon_rewind(RESUME_REPEATING);
 }
 
+/* An allocation whose failure has not helped may have been another client's. */
+static void try_withdrawing_refusals(void) {
+    struct undo *undo = &cordon_undo;
+    if (!undo->enlargement.refusal_count || !undo->repeatable || !cordon_prepare_rewind()) return;
+    undo->enlargement = (struct enlargement){.is_refusal_futile = true};
+    undo->has_refused = false;
+    cordon_serving.is_redone = true;
+    cordon_rewind(RESUME_REPEATING);
+}
+
+/* The program may try that allocation again, or go on to another attack. So there may be several refusals. */
 static void try_refusing_allocation(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
-    if (!undo->repeatable || !undo->latest_origin || undo->enlargement.bytes == CORDON_UNDO_REFUSED) return;
+    unsigned count = undo->enlargement.refusal_count;
+    if (!undo->repeatable || !undo->latest_allocation || undo->enlargement.is_refusal_futile) return;
+    if (count == REFUSALS_MAX || (count && undo->refusals[count - 1] == undo->latest_allocation)) return try_withdrawing_refusals();
     if (!cordon_prepare_rewind()) return;
     cordon_live_contained(fault, CORDON_REWOUND);
     drop_owner();
     recovering = *fault;
-    undo->has_refused = true;
-    undo->enlargement = (struct enlargement){undo->latest_origin, CORDON_UNDO_REFUSED, 0};
+    undo->refusals[undo->enlargement.refusal_count++] = undo->latest_allocation;
     cordon_rewind(RESUME_REPEATING);
 }
 
 void cordon_undo_failing(void) {
-    if (cordon_undo.has_refused) cordon_end_worker(&recovering);
+    if (!cordon_undo.has_refused) return;
+    try_withdrawing_refusals();
+    cordon_end_worker(&recovering);
+}
+
+void cordon_undo_crashing(const struct cordon_fault *fault) {
+    if (cordon_undo.has_refused && fault->site != recovering.site && !cordon_tolerates(fault)) cordon_undo_failing();
 }
 
 static void try_abandoning_attempt(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
-    if (!undo->attempt || undo->pauses || undo->attempt->locks_held != undo->locks_held) return;
+    if (!undo->attempt || undo->pauses || undo->attempt->locks_held != undo->holdings.count) return;
     recovering = *fault;
     cordon_undo_commit();
     cordon_stack_restore((const char *)undo->attempt);
-    cordon_unblock_fault_signals();
+    if (undo->crash_mask) pthread_sigmask(SIG_SETMASK, undo->crash_mask, NULL);
+    undo->crash_mask = NULL;
     cordon_restore_registers(&undo->attempt->registers);
 }
 
@@ -132,43 +152,63 @@ static bool is_absorbed(const struct cordon_fault *fault, bool is_last_resort) {
     return !cordon_is_wound_down() && cordon_padding_absorbs(fault, is_last_resort);
 }
 
-static bool blames_owner(void) { return cordon_undo.kind == AT_CLIENT && cordon_undo.owned && !cordon_undo.is_handler_shared; }
+/* A program may ask a back end again if its connection breaks, and so meet the fault again and again. */
+static void spare_back_end_in_turn(const struct cordon_fault *fault) {
+    static __thread uint64_t last_site;
+    struct undo *undo = &cordon_undo;
+    if (!undo->valid || undo->checkpoint.kind != AT_READ || undo->verdict != UNJUDGED || !has_role(undo->owner, ROLE_BACK_END)) return;
+    if (last_site == fault->site) undo->verdict = CLEARED;
+    last_site = last_site == fault->site ? 0 : fault->site;
+}
+
+static void try_failing_input(const struct cordon_fault *fault) {
+    const struct undo *undo = &cordon_undo;
+    bool has_one_input = is_at_client() && !cordon_batch_count();
+    if (undo->checkpoint.kind == AT_ATTEMPT || (has_one_input && cordon_is_owner_certain())) try_rewinding(fault);
+    if (undo->verdict != UNJUDGED) return;
+    if (undo->checkpoint.kind == AT_READ || (undo->owned && !undo->is_handler_shared)) cordon_try_blaming(fault);
+    if (has_one_input && undo->owned && !undo->is_handler_shared) try_rewinding(fault);
+}
 
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
     cordon_try_redoing(fault, intact);
-    if (undo->redo.replied) cordon_undo_commit();
-    if (undo->kind == AT_ATTEMPT || (blames_owner() && !cordon_batch_count())) try_rewinding(fault);
-    if (undo->owned || undo->is_handler_shared || cordon_batch_count()) cordon_try_blaming(fault);
+    if (intact && undo->redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
+    cordon_redo_forget_read();
+    spare_back_end_in_turn(fault);
+    try_failing_input(fault);
     if (intact && cordon_cut_dangling()) return let_pass(fault);
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
     if (is_absorbed(fault, false)) return let_pass(fault);
-    cordon_try_blaming(fault);
-    bool has_one_input = undo->kind == AT_CLIENT && !cordon_batch_count();
-    if (has_one_input && !undo->redo.clears_inputs) try_rewinding(fault);
+    bool has_one_read = undo->checkpoint.kind == AT_READ && !cordon_batch_count();
+    if (undo->verdict == UNJUDGED) cordon_try_blaming(fault);
+    if (has_one_read && undo->verdict == UNJUDGED) try_rewinding(fault);
+    if (undo->checkpoint.kind == AT_BACK_END && !undo->is_owner_dropped) try_rewinding(fault);
     try_refusing_allocation(fault);
     if (is_absorbed(fault, true)) return let_pass(fault);
     /* One byte of that input may have been enough. */
-    if (has_one_input) try_rewinding(fault);
+    if (has_one_read) try_rewinding(fault);
     /* The last signature may have been lifted since the fault was judged, and the checkpoint given up with it. */
     if (!cordon_is_wound_down()) cordon_end_worker(fault);
 }
 
-/* Whether the open checkpoint is as good as a new one for the work that is about to start. */
+/* Whether the open checkpoint is as good as a new one for the work that is about to start. If the search then finds
+ * that the work is not the reader's, it clears that client, and the last run takes a checkpoint here. */
 static bool is_covered(void) {
     const struct undo *undo = &cordon_undo;
-    bool blames_this_request = undo->kind == AT_ATTEMPT || blames_owner();
-    return cordon_undo_open() && blames_this_request && !undo->redo.replied && cordon_undo_is_roomy();
+    if (!cordon_undo_open() || cordon_redo_is_unseen()) return cordon_undo_open();
+    return undo->checkpoint.kind == AT_READ && undo->owned && !undo->owned_by_loop && !undo->is_handler_shared &&
+           undo->verdict == UNJUDGED && undo->redo.input_bytes && undo->repeatable && !undo->redo.replied && cordon_undo_is_roomy();
 }
 
 /* It lies among the clones, so that a checkpoint taken inside `work` survives the return to it. */
 __attribute__((section("cordon_clones"), noinline)) void cordon_attempt(void (*work)(void *),
                                                                         bool (*recover)(void *, bool), void *argument) {
     struct undo *undo = &cordon_undo;
-    struct attempt attempt = {.outer = undo->attempt, .locks_held = undo->locks_held};
+    struct attempt attempt = {.outer = undo->attempt, .locks_held = undo->holdings.count};
     bool abandoned = cordon_save_registers(&attempt.registers);
     if (abandoned || (!is_covered() && cordon_checkpoint(AT_ATTEMPT, THIS_FRAME) != FIRST_TIME)) {
         struct cordon_fault fault = recovering;
@@ -177,13 +217,14 @@ __attribute__((section("cordon_clones"), noinline)) void cordon_attempt(void (*w
         cordon_live_contained(&fault, CORDON_RECOVERED);
         cordon_undo_commit();
     } else {
-        bool began = cordon_undo_open() && undo->kind == AT_ATTEMPT && undo->checkpoint_frame == THIS_FRAME;
+        bool began = cordon_undo_open() && undo->checkpoint.kind == AT_ATTEMPT && undo->checkpoint.frame == THIS_FRAME;
         undo->attempt = &attempt;
         if (cordon_undo_open()) cordon_undo_call(work);
         work(argument);
         undo->attempt = attempt.outer;
-        if (began && undo->kind == AT_ATTEMPT) cordon_undo_commit();
+        if (began && undo->checkpoint.kind == AT_ATTEMPT) cordon_undo_commit();
     }
+    if (!undo->attempt) cordon_end_request();
     if ((uintptr_t)&THIS_FRAME->return_address >= ~cordon_undo_log.inverted_top) cordon_undo_leave(THIS_FRAME);
     __asm__ volatile(""); /* A tail call would give up the frame too early. */
 }

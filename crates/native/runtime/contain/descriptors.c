@@ -2,6 +2,7 @@
 
 #include <errno.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -9,10 +10,11 @@
 #include <unistd.h>
 
 #include "cordon_runtime.h"
+#include "next.h"
 #include "recorder.h"
 #include "undo.h"
 
-enum { PAGE_ENTRIES = 1024, PAGES = 4096 };
+enum { PAGE_ENTRIES = 1024, PAGES = 4096, CUTS_MAX = 256 };
 
 /* Pages are never unmapped, so an entry can be read with no lock. */
 static struct descriptor *pages[PAGES];
@@ -20,8 +22,24 @@ static struct descriptor *pages[PAGES];
 __thread struct serving cordon_serving;
 bool cordon_contain_enabled;
 
+/* A child of `vfork` has its own descriptors, but its parent's memory. So it is told of none, and changes no entry. */
+static __thread pid_t vfork_parent;
+
+WRAPPER pid_t vfork(void) {
+    vfork_parent = getpid();
+    __attribute__((musttail)) return NEXT(vfork)(); /* NOLINT: the program has asked for it. */
+}
+
+static void forget_vfork(void) { vfork_parent = 0; }
+__attribute__((constructor(101))) static void start_descriptors(void) { pthread_atfork(NULL, NULL, forget_vfork); }
+
+static bool is_child_of_vfork(void) {
+    if (vfork_parent && vfork_parent == getpid()) forget_vfork();
+    return vfork_parent;
+}
+
 struct descriptor *cordon_descriptor(int number) {
-    if ((unsigned)number >= PAGES * PAGE_ENTRIES) return NULL;
+    if ((unsigned)number >= PAGES * PAGE_ENTRIES || is_child_of_vfork()) return NULL;
     struct descriptor *page = __atomic_load_n(&pages[number / PAGE_ENTRIES], __ATOMIC_ACQUIRE);
     return page ? &page[number % PAGE_ENTRIES] : NULL;
 }
@@ -63,7 +81,7 @@ struct descriptor *cordon_descriptor_reset(int number, enum role role) {
 }
 
 /* A network socket that the process did not make was inherited, or handed over by another process. */
-static enum role ask_kernel(int number) {
+static enum role ask_kernel(int number, bool *is_pipe) {
     struct stat status;
     if (fstat(number, &status)) return ROLE_UNKNOWN;
     if (S_ISCHR(status.st_mode) && (status.st_rdev == makedev(1, 8) || status.st_rdev == makedev(1, 9)))
@@ -73,8 +91,10 @@ static enum role ask_kernel(int number) {
     socklen_t bytes = sizeof(int);
     if (!S_ISSOCK(status.st_mode) || getsockopt(number, SOL_SOCKET, SO_DOMAIN, &family, &bytes) ||
         getsockopt(number, SOL_SOCKET, SO_PROTOCOL, &protocol, &bytes) ||
-        (family != AF_INET && family != AF_INET6))
+        (family != AF_INET && family != AF_INET6)) {
+        *is_pipe = S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || !(status.st_mode & S_IFMT);
         return ROLE_OTHER;
+    }
     return protocol == IPPROTO_TCP ? ROLE_CLIENT : protocol == IPPROTO_UDP ? ROLE_DATAGRAM : ROLE_OTHER;
 }
 
@@ -82,7 +102,7 @@ struct descriptor *cordon_descriptor_classified(int number) {
     struct descriptor *entry = cordon_descriptor_added(number);
     if (entry && entry->role == ROLE_UNKNOWN) {
         int saved_errno = errno;
-        give_role(entry, ask_kernel(number));
+        give_role(entry, ask_kernel(number, &entry->is_pipe));
         errno = saved_errno;
     }
     return entry;
@@ -94,6 +114,12 @@ int cordon_socket_option(int number, int option) {
     getsockopt(number, SOL_SOCKET, option, &value, &(socklen_t){sizeof value});
     errno = saved_errno;
     return value;
+}
+
+bool cordon_is_stream(int number) {
+    struct descriptor *entry = cordon_descriptor(number);
+    if (!entry->type) entry->type = cordon_socket_option(number, SO_TYPE);
+    return entry->type == SOCK_STREAM;
 }
 
 uint32_t cordon_inode_of(int number, mode_t type) {
@@ -113,12 +139,23 @@ bool cordon_is_dropped(int number) {
     return false;
 }
 
+static uint32_t cut_inodes[CUTS_MAX], cut_count;
+
+bool cordon_was_cut(int number) {
+    uint32_t inode = cordon_inode_of(number, S_IFSOCK);
+    for (unsigned index = 0; inode && index < CUTS_MAX; index++)
+        if (cut_inodes[index] == inode) return true;
+    return cordon_is_dropped(number);
+}
+
 void cordon_drop(int number, uint64_t input_ns) {
     cordon_record_withdraw(number, input_ns);
     struct descriptor *entry = cordon_descriptor(number);
     if (!is_connection(entry)) return;
     entry->inode = cordon_inode_of(number, S_IFSOCK);
     entry->dropped = true;
+    cut_inodes[__atomic_fetch_add(&cut_count, 1, __ATOMIC_RELAXED) % CUTS_MAX] = entry->inode;
+    cordon_guard_broken_pipes();
     syscall(SYS_shutdown, number, SHUT_RDWR);
 }
 
@@ -138,23 +175,33 @@ static const struct descriptor *served_entry(void) {
 }
 
 /* Unlike `getpeername`, this works after the client has reset its connection. It fails if `bytes` is too many. */
-static bool get_peer(struct sockaddr_storage *address, socklen_t bytes) {
+static bool get_peer(int number, struct sockaddr_storage *address, socklen_t bytes) {
     int saved_errno = errno;
-    bool has_peer = getsockopt(cordon_serving.descriptor, SOL_SOCKET, SO_PEERNAME, address, &bytes) == 0;
+    bool has_peer = getsockopt(number, SOL_SOCKET, SO_PEERNAME, address, &bytes) == 0;
     errno = saved_errno;
     return has_peer;
 }
 
+static __thread const int *accused;
+
+void cordon_accuse(const struct cordon_fault *fault, int number) {
+    accused = &number;
+    cordon_live_contained(fault, CORDON_REWOUND);
+    accused = NULL;
+}
+
+/* An address in a record can get a ban. */
 bool cordon_current_client(struct sockaddr_storage *address) {
-    const struct descriptor *entry = served_entry();
-    /* Once that client's handler has returned, the work may be anyone's, and an address in a record can get a ban. */
-    if (!entry || !cordon_undo.owned || cordon_undo.is_handler_shared) return false;
-    if (entry->role == ROLE_DATAGRAM) {
+    int number = accused ? *accused : cordon_undo.owner;
+    bool is_certain = cordon_is_owner_certain() && !cordon_undo.has_heard_back_end && !cordon_batch_count() &&
+                      cordon_serving.descriptor == number && served_entry();
+    if (!accused && !is_certain) return false;
+    if (has_role(number, ROLE_DATAGRAM)) {
         *address = cordon_serving.sender;
         return cordon_serving.sender_bytes != 0;
     }
-    return entry->role == ROLE_CLIENT &&
-           (get_peer(address, sizeof(struct sockaddr_in6)) || get_peer(address, sizeof(struct sockaddr_in)));
+    return has_role(number, ROLE_CLIENT) &&
+           (get_peer(number, address, sizeof(struct sockaddr_in6)) || get_peer(number, address, sizeof(struct sockaddr_in)));
 }
 
 bool cordon_is_serving_dropped(void) {

@@ -24,9 +24,13 @@ struct descriptor {
     uint8_t role; /* An `enum role`. */
     bool tls;
     bool duplicated;
+    bool is_pipe; /* Or an eventfd or a local socket, by which threads may hand each other work. */
+    uint8_t type; /* A socket's, once it has been asked for. */
     bool has_edges; /* It has been registered with EPOLLET. */
+    bool is_examined; /* The program looks at a datagram, or asks for its size, before it reads it. */
     bool finished; /* The peer has sent all that it will. */
     bool dropped;  /* Containment has cut the connection. */
+    bool has_failed; /* A read has since failed for that reason. */
     uint32_t inode; /* Of a log, or of a connection that has been cut. */
     uint32_t unread; /* The bytes that the program has had from a batch, and the kernel still holds. */
     /* The listener's position, for a listener, a datagram socket and a client. */
@@ -63,6 +67,10 @@ static inline bool is_connection(const struct descriptor *entry) {
 
 /* Returns null if nothing is known. It makes no system call. */
 struct descriptor *cordon_descriptor(int number);
+static inline bool has_role(int number, enum role role) {
+    const struct descriptor *entry = cordon_descriptor(number);
+    return entry && entry->role == role;
+}
 static inline bool is_live_client(int number) {
     const struct descriptor *entry = cordon_descriptor(number);
     return entry && entry->role == ROLE_CLIENT && !entry->dropped;
@@ -75,12 +83,21 @@ struct descriptor *cordon_descriptor_reset(int number, enum role role);
 struct descriptor *cordon_descriptor_classified(int number);
 /* Zero unless it is a socket. */
 int cordon_socket_option(int number, int option);
+/* Whether a read from this connection may return any part of what was sent. */
+bool cordon_is_stream(int number);
 /* Zero unless the file is of this type, such as S_IFSOCK. */
 uint32_t cordon_inode_of(int number, mode_t type);
+/* Notes that a standard descriptor has been closed, or has been pointed at a file on purpose. */
+void cordon_note_standard(int number, bool is_meant);
+void cordon_note_file_lock(int number);
 uint32_t cordon_new_connection_number(void);
 /* Cuts a connection. The program still owns the descriptor, and its reads fail from now on. The input that was
  * recorded at `input_ns` or later is forgotten, or for a datagram socket only that one datagram. */
 void cordon_drop(int number, uint64_t input_ns);
+/* Reports a rewind, with this descriptor's peer as the attacker. */
+void cordon_accuse(const struct cordon_fault *fault, int number);
+/* Whether this is a connection that was cut lately, under any of its numbers. */
+bool cordon_was_cut(int number);
 /* Whether the descriptor is still the connection that was cut. */
 bool cordon_is_dropped(int number);
 /* Whether this thread's last input has been stopped already. */

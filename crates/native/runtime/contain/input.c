@@ -17,10 +17,13 @@ _Noreturn void __chk_fail(void);
 
 static __thread bool inside_tls;
 
-static bool refuses(int descriptor) {
-    if (!cordon_is_dropped(descriptor)) return false;
+/* As after a real reset, only the first read fails, and later ones find the end of the stream. */
+static ssize_t refuse(int descriptor) {
+    struct descriptor *entry = cordon_descriptor(descriptor);
+    if (entry->has_failed) return 0;
+    entry->has_failed = true;
     errno = ECONNRESET;
-    return true;
+    return -1;
 }
 
 /* Random bytes matter to a replay only if a request asked for them. OpenSSL's make keys. */
@@ -97,7 +100,7 @@ static inline __attribute__((always_inline)) bool try_as_socket(int descriptor, 
 }
 
 WRAPPER ssize_t read(int descriptor, void *buffer, size_t capacity) {
-    if (refuses(descriptor)) return -1;
+    if (cordon_is_dropped(descriptor)) return refuse(descriptor);
     struct msghdr message = {ONE_BUFFER(buffer, capacity)};
     ssize_t result;
     if (!try_as_socket(descriptor, message.msg_iov, capacity != 0, &result))
@@ -106,14 +109,14 @@ WRAPPER ssize_t read(int descriptor, void *buffer, size_t capacity) {
 }
 
 WRAPPER ssize_t readv(int descriptor, const struct iovec *parts, int count) {
-    if (refuses(descriptor)) return -1;
+    if (cordon_is_dropped(descriptor)) return refuse(descriptor);
     ssize_t result;
     if (count < 0 || !try_as_socket(descriptor, parts, count, &result)) result = NEXT(readv)(descriptor, parts, count);
     return note(descriptor, &(struct msghdr){.msg_iov = (struct iovec *)parts, .msg_iovlen = count}, 0, result);
 }
 
 WRAPPER ssize_t recv(int descriptor, void *buffer, size_t capacity, int flags) {
-    if (refuses(descriptor)) return -1;
+    if (cordon_is_dropped(descriptor)) return refuse(descriptor);
     ssize_t result = NEXT(recv)(descriptor, buffer, capacity, flags);
     return note(descriptor, &(struct msghdr){ONE_BUFFER(buffer, capacity)}, flags, result);
 }
@@ -123,7 +126,7 @@ static socklen_t written(socklen_t room, socklen_t length) { return length < roo
 
 WRAPPER ssize_t recvfrom(int descriptor, void *buffer, size_t capacity, int flags, __SOCKADDR_ARG sender,
                          socklen_t *sender_bytes) {
-    if (refuses(descriptor)) return -1;
+    if (cordon_is_dropped(descriptor)) return refuse(descriptor);
     socklen_t room = sender.__sockaddr__ && sender_bytes ? *sender_bytes : 0;
     ssize_t result = NEXT(recvfrom)(descriptor, buffer, capacity, flags, sender, sender_bytes);
     struct msghdr message = {sender.__sockaddr__, room ? written(room, *sender_bytes) : 0, ONE_BUFFER(buffer, capacity)};
@@ -131,7 +134,7 @@ WRAPPER ssize_t recvfrom(int descriptor, void *buffer, size_t capacity, int flag
 }
 
 WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
-    if (refuses(descriptor)) return -1;
+    if (cordon_is_dropped(descriptor)) return message->msg_controllen = 0, refuse(descriptor);
     if (!cordon_contain_enabled || !message) return NEXT(recvmsg)(descriptor, message, flags);
     socklen_t room = message->msg_namelen;
     ssize_t result = NEXT(recvmsg)(descriptor, message, flags);
@@ -141,7 +144,7 @@ WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
 }
 
 WRAPPER int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
-    if (refuses(descriptor)) return -1;
+    if (cordon_is_dropped(descriptor)) return errno = ECONNRESET, -1;
     if (!cordon_contain_enabled || !messages) return NEXT(recvmmsg)(descriptor, messages, count, flags, timeout);
     socklen_t room = sizeof(struct sockaddr_storage);
     for (unsigned i = 0; i < count; i++) room = written(room, messages[i].msg_hdr.msg_namelen);

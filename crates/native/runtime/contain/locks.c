@@ -2,151 +2,97 @@
  *
  * An unlock shows other threads what a rewind would undo. Delaying it can deadlock, so it happens at once,
  * and every release of a lock is counted. A rewind takes the lock back, and goes ahead only if the count shows
- * that no other thread has had it.
+ * that no other thread has had it. claims.c makes that likely.
  *
- * Under a stream of attacks that would soon fail. So for a while after each fault or new signature, a thread
- * also claims the locks that it has released, and others wait a bounded time for its commit.
- *
- * Two threads may each want what the other has claimed, and then one loses its checkpoint. So once a fault has come
- * after the release of a lock, threads take turns for a while: one at a time, from its first lock to its commit.
- *
- * No thread waits for a claim or a turn while it holds a lock on which a claimant is blocked. */
+ * Answered work may run again only on the data that it had. So a redo needs every lock that the work took, even one
+ * under which it only looked, and keeps them all until it is over. */
+#include "locks.h"
+
 #include <errno.h>
-#include <pthread.h>
 #include <sched.h>
-#include <sys/single_threaded.h>
-#include <time.h>
+#include <string.h>
 
-#include "next.h"
-#include "undo.h"
+/* The bits of glibc's `__kind` that mark a mutex as robust, prioritised or shared between processes. */
+enum { SPECIAL_MUTEX_KINDS = 0xf0 };
 
-enum {
-    COUNTER_BITS = 14,
-    CLAIM_WAIT_MS_MAX = 50,
-    REDO_WAIT_S_MAX = 2,
-    CLAIMING_MS = 60000,
-    /* The bits of glibc's `__kind` that mark a mutex as robust, prioritised or shared between processes. */
-    SPECIAL_MUTEX_KINDS = 0xf0,
-};
+/* The upper half of each counts readers' releases, and the lower half all others. */
+static uint64_t counters[1 << LOCK_INDEX_BITS];
 
-/* Locks that share a counter can only make a rewind fail. */
-static uint32_t counters[1 << COUNTER_BITS];
-/* The claiming thread's `cordon_undo`, which is only compared. */
-static const struct undo *claims[1 << COUNTER_BITS];
-/* How many threads with claims are blocked on each lock. */
-static uint32_t blocked_claimants[1 << COUNTER_BITS];
-/* It grows at each start and end of a turn, and is odd during one. */
-static uint64_t turn;
-/* Zero if threads make no claims, or take no turns. */
-static uint64_t claiming_until_ms, turns_until_ms;
+static uint64_t one_release(enum lock_kind kind) { return kind == READ_LOCK ? (uint64_t)1 << 32 : 1; }
+static uint64_t releases_of(const void *lock) { return __atomic_load_n(&counters[index_of(lock)], __ATOMIC_RELAXED); }
 
-static size_t index_of(const void *lock) { return (uintptr_t)lock * 0x9e3779b97f4a7c15 >> (64 - COUNTER_BITS); }
-static uint32_t *releases_of(const void *lock) { return &counters[index_of(lock)]; }
-
-static uint64_t now_ms(void) {
-    struct timespec time;
-    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
-    return (uint64_t)time.tv_sec * 1000 + (uint64_t)time.tv_nsec / 1000000;
+static void count_release(const void *lock, enum lock_kind kind) {
+    if (cordon_contain_enabled) __atomic_add_fetch(&counters[index_of(lock)], one_release(kind), __ATOMIC_RELAXED);
 }
 
-void cordon_expect_faults(void) { __atomic_store_n(&claiming_until_ms, now_ms() + CLAIMING_MS, __ATOMIC_RELAXED); }
-
-static bool lasts(uint64_t *period) {
-    uint64_t until_ms = __atomic_load_n(period, __ATOMIC_RELAXED);
-    if (!until_ms || now_ms() < until_ms) return until_ms != 0;
-    __atomic_store_n(period, 0, __ATOMIC_RELAXED);
-    return false;
-}
-
-static bool is_claimed_by_other(const void *lock) {
-    const struct undo *claimant = __atomic_load_n(&claims[index_of(lock)], __ATOMIC_RELAXED);
-    return claimant && claimant != &cordon_undo;
-}
-
-static bool blocks_claimant(void) {
-    for (unsigned index = 0; index < cordon_undo.holding_count; index++)
-        if (__atomic_load_n(&blocked_claimants[index_of(cordon_undo.holding[index])], __ATOMIC_RELAXED)) return true;
-    return false;
-}
-
-static void forget_holding(const void *lock) {
-    struct undo *undo = &cordon_undo;
-    for (unsigned index = undo->holding_count; index--;) {
-        if (undo->holding[index] != lock) continue;
-        undo->holding[index] = undo->holding[--undo->holding_count];
+static void note_release(const void *lock, enum lock_kind kind) {
+    struct holdings *holdings = &cordon_undo.holdings;
+    count_release(lock, kind);
+    for (unsigned index = holdings->listed; index--;) {
+        if (holdings->locks[index] != lock) continue;
+        holdings->locks[index] = holdings->locks[--holdings->listed];
         return;
     }
 }
 
-/* A turn that outlasts the wait is taken away, so that only one wait is lost to it. */
-static void await_turn(void) {
-    struct undo *undo = &cordon_undo;
-    if (undo->turn || undo->pauses || !lasts(&turns_until_ms)) return;
-    for (uint64_t awaited = 0, deadline_ms = 0; !undo->turn;) {
-        uint64_t seen = __atomic_load_n(&turn, __ATOMIC_RELAXED), own = (seen + 1) | 1;
-        if (seen != awaited) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
-        awaited = seen;
-        if (seen & 1 && now_ms() < deadline_ms && !blocks_claimant())
-            sched_yield();
-        else if (__sync_bool_compare_and_swap(&turn, seen, own))
-            undo->turn = own;
-    }
-    undo->has_claims = true;
-    undo->locks_held_at_turn = undo->locks_held;
-}
-
-void cordon_withdraw_claims(void) {
-    for (unsigned index = 0; index < cordon_undo.lock_count; index++) {
-        const struct undo *own = &cordon_undo;
-        const struct undo **claim = &claims[index_of(cordon_undo.locks[index].address)];
-        __atomic_compare_exchange_n(claim, &own, NULL, false, __ATOMIC_RELAXED, __ATOMIC_RELAXED);
-    }
-    if (cordon_undo.redo.stage != REDO_IDLE) return;
-    if (cordon_undo.turn) __sync_bool_compare_and_swap(&turn, cordon_undo.turn, cordon_undo.turn + 1);
-    cordon_undo.turn = 0;
-    cordon_undo.has_claims = false;
-}
-
-static void count_release(const void *lock) {
-    if (cordon_contain_enabled) __atomic_add_fetch(releases_of(lock), 1, __ATOMIC_RELAXED);
-}
+static enum lock_kind held_as(const pthread_rwlock_t *lock) { return lock->__data.__cur_writer ? WRITE_LOCK : READ_LOCK; }
 
 /* ---- All code, compiled by Cordon or not, releases its locks through these. */
 
 WRAPPER int pthread_mutex_unlock(pthread_mutex_t *mutex) {
-    count_release(mutex);
-    forget_holding(mutex);
+    note_release(mutex, MUTEX);
     return NEXT(pthread_mutex_unlock)(mutex);
 }
 
 WRAPPER int pthread_rwlock_unlock(pthread_rwlock_t *lock) {
-    count_release(lock);
-    forget_holding(lock);
+    note_release(lock, held_as(lock));
     return NEXT(pthread_rwlock_unlock)(lock);
 }
 
+static void before_waiting(const pthread_mutex_t *mutex) {
+    count_release(mutex, MUTEX);
+    cordon_note_wait(mutex);
+}
+
 WRAPPER int pthread_cond_wait(pthread_cond_t *condition, pthread_mutex_t *mutex) {
-    count_release(mutex);
+    before_waiting(mutex);
     return NEXT(pthread_cond_wait)(condition, mutex);
 }
 
 WRAPPER int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *mutex, const struct timespec *until) {
-    count_release(mutex);
+    before_waiting(mutex);
     return NEXT(pthread_cond_timedwait)(condition, mutex, until);
 }
 
 WRAPPER int pthread_cond_clockwait(pthread_cond_t *condition, pthread_mutex_t *mutex, clockid_t clock,
                                    const struct timespec *until) {
-    count_release(mutex);
+    before_waiting(mutex);
     return NEXT(pthread_cond_clockwait)(condition, mutex, clock, until);
 }
 
 /* ---- Code that logs its stores calls the rest. */
 
+#define EACH_LOCK(it) struct lock *it = cordon_undo.locks; (it) < cordon_undo.locks + cordon_undo.lock_count; (it)++
+
 static struct lock *find(const void *address) {
-    for (unsigned index = 0; index < cordon_undo.lock_count; index++)
-        if (cordon_undo.locks[index].address == address) return &cordon_undo.locks[index];
+    for (EACH_LOCK(lock))
+        if (lock->address == address) return lock;
     return NULL;
+}
+
+static void forget(struct lock *lock) {
+    struct undo *undo = &cordon_undo;
+    if (undo->has_claims) cordon_withdraw_claim(lock->address);
+    memmove(lock, lock + 1, (char *)&undo->locks[--undo->lock_count] - (char *)lock);
+    undo->has_forgotten_lock = true;
+}
+
+/* Commits, unless the lock has an entry or can be given one. */
+static void make_room(const void *address) {
+    if (cordon_undo.lock_count < LOCKS_MAX || !cordon_undo_open() || find(address)) return;
+    for (EACH_LOCK(lock))
+        if (!lock->depth && !lock->shows_writers) return forget(lock);
+    cordon_undo_commit();
 }
 
 /* Other processes' releases are not counted. So a rewind may give up a shared lock, but can never take one back. */
@@ -155,14 +101,32 @@ static bool is_private(const void *address, enum lock_kind kind) {
                          : !((const pthread_rwlock_t *)address)->__data.__shared;
 }
 
-static struct lock *add(void *address, enum lock_kind kind) {
-    if (cordon_undo.lock_count == LOCKS_MAX) return NULL;
-    cordon_undo.locks[cordon_undo.lock_count] = (struct lock){.address = address, .kind = kind};
-    return &cordon_undo.locks[cordon_undo.lock_count++];
+static bool differs(const struct lock *lock, uint64_t releases, bool counts_readers) {
+    return counts_readers ? releases != lock->releases : (uint32_t)releases != (uint32_t)lock->releases;
 }
 
-static bool seen_by_others(const struct lock *lock) {
-    return lock->published && __atomic_load_n(releases_of(lock->address), __ATOMIC_RELAXED) != lock->releases;
+static bool is_seen(const struct lock *lock, uint64_t releases) { return lock->shows_writers && differs(lock, releases, lock->shows_readers); }
+static bool is_stale(const struct lock *lock, uint64_t releases) { return lock->is_stale || differs(lock, releases, lock->was_exclusive); }
+
+/* Finds or makes the entry of a lock that the thread has. It gives up the checkpoint if another has seen the work. */
+static struct lock *entry_for(void *address, enum lock_kind kind) {
+    struct undo *undo = &cordon_undo;
+    if (!cordon_undo_open()) return NULL;
+    uint64_t releases = releases_of(address);
+    struct lock *lock = find(address);
+    if (!lock) {
+        uint8_t depth = 0;
+        for (unsigned index = 0; index < undo->holdings.listed; index++) depth += undo->holdings.locks[index] == address;
+        lock = &undo->locks[undo->lock_count++];
+        *lock = (struct lock){address, kind, depth, depth, depth, .releases = releases};
+    }
+    if (is_seen(lock, releases) || lock->depth == UINT8_MAX || (lock->kind != kind && lock->depth_at_checkpoint))
+        return cordon_undo_abandon(), NULL;
+    lock->is_stale = is_stale(lock, releases);
+    lock->releases = releases;
+    lock->kind = kind;
+    lock->was_exclusive |= kind != READ_LOCK;
+    return lock;
 }
 
 static struct kept_lock *find_kept(const void *address) {
@@ -171,198 +135,222 @@ static struct kept_lock *find_kept(const void *address) {
     return NULL;
 }
 
-/* Returns whether the thread has the lock already. A second taking of it ends the redo, one way or the other. */
-static bool take_kept(const void *address) {
+/* The thread's own hold of a kept lock stands for the program's outermost one. */
+static bool take_kept(const void *address, enum lock_kind kind) {
     struct kept_lock *kept = find_kept(address);
-    if (!kept) return false;
-    if (!kept->is_holding) return kept->is_holding = true;
-    cordon_undo_commit();
-    return false;
+    if (!kept || kept->depth || (kept->kind == READ_LOCK && kind != READ_LOCK)) return false;
+    kept->depth = 1;
+    return true;
+}
+
+static int try_taking(void *address, enum lock_kind kind) {
+    if (take_kept(address, kind)) return 0;
+    struct kept_lock *kept = find_kept(address);
+    int error = try_lock(address, kind);
+    if (kept && !error) kept->depth++;
+    return error;
+}
+
+/* Another thread may have the lock for just long enough to see the claim. */
+static int take_soon(void *address, enum lock_kind kind) {
+    int error;
+    for (uint64_t deadline_ms = now_ms() + LOCK_WAIT_MS_MAX; (error = try_taking(address, kind)) == EBUSY && now_ms() < deadline_ms;)
+        sched_yield();
+    return error;
 }
 
 static int release(void *lock, enum lock_kind kind) {
     struct kept_lock *kept = find_kept(lock);
-    if (!kept) return kind == MUTEX ? pthread_mutex_unlock(lock) : pthread_rwlock_unlock(lock);
-    count_release(lock);
-    forget_holding(lock);
-    kept->is_holding = false;
-    return 0;
+    note_release(lock, kind);
+    return kept && !--kept->depth ? 0 : give_back(lock, kind);
 }
 
 static void release_mutex(void *mutex) { release(mutex, MUTEX); }
-static void release_rwlock(void *lock) { release(lock, WRITE_LOCK); }
-
-/* A lock that the requests themselves made can be reached only through an older one. */
-void cordon_keep_locks(void) {
-    struct redo *redo = &cordon_undo.redo;
-    for (const struct lock *lock = cordon_undo.locks; lock < cordon_undo.locks + cordon_undo.lock_count; lock++)
-        if (!__libc_single_threaded && lock->kind != READ_LOCK && !cordon_undo_would_destroy(lock->address))
-            redo->kept[redo->kept_count++] = (struct kept_lock){lock->address, lock->kind, true};
-}
-
-void cordon_release_kept_locks(void) {
-    for (struct redo *redo = &cordon_undo.redo; redo->kept_count;) {
-        const struct kept_lock *kept = &redo->kept[--redo->kept_count];
-        if (!kept->is_holding) release(kept->address, kept->kind);
-    }
-}
+static void release_rwlock(void *lock) { release(lock, held_as(lock)); }
 
 static int taken(void *address, enum lock_kind kind, int error) {
-    if (error == EOWNERDEAD) {
-        cordon_undo.locks_held++;
-        cordon_undo_abandon();
+    struct undo *undo = &cordon_undo;
+    if (error && error != EOWNERDEAD) return error;
+    if (error) cordon_undo_abandon();
+    struct lock *lock = entry_for(address, kind);
+    undo->holdings.count++;
+    if (undo->holdings.listed < LOCKS_MAX) undo->holdings.locks[undo->holdings.listed++] = address;
+    if (lock && !lock->depth++) {
+        if (!lock->release && !lock->depth_at_checkpoint)
+            lock->release = cordon_undo_note(kind == MUTEX ? release_mutex : release_rwlock, address, false);
+        lock->cursor = cordon_undo_log.cursor;
+        lock->atomic_count = undo->atomic_count;
     }
-    if (error) return error;
-    cordon_undo.locks_held++;
-    if (cordon_undo.holding_count < LOCKS_MAX) cordon_undo.holding[cordon_undo.holding_count++] = address;
-    if (!cordon_undo_open()) return 0;
-    struct lock *lock = find(address);
-    if (!lock && (lock = add(address, kind)))
-        lock->release = cordon_undo_note(kind == MUTEX ? release_mutex : release_rwlock, address, false);
-    if (!lock || lock->held || lock->kind != kind || seen_by_others(lock)) {
-        cordon_undo_abandon();
-        return 0;
-    }
-    lock->held = true;
-    lock->cursor = cordon_undo_log.cursor;
-    return 0;
-}
-
-static void releasing(void *address, enum lock_kind kind) {
-    cordon_undo.locks_held--;
-    if (!cordon_undo_open()) return;
-    struct lock *lock = find(address);
-    if (!lock && kind == MUTEX && (lock = add(address, kind))) lock->held = true;
-    if (!lock || !lock->held || seen_by_others(lock)) return cordon_undo_abandon();
-    /* This release must not pass for another thread's, of a lock with the same counter. */
-    for (struct lock *other = cordon_undo.locks; other < cordon_undo.locks + cordon_undo.lock_count; other++)
-        other->releases += index_of(other->address) == index_of(address);
-    if (lock->release && !lock->published && (lock->kind == READ_LOCK || cordon_undo_is_private_since(lock->cursor))) {
-        lock->release->run = NULL;
-        *lock = cordon_undo.locks[--cordon_undo.lock_count];
-        return;
-    }
-    if (!is_private(address, kind)) return cordon_undo_abandon();
-    if (lasts(&claiming_until_ms)) {
-        __atomic_store_n(&claims[index_of(address)], &cordon_undo, __ATOMIC_RELAXED);
-        cordon_undo.has_claims = true;
-    }
-    lock->held = false;
-    lock->published = true;
-    lock->releases = __atomic_load_n(releases_of(address), __ATOMIC_RELAXED) + 1;
-}
-
-static int block_on(void *lock, enum lock_kind kind) {
-    if (kind == MUTEX) return pthread_mutex_lock(lock);
-    return kind == READ_LOCK ? pthread_rwlock_rdlock(lock) : pthread_rwlock_wrlock(lock);
-}
-
-static int acquire(void *lock, enum lock_kind kind) {
-    if (!cordon_undo.has_claims) return block_on(lock, kind);
-    int error = kind == MUTEX       ? pthread_mutex_trylock(lock)
-                : kind == READ_LOCK ? pthread_rwlock_tryrdlock(lock)
-                                    : pthread_rwlock_trywrlock(lock);
-    if (error != EBUSY) return error;
-    __atomic_add_fetch(&blocked_claimants[index_of(lock)], 1, __ATOMIC_RELAXED);
-    error = block_on(lock, kind);
-    __atomic_sub_fetch(&blocked_claimants[index_of(lock)], 1, __ATOMIC_RELAXED);
     return error;
 }
 
-/* The kept locks break the program's order of locking, so a long wait means a deadlock. */
-static int acquire_in_redo(void *lock, enum lock_kind kind) {
-    struct timespec until;
-    clock_gettime(CLOCK_MONOTONIC, &until);
-    until.tv_sec += REDO_WAIT_S_MAX;
-    int error = kind == MUTEX       ? pthread_mutex_clocklock(lock, CLOCK_MONOTONIC, &until)
-                : kind == READ_LOCK ? pthread_rwlock_clockrdlock(lock, CLOCK_MONOTONIC, &until)
-                                    : pthread_rwlock_clockwrlock(lock, CLOCK_MONOTONIC, &until);
-    if (error == ETIMEDOUT) cordon_undo_abandon();
-    if (error) cordon_undo_commit();
-    return error ? acquire(lock, kind) : 0;
+static void cancel_release(struct lock *lock) {
+    if (lock->release) lock->release->run = NULL;
+    lock->release = NULL;
 }
 
-/* This release is not counted, because the thread has not looked at anything under the lock. */
-static void give_back(void *lock, enum lock_kind kind) {
-    if (kind == MUTEX)
-        NEXT(pthread_mutex_unlock)(lock);
-    else
-        NEXT(pthread_rwlock_unlock)(lock);
+/* A search must be able to undo its run, so nobody may see what that has stored. */
+static void keep_for_search(void *address, enum lock_kind kind) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->stage == REDO_RUNNING && redo->kept_count < LOCKS_MAX && !find_kept(address) && !cordon_undo_is_newer(address) &&
+        !cordon_undo_would_overwrite(address))
+        redo->kept[redo->kept_count++] = (struct kept_lock){address, kind, 1};
 }
 
-/* A claim that outlasts the wait is removed, so that only one wait is lost to it. */
-static int take(void *lock, enum lock_kind kind) {
-    if (take_kept(lock)) return taken(lock, kind, 0);
-    if (cordon_undo.redo.kept_count) return taken(lock, kind, acquire_in_redo(lock, kind));
-    await_turn();
-    int error = acquire(lock, kind);
-    for (uint64_t deadline_ms = 0; !error && is_claimed_by_other(lock); error = acquire(lock, kind)) {
-        if (!deadline_ms) deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX;
-        if (now_ms() >= deadline_ms || blocks_claimant()) {
-            __atomic_store_n(&claims[index_of(lock)], NULL, __ATOMIC_RELAXED);
-            break;
-        }
-        give_back(lock, kind);
-        /* Two threads may each want what the other has claimed. The one with the lower address gives way. */
-        if (cordon_undo.has_claims && &cordon_undo < __atomic_load_n(&claims[index_of(lock)], __ATOMIC_RELAXED))
-            cordon_withdraw_claims();
-        while (is_claimed_by_other(lock) && now_ms() < deadline_ms && !blocks_claimant()) sched_yield();
+static void releasing(void *address, enum lock_kind kind) {
+    make_room(address);
+    struct lock *lock = entry_for(address, kind);
+    if (!lock) return;
+    /* Code with no log took it. */
+    if (!lock->depth) lock->depth++, lock->depth_at_checkpoint++, lock->depth_at_start++;
+    /* This release must not pass for another thread's. */
+    for (EACH_LOCK(other))
+        if (index_of(other->address) == index_of(address)) other->releases += one_release(kind);
+    bool has_only_looked = !lock->depth_at_checkpoint && lock->atomic_count == cordon_undo.atomic_count &&
+                           cordon_undo_is_private_since(lock->cursor);
+    if (lock->depth == 1 && !has_only_looked) {
+        if (!is_private(address, kind)) return cordon_undo_commit();
+        lock->shows_writers = true;
+        lock->shows_readers |= kind != READ_LOCK;
+        cordon_claim(lock);
+        keep_for_search(address, kind);
     }
-    return taken(lock, kind, error);
+    if (--lock->depth || lock->shows_writers) return;
+    cancel_release(lock);
+    if (!is_private(address, kind)) forget(lock);
+}
+
+/* A reader cannot become a writer without letting go. */
+static void stop_keeping_for_reading(const void *address) {
+    struct redo *redo = &cordon_undo.redo;
+    struct kept_lock *kept = find_kept(address);
+    if (!kept || kept->depth || kept->kind != READ_LOCK || !cordon_redo_is_unseen()) return;
+    give_back(kept->address, READ_LOCK);
+    *kept = redo->kept[--redo->kept_count];
+}
+
+static int take(void *lock, enum lock_kind kind) {
+    cordon_note_lock(lock);
+    make_room(lock);
+    if (cordon_undo.redo.kept_count) {
+        if (kind == WRITE_LOCK) stop_keeping_for_reading(lock);
+        int error = take_soon(lock, kind);
+        if (error != EBUSY) return taken(lock, kind, error);
+        cordon_redo_stalled();
+    }
+    return taken(lock, kind, cordon_take_politely(lock, kind));
 }
 
 int cordon_logged_pthread_mutex_lock(pthread_mutex_t *mutex) { return take(mutex, MUTEX); }
 int cordon_logged_pthread_rwlock_rdlock(pthread_rwlock_t *lock) { return take(lock, READ_LOCK); }
 int cordon_logged_pthread_rwlock_wrlock(pthread_rwlock_t *lock) { return take(lock, WRITE_LOCK); }
 
-/* With no checkpoint there may be no commit either, so the turn ends with its last lock. */
-static void end_needless_turn(void) {
-    const struct undo *undo = &cordon_undo;
-    if (undo->turn && !undo->valid && undo->locks_held <= undo->locks_held_at_turn) cordon_withdraw_claims();
-}
-
 /* It never fails for a claim, since the program may know that nobody holds the lock. */
-int cordon_logged_pthread_mutex_trylock(pthread_mutex_t *mutex) {
-    if (!cordon_undo.redo.kept_count) await_turn();
-    int error = taken(mutex, MUTEX, take_kept(mutex) ? 0 : pthread_mutex_trylock(mutex));
-    end_needless_turn();
+static int take_if_free(void *lock, enum lock_kind kind) {
+    make_room(lock);
+    if (!cordon_undo.redo.kept_count) cordon_await_turn();
+    int error = taken(lock, kind, try_taking(lock, kind));
+    cordon_end_needless_turn();
     return error;
 }
 
+int cordon_logged_pthread_mutex_trylock(pthread_mutex_t *mutex) { return take_if_free(mutex, MUTEX); }
+int cordon_logged_pthread_rwlock_tryrdlock(pthread_rwlock_t *lock) { return take_if_free(lock, READ_LOCK); }
+int cordon_logged_pthread_rwlock_trywrlock(pthread_rwlock_t *lock) { return take_if_free(lock, WRITE_LOCK); }
+
+#define TIMED_STAND_INS(timed, clocked, kind)                                                \
+    int cordon_logged_##clocked(void *lock, clockid_t clock, const struct timespec *until) { \
+        int error = take_if_free(lock, kind);                                                \
+        if (error != EBUSY) return error;                                                    \
+        if (cordon_undo.redo.kept_count) cordon_redo_stalled();                              \
+        return taken(lock, kind, clocked(lock, clock, until));                               \
+    }                                                                                        \
+    int cordon_logged_##timed(void *lock, const struct timespec *until) { return cordon_logged_##clocked(lock, CLOCK_REALTIME, until); }
+TIMED_STAND_INS(pthread_mutex_timedlock, pthread_mutex_clocklock, MUTEX)
+TIMED_STAND_INS(pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock, READ_LOCK)
+TIMED_STAND_INS(pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock, WRITE_LOCK)
+
 static int unlock(void *lock, enum lock_kind kind) {
     releasing(lock, kind);
+    cordon_undo.holdings.count--;
     int error = release(lock, kind);
-    end_needless_turn();
+    /* The thread did not have it. */
+    if (error) cordon_undo_abandon();
+    cordon_end_needless_turn();
     return error;
 }
 
 int cordon_logged_pthread_mutex_unlock(pthread_mutex_t *mutex) { return unlock(mutex, MUTEX); }
-int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) { return unlock(lock, WRITE_LOCK); }
+int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) { return unlock(lock, held_as(lock)); }
 
-/* Another thread may have the lock for just long enough to see the claim. */
-static bool retake(const struct lock *lock) {
-    if (take_kept(lock->address)) return true;
-    for (uint64_t deadline_ms = now_ms() + CLAIM_WAIT_MS_MAX; !seen_by_others(lock) && now_ms() < deadline_ms; sched_yield()) {
-        int error = lock->kind == MUTEX ? pthread_mutex_trylock(lock->address) : pthread_rwlock_trywrlock(lock->address);
-        if (error != EBUSY) return !error;
+/* ---- Rewinds. */
+
+void cordon_rebase_locks(void) {
+    for (EACH_LOCK(lock)) {
+        cancel_release(lock);
+        lock->depth_at_checkpoint = lock->depth;
+        lock->shows_writers = lock->shows_readers = false;
     }
-    return false;
+}
+
+/* The thread has the lock, so only a recursive mutex or a read lock is taken here. */
+static void set_depth(struct lock *lock, uint8_t depth) {
+    for (; lock->depth > depth; lock->depth--) release(lock->address, lock->kind);
+    for (; lock->depth < depth; lock->depth++) try_taking(lock->address, lock->kind);
+}
+
+/* Takes the released locks that the rewind needs, in the order in which the work first took them, or else none.
+ * A thread that has had one lock may have freed a later one, so each is checked before the next is touched. */
+static bool take_back(bool takes_all) {
+    bool (*is_lost)(const struct lock *, uint64_t) = takes_all ? is_stale : is_seen;
+    for (EACH_LOCK(lock))
+        if (is_lost(lock, releases_of(lock->address))) return false;
+    struct lock *retaken[LOCKS_MAX];
+    unsigned count = 0;
+    for (EACH_LOCK(lock)) {
+        if (!takes_all && !lock->shows_writers) continue;
+        bool is_exclusive = takes_all ? lock->was_exclusive : lock->shows_readers;
+        enum lock_kind kind = lock->kind == MUTEX ? MUTEX : is_exclusive ? WRITE_LOCK : READ_LOCK;
+        if (!lock->depth && !take_soon(lock->address, kind)) {
+            lock->depth = 1;
+            lock->kind = kind;
+            retaken[count++] = lock;
+        }
+        if (lock->depth && !(is_exclusive && lock->kind == READ_LOCK) && !is_lost(lock, releases_of(lock->address))) continue;
+        for (; count--; retaken[count]->depth = 0) give_back(retaken[count]->address, retaken[count]->kind);
+        return false;
+    }
+    return true;
 }
 
 bool cordon_retake_locks(void) {
-    const struct lock *locks = cordon_undo.locks;
-    unsigned count = 0;
-    bool unseen = true;
-    /* A thread that has had one lock may have freed another. */
-    for (unsigned index = 0; index < cordon_undo.lock_count; index++) {
-        if (locks[index].published && cordon_undo.lock_count > 1)
-            __atomic_store_n(&turns_until_ms, now_ms() + CLAIMING_MS, __ATOMIC_RELAXED);
-        if (seen_by_others(&locks[index])) return false;
+    unsigned used = 0, shown = 0;
+    for (EACH_LOCK(lock)) used += lock->depth || lock->shows_writers, shown += lock->shows_writers;
+    if (shown && used > 1) cordon_start_turns();
+    if (!take_back(false)) return false;
+    for (EACH_LOCK(lock)) set_depth(lock, lock->depth_at_checkpoint + (lock->release != NULL));
+    return true;
+}
+
+/* A lock that the requests themselves made can be reached only through an older one, and is not kept. */
+bool cordon_keep_locks(void) {
+    struct redo *redo = &cordon_undo.redo;
+    for (EACH_LOCK(lock))
+        if (cordon_undo_is_newer(lock->address) ? lock->depth_at_start : cordon_undo_would_overwrite(lock->address)) return false;
+    if (cordon_undo.has_forgotten_lock || !take_back(true)) return false;
+    for (EACH_LOCK(lock)) {
+        bool is_kept = !cordon_undo_is_newer(lock->address);
+        cancel_release(lock);
+        set_depth(lock, lock->depth_at_start ?: is_kept);
+        if (is_kept) redo->kept[redo->kept_count++] = (struct kept_lock){lock->address, lock->kind, lock->depth_at_start};
     }
-    while (count < cordon_undo.lock_count && (locks[count].held || retake(&locks[count])))
-        unseen &= !seen_by_others(&locks[count++]);
-    if (unseen && count == cordon_undo.lock_count) return true;
-    while (count--)
-        if (!locks[count].held) release(locks[count].address, locks[count].kind);
-    return false;
+    return true;
+}
+
+/* The program's own release of each has been counted. */
+void cordon_release_kept_locks(void) {
+    for (struct redo *redo = &cordon_undo.redo; redo->kept_count;) {
+        const struct kept_lock *kept = &redo->kept[--redo->kept_count];
+        if (!kept->depth) give_back(kept->address, kept->kind);
+    }
 }

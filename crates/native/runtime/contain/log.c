@@ -24,7 +24,7 @@ enum {
     USUAL_SIZE = 8,
     /* Enough to put input in a buffer and its client in a queue. */
     FEW_ENTRIES = 32,
-    MEMORY_BYTES = REPLIES_OFFSET + REPLIES_BYTES_MAX + ACTIONS_MAX * sizeof(struct action),
+    MEMORY_BYTES = ACTIONS_OFFSET + ACTIONS_MAX * sizeof(struct action),
 };
 
 __thread struct cordon_undo_log cordon_undo_log;
@@ -50,7 +50,7 @@ static void give_back_pages(void) {
 
 void cordon_undo_commit(void) {
     struct undo *undo = &cordon_undo;
-    if (undo->redo.input_bytes && !undo->pauses) cordon_redo_committing();
+    if (!undo->pauses) cordon_redo_committing();
     cordon_undo_abandon();
     if (!undo->pauses) cordon_batch_settle();
     if (undo->has_claims) cordon_withdraw_claims();
@@ -85,7 +85,7 @@ static bool reserve(void) {
         /* With huge pages, every thread would hold megabytes. */
         madvise(memory, MEMORY_BYTES, MADV_NOHUGEPAGE);
         cordon_undo.memory = memory;
-        cordon_undo.actions = (struct action *)(memory + REPLIES_OFFSET + REPLIES_BYTES_MAX);
+        cordon_undo.actions = (struct action *)(memory + ACTIONS_OFFSET);
         pthread_setspecific(memory_key, memory);
     }
     errno = saved_errno;
@@ -96,20 +96,32 @@ bool cordon_undo_begin(void) {
     struct undo *undo = &cordon_undo;
     cordon_undo_commit();
     if (!undo->memory && !reserve()) return false;
-    undo->lock_count = 0;
-    undo->strtok_position = NULL;
-    undo->latest_origin = 0;
-    undo->replies_vary = false;
-    undo->fresh_block_count = 0;
-    undo->fresh_stream_count = 0;
-    memset(undo->origins, 0, sizeof undo->origins);
     cordon_undo_log.cursor = undo->memory;
+    return true;
+}
+
+void cordon_undo_open_here(void) {
+    struct undo *undo = &cordon_undo;
+    if (!undo->valid) {
+        undo->lock_count = undo->fresh_stream_count = 0;
+        undo->has_forgotten_lock = undo->has_looked_outside = false;
+        cordon_undo_log.has_used_atomics = false;
+        undo->redo.readings_used = 0;
+    }
+    undo->checkpoint.cursor = cordon_undo_log.cursor;
+    undo->checkpoint.action_count = undo->action_count;
+    undo->checkpoint.stack_end = NULL;
+    undo->checkpoint.is_spoiled = false;
+    undo->latest_allocation = cordon_undo_log.allocations = 0;
+    undo->enlargement.total_bytes = 0;
+    undo->fresh_block_count = 0;
+    memset(undo->origins, 0, sizeof undo->origins);
+    if (undo->redo.replied) return; /* It is open already, unless a signal has just closed it. */
     cordon_undo_log.end = undo->memory + LOG_BYTES;
     /* A signal handler that runs before this line leaves `end` null, and a rewind needs both. */
     __atomic_signal_fence(__ATOMIC_SEQ_CST);
     undo->valid = true;
     if (!cordon_undo_open()) cordon_undo_abandon();
-    return true;
 }
 
 static inline void append(const char *from, size_t size) {
@@ -162,7 +174,7 @@ struct action *cordon_undo_note(void (*run)(void *), void *argument, bool at_com
 
 struct action *cordon_undo_find(void (*run)(void *), const void *argument) {
     size_t count = cordon_undo_open() ? cordon_undo.action_count : 0;
-    for (size_t back = 1; back <= count && back <= SEARCHED_ACTIONS_MAX; back++) {
+    for (size_t back = 1; back + cordon_undo.checkpoint.action_count <= count && back <= SEARCHED_ACTIONS_MAX; back++) {
         struct action *action = &cordon_undo.actions[count - back];
         if (action->run == run && action->argument == argument) return action;
     }
@@ -179,12 +191,15 @@ void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *)) {
 }
 
 size_t cordon_undo_enlargement(uint64_t origin) {
-    if (cordon_undo.pauses) return 0;
-    if (origin) cordon_undo.latest_origin = origin;
+    struct undo *undo = &cordon_undo;
+    if (undo->pauses) return 0;
+    if (origin) undo->latest_allocation = origin + cordon_undo_log.allocations;
     *origin_word(origin) |= origin_bit(origin);
-    struct enlargement *enlargement = &cordon_undo.enlargement;
+    struct enlargement *enlargement = &undo->enlargement;
+    for (unsigned index = 0; origin && index < enlargement->refusal_count; index++)
+        if (undo->refusals[index] == undo->latest_allocation) return undo->has_refused = true, CORDON_UNDO_REFUSED;
     if (origin != enlargement->origin && !(enlargement->earlier_origins & origin_bit(origin))) return 0;
-    if (enlargement->bytes != CORDON_UNDO_REFUSED) enlargement->total_bytes += enlargement->bytes;
+    enlargement->total_bytes += enlargement->bytes;
     return enlargement->total_bytes <= ENLARGED_BYTES_MAX ? enlargement->bytes : 0;
 }
 
@@ -248,14 +263,18 @@ bool cordon_undo_is_short_since(const char *cursor) {
     return at <= cursor;
 }
 
-bool cordon_undo_would_destroy(const char *address) {
+bool cordon_undo_is_newer(const char *address) {
     const struct undo *undo = &cordon_undo;
     if (is_fresh(address)) return true;
     for (const struct action *action = undo->actions; action < undo->actions + undo->action_count; action++)
         if (action->run && action->run == undo->release_block &&
             (uintptr_t)address - (uintptr_t)action->argument < malloc_usable_size(action->argument))
             return true;
-    for (const char *at = cordon_undo_log.cursor; at > undo->memory; at = entry_before(at).old) {
+    return false;
+}
+
+bool cordon_undo_would_overwrite(const char *address) {
+    for (const char *at = cordon_undo_log.cursor; at > cordon_undo.memory; at = entry_before(at).old) {
         struct entry entry = entry_before(at);
         if ((uintptr_t)address - (uintptr_t)entry.address < entry.size && !holds_saved_frame(entry)) return true;
     }
@@ -309,14 +328,16 @@ void cordon_undo_apply(void) {
     struct undo *undo = &cordon_undo;
     char *longest = cordon_undo_log.cursor;
     cordon_undo_abandon();
-    for (size_t left = undo->action_count; left; left--) {
+    for (size_t left = undo->action_count; left > undo->checkpoint.action_count; left--) {
         const struct action *action = &undo->actions[left - 1];
         undo_stores(action->cursor);
         if (!action->at_commit && action->run) action->run(action->argument);
     }
-    undo_stores(undo->memory);
-    cordon_undo_log.cursor = longest;
-    give_back_pages();
-    undo->action_count = 0;
-    undo->deferred_bytes = 0;
+    undo_stores(undo->checkpoint.cursor);
+    if (undo->checkpoint.cursor == undo->memory) {
+        cordon_undo_log.cursor = longest;
+        give_back_pages();
+        undo->deferred_bytes = 0;
+    }
+    undo->action_count = undo->checkpoint.action_count;
 }

@@ -37,6 +37,7 @@ static void subtract_packed(void *packed) {
 }
 
 void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
+    cordon_undo.atomic_count++;
     if (size != sizeof(uint64_t) || (int64_t)amount != (int16_t)amount)
         return note(subtract, (struct operation){counter, size, amount, 0});
     cordon_undo_note(subtract_packed, (void *)((uintptr_t)counter << 16 | (uint16_t)amount), false);
@@ -50,6 +51,8 @@ static void put_back(void *noted) {
 
 void cordon_undo_store(void *variable, uint64_t value, size_t size) {
     if (!cordon_undo_open()) return;
+    cordon_undo.atomic_count++;
+    cordon_undo_log.has_used_atomics = true;
     struct operation it = {variable, size, value, 0};
 #define LOAD(type) it.replaced = __atomic_load_n((type *)variable, __ATOMIC_RELAXED)
     BY_SIZE(size, LOAD)

@@ -9,6 +9,7 @@
 
 #include "descriptors.h"
 #include "logged_io.h"
+#include "next.h"
 
 static void close_descriptor(void *number) { close((int)(intptr_t)number); }
 
@@ -25,7 +26,7 @@ static int open_logged(int folder, const char *path, int flags, va_list rest) {
     if (takes_mode(flags) || flags & O_TRUNC) cordon_undo_commit();
     mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;
     int descriptor = opened(folder == AT_FDCWD ? open(path, flags, mode) : openat(folder, path, flags, mode));
-    if (descriptor >= 0 && (flags & O_ACCMODE) != O_WRONLY) cordon_note_reading(path);
+    if (descriptor >= 0) cordon_note_opening(descriptor, (flags & O_ACCMODE) != O_WRONLY);
     return descriptor;
 }
 
@@ -60,6 +61,7 @@ int cordon_logged_close(int descriptor) {
 ssize_t cordon_logged_pread(int descriptor, void *buffer, size_t capacity, off_t offset) {
     char *staged = cordon_staging(capacity);
     if (!staged) cordon_undo_commit();
+    cordon_undo.has_looked_outside = true;
     ssize_t length = pread(descriptor, staged ? staged : buffer, capacity, offset);
     if (staged) cordon_unstage(buffer, staged, length);
     return length;
@@ -90,6 +92,18 @@ int cordon_logged_epoll_ctl(int watcher, int operation, int descriptor, struct e
 }
 
 /* ---- The pass calls these just before the operation that they describe. */
+
+/* Another allocator gives a block away at once. */
+void cordon_undo_freeing(const void *block, const void *callee) {
+    if (block && cordon_undo_open() && !cordon_is_on_heap(block)) cordon_undo_call(callee);
+}
+
+void cordon_undo_looking(void) { cordon_undo.has_looked_outside = true; }
+
+/* A rewind drops the owner, and its options with it. */
+void cordon_undo_set_option(int descriptor) {
+    if (!is_owner(descriptor) || !has_role(descriptor, ROLE_CLIENT)) cordon_undo_commit();
+}
 
 void cordon_undo_save_copy(char *to, const char *from) {
     if (cordon_undo_open()) cordon_undo_save(to, strlen(from) + 1);
@@ -150,26 +164,19 @@ void cordon_undo_parse_address(int family, const char *text, void *address) {
     cordon_undo_save(address, family == AF_INET6 ? 16 : 4);
 }
 
-/* Logs the delimiter that ends the next token, and returns where the one after may start. */
-static char *save_token_end(char *text, const char *delimiters) {
-    text += strspn(text, delimiters);
-    text += strcspn(text, delimiters);
-    if (*text) cordon_undo_save(text++, 1);
-    return text;
-}
-
 void cordon_undo_split(char *text, const char *delimiters, char **rest) {
     if (!cordon_undo_open()) return;
     cordon_undo_save(rest, sizeof *rest);
-    if (text || *rest) save_token_end(text ? text : *rest, delimiters);
+    if (!text && !(text = *rest)) return;
+    text += strspn(text, delimiters);
+    text += strcspn(text, delimiters);
+    if (*text) cordon_undo_save(text, 1);
 }
 
-/* `strtok` hides its position, so that is known only for a text that was begun since the checkpoint. */
-void cordon_undo_split_plain(char *text, const char *delimiters) {
-    if (!text) text = cordon_undo.strtok_position;
-    if (!text) cordon_undo_commit();
-    if (text && cordon_undo_open()) cordon_undo.strtok_position = save_token_end(text, delimiters);
-}
+/* The C library's own position is hidden, so no rewind could put it back. */
+static char *token_position;
+WRAPPER char *strtok(char *text, const char *delimiters) { return strtok_r(text, delimiters, &token_position); }
+void cordon_undo_split_plain(char *text, const char *delimiters) { cordon_undo_split(text, delimiters, &token_position); }
 
 void cordon_undo_separate(char **rest, const char *delimiters) {
     if (!cordon_undo_open() || !*rest) return;

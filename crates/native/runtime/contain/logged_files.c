@@ -1,13 +1,18 @@
 /* The uses of files that a rewind may cross: lines in the server's own logs, and streams that a request opens to read. */
+#include <errno.h>
 #include <fcntl.h>
 #include <stdarg.h>
 #include <stdio_ext.h>
 #include <string.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include "descriptors.h"
 #include "logged_io.h"
 #include "next.h"
+
+enum { LOCKED_FILES = 4096, MEMORY_DEVICES = 1 };
 
 /* A name such as `data.log` says nothing, since a database's journal may have it. */
 static bool names_log(const char *path, bool appends) { return appends && strstr(path, "/var/log/"); }
@@ -34,29 +39,70 @@ static void note_log(int descriptor) {
 WRAP_OPENING(open, fopen)
 WRAP_OPENING(open64, fopen64)
 
+/* A daemon may close these, and then any file may get their numbers. */
+static bool is_given_up[STDERR_FILENO + 1];
+
+void cordon_note_standard(int descriptor, bool is_meant) {
+    if ((unsigned)descriptor <= STDERR_FILENO && cordon_descriptor_added(descriptor)) is_given_up[descriptor] = !is_meant;
+}
+
+__attribute__((constructor(101))) static void note_standard_descriptors(void) {
+    int saved_errno = errno;
+    for (int descriptor = 0; descriptor <= STDERR_FILENO; descriptor++)
+        if (fcntl(descriptor, F_GETFD) < 0) cordon_note_standard(descriptor, false);
+    errno = saved_errno;
+}
+
 bool cordon_is_own_log(int descriptor) {
-    if (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) return !is_connection(cordon_descriptor_classified(descriptor));
+    if (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) {
+        if (!is_given_up[descriptor]) return !is_connection(cordon_descriptor_classified(descriptor));
+        if (cordon_undo_open() && cordon_inode_of(descriptor, S_IFCHR)) return true;
+    }
     /* A line that follows the reply is not worth a system call. */
-    if (!cordon_undo_open() || (cordon_undo.kind == AT_CLIENT && !cordon_undo.owner_awaits_reply)) return false;
+    if (!cordon_undo_open() || (is_at_client() && !cordon_undo.owner_awaits_reply && !cordon_redo_is_unseen())) return false;
     const struct descriptor *entry = cordon_descriptor(descriptor);
     return entry && entry->role == ROLE_LOG && entry->inode && entry->inode == cordon_inode_of(descriptor, S_IFREG);
 }
 
-void cordon_note_reading(const char *path) {
+/* A Bloom filter of the files that the program has locked. Closing any descriptor of one would release its locks. */
+static bool is_locked[LOCKED_FILES];
+
+void cordon_note_file_lock(int descriptor) { is_locked[cordon_inode_of(descriptor, S_IFREG) % LOCKED_FILES] = true; }
+
+#define WRAP_LOCKING(name)                                       \
+    WRAPPER int name(int descriptor, int command, off_t bytes) { \
+        cordon_note_file_lock(descriptor);                       \
+        return NEXT(name)(descriptor, command, bytes);           \
+    }
+WRAP_LOCKING(lockf)
+WRAP_LOCKING(lockf64)
+
+void cordon_note_opening(int descriptor, bool reads) {
+    struct stat status = {0};
     if (!cordon_undo_open()) return;
-    bool is_from_kernel = !strncmp(path, "/proc/", 6) || !strncmp(path, "/sys/", 5) || !strncmp(path, "/dev/", 5);
-    cordon_undo.replies_vary |= is_from_kernel || names_log(path, true);
+    cordon_undo.has_looked_outside |= reads;
+    fstat(descriptor, &status);
+    /* Those devices include /dev/null and /dev/urandom. Any other, like a pipe, may give its bytes only once. */
+    bool is_harmless = S_ISDIR(status.st_mode) || (S_ISCHR(status.st_mode) && major(status.st_rdev) == MEMORY_DEVICES) ||
+                       (S_ISREG(status.st_mode) && !is_locked[status.st_ino % LOCKED_FILES]);
+    if (!is_harmless) cordon_undo_commit();
+}
+
+void cordon_undo_print_to(int descriptor) {
+    if (cordon_is_own_log(descriptor)) return;
+    cordon_undo_commit();
+    cordon_note_output(descriptor);
+    if (cordon_undo.owner == descriptor) cordon_undo.owner_awaits_reply = false;
 }
 
 void cordon_undo_print(FILE *stream) {
     if (!stream) stream = stdout;
     bool is_stray = stream->_fileno <= STDERR_FILENO && stream != stdout && stream != stderr;
-    if (is_stray || !cordon_is_own_log(stream->_fileno)) cordon_undo_commit();
+    if (is_stray) cordon_undo_commit();
+    cordon_undo_print_to(stream->_fileno);
 }
 
-void cordon_undo_print_to(int descriptor) {
-    if (!cordon_is_own_log(descriptor)) cordon_undo_commit();
-}
+void cordon_undo_print_error(void) { cordon_undo_print(stderr); }
 
 /* A stream's own memory is never logged, because a rewind closes the stream. */
 #define PAUSED(call)                \
@@ -72,9 +118,9 @@ static void close_stream(void *stream) { (void)fclose(stream); }
 FILE *cordon_logged_fopen(const char *path, const char *mode) {
     if (strchr(mode, '+') || (*mode != 'r' && !(path && names_log(path, *mode == 'a')))) cordon_undo_commit();
     FILE *stream = PAUSED(fopen(path, mode));
-    if (stream && cordon_undo_open() && !cordon_inode_of(stream->_fileno, S_IFREG)) cordon_undo_abandon();
-    if (stream && *mode == 'r') cordon_note_reading(path);
-    if (stream) cordon_undo_at_rewind(close_stream, stream);
+    if (!stream) return NULL;
+    cordon_undo_at_rewind(close_stream, stream);
+    cordon_note_opening(stream->_fileno, *mode == 'r');
     return stream;
 }
 
@@ -91,33 +137,90 @@ int cordon_logged_fseek(FILE *stream, long offset, int whence) {
 }
 
 /* After a rewind, a client's stream loses what it had buffered, and its read fails like any other. */
-#define RECEIVE_FROM_STREAM(stream, type, call, succeeded)                                                      \
+#define RECEIVE_FROM_STREAM(stream, type, call, succeeded, ...)                                                 \
     for (;; __fpurge(stream)) {                                                                                 \
         cordon_undo_commit();                                                                                   \
         type result = (call);                                                                                   \
         int descriptor = (stream)->_fileno;                                                                     \
         if (!cordon_input_rewound(descriptor, (succeeded) && is_live_client(descriptor), CALLER)) return result; \
+        __VA_ARGS__;                                                                                            \
     }
+
+/* Returns how many bytes `fgets` has stored. The line may have zeros of its own. */
+static size_t stage_line(char *staged, int capacity, FILE *stream) {
+    return fgets(memset(staged, 1, capacity), capacity, stream) ? (char *)memrchr(staged, 0, capacity) + 1 - staged : 0;
+}
+
+static char *receive_line(char *line, int capacity, FILE *stream, size_t *stored) {
+    char *staged = capacity > 0 ? cordon_stage_input(stream->_fileno, capacity, 0) : NULL;
+    if (!staged) return fgets(line, capacity, stream);
+    cordon_deliver_input(&(struct iovec){line, capacity}, staged, *stored = stage_line(staged, capacity, stream));
+    return *stored ? line : NULL;
+}
+
+static size_t receive_items(void *buffer, size_t size, size_t count, FILE *stream, size_t *stored) {
+    char *staged = size ? cordon_stage_input(stream->_fileno, size * count, 0) : NULL;
+    if (!staged) return fread(buffer, size, count, stream);
+    cordon_deliver_input(&(struct iovec){buffer, size * count}, staged, *stored = fread(staged, 1, size * count, stream));
+    return *stored / size;
+}
 
 static char *staging_for(FILE *stream, size_t capacity) {
     return cordon_undo_find(close_stream, stream) ? cordon_staging(capacity) : NULL;
 }
 
-char *cordon_logged_fgets(char *line, int capacity, FILE *stream) {
+/* These are inlined so that the checkpoint finds the program's frame. */
+static inline __attribute__((always_inline)) char *get_line(char *line, int capacity, FILE *stream) {
     char *staged = capacity > 0 ? staging_for(stream, capacity) : NULL;
-    if (!staged) RECEIVE_FROM_STREAM(stream, char *, fgets(line, capacity, stream), result != NULL)
-    /* The line may have zeros of its own. */
-    if (!PAUSED(fgets(memset(staged, 1, capacity), capacity, stream))) return NULL;
-    cordon_unstage(line, staged, (char *)memrchr(staged, 0, capacity) + 1 - staged);
-    return line;
+    size_t stored = 0;
+    if (!staged)
+        RECEIVE_FROM_STREAM(stream, char *, receive_line(line, capacity, stream, &stored), result != NULL,
+                            cordon_take_back_input(&(struct iovec){line, stored}, 0, stored))
+    cordon_unstage(line, staged, (ssize_t)(stored = PAUSED(stage_line(staged, capacity, stream))));
+    return stored ? line : NULL;
 }
 
-size_t cordon_logged_fread(void *buffer, size_t size, size_t count, FILE *stream) {
+static inline __attribute__((always_inline)) size_t get_items(void *buffer, size_t size, size_t count, FILE *stream) {
     char *staged = size ? staging_for(stream, size * count) : NULL;
-    if (!staged) RECEIVE_FROM_STREAM(stream, size_t, fread(buffer, size, count, stream), result > 0)
+    size_t stored = 0;
+    if (!staged)
+        RECEIVE_FROM_STREAM(stream, size_t, receive_items(buffer, size, count, stream, &stored), result > 0,
+                            cordon_take_back_input(&(struct iovec){buffer, stored}, 0, stored))
     size_t length = PAUSED(fread(staged, 1, size * count, stream));
     cordon_unstage(buffer, staged, (ssize_t)length);
     return length / size;
+}
+
+char *cordon_logged_fgets(char *line, int capacity, FILE *stream) { return get_line(line, capacity, stream); }
+
+size_t cordon_logged_fread(void *buffer, size_t size, size_t count, FILE *stream) { return get_items(buffer, size, count, stream); }
+
+size_t cordon_logged___fread_chk(void *buffer, size_t capacity, size_t size, size_t count, FILE *stream) {
+    if (size && count > capacity / size) __chk_fail();
+    return get_items(buffer, size, count, stream);
+}
+
+/* One checkpoint lasts for all the bytes of a request that the stream has buffered. */
+int cordon_logged_getc(FILE *stream) {
+    if (cordon_undo_find(close_stream, stream)) return PAUSED(getc(stream));
+    if (cordon_undo_open() && cordon_undo.checkpoint.kind == AT_READ && is_owner(stream->_fileno) && cordon_undo.owner_awaits_reply &&
+        !cordon_undo.redo.input_bytes && stream->_IO_read_ptr < stream->_IO_read_end) {
+        cordon_undo.repeatable = false;
+        return getc(stream);
+    }
+    RECEIVE_FROM_STREAM(stream, int, getc(stream), result != EOF)
+}
+
+int cordon_logged_fscanf(FILE *stream, const char *format, ...) {
+#define SCAN                                           \
+    ({                                                 \
+        va_list fields;                                \
+        va_start(fields, format);                      \
+        int scanned = vfscanf(stream, format, fields); \
+        va_end(fields);                                \
+        scanned;                                       \
+    })
+    RECEIVE_FROM_STREAM(stream, int, SCAN, result > 0)
 }
 
 ssize_t cordon_logged_getdelim(char **line, size_t *capacity, int delimiter, FILE *stream) {

@@ -4,8 +4,10 @@
  * with either failing. Other input and output commits the log. */
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <poll.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/select.h>
 #include <sys/sendfile.h>
 #include <sys/uio.h>
@@ -16,83 +18,29 @@
 #include "next.h"
 #include "undo.h"
 
-_Noreturn void __chk_fail(void);
-
-static bool has_role(int descriptor, enum role role) {
-    const struct descriptor *entry = cordon_descriptor(descriptor);
-    return entry && entry->role == role;
-}
-
-static bool is_owner(int descriptor) { return cordon_undo.owned && cordon_undo.owner == descriptor; }
-
-/* Returns true after a rewind, once the client or its datagram has been dropped. */
-static bool take_checkpoint(int descriptor, struct frame *caller) {
-    enum resumption resumption;
-    do resumption = cordon_checkpoint(AT_CLIENT, caller);
-    while (resumption == RESUME_REPEATING && cordon_undo.redo.stage == REDO_REWINDING);
-    cordon_undo.owned = true;
-    if (resumption != RESUME_FAILING) return false;
-    cordon_redo_finish();
-    cordon_undo.owner = descriptor;
-    cordon_drop(descriptor, cordon_undo.owner_input_ns);
-    return true;
-}
-
-/* Returns whether the read has made its source the handler's client. */
-static bool takes_over(int descriptor, bool received, const struct frame *caller) {
+/* Returns true after a rewind, once the peer or its datagram has been dropped. */
+static bool take_checkpoint(enum checkpoint_kind kind, int descriptor, struct frame *caller) {
     struct undo *undo = &cordon_undo;
-    cordon_poll();
-    if (!is_owner(descriptor) && is_connection(cordon_descriptor(descriptor))) undo->owned = false;
-    if (!received || !cordon_undo_wanted()) return false;
-    if (!is_live_client(descriptor) && !has_role(descriptor, ROLE_DATAGRAM) && !has_role(descriptor, ROLE_BACK_END))
-        return false;
-    undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner) &&
-                               cordon_descriptor(undo->owner)->connection == undo->owner_connection;
-    undo->owner_awaits_reply = true;
-    undo->has_refused = false;
-    undo->owned_by_loop = cordon_undo_is_loop(caller);
+    uint64_t input_ns = kind == AT_BACK_END ? cordon_serving.recorded_ns : undo->owner_input_ns;
+    bool is_rewound = cordon_checkpoint(kind, caller) == RESUME_FAILING;
     undo->owned = true;
-    undo->owner = descriptor;
-    undo->owner_connection = cordon_descriptor(descriptor)->connection;
-    undo->owner_input_ns = cordon_serving.recorded_ns;
+    if (kind != AT_BACK_END) undo->owner_awaits_reply = kind == AT_READ && !is_rewound;
+    if (!is_rewound) return false;
+    cordon_redo_finish();
+    cordon_drop(descriptor, input_ns);
     return true;
 }
 
 bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
-    if (!takes_over(descriptor, received, caller) || cordon_descriptor(descriptor)->dropped) return false;
-    bool is_rewound = take_checkpoint(descriptor, caller);
-    cordon_undo.owner_awaits_reply = !is_rewound;
-    return is_rewound;
+    return cordon_note_input(descriptor, received, caller) && !cordon_descriptor(descriptor)->dropped &&
+           take_checkpoint(is_owner(descriptor) ? AT_READ : AT_BACK_END, descriptor, caller);
 }
 
 /* Many clients share a datagram socket or a back end. */
 bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
     if (cordon_undo.owner == descriptor) cordon_undo.owner_awaits_reply = false;
-    return sent && is_owner(descriptor) && is_live_client(descriptor) && take_checkpoint(descriptor, caller);
-}
-
-char *cordon_staging(size_t capacity) {
-    if (!cordon_undo_open() || capacity > LOG_BYTES / 8 || !cordon_undo_is_roomy()) return NULL;
-    /* It lies in the log's free part, beyond the entries that `cordon_unstage` will add. A file that was opened with
-     * O_DIRECT can be read only into aligned memory. */
-    return __builtin_align_up(cordon_undo_log.cursor + capacity + capacity / 1024 + 64, 4096);
-}
-
-char *cordon_staging_for_read(int descriptor, size_t capacity) {
-    /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
-    bool same_client = cordon_undo.kind == AT_CLIENT && is_owner(descriptor) && is_live_client(descriptor);
-    if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
-    if (same_client && (cordon_serving.has_peeked || cordon_undo.is_handler_shared || cordon_batch_count())) return NULL;
-    /* Other threads wait for a claimant's commit, so it must not wait for its client. */
-    if (same_client && cordon_undo.has_claims && !(fcntl(descriptor, F_GETFL) & O_NONBLOCK)) return NULL;
-    if (!same_client && !cordon_opened_since_checkpoint(descriptor)) return NULL;
-    return cordon_staging(capacity);
-}
-
-void cordon_unstage(void *buffer, const char *staged, ssize_t length) {
-    if (length <= 0) return;
-    cordon_undo_save(buffer, length);
-    memcpy(buffer, staged, length);
+    return sent && is_owner(descriptor) && is_live_client(descriptor) &&
+           (take_checkpoint(AT_REPLY, descriptor, caller) || cordon_redo_fails_reply(descriptor));
 }
 
 bool cordon_before_write(int descriptor) {
@@ -108,8 +56,21 @@ bool cordon_before_write(int descriptor) {
 /* After a datagram has been dropped, another read could block an event loop. Any sender can make a read
  * return an empty datagram, so the program copes with that. */
 static bool may_read_again(int descriptor, int flags) {
-    return !has_role(descriptor, ROLE_DATAGRAM) || !cordon_undo.loop_frame_count || flags & MSG_DONTWAIT ||
-           fcntl(descriptor, F_GETFL) & O_NONBLOCK;
+    if (!has_role(descriptor, ROLE_DATAGRAM)) return true;
+    /* What the program has learnt of this datagram would not hold for the next. */
+    if (cordon_descriptor(descriptor)->is_examined && !(flags & MSG_PEEK)) return false;
+    bool has_loop = cordon_undo.loop_frame_count || cordon_undo.has_polled || cordon_descriptor(descriptor)->watched;
+    return !has_loop || flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK;
+}
+
+static void note_examined(int descriptor) {
+    if (has_role(descriptor, ROLE_DATAGRAM)) cordon_descriptor(descriptor)->is_examined = true;
+}
+
+/* The pass calls this before `ioctl`. */
+void cordon_undo_control(int descriptor, unsigned long request) {
+    cordon_undo_commit();
+    if (request == FIONREAD) note_examined(descriptor);
 }
 
 /* A datagram that was only peeked at is still queued. */
@@ -119,22 +80,40 @@ static void discard_peeked(int descriptor, int flags) {
 
 /* Whether this read gathers another datagram, before the last has been served. */
 static bool gathers_datagrams(int descriptor) {
-    return is_owner(descriptor) && cordon_undo.owner_awaits_reply && !cordon_serving.has_peeked && cordon_has_only_read();
+    return is_owner(descriptor) && cordon_undo.owner_awaits_reply && !cordon_descriptor(descriptor)->is_examined && cordon_has_only_read();
 }
 
 #define ONE_PART(bytes, length) (&(struct iovec){(void *)(bytes), length})
 
-/* After a rewind the call is made again. On a dropped connection it fails with ECONNRESET. */
-#define RECEIVE(descriptor, parts, flags, call, caller)                                                         \
-    for (;;) {                                                                                                  \
+static size_t capacity_of(const struct iovec *parts, size_t count) {
+    size_t capacity = 0;
+    for (size_t index = 0; index < count; index++)
+        if (count > IOV_MAX || __builtin_add_overflow(capacity, parts[index].iov_len, &capacity)) return SIZE_MAX;
+    return capacity;
+}
+
+static size_t stored_bytes(ssize_t length, size_t capacity) { return length < 0 ? 0 : (size_t)length < capacity ? (size_t)length : capacity; }
+
+/* The `call` reads into `into_count` parts at `into`. After a rewind it is made again, and on a dropped connection it
+ * fails with ECONNRESET. */
+#define RECEIVE(descriptor, given_parts, count, flags, call, caller)                                            \
+    for (const struct iovec *own = (given_parts);;) {                                                           \
         bool is_next_datagram = cordon_undo.owner == (descriptor) && has_role(descriptor, ROLE_DATAGRAM);       \
         bool gathers = is_next_datagram && gathers_datagrams(descriptor);                                       \
         cordon_undo_commit();                                                                                   \
+        struct iovec stage = {NULL, capacity_of(own, count)};                                                   \
+        stage.iov_base = cordon_stage_input(descriptor, stage.iov_len, flags);                                  \
+        const struct iovec *into = stage.iov_base ? &stage : own;                                               \
+        __attribute__((unused)) size_t into_count = stage.iov_base ? 1 : (count);                               \
         ssize_t length = (call);                                                                                \
+        size_t stored = stored_bytes(length, stage.iov_len);                                                    \
+        if (stage.iov_base) cordon_deliver_input(own, stage.iov_base, stored);                                  \
         bool received = length > 0 && !((flags) & MSG_PEEK && has_role(descriptor, ROLE_BACK_END));             \
+        if ((flags) & MSG_PEEK) note_examined(descriptor);                                                      \
         if (received && is_next_datagram) cordon_undo.is_handler_shared = gathers;                              \
         if (!cordon_input_rewound(descriptor, received, caller))                                                \
-            return cordon_redo_input((flags) & MSG_TRUNC ? NULL : (parts), length);                             \
+            return cordon_redo_input((flags) & MSG_TRUNC ? NULL : own, length);                                 \
+        if (stage.iov_base || !((flags) & MSG_TRUNC)) cordon_take_back_input(own, 0, stored);                   \
         if (!may_read_again(descriptor, flags)) return 0;                                                       \
         discard_peeked(descriptor, flags);                                                                      \
     }
@@ -148,23 +127,26 @@ static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int 
     int flags = given_flags ? *given_flags : 0;
     ssize_t result;
     if (cordon_batch_read(descriptor, buffer, capacity, flags, &result)) {
-        if (takes_over(descriptor, result > 0, caller)) cordon_watch_return(caller);
+        if (cordon_note_input(descriptor, result > 0, caller)) cordon_watch_return(caller);
         return result;
     }
     struct redo *redo = &cordon_undo.redo;
     bool drains_again = redo->stage == REDO_RUNNING && redo->has_drained && !redo->replied && is_owner(descriptor);
     if (drains_again && redo->reads++ < READS_MAX) return errno = EAGAIN, -1;
-    char *staged = flags & MSG_TRUNC ? NULL : cordon_staging_for_read(descriptor, capacity);
+    char *staged = flags & MSG_TRUNC ? NULL : cordon_staging_for_read(descriptor, capacity, flags);
     if (staged) {
         result = read_or_recv(descriptor, staged, capacity, given_flags);
         if (is_owner(descriptor)) {
             redo->has_drained = result < 0 && errno == EAGAIN && redo->reads++ < READS_MAX;
             cordon_undo.repeatable &= redo->has_drained;
         }
-        cordon_unstage(buffer, staged, result);
-        return result;
+        if (result <= 0 || !starts_request(descriptor)) return cordon_unstage(buffer, staged, result), result;
+        cordon_deliver_input(ONE_PART(buffer, capacity), staged, result);
+        cordon_undo_commit();
+        if (!cordon_input_rewound(descriptor, true, caller)) return cordon_redo_input(ONE_PART(buffer, capacity), result);
+        cordon_take_back_input(ONE_PART(buffer, capacity), 0, result);
     }
-    RECEIVE(descriptor, ONE_PART(buffer, capacity), flags, read_or_recv(descriptor, buffer, capacity, given_flags), caller)
+    RECEIVE(descriptor, ONE_PART(buffer, capacity), 1, flags, read_or_recv(descriptor, into->iov_base, into->iov_len, given_flags), caller)
 }
 
 ssize_t cordon_logged_read(int descriptor, void *buffer, size_t capacity) {
@@ -173,7 +155,7 @@ ssize_t cordon_logged_read(int descriptor, void *buffer, size_t capacity) {
 
 ssize_t cordon_logged_readv(int descriptor, const struct iovec *parts, int count) {
     if (count == 1) return receive(descriptor, parts->iov_base, parts->iov_len, NULL, CALLER);
-    RECEIVE(descriptor, parts, 0, readv(descriptor, parts, count), CALLER)
+    RECEIVE(descriptor, parts, count, 0, readv(descriptor, into, (int)into_count), CALLER)
 }
 
 ssize_t cordon_logged_recv(int descriptor, void *buffer, size_t capacity, int flags) {
@@ -190,8 +172,8 @@ static ssize_t receive_from(int descriptor, void *buffer, size_t capacity, int f
 ssize_t cordon_logged_recvfrom(int descriptor, void *buffer, size_t capacity, int flags, struct sockaddr *sender,
                                socklen_t *sender_bytes) {
     socklen_t room = sender && sender_bytes ? *sender_bytes : 0;
-    RECEIVE(descriptor, ONE_PART(buffer, capacity), flags,
-            receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room), CALLER)
+    RECEIVE(descriptor, ONE_PART(buffer, capacity), 1, flags,
+            receive_from(descriptor, into->iov_base, into->iov_len, flags, sender, sender_bytes, room), CALLER)
 }
 
 /* Code that was built with _FORTIFY_SOURCE calls these, and passes the size of the buffer too. */
@@ -209,13 +191,33 @@ ssize_t cordon_logged___recvfrom_chk(int descriptor, void *buffer, size_t capaci
                                      struct sockaddr *sender, socklen_t *sender_bytes) {
     if (capacity > size) __chk_fail();
     socklen_t room = sender && sender_bytes ? *sender_bytes : 0;
-    RECEIVE(descriptor, ONE_PART(buffer, capacity), flags,
-            receive_from(descriptor, buffer, capacity, flags, sender, sender_bytes, room), CALLER)
+    RECEIVE(descriptor, ONE_PART(buffer, capacity), 1, flags,
+            receive_from(descriptor, into->iov_base, into->iov_len, flags, sender, sender_bytes, room), CALLER)
+}
+
+/* The program never learns of the descriptors that came with a request that was undone. */
+static void close_passed_descriptors(struct msghdr *message) {
+    for (struct cmsghdr *part = CMSG_FIRSTHDR(message); part; part = CMSG_NXTHDR(message, part)) {
+        if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
+        for (size_t at = 0; CMSG_LEN((at + 1) * sizeof(int)) <= part->cmsg_len; at++) close(((int *)CMSG_DATA(part))[at]);
+    }
+}
+
+static ssize_t receive_message(int descriptor, struct msghdr *message, int flags, const struct msghdr *given, bool is_repeated,
+                               const struct iovec *into, size_t into_count) {
+    if (is_repeated) close_passed_descriptors(message);
+    *message = *given;
+    message->msg_iov = (struct iovec *)into, message->msg_iovlen = into_count;
+    ssize_t length = recvmsg(descriptor, message, flags);
+    message->msg_iov = given->msg_iov, message->msg_iovlen = given->msg_iovlen;
+    return length;
 }
 
 ssize_t cordon_logged_recvmsg(int descriptor, struct msghdr *message, int flags) {
     struct msghdr given = *message;
-    RECEIVE(descriptor, given.msg_iov, flags, (*message = given, recvmsg(descriptor, message, flags)), CALLER)
+    size_t calls = 0;
+    RECEIVE(descriptor, given.msg_iov, given.msg_iovlen, flags,
+            receive_message(descriptor, message, flags, &given, calls++, into, into_count), CALLER)
 }
 
 /* A program may take a short batch to mean that no more are queued. That is harmless only if it is sure to learn of them. */
@@ -231,12 +233,22 @@ static bool hears_of_leftovers(int descriptor, int flags) {
 int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags,
                            struct timespec *timeout) {
     cordon_undo_commit();
+    cordon_end_request();
     cordon_undo.owned = false;
     if (!count || !cordon_undo_wanted() || (count > 1 && !hears_of_leftovers(descriptor, flags)))
         return recvmmsg(descriptor, messages, count, flags, timeout);
     for (struct mmsghdr given = *messages;; *messages = given) {
+        struct msghdr *header = &messages->msg_hdr;
+        struct iovec stage = {NULL, capacity_of(header->msg_iov, header->msg_iovlen)};
+        stage.iov_base = cordon_stage_input(descriptor, stage.iov_len, flags);
+        if (stage.iov_base) header->msg_iov = &stage, header->msg_iovlen = 1;
         int received = recvmmsg(descriptor, messages, 1, flags, timeout);
+        header->msg_iov = given.msg_hdr.msg_iov, header->msg_iovlen = given.msg_hdr.msg_iovlen;
+        size_t stored = received > 0 ? stored_bytes(messages->msg_len, stage.iov_len) : 0;
+        if (stage.iov_base) cordon_deliver_input(header->msg_iov, stage.iov_base, stored);
         if (!cordon_input_rewound(descriptor, received > 0, CALLER)) return received;
+        cordon_take_back_input(header->msg_iov, 0, stored);
+        close_passed_descriptors(&messages->msg_hdr);
         messages->msg_len = 0;
         if (!may_read_again(descriptor, flags)) return 1;
     }
@@ -256,16 +268,17 @@ static bool answers_dropped_datagram(int descriptor, const void *to, socklen_t t
 
 #define SEND(descriptor, parts, count, call)                                                                    \
     const struct iovec *reply = (parts);                                                                        \
+    cordon_note_output(descriptor);                                                                             \
     ssize_t sent = cordon_redo_swallow(descriptor, reply, count);                                               \
     if (sent >= 0) return cordon_redo_is_over() ? after_write(descriptor, sent, CALLER) : sent;                 \
     bool keeps = cordon_redo_can_keep(descriptor, reply, count);                                                \
     if (!keeps && !cordon_before_write(descriptor)) return -1;                                                  \
     sent = (call);                                                                                              \
-    if (keeps && cordon_redo_keep(reply, count, sent)) return sent;                                             \
-    if (keeps) cordon_undo_commit();                                                                            \
+    if (keeps && !cordon_redo_keep(reply, count, sent)) cordon_undo_commit();                                   \
     return after_write(descriptor, sent, CALLER);
 
 ssize_t cordon_logged_write(int descriptor, const void *bytes, size_t length) {
+    if (answers_dropped_datagram(descriptor, NULL, 0)) return (ssize_t)length;
     SEND(descriptor, ONE_PART(bytes, length), 1, write(descriptor, bytes, length))
 }
 
@@ -285,16 +298,27 @@ ssize_t cordon_logged_sendto(int descriptor, const void *bytes, size_t length, i
 }
 
 ssize_t cordon_logged_sendmsg(int descriptor, const struct msghdr *message, int flags) {
-    if (answers_dropped_datagram(descriptor, message->msg_name, message->msg_namelen)) {
-        size_t length = 0;
-        for (size_t index = 0; index < message->msg_iovlen; index++) length += message->msg_iov[index].iov_len;
-        return (ssize_t)length;
-    }
+    if (answers_dropped_datagram(descriptor, message->msg_name, message->msg_namelen))
+        return (ssize_t)capacity_of(message->msg_iov, message->msg_iovlen);
     size_t count = message->msg_controllen ? 0 : message->msg_iovlen;
     SEND(descriptor, message->msg_iov, count, sendmsg(descriptor, message, flags))
 }
 
+int cordon_logged_sendmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags) {
+    cordon_undo_commit();
+    if (!answers_dropped_datagram(descriptor, NULL, 0)) return sendmmsg(descriptor, messages, count, flags);
+    for (unsigned sent = 0; sent < count; sent++) {
+        const struct msghdr *header = &messages[sent].msg_hdr;
+        if (answers_dropped_datagram(descriptor, header->msg_name, header->msg_namelen))
+            messages[sent].msg_len = capacity_of(header->msg_iov, header->msg_iovlen);
+        else if (sendmmsg(descriptor, &messages[sent], 1, flags) < 1)
+            return sent ? (int)sent : -1;
+    }
+    return (int)count;
+}
+
 ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t length) {
+    cordon_note_output(descriptor);
     if (!cordon_before_write(descriptor)) return -1;
     return after_write(descriptor, sendfile(descriptor, file, offset, length), CALLER);
 }
@@ -302,13 +326,16 @@ ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t l
 /* The pass calls this before `accept`. */
 void cordon_undo_accept(void) {
     cordon_undo_commit();
+    cordon_end_request();
     cordon_undo.owned = false;
 }
 
 /* ---- Waits. A wait for one descriptor is usually part of a handler, and not an event loop. */
 
 static void before_wait(bool is_loop, struct frame *caller) {
+    cordon_undo.redo.has_reached_wait = is_loop;
     cordon_undo_commit();
+    cordon_end_request();
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 
@@ -330,6 +357,13 @@ int cordon_logged_epoll_pwait(int watcher, struct epoll_event *events, int capac
     return epoll_pwait(watcher, events, capacity, timeout_ms, signals);
 }
 
+int cordon_logged_epoll_pwait2(int watcher, struct epoll_event *events, int capacity, const struct timespec *timeout,
+                               const sigset_t *signals) {
+    cordon_undo.watcher = watcher;
+    before_wait(true, CALLER);
+    return NEXT(epoll_pwait2)(watcher, events, capacity, timeout, signals);
+}
+
 int cordon_logged_poll(struct pollfd *descriptors, nfds_t count, int timeout_ms) {
     before_poll(count > 1, CALLER);
     return poll(descriptors, count, timeout_ms);
@@ -344,4 +378,10 @@ int cordon_logged_ppoll(struct pollfd *descriptors, nfds_t count, const struct t
 int cordon_logged_select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct timeval *timeout) {
     before_poll(true, CALLER);
     return select(count, readable, writable, failed, timeout);
+}
+
+int cordon_logged_pselect(int count, fd_set *readable, fd_set *writable, fd_set *failed, const struct timespec *timeout,
+                          const sigset_t *signals) {
+    before_poll(true, CALLER);
+    return pselect(count, readable, writable, failed, timeout, signals);
 }

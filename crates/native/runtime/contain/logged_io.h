@@ -11,20 +11,27 @@
 /* The frame of the compiled function that called the stand-in. */
 #define CALLER (THIS_FRAME->caller)
 
+_Noreturn void __chk_fail(void);
+
 /* These take a checkpoint after a read or a reply. After a rewind they drop the client, and return true. */
 bool cordon_input_rewound(int descriptor, bool received, struct frame *caller);
 bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller);
 /* A line in the server's own log acknowledges nothing to a client. */
 bool cordon_is_own_log(int descriptor);
-/* Follows the opening of a file that the request may read. */
-void cordon_note_reading(const char *path);
+/* Follows the opening of a file. It commits unless a rewind may close the file, and a repeated run read it again. */
+void cordon_note_opening(int descriptor, bool reads);
 /* Returns false, with `errno` set, if the write must fail. */
 bool cordon_before_write(int descriptor);
-/* If this read can be undone, returns memory to read into. `cordon_unstage` then logs exactly the bytes that
- * arrived. A buffer's stated capacity is no guide to that, and may even be larger than the buffer. */
-char *cordon_staging_for_read(int descriptor, size_t capacity);
+/* If this read can be undone, returns memory to read into. `cordon_unstage` then logs exactly the bytes that arrived. */
+char *cordon_staging_for_read(int descriptor, size_t capacity, int flags);
 char *cordon_staging(size_t capacity); /* For a read that consumes nothing. */
 void cordon_unstage(void *buffer, const char *staged, ssize_t length);
+/* The same for a read that follows a commit, and may take a checkpoint. The last call leaves only `kept` of its bytes. */
+char *cordon_stage_input(int descriptor, size_t capacity, int flags);
+void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length);
+void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length);
+/* Whether input from this descriptor starts a new request, after a reply. */
+static inline bool starts_request(int descriptor) { return is_owner(descriptor) && !cordon_undo.owner_awaits_reply; }
 bool cordon_opened_since_checkpoint(int descriptor);
 static inline bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
 
@@ -46,8 +53,8 @@ ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length);
 size_t cordon_redo_allowance(size_t index, size_t bytes);
 /* Ends the search, if there is one. */
 void cordon_redo_finish(void);
-/* Whether this run will be undone, whatever it does. */
-bool cordon_redo_is_unseen(void);
+/* Follows a reply's checkpoint, and returns whether this run tries out its failure. */
+bool cordon_redo_fails_reply(int descriptor);
 /* If the reply is the next of those that were sent before a rewind, returns its length. Otherwise returns -1. */
 ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count);
 /* Whether the last run, on the whole input, has just given its last reply. */

@@ -1,12 +1,15 @@
 /* Stand-ins for OpenSSL's reads and writes. Its own state is not logged, because a rewind drops the connection. */
 #include <errno.h>
+#include <limits.h>
 
 #include "descriptors.h"
 #include "logged_io.h"
 #include "next.h"
 
 typedef int reader(void *session, void *buffer, int capacity);
+typedef int counting_reader(void *session, void *buffer, size_t capacity, size_t *count);
 reader SSL_read, SSL_peek;
+counting_reader SSL_read_ex;
 int SSL_write(void *session, const void *bytes, int length);
 
 /* A module may have an OpenSSL that the program cannot see, so each caller says which functions it means. */
@@ -24,48 +27,69 @@ void cordon_undo_tls(void *callee, int (*SSL_get_fd)(const void *)) {
 /* A program that links OpenSSL statically, and never asks for a session's descriptor, may lack the function. */
 static int descriptor_of(const void *session) { return get_descriptor ? get_descriptor(session) : -1; }
 
-static int read_paused(reader *call, void *session, void *buffer, int capacity) {
+/* The `_ex` functions give their count through a pointer. */
+struct call {
+    reader *plain;
+    counting_reader *counting;
+};
+
+static int read_paused(struct call call, void *session, void *buffer, int capacity) {
+    size_t count = 0;
     cordon_undo_pause();
-    int length = call(session, buffer, capacity);
+    int length = call.plain ? call.plain(session, buffer, capacity) : -1;
+    if (call.counting && call.counting(session, buffer, capacity, &count)) length = (int)count;
     cordon_undo_unpause();
     return length;
 }
 
-static int receive(reader *call, void *session, void *buffer, int capacity, struct frame *caller) {
+static int receive(struct call call, void *session, void *buffer, int capacity, struct frame *caller) {
     cordon_undo_pause();
     int descriptor = descriptor_of(session);
     cordon_undo_unpause();
-    char *staged = cordon_staging_for_read(descriptor, capacity);
-    if (staged) {
-        int length = read_paused(call, session, staged, capacity);
-        cordon_undo.repeatable = false;
-        cordon_unstage(buffer, staged, length);
-        return length;
-    }
+    /* Bytes that are queued may be only a part of a record. */
+    char *staged = cordon_staging_for_read(descriptor, capacity, MSG_WAITALL);
+    bool continues = staged;
+    if (!continues) cordon_undo_commit(), staged = cordon_stage_input(descriptor, capacity, 0);
+    int length = read_paused(call, session, staged ? staged : buffer, capacity);
+    cordon_undo.repeatable = false;
+    if (continues && (length <= 0 || !starts_request(descriptor))) return cordon_unstage(buffer, staged, length), length;
+    if (staged && length > 0) cordon_deliver_input(&(struct iovec){buffer, capacity}, staged, length);
     cordon_undo_commit();
-    int length = read_paused(call, session, buffer, capacity);
     if (!cordon_input_rewound(descriptor, length > 0, caller)) {
         /* OpenSSL could not explain a read that fails for now. */
         ssize_t allowed = cordon_redo_input(&(struct iovec){buffer, capacity}, length);
         return length > 0 && allowed < 0 ? 1 : (int)allowed;
     }
+    cordon_take_back_input(&(struct iovec){buffer, capacity}, 0, length);
     /* Reading on to the reset leaves OpenSSL in a state that makes `SSL_get_error` report it. */
-    do length = read_paused(call, session, buffer, capacity);
+    do length = read_paused(call, session, cordon_undo.memory, STAGED_BYTES_MAX);
     while (length > 0);
     return length;
 }
 
 int cordon_logged_SSL_read(void *session, void *buffer, int capacity) {
-    return receive(MEANT(&SSL_read), session, buffer, capacity, CALLER);
+    return receive((struct call){MEANT(&SSL_read), NULL}, session, buffer, capacity, CALLER);
 }
 
 int cordon_logged_SSL_peek(void *session, void *buffer, int capacity) {
-    return receive(MEANT(&SSL_peek), session, buffer, capacity, CALLER);
+    return receive((struct call){MEANT(&SSL_peek), NULL}, session, buffer, capacity, CALLER);
+}
+
+/* This stands in for `SSL_peek_ex` too. */
+int cordon_logged_SSL_read_ex(void *session, void *buffer, size_t capacity, size_t *count) {
+    int length = receive((struct call){NULL, MEANT(&SSL_read_ex)}, session, buffer, capacity < INT_MAX ? (int)capacity : INT_MAX, CALLER);
+    if (length < 0) return 0;
+    cordon_undo_save(count, sizeof *count);
+    *count = length;
+    return 1;
 }
 
 int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
-    cordon_undo_commit();
+    cordon_undo_pause();
     int descriptor = descriptor_of(session);
+    cordon_undo_unpause();
+    cordon_note_output(descriptor);
+    cordon_undo_commit();
     int sent = MEANT(NEXT(SSL_write))(session, bytes, length);
     if (!cordon_reply_rewound(descriptor, sent > 0, CALLER)) return sent;
     errno = EPIPE;

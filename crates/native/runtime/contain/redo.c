@@ -1,26 +1,31 @@
 /* Runs a checkpoint's input again in part, to find the request or the client that caused a fault.
  *
- * A request may arrive in the same read as others, which have been answered.
- * Failing the last reply is not enough, because many programs ignore that and carry on. So the log stays open across
- * short replies, and the thread goes back to the read, which then returns only a prefix of its bytes, as any read
- * may. The replies are not sent again, but compared. A binary search finds a prefix that gives exactly the same
- * replies and no fault, so all that the client was told is true again before anyone can look. Meanwhile the thread
- * keeps the locks that the requests took, and signals and disarming wait.
+ * A request may arrive in the same read as others, which have been answered. Failing the last reply is second best,
+ * because a program may ignore that and carry on, or leave undone what it had just acknowledged. So the log stays open
+ * across short replies, and the thread goes back to the read, which then returns only a prefix of its bytes, as any read
+ * from a stream may. The replies are not sent again, but compared. A binary search finds the shortest prefix that gives
+ * them all, and a last run confirms that it has no fault.
  *
- * If there is no such prefix, the fault belongs to a request that was answered. A last run on the whole input then
- * takes an ordinary checkpoint at the last reply.
+ * That is sound only if the answered work does the same again, and nobody can look meanwhile. So it must have used no
+ * shared memory, no file and no other thread's atomic variable. The thread keeps every lock that it took, none of
+ * which another may have had since. Clocks and generators repeat their readings, and signals and disarming wait.
  *
- * Or the fault may follow reads from several clients. The same search then withholds whole inputs, to find the first
- * that the fault needs. Each such run is undone at the fault or before its first commit, so nobody sees it. */
+ * If no prefix will do, a run on the whole input takes an ordinary checkpoint at the last reply.
+ *
+ * Or the work may be another client's than the one that was read last. The same search then withholds whole inputs, or
+ * fails a reply, to find what the fault needs. Each such run is undone at the fault or before its first commit, so
+ * nobody sees it. */
+#include <ctype.h>
 #include <errno.h>
 #include <pthread.h>
 #include <sched.h>
 #include <string.h>
+#include <sys/single_threaded.h>
 
 #include "descriptors.h"
 #include "logged_io.h"
 
-enum { CLOSED = -1 };
+enum { CLOSED = -1, STALLS_MAX = 20 };
 /* How many threads are in a redo, or CLOSED. */
 static int redos;
 
@@ -52,11 +57,18 @@ static bool is_blaming(void) { return !cordon_undo.redo.acknowledged && cordon_u
 
 /* The search has left `too_short` at the number of inputs that the fault needs. The next run is a real one. */
 static void blame(void) {
-    struct redo *redo = &cordon_undo.redo;
+    struct undo *undo = &cordon_undo;
+    struct redo *redo = &undo->redo;
+    bool is_reply = undo->checkpoint.kind == AT_REPLY;
     redo->too_long = 0;
     redo->clears_inputs = redo->too_short == 0;
-    if (redo->clears_inputs) return;
-    cordon_live_contained(&redo->fault, CORDON_REWOUND);
+    /* The program may just have ignored the failed reply. */
+    if (redo->clears_inputs) return (void)(undo->verdict = is_reply ? SUSPECTED : CLEARED);
+    /* A fault may need several inputs of a batch, and any handling of an error may have ended a reply's run early. */
+    if (redo->input_count > 1 || (is_reply && !redo->has_reached_wait))
+        cordon_live_contained(&redo->fault, CORDON_REWOUND);
+    else
+        cordon_accuse(&redo->fault, redo->source);
     cordon_serving.is_redone = false;
     if (redo->too_short == 1) cordon_rewind(RESUME_FAILING);
     cordon_batch_drop(redo->too_short - 2);
@@ -66,52 +78,93 @@ static void blame(void) {
 static _Noreturn void run_again(void) {
     struct redo *redo = &cordon_undo.redo;
     bool has_middle = redo->too_long - redo->too_short > 1;
-    redo->prefix = has_middle ? redo->too_short + (redo->too_long - redo->too_short) / 2 : redo->input_bytes;
+    redo->is_confirming = !has_middle && !redo->cuts_request && redo->too_long < redo->input_bytes;
+    redo->prefix = has_middle            ? redo->too_short + (redo->too_long - redo->too_short) / 2
+                   : redo->is_confirming ? redo->too_long
+                                         : redo->input_bytes;
     redo->stage = REDO_REWINDING;
     cordon_serving.is_redone = true;
     if (is_blaming() && !has_middle) blame();
+    redo->has_reached_wait = redo->cuts_word = false;
     cordon_rewind(RESUME_REPEATING);
 }
 
 /* Work that was acknowledged is undone at this point, or input is withheld. So if the search cannot go on, nothing may.
- *
- * Some programs give up a client whose read fails for now, and others one whose read is short. Either ends the run early,
- * so an input is needed only if the fault stays away both times. */
-static _Noreturn void continue_search(bool has_fault) {
+ * Only private memory is then lost, as in any crash. */
+static void prepare_next_run(void) {
     struct redo *redo = &cordon_undo.redo;
     if ((!is_blaming() && redo->prefix == redo->input_bytes) || !cordon_prepare_rewind()) cordon_end_worker(&redo->fault);
-    redo->leaves_a_byte = is_blaming() && !has_fault && !redo->leaves_a_byte;
+}
+
+/* Some programs give up a client whose read fails for now, and others one whose read is short. Either ends the run early,
+ * so an input is needed only if the fault stays away both times, or for the whole turn. */
+static _Noreturn void continue_blaming(bool has_fault) {
+    struct redo *redo = &cordon_undo.redo;
+    prepare_next_run();
+    redo->leaves_a_byte = !has_fault && !redo->leaves_a_byte && !redo->has_reached_wait && cordon_undo.checkpoint.kind == AT_READ;
     if (!redo->leaves_a_byte) *(has_fault ? &redo->too_long : &redo->too_short) = redo->prefix;
+    run_again();
+}
+
+static _Noreturn void continue_search(bool has_every_reply) {
+    struct redo *redo = &cordon_undo.redo;
+    prepare_next_run();
+    if (has_every_reply) redo->cuts_request = redo->cuts_word;
+    *(has_every_reply ? &redo->too_long : &redo->too_short) = redo->prefix;
+    run_again();
+}
+
+static _Noreturn void run_whole_input(void) {
+    struct redo *redo = &cordon_undo.redo;
+    prepare_next_run();
+    redo->too_short = redo->too_long = redo->input_bytes;
     run_again();
 }
 
 static void try_searching(const struct cordon_fault *fault) {
     struct redo *redo = &cordon_undo.redo;
     if (!enter_redo()) return;
-    if (!cordon_prepare_rewind()) return leave_redo();
-    size_t input_count = 1 + cordon_batch_count();
-    *redo = (struct redo){.input_bytes = redo->input_bytes,
-                          .has_drained = redo->has_drained,
-                          .input_count = input_count,
-                          .acknowledged = redo->replied,
-                          .too_long = redo->replied ? redo->input_bytes : input_count + 1,
-                          .fault = *fault,
-                          .signal_mask = cordon_undo.signal_mask};
+    if (!(redo->replied ? cordon_prepare_rewind_to_read() : cordon_prepare_rewind())) return leave_redo();
+    redo->input_count = 1 + cordon_batch_count();
+    redo->acknowledged = redo->replied;
+    redo->too_short = redo->stalls = 0;
+    redo->too_long = redo->replied ? redo->input_bytes : redo->input_count + 1;
+    redo->leaves_a_byte = redo->cuts_request = false;
+    redo->readings_known = redo->readings_used;
+    redo->fault = *fault;
+    redo->signal_mask = cordon_undo.signal_mask;
     sigfillset(&cordon_undo.signal_mask);
+    /* The kernel ends a process that crashes while the signal is blocked. */
+    sigdelset(&cordon_undo.signal_mask, SIGSEGV);
+    sigdelset(&cordon_undo.signal_mask, SIGBUS);
+    sigdelset(&cordon_undo.signal_mask, SIGFPE);
     cordon_batch_remember();
-    cordon_keep_locks();
     run_again();
 }
 
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
     const struct redo *redo = &cordon_undo.redo;
-    if (redo->stage == REDO_RUNNING) continue_search(true);
+    if (redo->stage == REDO_RUNNING) is_blaming() ? continue_blaming(fault->site == redo->fault.site) : run_whole_input();
     if (!intact && redo->replied) try_searching(fault);
+}
+
+void cordon_redo_forget_read(void) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->replied) redo->replied = redo->input_bytes = 0;
 }
 
 void cordon_try_blaming(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
-    if (undo->redo.input_bytes && undo->repeatable && !undo->redo.clears_inputs) try_searching(fault);
+    if ((undo->redo.input_bytes || undo->checkpoint.kind == AT_REPLY) && undo->repeatable) try_searching(fault);
+}
+
+/* The kept locks break the program's order of locking, so this may be a deadlock. A rewind gives up those of an unseen run. */
+void cordon_redo_stalled(void) {
+    struct redo *redo = &cordon_undo.redo;
+    if (!cordon_redo_is_unseen()) return cordon_undo_commit();
+    prepare_next_run();
+    if (++redo->stalls == STALLS_MAX) redo->too_short = 0, redo->too_long = 1;
+    run_again();
 }
 
 void cordon_redo_finish(void) {
@@ -121,7 +174,6 @@ void cordon_redo_finish(void) {
     cordon_release_kept_locks();
     leave_redo();
     pthread_sigmask(SIG_SETMASK, &redo->signal_mask, NULL);
-    cordon_unblock_fault_signals();
 }
 
 size_t cordon_redo_allowance(size_t index, size_t bytes) {
@@ -130,28 +182,32 @@ size_t cordon_redo_allowance(size_t index, size_t bytes) {
     return index + 1 < redo->input_count ? bytes : redo->prefix;
 }
 
-/* A program may look for the end of its input, and ignore the length. */
-static void erase(const struct iovec *parts, size_t kept, size_t length) {
-    for (size_t at = 0; at < length; at += parts++->iov_len) {
-        size_t from = kept > at ? kept - at : 0, to = length - at < parts->iov_len ? length - at : parts->iov_len;
-        if (from >= to) continue;
-        cordon_undo_save((char *)parts->iov_base + from, to - from);
-        memset((char *)parts->iov_base + from, 0, to - from);
-    }
-}
-
-ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
+/* Follows the checkpoint, and returns whether this is one of a search's runs. */
+static bool starts_run(int descriptor) {
     struct redo *redo = &cordon_undo.redo;
     redo->reads = 0;
     if (!redo->too_long) cordon_redo_finish();
-    if (redo->stage != REDO_REWINDING) {
-        if (length > 0 && cordon_undo_open()) redo->input_bytes = length;
+    if (redo->stage != REDO_REWINDING) return false;
+    redo->stage = REDO_RUNNING;
+    redo->source = descriptor;
+    return true;
+}
+
+bool cordon_redo_fails_reply(int descriptor) { return starts_run(descriptor); }
+
+ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
+    struct redo *redo = &cordon_undo.redo;
+    if (!starts_run(cordon_undo.owner)) {
+        if (length > 0 && cordon_undo_open() && cordon_undo.checkpoint.kind == AT_READ) redo->input_bytes = length;
         return length;
     }
-    redo->stage = REDO_RUNNING;
-    redo->replied = 0;
     size_t allowed = cordon_redo_allowance(0, length);
-    if (is_blaming() && parts) erase(parts, allowed, length);
+    if (parts && allowed && allowed < (size_t)length && allowed < parts->iov_len) {
+        const unsigned char *cut = (unsigned char *)parts->iov_base + allowed;
+        redo->cuts_word = isalnum(cut[-1]) && isprint(cut[0]);
+    }
+    /* A program may look for the end of its input, and ignore the length. */
+    if (parts) cordon_take_back_input(parts, allowed, length);
     if (!allowed) errno = EAGAIN;
     return allowed ? (ssize_t)allowed : -1;
 }
@@ -160,9 +216,10 @@ void cordon_redo_committing(void) {
     struct redo *redo = &cordon_undo.redo;
     if (redo->stage == REDO_REWINDING) return;
     if (redo->stage == REDO_RUNNING) {
-        if (is_blaming() || redo->replied < redo->acknowledged) continue_search(false);
-        if (redo->prefix < redo->input_bytes) {
-            cordon_live_contained(&redo->fault, CORDON_REWOUND);
+        if (is_blaming()) continue_blaming(false);
+        if (redo->replied < redo->acknowledged) redo->is_confirming ? run_whole_input() : continue_search(false);
+        if (redo->is_confirming) {
+            cordon_accuse(&redo->fault, cordon_undo.owner);
             cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
         }
     }
@@ -176,12 +233,17 @@ bool cordon_redo_is_unseen(void) { return cordon_undo.redo.stage == REDO_RUNNING
 ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count) {
     struct redo *redo = &cordon_undo.redo;
     if (redo->stage != REDO_RUNNING || cordon_undo.pauses || descriptor != cordon_undo.owner || !count) return -1;
-    size_t bytes = total_bytes(parts, count);
-    if (redo->replied == redo->acknowledged || bytes > redo->acknowledged - redo->replied) return -1;
-    const char *expected = replies() + redo->replied;
-    for (size_t index = 0; index < count; expected += parts[index++].iov_len)
-        if (memcmp(expected, parts[index].iov_base, parts[index].iov_len) != 0) return -1;
+    size_t left = redo->acknowledged - redo->replied, bytes = total_bytes(parts, count);
+    if (!left) return -1;
+    for (size_t at = 0; at < left && at < bytes; at += parts++->iov_len) {
+        size_t compared = parts->iov_len < left - at ? parts->iov_len : left - at;
+        /* A program that answers the stump of a request would also act on one. */
+        if (memcmp(replies() + redo->replied + at, parts->iov_base, compared) != 0) run_whole_input();
+    }
+    if (bytes >= left && !redo->is_confirming && redo->prefix < redo->input_bytes) continue_search(true);
+    if (bytes > left) run_whole_input();
     redo->replied += bytes;
+    cordon_undo.owner_awaits_reply = false;
     return (ssize_t)bytes;
 }
 
@@ -190,20 +252,47 @@ bool cordon_redo_is_over(void) {
     return redo->prefix == redo->input_bytes && redo->replied == redo->acknowledged;
 }
 
+/* Whether anyone who sees or changes what the work has used would have to take one of its locks. */
+static bool is_sealed(void) {
+    const struct undo *undo = &cordon_undo;
+    if (undo->has_looked_outside || undo->has_forgotten_lock || cordon_has_shared_memory()) return false;
+    return __libc_single_threaded || !cordon_undo_log.has_used_atomics;
+}
+
 bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t count) {
     const struct undo *undo = &cordon_undo;
     if (!cordon_undo_open() || undo->redo.stage != REDO_IDLE || !undo->redo.input_bytes || !undo->repeatable) return false;
-    if (undo->replies_vary) return false;
-    const struct descriptor *entry = cordon_descriptor(descriptor);
-    return undo->owned && undo->owner == descriptor && entry && !entry->dropped && entry->role == ROLE_CLIENT && count && cordon_undo_is_roomy() &&
-           undo->redo.replied + total_bytes(parts, count) <= REPLIES_BYTES_MAX;
+    if (undo->enlargement.bytes || undo->enlargement.refusal_count || !is_sealed()) return false;
+    return is_owner(descriptor) && is_live_client(descriptor) && count && cordon_undo_is_roomy() &&
+           undo->redo.replied + total_bytes(parts, count) <= REPLIES_BYTES_MAX && cordon_is_stream(descriptor);
 }
 
 bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
     struct redo *redo = &cordon_undo.redo;
     if (sent != (ssize_t)total_bytes(parts, count)) return false;
-    cordon_undo.owner_awaits_reply = false;
     for (size_t index = 0; index < count; redo->replied += parts[index++].iov_len)
         memcpy(replies() + redo->replied, parts[index].iov_base, parts[index].iov_len);
     return true;
+}
+
+/* The pass calls this after a clock or a generator, whose `result` it replaces. The call has also filled `filled`. */
+uint64_t cordon_undo_reading(uint64_t result, void *filled, size_t bytes) {
+    struct redo *redo = &cordon_undo.redo;
+    if (!cordon_undo_open() || !is_at_client()) return result;
+    struct reading {
+        const void *caller;
+        uint64_t result;
+    } *reading = (struct reading *)(cordon_undo.memory + READINGS_OFFSET + redo->readings_used);
+    if (!filled) bytes = 0;
+    size_t end = redo->readings_used + sizeof *reading + bytes;
+    if (redo->stage == REDO_RUNNING) {
+        if (end > redo->readings_known || reading->caller != __builtin_return_address(0)) return result;
+        if (bytes) memcpy(filled, reading + 1, bytes);
+    } else {
+        if (end > READINGS_BYTES_MAX) return cordon_undo.has_looked_outside = true, result;
+        *reading = (struct reading){__builtin_return_address(0), result};
+        if (bytes) memcpy(reading + 1, filled, bytes);
+    }
+    redo->readings_used = end;
+    return reading->result;
 }

@@ -33,6 +33,13 @@ __attribute__((constructor(101))) static void watch_crashes(void) {
     watch_crash(SIGFPE);
 }
 
+void cordon_guard_broken_pipes(void) {
+    struct sigaction action;
+    if (NEXT(sigaction)(SIGPIPE, NULL, &action) || action.sa_handler != SIG_DFL) return;
+    handlers[SIGPIPE] = NULL;
+    NEXT(sigaction)(SIGPIPE, &(struct sigaction){.sa_sigaction = on_signal, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
+}
+
 bool cordon_has_crash_handler(int number) { return __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE) != NULL; }
 
 /* A faulting instruction runs again once the handler returns. */
@@ -44,6 +51,7 @@ static void crash_by_default(int number, bool is_sent) {
 static void run_handler(handler own, int number, siginfo_t *information, void *context) {
     cordon_stack_wake();
     cordon_undo_abandon();
+    cordon_batch_settle(); /* The handler may read from the same clients. */
     if (!cordon_contain_enabled) return own(number, information, context);
     cordon_undo_pause();
     own(number, information, context);
@@ -56,8 +64,15 @@ static void on_signal(int number, siginfo_t *information, void *context) {
     bool is_caused = is_crash(number) && information->si_code > 0;
     if (is_crash(number)) {
         watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
+        cordon_undo.crash_mask = &((ucontext_t *)context)->uc_sigmask;
         cordon_check_crash(number, is_caused ? context : NULL, !own);
+        cordon_undo.crash_mask = NULL;
         if (!own) return crash_by_default(number, !is_caused);
+    }
+    if (!own) {
+        /* This is SIGPIPE, just after the system call that has the descriptor as its first argument. */
+        if (!cordon_was_cut((int)((ucontext_t *)context)->uc_mcontext.gregs[REG_RDI])) crash_by_default(number, true);
+        return;
     }
     run_handler(own, number, information, context);
     if (is_caused) cordon_check_recovery(context);

@@ -92,6 +92,7 @@ static void closing(int descriptor) {
 WRAPPER int close(int descriptor) {
     if (cordon_live_keeps(descriptor)) return 0;
     closing(descriptor);
+    cordon_note_standard(descriptor, false);
     return NEXT(close)(descriptor);
 }
 
@@ -107,9 +108,14 @@ static int copied(int original, int copy) {
     return copy;
 }
 
+static int redirected(int original, int copy) {
+    cordon_note_standard(copy, true);
+    return copied(original, copy);
+}
+
 WRAPPER int dup(int original) { return copied(original, NEXT(dup)(original)); }
-WRAPPER int dup2(int original, int copy) { return copied(original, NEXT(dup2)(original, copy)); }
-WRAPPER int dup3(int original, int copy, int flags) { return copied(original, NEXT(dup3)(original, copy, flags)); }
+WRAPPER int dup2(int original, int copy) { return redirected(original, NEXT(dup2)(original, copy)); }
+WRAPPER int dup3(int original, int copy, int flags) { return redirected(original, NEXT(dup3)(original, copy, flags)); }
 
 /* Every command takes at most one argument, which fits a register. */
 #define WRAP_FCNTL(name)                                                                                  \
@@ -118,6 +124,7 @@ WRAPPER int dup3(int original, int copy, int flags) { return copied(original, NE
         va_start(rest, command);                                                                          \
         int result = NEXT(name)(descriptor, command, va_arg(rest, void *));                               \
         va_end(rest);                                                                                     \
+        if (command == F_SETLK || command == F_SETLKW) cordon_note_file_lock(descriptor);                 \
         return command == F_DUPFD || command == F_DUPFD_CLOEXEC ? copied(descriptor, result) : result;    \
     }
 WRAP_FCNTL(fcntl)

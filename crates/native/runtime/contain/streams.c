@@ -67,6 +67,7 @@ WRAPPER int fclose(FILE *stream) {
     char *wide_state = (char *)stream->_wide_data;
     if (!has_twin || stream->_mode > 0 || !is_connection(cordon_descriptor(stream->_fileno))) forget_descriptor(stream);
     if (has_twin) stream->_old_offset = 0;
+    cordon_note_standard(stream->_fileno, false);
     int result = NEXT(fclose)(stream), saved_errno = errno;
     if (has_twin) (void)NEXT(fclose)((FILE *)(wide_state - __atomic_load_n(&twin_offset, __ATOMIC_RELAXED)));
     errno = saved_errno;

@@ -1,7 +1,8 @@
 /* A thread's checkpoint and its undo log.
  *
- * A thread has at most one checkpoint, and never keeps it past anything that the outside could have seen,
- * but for the replies that redo.c can make true again.
+ * Work is *committed*, and never undone, once anyone else may have seen it. A reply commits all that came before it,
+ * with one exception: redo.c may run answered work again while nobody else can have seen or changed anything it used.
+ *
  * Nothing that the program asks for is delayed, except the reuse of freed memory, and what batch.c leaves queued.
  * So a request that trips no fault runs as it would have, and the log can be given up at any moment. */
 #ifndef CORDON_CONTAIN_UNDO_H
@@ -21,6 +22,11 @@ enum {
     REWIND_STACK_BYTES = 128 << 10,
     REPLIES_OFFSET = LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES,
     REPLIES_BYTES_MAX = 4096,
+    READINGS_OFFSET = REPLIES_OFFSET + REPLIES_BYTES_MAX,
+    READINGS_BYTES_MAX = 64 << 10,
+    DISPLACED_OFFSET = READINGS_OFFSET + READINGS_BYTES_MAX,
+    STAGED_BYTES_MAX = LOG_BYTES / 8,
+    ACTIONS_OFFSET = DISPLACED_OFFSET + STAGED_BYTES_MAX,
     /* Each read of a batch peeks at its client's earlier bytes again, and a repeated run may spin on one that fails. */
     READS_MAX = 4096,
     ORIGIN_WORDS = 8,
@@ -28,10 +34,14 @@ enum {
     LOOP_FRAMES_MAX = 12,
     FRESH_BLOCKS_MAX = 8,
     FRESH_STREAMS_MAX = 4,
+    REFUSALS_MAX = 16,
+    QUEUES_MAX = 4,
 };
 
 enum checkpoint_kind {
-    AT_CLIENT,     /* A read from a client, or a reply to it. After a rewind, that call fails. */
+    AT_READ,       /* A read from the owner. After a rewind, that call fails. */
+    AT_REPLY,      /* A reply to the owner, likewise. */
+    AT_BACK_END,   /* A read from a back end, on the owner's behalf. */
     AT_ATTEMPT,    /* The start of the program's hook. */
     AT_ALLOCATION, /* The first allocation since the log closed. It is only ever repeated. */
 };
@@ -56,17 +66,28 @@ struct action {
 
 enum lock_kind { MUTEX, READ_LOCK, WRITE_LOCK };
 
-/* A lock that the thread has taken or released since the checkpoint. */
+/* A lock that the thread has taken or released since the log began. */
 struct lock {
     void *address;
-    enum lock_kind kind;
-    bool held;
-    /* The thread has released it with stores under it. `releases` is its count of releases just after. */
-    bool published;
-    uint32_t releases;
-    /* Releases it at a rewind. Null if it was held at the checkpoint. */
-    struct action *release;
-    char *cursor; /* The log's position when it was last taken. */
+    enum lock_kind kind; /* How it was last taken. */
+    /* How many times the program holds it now, and held it at the checkpoint and at the start of the log. */
+    uint8_t depth, depth_at_checkpoint, depth_at_start;
+    /* Since the checkpoint, the thread has released it with stores under it, which writers or readers may then see. */
+    bool shows_writers, shows_readers;
+    /* Since the start of the log, the thread has had it alone, and another thread has had it in a way that conflicts. */
+    bool was_exclusive, is_stale;
+    uint64_t releases; /* Its count, if no other thread has had it since this one last did. */
+    struct action *release; /* Releases it at a rewind, if it has been taken since the checkpoint. */
+    /* The log's position, and the count of atomic operations, when it was last taken. */
+    char *cursor;
+    size_t atomic_count;
+};
+
+struct holdings {
+    int count;
+    /* The first few of the locks that the program holds. */
+    unsigned listed;
+    const void *locks[LOCKS_MAX];
 };
 
 struct extent {
@@ -80,18 +101,36 @@ struct saved_frame {
     struct extent entries;
 };
 
+/* How a repeated run's allocations differ from the first's. It lasts from a rewind until the next commit. */
 struct enlargement {
     uint64_t origin;
     size_t bytes;
     uint64_t earlier_origins; /* A Bloom filter of the others that get as many bytes. */
     size_t total_bytes;       /* What this run has added so far. */
+    unsigned refusal_count;
+    bool is_refusal_futile;
 };
 
-/* A lock that the thread keeps through a redo, whether or not the program `is_holding` it. */
+/* A lock that the thread keeps through a redo, even while the program's own `depth` is zero. */
 struct kept_lock {
     void *address;
     enum lock_kind kind;
-    bool is_holding;
+    int depth;
+};
+
+struct attempt;
+
+struct checkpoint {
+    enum checkpoint_kind kind;
+    struct frame *frame;
+    struct registers registers;
+    /* Where it is in the log. Only a reply that redo.c keeps has anything before it. */
+    char *cursor;
+    size_t action_count;
+    const char *stack_end; /* The highest `fresh_stack_end` since. */
+    struct attempt *attempt;
+    struct holdings holdings;
+    bool is_spoiled; /* A library has changed a stream that is older than this, though newer than the log. */
 };
 
 /* See redo.c. */
@@ -107,22 +146,28 @@ struct redo {
     size_t acknowledged;
     /* The inputs of the run that had the fault: the checkpoint's, and then its batch's. */
     size_t input_count;
+    int source; /* The checkpoint's descriptor. */
     /* The search is over bytes of the last input, or if nothing was acknowledged, over whole inputs. */
     size_t prefix;
     size_t too_short;
     size_t too_long;
     bool leaves_a_byte;  /* Of each input that is withheld. */
     bool clears_inputs; /* The fault comes without any of them. */
+    bool is_confirming; /* This run has the shortest prefix that gives every reply. */
+    bool cuts_request;  /* That prefix does not end where a request does. */
+    bool cuts_word;     /* This run's prefix ends with a letter or a digit, and text follows. */
+    bool has_reached_wait;
+    unsigned stalls;
+    /* The bytes of the clocks' and generators' readings: in this run, and in the run that had the fault. */
+    size_t readings_used, readings_known;
     struct cordon_fault fault;
     sigset_t signal_mask;
     struct kept_lock kept[LOCKS_MAX];
     unsigned kept_count;
 };
 
-struct attempt;
-
 struct undo {
-    /* The log, then the stack that a rewind runs on, then the replies, then the actions. */
+    /* The log, then the stack that a rewind runs on, then the replies, the readings, what the input displaced, and the actions. */
     char *memory;
     struct action *actions;
     size_t action_count;
@@ -131,13 +176,13 @@ struct undo {
     /* A checkpoint exists. The log is open if, besides, the thread is not paused. */
     bool valid;
     unsigned pauses;
-    enum checkpoint_kind kind;
+    struct checkpoint checkpoint;
+    struct checkpoint read_checkpoint; /* The one at the start of the log, if `redo.replied`. */
     /* No input has been consumed since the checkpoint, so what followed it can run again. */
     bool repeatable;
-    bool replies_vary; /* A repeated run would probably answer otherwise. */
+    bool has_looked_outside; /* The work has used something that others may change unnoticed, such as a file. */
+    size_t atomic_count;
     uint64_t arming;
-    struct frame *checkpoint_frame;
-    struct registers registers;
     enum resumption resumption;
     /* The outermost saved frame. A rewind takes this back through the earlier ones that have noted variables. */
     struct saved_frame saved_frame;
@@ -147,16 +192,17 @@ struct undo {
     struct extent fresh_blocks[FRESH_BLOCKS_MAX];
     unsigned fresh_block_count;
     void (*release_block)(void *);
-    const char *fresh_streams[FRESH_STREAMS_MAX];
+    struct {
+        const char *start;
+        const char *cursor; /* The log's position when it was made. */
+    } fresh_streams[FRESH_STREAMS_MAX];
     unsigned fresh_stream_count;
-    struct attempt *attempt_at_checkpoint;
-    int locks_held_at_checkpoint;
     /* A Bloom filter of the sites that have allocated since the checkpoint. */
     uint64_t origins[ORIGIN_WORDS];
-    uint64_t latest_origin;
-    char *strtok_position;
+    uint64_t latest_allocation; /* Its site, plus its number since the checkpoint. */
     struct lock locks[LOCKS_MAX];
     unsigned lock_count;
+    bool has_forgotten_lock;
     bool has_claims; /* The turn counts as one. */
     uint64_t turn; /* Zero if it is not this thread's. */
     int locks_held_at_turn;
@@ -170,25 +216,32 @@ struct undo {
     bool owner_awaits_reply;
     /* The handler has read from another client too, and not answered it, so the work may be that one's. */
     bool is_handler_shared;
+    bool has_heard_back_end;
+    bool has_left_handler; /* The owner's handler has returned, but the loop has not waited since. */
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
     /* The frames that last waited for events. What they call is an event handler. */
     struct frame *loop_frames[LOOP_FRAMES_MAX];
     void *loop_returns[LOOP_FRAMES_MAX];
     unsigned loop_frame_count;
+    /* What containment has found out about the owner. No rewind undoes it. */
+    enum { UNJUDGED, CLEARED, SUSPECTED } verdict;
+    bool is_owner_dropped;
+    /* What the thread has waited on while it had no client, and so may get its work from. */
+    const void *queues[QUEUES_MAX];
+    unsigned queue_count;
     bool has_polled; /* It has waited by `poll` or `select`. */
     int watcher; /* The epoll descriptor that it last waited on. */
 
     struct redo redo;
     struct attempt *attempt;
-    int locks_held;
-    /* The first few of those. */
-    const void *holding[LOCKS_MAX];
-    unsigned holding_count;
-    /* It lasts from a rewind until the next commit. */
+    struct holdings holdings;
     struct enlargement enlargement;
-    /* An allocation has been made to fail, and the thread has not yet waited or read again. */
+    uint64_t refusals[REFUSALS_MAX];
+    /* An allocation has been made to fail, and its request has not ended. */
     bool has_refused;
     sigset_t signal_mask;
+    /* While a crash is judged in its signal's handler, the mask of the code that crashed. */
+    const sigset_t *crash_mask;
 };
 extern __thread struct undo cordon_undo;
 
@@ -198,6 +251,8 @@ extern __thread struct undo cordon_undo;
 void cordon_undo_abandon(void);
 /* Commits, and starts an empty log. It returns false if there is no memory for one. */
 bool cordon_undo_begin(void);
+/* Opens the log for a checkpoint at its present position. */
+void cordon_undo_open_here(void);
 /* Returns null, and gives up the checkpoint, if the log is closed or full. */
 struct action *cordon_undo_note(void (*run)(void *), void *argument, bool at_commit);
 /* Finds an action among the latest few, or returns null. */
@@ -209,17 +264,16 @@ bool cordon_undo_is_roomy(void);
 bool cordon_undo_is_private_since(const char *cursor);
 /* Whether the thread has made only a few stores since the log was at `cursor`. */
 bool cordon_undo_is_short_since(const char *cursor);
-/* Whether a rewind would free or overwrite the object at this address. */
-bool cordon_undo_would_destroy(const char *address);
-/* Undoes the whole log. It must run on another stack than the thread's own. */
+/* Whether the object at this address is newer than the log, so that a rewind discards it. */
+bool cordon_undo_is_newer(const char *address);
+bool cordon_undo_would_overwrite(const char *address);
+/* Undoes the log back to the checkpoint. It must run on another stack than the thread's own. */
 void cordon_undo_apply(void);
 
 /* ---- checkpoint.c */
 
 /* Makes every thread's present checkpoint useless. */
 void cordon_undo_invalidate(void);
-/* For leaving the handler of a fault's signal by a jump. */
-void cordon_unblock_fault_signals(void);
 /* Whether a checkpoint could be taken. */
 bool cordon_undo_wanted(void);
 /* Takes a checkpoint in the function of `frame`, which logs its stores from now on. Only the runtime's own
@@ -233,12 +287,45 @@ void cordon_undo_leave(struct frame *frame);
 void cordon_undo_leave_noted(struct frame *frame);
 /* Compiled code calls this before it allocates, if the log is closed. */
 void cordon_undo_allocating(void);
-bool cordon_undo_is_loop(const struct frame *frame);
-/* Notes that `frame` is about to wait for events. */
-void cordon_undo_waiting(struct frame *frame);
+bool cordon_is_clone(const char *code);
 /* Whether the checkpoint can be rewound to. If so, the thread is now committed to `cordon_rewind`. */
 bool cordon_prepare_rewind(void);
+/* The same for the read before the replies that redo.c has kept. A failure leaves the last reply's checkpoint as it is. */
+bool cordon_prepare_rewind_to_read(void);
 _Noreturn void cordon_rewind(enum resumption resumption);
+
+/* ---- owner.c */
+
+static inline bool is_owner(int descriptor) { return cordon_undo.owned && cordon_undo.owner == descriptor; }
+static inline bool is_at_client(void) { return cordon_undo.checkpoint.kind == AT_READ || cordon_undo.checkpoint.kind == AT_REPLY; }
+/* Whether the running code is known to work for the owner, with no search. */
+bool cordon_is_owner_certain(void);
+/* Follows a read, and returns whether that deserves a checkpoint. Mostly its source has then become the owner. */
+bool cordon_note_input(int descriptor, bool received, const struct frame *caller);
+/* Comes before a write. */
+void cordon_note_output(int descriptor);
+/* Drops the client whose request is about to run on, if that is known. */
+void cordon_drop_owner(void);
+/* Notes that `frame` is about to wait for events. */
+void cordon_undo_waiting(struct frame *frame);
+/* Whether this frame's return is the end of an event handler. */
+bool cordon_ends_handler(const struct frame *frame);
+void cordon_end_handler(void);
+void cordon_save_ownership(void);
+/* Ends the remedies under which a request has run on. */
+void cordon_end_request(void);
+/* The thread waits on this, or takes it as a lock. It may be fetching its next job. */
+void cordon_note_wait(const void *queue);
+void cordon_note_lock(const void *queue);
+
+/* ---- mappings.c */
+
+bool cordon_has_shared_memory(void);
+
+/* ---- signals.c */
+
+/* From now on, a write to a dropped connection only fails, even if SIGPIPE would end the process. */
+void cordon_guard_broken_pipes(void);
 
 /* ---- logged_files.c */
 
@@ -260,6 +347,12 @@ void cordon_batch_settle(void);
 
 /* Returns only if the fault is left to the other means. */
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact);
+/* Commits the answered work, so that only the last reply's checkpoint is left. */
+void cordon_redo_forget_read(void);
+/* A repeated run has waited too long for a lock. It returns only if the redo is over. */
+void cordon_redo_stalled(void);
+/* Whether this run will be undone, whatever it does. */
+bool cordon_redo_is_unseen(void);
 /* Finds the input that the fault needs, and drops its client. It returns only if it cannot search, or has done so. */
 void cordon_try_blaming(const struct cordon_fault *fault);
 /* Comes first in a commit. It does not return if a repeated run has not yet given all the earlier replies. */
@@ -276,8 +369,10 @@ bool cordon_retake_locks(void);
 /* Notes that a fault has been stopped, or a signature has arrived. For a while, threads then wait for each other's commits. */
 void cordon_expect_faults(void);
 void cordon_withdraw_claims(void);
-/* Follows `cordon_retake_locks`. No other thread gets those locks until the second call. */
-void cordon_keep_locks(void);
+/* Follows a checkpoint in the middle of the log. */
+void cordon_rebase_locks(void);
+/* Takes every lock that was used since the log began, until the second call. It fails if another thread has had one. */
+bool cordon_keep_locks(void);
 void cordon_release_kept_locks(void);
 
 static inline uint64_t *origin_word(uint64_t origin) { return &cordon_undo.origins[origin / 64 % ORIGIN_WORDS]; }

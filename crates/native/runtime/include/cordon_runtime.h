@@ -12,6 +12,8 @@
 #include <stddef.h>
 #include <stdint.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "cordon_formats.h"
 
@@ -41,6 +43,10 @@ extern __thread const char *cordon_misused;
 extern __thread const char *cordon_emptied;
 /* Enlarges the stack array of the fault that is being raised, if its room holds the whole access. */
 bool cordon_stack_enlarge(void);
+/* Whether the address is in the runtime's heap, and not another allocator's. */
+bool cordon_is_on_heap(const void *address);
+/* Gives their own bounds back to the arrays and blocks that this thread has enlarged. */
+void cordon_end_loans(void);
 /* Whether the access that is being raised can go ahead, in the padding of the object that it overruns.
  * A read, or a write on the heap, can only as the last resort. */
 bool cordon_padding_absorbs(const struct cordon_fault *fault, bool is_last_resort);
@@ -136,15 +142,21 @@ bool cordon_is_compiled(const char *code);
  * is a second free, which will be skipped.
  * It returns only if it lets an access go ahead, or if the program has been disarmed meanwhile. */
 void cordon_contain(const struct cordon_fault *fault, bool intact);
-/* Comes before a wild access is judged, and before the program gives up. If the cause may be an allocation that
- * containment made fail, it ends the process and reports that. */
+/* These come before a wild access is judged, and before the program gives up. If the cause may be an allocation that
+ * containment made fail, they take that back, or else end the process and report that. */
+void cordon_undo_crashing(const struct cordon_fault *fault);
 void cordon_undo_failing(void);
 /* Comes before disarming. It returns false if that must be put off, because a thread needs its log to finish
  * doing answered requests again. */
 bool cordon_contain_wind_down(void);
+/* Like `mmap`, for the runtime's own shared memory, which must not count as the program's. */
+static inline void *cordon_map_unnoted(void *address, size_t bytes, long protection, long flags, long descriptor, long offset) {
+    return (void *)syscall(SYS_mmap, address, bytes, protection, flags, descriptor, offset);
+}
 /* Writes the recent input as a transcript, and returns its length, or 0 if it does not fit. */
 size_t cordon_record_copy(void *buffer, size_t capacity);
-/* Gives the address of the one client that this thread's running handler is serving, or returns false. */
+/* Gives the address of the client whose request this thread is running, or returns false unless that is certain.
+ * Containment may find it out, and then says so just before `cordon_live_contained`. */
 bool cordon_current_client(struct sockaddr_storage *address);
 /* Whether the fault that is being raised belongs to an attack that has been stopped already, and runs on. */
 bool cordon_continues_attack(const struct cordon_fault *fault);

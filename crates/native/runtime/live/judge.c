@@ -58,15 +58,27 @@ bool cordon_tolerates(const struct cordon_fault *fault) {
 /* A stopped request may run on or run again, and trip more faults. It counts as one attack, under its first. */
 static __thread struct cordon_fault first_stopped;
 static __thread bool is_counted, is_contained;
+/* A stop whose client is not yet known is counted once it is contained, since a search may find out who sent it. */
+static __thread bool is_count_due;
+static __thread enum cordon_outcome due_outcome;
+
+static void count_stop(void) {
+    if (is_count_due) cordon_count(&first_stopped, due_outcome);
+    is_count_due = false;
+}
 
 static enum cordon_decision conclude(const struct cordon_fault *fault, enum cordon_outcome outcome) {
     bool stops = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
     if (stops) is_counted = cordon_continues_attack(fault);
     if (stops && !is_counted) {
+        count_stop();
         first_stopped = *fault;
         is_contained = false;
+        is_count_due = true;
+        due_outcome = outcome;
+        if (cordon_current_client(&(struct sockaddr_storage){0})) count_stop();
     }
-    if (!stops || !is_counted) cordon_count(fault, outcome);
+    if (!stops) cordon_count(fault, outcome);
     return stops ? CORDON_STOP : CORDON_PROCEED;
 }
 
@@ -99,6 +111,7 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
 }
 
 void cordon_live_contained(const struct cordon_fault *fault, enum cordon_containment how) {
+    count_stop();
     if (!cordon_mailbox || (is_counted && is_contained && how != CORDON_WORKER_ENDED)) return;
     is_contained = true;
     cordon_count(is_counted ? &first_stopped : fault, (enum cordon_outcome)how);

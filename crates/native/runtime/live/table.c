@@ -32,7 +32,7 @@ static void *map_sealed(int descriptor, size_t bytes, int protection) {
     long seals = kernel(SYS_fcntl, descriptor, F_GET_SEALS, 0, 0);
     if (seals < 0 || !(seals & F_SEAL_SHRINK)) return NULL;
     if (kernel(SYS_fstat, descriptor, (long)&file, 0, 0) < 0 || (size_t)file.st_size != bytes) return NULL;
-    void *start = mmap(NULL, bytes, protection, MAP_SHARED, descriptor, 0);
+    void *start = cordon_map_unnoted(NULL, bytes, protection, MAP_SHARED, descriptor, 0);
     if (start == MAP_FAILED) return NULL;
     kernel(SYS_madvise, (long)start, (long)bytes, MADV_DONTDUMP, 0);
     return start;
@@ -57,7 +57,7 @@ static void move(const void *from, const volatile void *to, size_t bytes) {
 }
 
 static void *map_first_page(int table) {
-    void *page = mmap(NULL, sizeof cordon_generation_page, PROT_READ, MAP_SHARED, table, 0);
+    void *page = cordon_map_unnoted(NULL, sizeof cordon_generation_page, PROT_READ, MAP_SHARED, table, 0);
     return page == MAP_FAILED ? NULL : page;
 }
 

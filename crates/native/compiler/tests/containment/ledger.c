@@ -92,6 +92,14 @@ static void raise_unseen(void) {
     __asm__ volatile("syscall" : "+a"(result) : "D"(getpid()), "S"(SIGUSR1) : "rcx", "r11");
 }
 
+/* The runtime does not see this clock, so it cannot repeat a reading. */
+static char *ticks(char *text) {
+    unsigned low, high;
+    __asm__ volatile("rdtsc" : "=a"(low), "=d"(high));
+    (void)sprintf(text, "%08x%08x\n", high, low);
+    return text;
+}
+
 static void count_signal(int number) { signals += number == SIGUSR1; }
 
 /* Another thread acts on `visit`. Relaxed atomics let the request wait for it without closing the log. */
@@ -206,6 +214,7 @@ static int run(struct client *client, char *steps) {
         else if (IS("ok")) reply(client, "ok\n", &failed);
         else if (IS("careless-ok")) reply(client, "ok\n", &(int){0});
         else if (IS("roll")) reply(client, (char[]){(char)('a' + rand() % 26), '\n', 0}, &failed);
+        else if (IS("tick")) reply(client, ticks((char[24]){0}), &failed);
         else if (IS("lock")) pthread_mutex_lock(&mutex);
         else if (IS("unlock")) pthread_mutex_unlock(&mutex);
         else if (IS("glance")) pthread_mutex_lock(&mutex), pthread_mutex_unlock(&mutex);

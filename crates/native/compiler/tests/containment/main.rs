@@ -1,6 +1,7 @@
 //! Tests of `runtime/contain`, on small servers with planted bugs.
 
 mod batching;
+mod differential;
 mod draining;
 mod enlarging;
 mod leaking;
@@ -8,5 +9,6 @@ mod recording;
 mod resuming;
 mod rewinding;
 mod rig;
+mod scenes;
 mod sharing;
 mod spilling;

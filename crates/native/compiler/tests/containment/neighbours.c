@@ -73,11 +73,12 @@ static void *neighbour(void *unused) {
     return unused;
 }
 
-/* Relaxed atomics let the request wait without closing the log. */
+/* The runtime sees none of this, so the request seems to share nothing with the neighbour but its locks. */
 static void send_neighbour(const char *step) {
     asker = pthread_self();
-    __atomic_store_n(&errand, step, __ATOMIC_RELAXED);
-    while (__atomic_load_n(&errand, __ATOMIC_RELAXED)) sched_yield();
+    __asm__ volatile("" ::: "memory");
+    __asm__ volatile("mov %0, (%1)" : : "r"(step), "r"(&errand));
+    for (; step; sched_yield()) __asm__ volatile("mov (%1), %0" : "=r"(step) : "r"(&errand));
 }
 
 static void count_signal(int number) { signals += number == SIGUSR1; }

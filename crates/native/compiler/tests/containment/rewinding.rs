@@ -126,8 +126,9 @@ fn answered_requests_in_the_same_read_are_done_again_exactly() {
         // No prefix helps if the request that was answered is the one that faults.
         assert_eq!(server.attack("add ok add overrun"), ("ok\n".into(), How::Rewound));
         assert_eq!(server.connect().state(), state(3));
+        assert_eq!(server.attack("roll roll roll\noverrun").1, How::Rewound);
         // This reply cannot be made true again.
-        assert_eq!(server.attack("roll roll roll\noverrun").1, How::WorkerEnded);
+        assert_eq!(server.attack("tick\noverrun").1, How::WorkerEnded);
     }
 }
 
@@ -302,14 +303,9 @@ fn an_attack_is_undone_behind_a_reply_from_a_file_that_changes() {
     }
 }
 
-mod known_bugs {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "contain-1: the worker ends")]
-    fn an_attack_is_undone_behind_a_reply_with_a_random_number() {
-        let mut server = Server::start(&TOKENS, &[]);
-        assert_eq!(server.attack("sw"), ("the same".into(), How::Rewound));
-        assert_eq!(server.attack("rw").1, How::Rewound, "contain-1: the worker ends");
-    }
+#[test]
+fn an_attack_is_undone_behind_a_reply_with_a_random_number() {
+    let mut server = Server::start(&TOKENS, &[]);
+    assert_eq!(server.attack("sw"), ("the same".into(), How::Rewound));
+    assert_eq!(server.attack("rw").1, How::Rewound);
 }

@@ -6,15 +6,19 @@
 #include "cordon_runtime.h"
 
 struct cordon_fault rig_first_fault;
+/* The client that a record would name. */
+struct sockaddr_storage rig_named;
 
 enum cordon_decision rig_judge(const struct cordon_fault *fault) {
     if (!rig_first_fault.site) rig_first_fault = *fault;
+    if (!cordon_continues_attack(fault)) cordon_current_client(&rig_named);
     return CORDON_STOP;
 }
 
 /* This file is compiled like the server, so a call of the C library here would close the undo log. */
 void rig_contained(const struct cordon_fault *fault, enum cordon_containment how) {
     (void)fault;
+    cordon_current_client(&rig_named);
     long result = SYS_write;
     __asm__ volatile("syscall" : "+a"(result) : "D"(STDOUT_FILENO), "S"(&"0\n1\n2\n3\n4\n"[2 * how]), "d"(2) : "rcx", "r11");
 }

@@ -62,7 +62,7 @@ pub struct Server {
 impl Server {
     pub fn start(program: &Path, arguments: &[&str]) -> Self {
         let mut command = Command::new(program);
-        command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::null());
+        command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut child = command.spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
         let mut server = Self { child, output, port: 0 };
@@ -76,6 +76,11 @@ impl Server {
 
     pub fn line(&mut self) -> String {
         (&mut self.output).lines().next().expect("the server has ended").unwrap()
+    }
+
+    /// Lets a server go on that waits for its standard input.
+    pub fn resume(&self) {
+        self.child.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
     }
 
     pub fn connect(&self) -> Client {

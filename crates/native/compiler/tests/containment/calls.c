@@ -1,0 +1,155 @@
+/* Scenes in which a request calls the C library before its fault. */
+#include <dlfcn.h>
+#include <setjmp.h>
+#include <sys/mman.h>
+#include <sys/select.h>
+#include <sys/stat.h>
+
+#include "scene.h"
+
+// NOLINTBEGIN: a call that fails shows in the scene's result.
+static char input[64];
+static int total, file;
+
+static char *(*variable_of_module)(void);
+static void use_module(void) { variable_of_module(); }
+
+SCENE(a_modules_thread_local_variables_outlast_a_rewind) {
+    variable_of_module = (char *(*)(void))dlsym(dlopen(getenv("MODULE"), RTLD_NOW), "variable");
+    undo(use_module);
+    churn();
+    EXPECT(!strcmp(variable_of_module(), "intact"));
+}
+
+static void report_crash(int number) { signal(number, SIG_DFL); }
+APART void touch_wild_page(void) { *(volatile char *)0x41414140 = 1; }
+static void work_wildly(void *unused) { commit(), touch_wild_page(); }
+static bool recover(void *unused, bool is_undone) { return ++total; }
+
+SCENE(a_stopped_crash_leaves_no_signal_blocked) {
+    cordon_attempt(work_wildly, recover, NULL);
+    cordon_arm(&rig_first_fault, 1, true);
+    for (int has_hook = 0; has_hook < 2; has_hook++) {
+        struct sigaction action = {.sa_handler = report_crash};
+        sigfillset(&action.sa_mask);
+        sigaction(SIGSEGV, &action, NULL);
+        has_hook ? cordon_attempt(work_wildly, recover, NULL) : undo(touch_wild_page);
+        sigprocmask(SIG_BLOCK, NULL, &action.sa_mask);
+        EXPECT(!sigismember(&action.sa_mask, SIGTERM) && !sigismember(&action.sa_mask, SIGSEGV));
+    }
+}
+
+static void add_at_wild_page(void) { __atomic_add_fetch((long *)0x41414140, 1, __ATOMIC_RELAXED); }
+SCENE(an_addition_that_crashed_is_not_subtracted) { undo(add_at_wild_page); }
+
+static jmp_buf target, before;
+static void set_target(void) { setjmp(target); }
+
+SCENE(a_jump_buffer_is_put_back) {
+    undo(set_target);
+    EXPECT(!memcmp(target, before, sizeof target));
+}
+
+static void begin_other_text(void) { strtok(strcpy(input, "c d"), " "); }
+
+SCENE(the_position_of_strtok_is_put_back) {
+    strtok((char[]){"a b"}, " ");
+    undo(begin_other_text);
+    EXPECT(!strcmp(strtok(NULL, " ") ?: "", "b"));
+}
+
+static void set_option(void) { total = 1, setsockopt(file, SOL_SOCKET, SO_KEEPALIVE, &total, sizeof total); }
+
+SCENE(another_clients_option_agrees_with_memory) {
+    int option = 0;
+    file = client("");
+    attack(set_option);
+    EXPECT(!getsockopt(file, SOL_SOCKET, SO_KEEPALIVE, &option, &(socklen_t){sizeof option}) && option == total);
+}
+
+static void append(void) { total += write(file, "x", 1); }
+
+SCENE(a_journal_on_descriptor_1_agrees_with_memory) {
+    close(STDOUT_FILENO);
+    EXPECT((file = open("journal", O_RDWR | O_CREAT, 0600)) == STDOUT_FILENO);
+    attack(append);
+    EXPECT(pread(file, input, 1, 0) == 1 && total == (*input == 'x'));
+}
+
+static void print_line(void) { dprintf(STDOUT_FILENO, "a line\n"); }
+
+SCENE(a_child_of_vfork_does_not_redirect_its_parents_log) {
+    file = client("");
+    if (!vfork()) dup2(file, STDOUT_FILENO), _exit(0);
+    undo(print_line);
+}
+
+static void take_job(void) { total += read(open("spool", O_RDONLY), input, 1); }
+
+SCENE(a_job_that_was_read_from_a_named_pipe_is_not_lost) {
+    mkfifo("spool", 0600), write(open("spool", O_RDWR), "1", 1);
+    attack(take_job);
+    EXPECT(total == 1);
+}
+
+static void open_data(void) { open("data", O_RDONLY); }
+
+SCENE(the_lock_on_a_file_outlasts_an_attack_that_opens_it) {
+    lockf(file = open("data", O_RDWR | O_CREAT, 0600), F_LOCK, 0);
+    attack(open_data);
+    struct flock holder = {.l_type = F_WRLCK};
+    EXPECT(!fcntl(file, F_OFD_GETLK, &holder) && holder.l_type == F_WRLCK);
+}
+
+SCENE(descriptors_that_came_with_an_attack_are_closed) {
+    int own = client_of(AF_UNIX, SOCK_STREAM, ""), lowest = dup(own);
+    union {
+        struct cmsghdr header;
+        char bytes[CMSG_SPACE(sizeof report)];
+    } rights = {{CMSG_LEN(sizeof report), SOL_SOCKET, SCM_RIGHTS}};
+    struct msghdr message = {NULL, 0, &(struct iovec){input, 1}, 1, &rights, sizeof rights, 0};
+    close(lowest), memcpy(rights.bytes + CMSG_LEN(0), &report, sizeof report), sendmsg(peers[own], &message, 0);
+    if (recvmsg(own, &message, 0) > 0) crash();
+    EXPECT(dup(own) == lowest);
+}
+
+static void work_after_timed_lock(void *unused) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    pthread_mutex_timedlock(&mutex, &(struct timespec){0}), commit(), pthread_mutex_unlock(&mutex), crash();
+}
+
+SCENE(the_hook_recovers_after_a_timed_lock) {
+    cordon_attempt(work_after_timed_lock, recover, NULL);
+    EXPECT(total == 1);
+}
+
+SCENE(printing_to_a_dropped_client_only_fails) {
+    int own = client("attack"), copy = dup(own);
+    signal(SIGPIPE, SIG_DFL);
+    read(own, input, sizeof input), commit(), overrun();
+    EXPECT(dprintf(own, "reply") < 0 && write(copy, "reply", 5) < 0 && signal(SIGPIPE, SIG_DFL) == SIG_DFL);
+}
+
+SCENE(a_dropped_datagram_does_not_block_a_loop_on_pselect) {
+    int own = client_of(AF_INET, SOCK_DGRAM, "attack");
+    setsockopt(own, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 1}, sizeof(struct timeval));
+    pselect(0, NULL, NULL, NULL, &(struct timespec){0}, NULL);
+    ssize_t length = recv(own, input, sizeof input, 0);
+    if (length > 0) crash();
+    EXPECT(length == 0);
+}
+
+SCENE(a_loop_that_waits_for_the_end_of_its_stream_gets_it) {
+    FILE *stream = fdopen(client("attack\n"), "r");
+    for (; !feof(stream); EXPECT(++total < 3))
+        if (fgets(input, sizeof input, stream)) crash();
+}
+
+SCENE(requests_that_were_read_by_getc_or_fscanf_are_undone) {
+    FILE *stream = fdopen(client("attack\n"), "r");
+    for (int byte; (byte = getc(stream)) != EOF; total++)
+        if (byte == '\n') crash();
+    if (fscanf(fdopen(client("attack\n"), "r"), "%9s", input) > 0) total++, crash();
+    EXPECT(total == 0);
+}
+// NOLINTEND

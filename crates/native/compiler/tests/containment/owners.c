@@ -1,0 +1,102 @@
+/* Scenes in which the client that was read last may not be the attacker. */
+#include <semaphore.h>
+
+#include "scene.h"
+
+// NOLINTBEGIN: a call that fails shows in the scene's result.
+static char input[64];
+static int recoveries, total;
+
+APART bool receive(int own) { return read(own, input, sizeof input) > 0; }
+static void work(void *unused) { crash(); }
+static bool recover(void *count, bool is_undone) { return ++*(int *)count && is_undone; }
+APART void receive_and_attempt(int own) { receive(own), cordon_attempt(work, recover, &recoveries); }
+static void attempt_within(void *unused) { cordon_attempt(work, recover, &recoveries); }
+
+SCENE(the_hook_gets_a_later_turns_attack) {
+    int first = client("innocent"), second = client("innocent");
+    TURN();
+    read(first, input, sizeof input), cordon_attempt(work, recover, &recoveries);
+    TURN();
+    receive_and_attempt(second);
+    EXPECT(recoveries == 2 && !is_dropped(first) && !is_dropped(second) && !rig_named.ss_family);
+}
+
+SCENE(the_innermost_attempt_recovers) {
+    cordon_attempt(attempt_within, recover, &total);
+    EXPECT(recoveries == 1 && total == 0);
+}
+
+SCENE(a_job_that_follows_the_loops_own_read_costs_that_client_nothing) {
+    static char reply[5000];
+    const size_t lengths[] = {0, 2, sizeof reply};
+    for (int at = 0; at < 3; at++, total = 0) {
+        int own = client("innocent\n");
+        TURN();
+        if (read(own, input, sizeof input) == 9 && (!at || write(own, reply, lengths[at]) > 0)) total++;
+        overrun();
+        TURN();
+        EXPECT(total == 1 && !is_dropped(own) && !rig_named.ss_family);
+    }
+}
+
+SCENE(a_loop_that_reads_in_another_function_drops_and_names_the_attacker) {
+    int own = client("attack");
+    TURN();
+    if (receive(own)) total++, overrun();
+    TURN();
+    EXPECT(total == 0 && is_dropped(own) && is_named(own));
+}
+
+SCENE(a_client_that_leaves_in_the_same_turn_does_not_shield_an_attack) {
+    int attacker = client("attack"), leaver = client("");
+    close(peers[leaver]), poll(&(struct pollfd){leaver, POLLIN, 0}, 1, -1);
+    TURN();
+    bool attacks = read(attacker, input, sizeof input) > 0;
+    read(leaver, input, sizeof input);
+    if (attacks) crash();
+    TURN();
+    EXPECT(is_dropped(attacker));
+}
+
+SCENE(a_worker_does_not_blame_the_client_of_an_earlier_job) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static pthread_cond_t arrival = PTHREAD_COND_INITIALIZER;
+    sem_t semaphore;
+    int jobs[2];
+    sem_init(&semaphore, 0, 2), pipe(jobs), write(jobs[1], "12", 2);
+    for (const char *queue = "cmsp"; *queue; queue++) {
+        int own = client("password");
+        for (int job = 0; job < 2; job++) {
+            if (*queue == 's') sem_wait(&semaphore);
+            else if (*queue == 'p') read(jobs[0], input, 1);
+            else {
+                pthread_mutex_lock(&mutex);
+                if (*queue == 'c') pthread_cond_timedwait(&arrival, &mutex, &(struct timespec){0});
+                pthread_mutex_unlock(&mutex);
+            }
+            job ? overrun() : (void)(receive(own) && write(own, "ok", 2));
+        }
+        EXPECT(!is_dropped(own) && !rig_named.ss_family);
+    }
+}
+
+SCENE(an_attack_that_faults_after_a_back_ends_answer_costs_its_own_client) {
+    int back_end = peers[client("")], own = client("attack");
+    say(back_end, "done");
+    receive(own), write(back_end, "join", 4);
+    if (receive(back_end)) overrun();
+    EXPECT(is_dropped(own) && !is_dropped(back_end) && !rig_named.ss_family);
+}
+
+SCENE(a_loop_does_not_ask_its_back_end_again_for_ever) {
+    for (int tries = 1; !total; tries++) {
+        int back_end = peers[client("")];
+        say(back_end, "done");
+        EXPECT(tries <= 2);
+        TURN();
+        if (read(back_end, input, 4) == 4) overrun(), total++;
+        TURN();
+    }
+}
+// NOLINTEND

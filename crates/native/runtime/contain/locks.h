@@ -1,0 +1,42 @@
+/* What locks.c and claims.c share. */
+#ifndef CORDON_LOCKS_H
+#define CORDON_LOCKS_H
+
+#include <pthread.h>
+#include <time.h>
+
+#include "next.h"
+#include "undo.h"
+
+enum { LOCK_INDEX_BITS = 14, LOCK_WAIT_MS_MAX = 50 };
+
+/* Locks that share an index can only make a thread wait, or a rewind fail. */
+static inline size_t index_of(const void *lock) { return (uintptr_t)lock * 0x9e3779b97f4a7c15 >> (64 - LOCK_INDEX_BITS); }
+
+static inline uint64_t now_ms(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+    return (uint64_t)time.tv_sec * 1000 + (uint64_t)time.tv_nsec / 1000000;
+}
+
+static inline int try_lock(void *lock, enum lock_kind kind) {
+    if (kind == MUTEX) return pthread_mutex_trylock(lock);
+    return kind == READ_LOCK ? pthread_rwlock_tryrdlock(lock) : pthread_rwlock_trywrlock(lock);
+}
+
+/* This release is not counted, so the thread must not have looked at anything under the lock. */
+static inline int give_back(void *lock, enum lock_kind kind) {
+    return kind == MUTEX ? NEXT(pthread_mutex_unlock)(lock) : NEXT(pthread_rwlock_unlock)(lock);
+}
+
+/* Claims a lock that the thread is about to release, if faults are expected. */
+void cordon_claim(const struct lock *lock);
+void cordon_withdraw_claim(const void *lock);
+/* Takes a lock, having waited a bounded time for the turn and for its claimant. */
+int cordon_take_politely(void *lock, enum lock_kind kind);
+void cordon_start_turns(void);
+void cordon_await_turn(void);
+/* With no checkpoint there may be no commit either, so the turn ends with its last lock. */
+void cordon_end_needless_turn(void);
+
+#endif

@@ -1,0 +1,74 @@
+/* Input is first read into the runtime's own memory, so that the bytes which it displaces can be put back. A buffer's
+ * stated capacity is no guide to which those are, and may even be larger than the buffer. */
+#include <string.h>
+#include <sys/ioctl.h>
+
+#include "descriptors.h"
+#include "logged_io.h"
+
+char *cordon_staging(size_t capacity) {
+    if (!cordon_undo_open() || capacity > STAGED_BYTES_MAX || !cordon_undo_is_roomy()) return NULL;
+    /* It lies in the log's free part, beyond the entries that `cordon_unstage` will add. A file that was opened with
+     * O_DIRECT can be read only into aligned memory. */
+    return __builtin_align_up(cordon_undo_log.cursor + capacity + capacity / 1024 + 64, 4096);
+}
+
+static bool may_block(int descriptor, size_t capacity, int flags) {
+    int queued;
+    if (flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK) return false;
+    return ioctl(descriptor, FIONREAD, &queued) || (size_t)queued < (flags & MSG_WAITALL ? capacity : 1);
+}
+
+char *cordon_staging_for_read(int descriptor, size_t capacity, int flags) {
+    /* The checkpoint's own client will be dropped at a rewind, so its input need not be read again. */
+    bool same_client = cordon_undo_open() && is_at_client() && is_owner(descriptor) && is_live_client(descriptor);
+    if (is_owner(descriptor) && (cordon_undo.redo.replied || cordon_undo.redo.stage != REDO_IDLE)) return NULL;
+    if (same_client && (cordon_serving.has_peeked || cordon_undo.is_handler_shared || cordon_batch_count() ||
+                        cordon_descriptor(descriptor)->unread))
+        return NULL;
+    /* Freed memory and other threads wait for the commit, so that must not wait for a client. */
+    if (same_client ? may_block(descriptor, capacity, flags) : !cordon_opened_since_checkpoint(descriptor)) return NULL;
+    return cordon_staging(capacity);
+}
+
+void cordon_unstage(void *buffer, const char *staged, ssize_t length) {
+    if (length <= 0) return;
+    cordon_undo_save(buffer, length);
+    memcpy(buffer, staged, length);
+}
+
+/* ---- The read that takes a checkpoint comes before it, so what that displaces is kept apart from the log. */
+
+static __thread size_t displaced_bytes;
+
+static size_t least(size_t one, size_t other) { return one < other ? one : other; }
+
+char *cordon_stage_input(int descriptor, size_t capacity, int flags) {
+    displaced_bytes = 0;
+    if (!cordon_undo_wanted() || capacity > STAGED_BYTES_MAX) return NULL;
+    const struct descriptor *entry = cordon_descriptor_classified(descriptor);
+    /* With MSG_TRUNC, TCP counts bytes that it does not store. */
+    bool may_be_undone = entry && (entry->role == ROLE_DATAGRAM || (is_connection(entry) && !(flags & MSG_TRUNC)));
+    return may_be_undone && cordon_undo_begin() ? cordon_undo.memory : NULL;
+}
+
+void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length) {
+    char *displaced = cordon_undo.memory + DISPLACED_OFFSET;
+    for (size_t at = 0; at < length; at += parts++->iov_len) {
+        memcpy(displaced + at, parts->iov_base, least(parts->iov_len, length - at));
+        memcpy(parts->iov_base, staged + at, least(parts->iov_len, length - at));
+    }
+    displaced_bytes = length;
+}
+
+/* If the read began while the program was dormant, the old bytes are unknown, and zeros at least end a text. */
+void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length) {
+    const char *displaced = cordon_undo.memory + DISPLACED_OFFSET;
+    for (size_t at = 0; at < length; at += parts++->iov_len) {
+        size_t from = kept > at ? kept - at : 0, to = least(parts->iov_len, length - at);
+        if (from >= to) continue;
+        char *start = (char *)parts->iov_base + from;
+        cordon_undo_save(start, to - from);
+        displaced_bytes ? memcpy(start, displaced + at + from, to - from) : memset(start, 0, to - from);
+    }
+}
