@@ -107,5 +107,5 @@ Two of 180 waited about 110 ms between admission and confirmation. That fits the
 
 ## What is left
 
-- The two names of a bug that is found during a rollout get separate entries, since only operators can link names. Each needs its own revocation, as `cordon revoke` then says.
+- The two names of a bug that is found during a rollout get separate entries, since only operators can link names. [`cordon revoke` finds the other by its evidence](carrying-a-standing.md).
 - A barred bug has no evidence, so an upgrade follows it to a new name only by the export that `--imported` names. We rejected putting the evidence in the `Bar`, since every host may read the log.

@@ -1,7 +1,7 @@
 //! Follows a bug from one build of a service to another, by replaying its evidence on both.
 
 use bytes::Bytes;
-use cordon_native::BugName;
+use cordon_native::{BugName, SiteKey};
 use cordon_replay::evidence::split;
 
 use crate::{BugId, Error, Fault, Program};
@@ -92,8 +92,16 @@ impl Program {
 
     /// Whether this is a native build with the place in the source that `bug` names.
     pub fn has_site_of(&self, bug: BugId) -> bool {
-        let both = self.native().zip(BugName::from_id(bug));
-        both.is_some_and(|(sandbox, name)| sandbox.bundle().sites().get(name.site).is_some())
+        BugName::from_id(bug).is_some_and(|name| self.has_site(name.site))
+    }
+
+    /// The same for the object that `bug` misuses.
+    pub fn has_object_of(&self, bug: BugId) -> bool {
+        BugName::from_id(bug).is_some_and(|name| self.has_site(name.object))
+    }
+
+    fn has_site(&self, key: SiteKey) -> bool {
+        self.native().is_some_and(|it| it.bundle().sites().get(key).is_some())
     }
 
     /// A replay does not list the faults that a server tolerates, so this goes by the build's own list.

@@ -126,6 +126,10 @@ impl ToyLog {
         self.0.chain.services()
     }
 
+    pub fn history(&self) -> &History {
+        &self.0
+    }
+
     pub fn session(&self) -> Session {
         session_with(&self.0)
     }

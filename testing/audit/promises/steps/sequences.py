@@ -5,7 +5,6 @@ just come back is asked from its first moment.
 """
 
 import asyncio
-import re
 import shutil
 import time
 
@@ -22,15 +21,11 @@ COMMANDS = "detect detect revoke allow upgrade upgrade observe rotate renew move
 FAULTS = "traitor away away cut power power_during power_during wipe_member".split()
 
 
-def entries_named(done):
-    return re.findall(r"entry (\d+)", done.stdout)
-
-
 class Sequence:
     """An upgrade rightly refuses to guess at new names for an input with two bugs, so a sequence has one or the other."""
 
     def __init__(self, t, renaming):
-        self.renaming, self.revoked_apart = renaming, {}
+        self.renaming = renaming
         self.t, self.fleet, self.rng, self.history = t, t.fleet, t.rng, []
         # `decided` says of each detected route whether it is in force or revoked.
         self.decided, self.build, self.observing, self.away, self.power_fails = {}, 0, False, [], False
@@ -152,19 +147,12 @@ class Sequence:
 
     async def revoke(self):
         for route in self.rng.sample(routes := self.routes("in force"), len(routes))[:1]:
-            done = await self.must("revoke", await self.names(route))
-            # A bug that was detected under two names has two entries, and the command names the other.
-            others = re.findall(r"`cordon revoke (\d+)`", done.stderr)
-            self.revoked_apart[route] = [*entries_named(done), *others] if others else []
-            for entry in others:
-                await self.must("revoke", entry)
+            await self.must("revoke", await self.names(route))
             self.decided[route] = "revoked"
 
     async def allow(self):
         for route in self.routes("revoked")[:1]:
-            done = await self.must("allow", await self.names(route))
-            for entry in sorted({*self.revoked_apart.pop(route)} - {*entries_named(done)}):
-                await self.must("allow", entry)
+            await self.must("allow", await self.names(route))
             del self.decided[route]
             await self.all_current()
             await self.detect()

@@ -210,11 +210,12 @@ impl Services {
     /// carried those over.
     pub fn lineage(&self, index: LogIndex) -> BTreeSet<LogIndex> {
         let mut lineage = BTreeSet::from([index]);
-        if !self.families.is_empty()
-            && let Some(signature) = self.signature_at(index)
-        {
-            lineage.extend(self.kin(signature).into_iter().map(|it| it.1));
-            lineage.extend(self.linked_to(signature));
+        let mut unread = Vec::from_iter((!self.families.is_empty()).then_some(index));
+        while let Some(entry) = unread.pop() {
+            if let Some(signature) = self.signature_at(entry) {
+                lineage.extend(self.kin(signature).into_iter().map(|it| it.1));
+                unread.extend(self.linked_to(signature).filter(|&it| lineage.insert(it)));
+            }
         }
         for Build { successors, .. } in self.builds.iter().rev().filter(|it| it.was_active) {
             for entry in lineage.clone() {
@@ -238,7 +239,24 @@ impl Services {
                 heirs = next;
             }
         }
-        heirs.into_iter().map(|it| self.link_from(it).unwrap_or(it)).collect()
+        let (mut unread, mut seen) = (Vec::from_iter(heirs.clone()), heirs.clone());
+        while let Some(entry) = unread.pop() {
+            let kin = self.signature_at(entry).into_iter().flat_map(|it| self.kin(it));
+            let linked = kin.map(|it| it.1).chain([entry]).filter_map(|it| self.link_from(it));
+            for later in linked.filter(|&it| seen.insert(it)) {
+                heirs.insert(later);
+                unread.push(later);
+            }
+            if self.link_from(entry).is_some() && !self.is_enforced_at(entry) {
+                heirs.remove(&entry);
+            }
+        }
+        heirs
+    }
+
+    /// Whether the entry at `index` is a signature of one of the [`Services::enforced`] builds.
+    pub fn is_enforced_at(&self, index: LogIndex) -> bool {
+        self.signature_at(index).is_some_and(|it| self.enforced_build(it.build).is_some())
     }
 
     /// The service's entries that an activation has carried over to later ones.

@@ -19,8 +19,8 @@ pub struct Moved {
 }
 
 impl Moved {
-    /// Says that `bug` is the bug of an `entry` whose build shares nothing with it. Names of two such builds can
-    /// collide, so the entry's number stands in for its name.
+    /// Says that `bug` is the bug of an `entry` that no move can tie to it: the log knows both names, or their builds
+    /// share nothing. Names of two such builds can collide, so the entry's number stands in for its name.
     pub fn link(bug: BugId, entry: LogIndex) -> Self {
         Self { from: bug, to: name_for(entry) }
     }
@@ -157,11 +157,29 @@ impl Services {
         family.revoked.get(&family.first_name(signature.bug)).copied()
     }
 
-    /// Each signature that the log has held for this bug, under any name and on any build that shares it.
-    pub(super) fn kin(&self, signature: Signature) -> Vec<(Signature, LogIndex)> {
+    /// The ruling on this name, or else on another name of its bug.
+    pub fn standing(&self, signature: Signature) -> Option<Ruling> {
+        let ruling = |bug| self.ruling(Signature { bug, ..signature });
+        let likeliest = ruling(signature.bug).or_else(|| ruling(self.first_name(signature)));
+        likeliest.or_else(|| self.names_of(signature).into_iter().find_map(ruling))
+    }
+
+    /// Every name that the log has for this bug.
+    pub fn names_of(&self, signature: Signature) -> Vec<BugId> {
         let first = self.first_name(signature);
         let later = self.family(signature.build).into_iter().flat_map(|it| it.first_names.iter());
-        let names = later.filter(|it| *it.1 == first).map(|it| *it.0).chain([first]);
+        later.filter(|it| *it.1 == first).map(|it| *it.0).chain([first]).collect()
+    }
+
+    /// Whether a [`Moved::link`] has tied any entry to a bug of `build`.
+    pub fn has_links(&self, build: BuildId) -> bool {
+        let mut names = self.family(build).into_iter().flat_map(|it| it.first_names.iter());
+        names.any(|(&to, &from)| Moved { from, to }.linked_entry().is_some())
+    }
+
+    /// Each signature that the log has held for this bug, under any name and on any build that shares it.
+    pub fn kin(&self, signature: Signature) -> Vec<(Signature, LogIndex)> {
+        let names = self.names_of(signature).into_iter();
         let on_each_build =
             |bug| self.sharing(signature.build).map(move |(build, _)| Signature { build, bug });
         names.flat_map(on_each_build).filter_map(|it| Some((it, self.ordered_at(it)?))).collect()

@@ -52,6 +52,11 @@ impl Services {
         bugs.get(&self.first_name(signature)).or_else(as_new).filter(|it| !it.is_nobody())
     }
 
+    /// Whom operators have told to observe this very bug, even if that is nobody.
+    pub fn named_observers(&self, signature: Signature) -> Option<&Observers> {
+        self.observations(signature.build)?.bugs.get(&self.first_name(signature))
+    }
+
     /// A host only observes a bug if it is in each of these groups. `None` means that no host does. `covers` says
     /// whether one signature stops another's faults.
     ///
@@ -62,7 +67,7 @@ impl Services {
         covers: impl Fn(BugId, BugId) -> bool,
     ) -> Option<BTreeSet<&Observers>> {
         let own = self.observers(signature)?;
-        let is_named = self.observations(build)?.bugs.contains_key(&self.first_name(signature));
+        let is_named = self.named_observers(signature).is_some();
         let in_force = self.sharing(build).filter(|_| !is_named).flat_map(|it| it.1.ordered.keys());
         let covering = in_force.filter(|&&other| covers(other, bug));
         covering.map(|&bug| self.observers(Signature { build, bug })).chain([Some(own)]).collect()

@@ -219,10 +219,8 @@ fn a_bug_that_is_found_on_either_build_is_stopped_in_both() {
     }
     assert!(stops(&servers[0], "high-shelf"));
 
-    // Each of a bug's two entries needs its own revocation.
-    let revocation = fleet.lab.run("revoke 2 --config fleet/operator.toml");
-    assert!(String::from_utf8_lossy(&revocation.stderr).contains("`cordon revoke 3`"));
-    fleet.operate("revoke 3");
+    // One command revokes both of a bug's entries.
+    fleet.operate("revoke 2");
     for depot in &servers {
         fleet.wait_until_armed(depot, 3);
         assert!(greets(depot));

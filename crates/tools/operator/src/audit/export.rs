@@ -72,7 +72,7 @@ impl Export {
         let mut history = History::new(self.roster()?);
         history.extend(&self.blocks).context("the export's log does not verify")?;
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
-        Ok(OpenExport { chain: history.chain, export: self, folder })
+        Ok(OpenExport { history, export: self, folder })
     }
 
     /// Loads the sandboxed copy of a build of `chain`, from a file that it writes in `folder`.
@@ -87,14 +87,14 @@ impl Export {
 }
 
 pub(crate) struct OpenExport {
-    pub chain: Chain,
+    pub history: History,
     export: Export,
     folder: TempDir,
 }
 
 impl OpenExport {
     pub fn program(&self, build: BuildId) -> Result<Program> {
-        self.export.program(&self.chain, build, self.folder.path())
+        self.export.program(&self.history.chain, build, self.folder.path())
     }
 
     pub fn module(&self, build: BuildId) -> &[u8] {

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use cordon_ledger::{Command, Fleet, HostId, LogIndex};
 use serde::Serialize;
 
@@ -16,15 +16,14 @@ use crate::cli::arguments::{
 };
 use crate::client::lookup::await_entry;
 use crate::client::session::Session;
-use crate::commands::builds::heirs::latest_entry;
-use crate::commands::builds::siblings::still_blocking;
-use crate::commands::builds::{NativeBuild, ensure_unused, retire};
+use crate::commands::builds::NativeBuild;
+use crate::commands::builds::standing::Standing;
 use crate::commands::drill::drill;
 use crate::commands::hosts::{distinct, find_host, list_hosts};
 use crate::commands::operators::{list_operators, remove_operator};
 use crate::commands::outcome::await_outcome;
-use crate::commands::removal::{approve_safely, submit_safely};
-use crate::commands::report::{Consent, Report};
+use crate::commands::retirement::retire_builds;
+use crate::commands::safely::{approve_safely, submit_safely};
 use crate::commands::services::{enrol, import};
 use crate::commands::submit::{
     AwaitsApproval, PendingCommand, rotate_with, submit_command, submit_with_approvers,
@@ -43,7 +42,7 @@ use crate::monitoring::explain::{explain_attack, explain_entry, explain_request}
 use crate::monitoring::log::{entry_row, list_entries};
 use crate::monitoring::status::{await_settled, fleet_status};
 use crate::monitoring::webhook::Webhook;
-use crate::output::{command_line, print};
+use crate::output::print;
 use crate::unknown::Unknown;
 use crate::{join, limits};
 
@@ -146,19 +145,14 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
 fn run_write(command: WriteSubcommand) -> Result<()> {
     match command {
         WriteSubcommand::Revoke(WithFleetOptions { args, options }) => {
-            let (mut session, revoked) = options.command_about(&args.index, Command::Revoke)?;
-            match still_blocking(&mut session, revoked) {
-                Ok(entries) => entries.iter().for_each(|entry| {
-                    eprintln!("warning: another build still blocks this bug; to lift that too, run `cordon revoke {entry}`")
-                }),
-                Err(error) => eprintln!("warning: cannot tell whether another build still blocks this bug: {error:#}"),
-            }
-            Ok(())
+            options.command_about(&args.index, Standing::Revoked)
         }
         WriteSubcommand::Allow(WithFleetOptions { args, options }) => {
-            options.command_about(&args.index, Command::Allow).map(drop)
+            options.command_about(&args.index, Standing::Allowed)
         }
-        WriteSubcommand::Observe { what, options } => options.saved(|session| what.submit(session)),
+        WriteSubcommand::Observe { what, options } => {
+            what.submit(&mut options.connect()?, options.entry_printer())
+        }
         WriteSubcommand::Enrol { dir, consent, options } => {
             let report = enrol(&mut options.connect()?, &dir, &consent)?;
             options.print(&report)?;
@@ -168,17 +162,15 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             );
             Ok(())
         }
-        WriteSubcommand::Retire { service, build, older, force, options }
-            if older || !build.is_empty() =>
-        {
-            options.saved(|session| retire(session, &service, &build, force))
+        WriteSubcommand::Retire { service, build, older, force, options } => {
+            options.saved(|session| {
+                let command = match older || !build.is_empty() {
+                    true => retire_builds(session, &service, &build)?,
+                    false => Command::Retire { service },
+                };
+                submit_safely(session, command, force)
+            })
         }
-        WriteSubcommand::Retire { service, force, options, .. } => options.saved(|session| {
-            if !force {
-                ensure_unused(session, &service, |_| true)?;
-            }
-            submit_command(session, Command::Retire { service })
-        }),
         WriteSubcommand::Import { export, options } => {
             let imported = import(&mut options.connect()?, Export::load(&export)?)?;
             options.print(&imported)?;
@@ -199,33 +191,14 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             let mut session = options.connect()?;
             let pending = PendingCommand::open(&file, &session)?;
             print(&describe_draft(&session, &pending))?;
-            review(&mut session, &pending, &consent)?
-                .map_or(Ok(()), |report| print(&report.to_string()))
+            pending.check(&session)?;
+            let Some(mut build) = NativeBuild::of(&session, &pending)? else { return Ok(()) };
+            print(&build.review(&mut session, &pending.signed.command, &consent)?.to_string())
         }
         WriteSubcommand::Approve { file, show: false, consent, options } => {
-            options.saved(|session| {
-                let pending = PendingCommand::open(&file, session)?;
-                let command = command_line("approve", &file);
-                let report = review(session, &pending, &consent)?;
-                if let Some(objection) = report.and_then(|it| it.objection(&consent, &command)) {
-                    bail!("these entries are in doubt:\n{objection}");
-                }
-                approve_safely(session, pending, &file, consent.force)
-            })
+            approve_safely(&mut options.connect()?, &file, &consent, options.entry_printer())
         }
     }
-}
-
-/// Checks a command before its approval. For a new build, returns what becomes of each signature.
-fn review(
-    session: &mut Session,
-    pending: &PendingCommand,
-    consent: &Consent,
-) -> Result<Option<Report>> {
-    pending.check(session)?;
-    let Command::AddBuild { module, moved, .. } = &pending.signed.command else { return Ok(None) };
-    let mut build = NativeBuild::load(session, module.clone(), pending.module.clone())?;
-    build.review(session, moved, consent).map(Some)
 }
 
 fn host(command: Host) -> Result<()> {
@@ -332,17 +305,23 @@ impl FleetOptions {
         self.saved(|session| submit_command(session, make(session.chain().fleet())?))
     }
 
-    /// Like [`Self::command`], for a command about the signature that the user has named. Returns that one's entry.
-    fn command_about(
-        &self,
-        signature: &str,
-        make: fn(LogIndex) -> Command,
-    ) -> Result<(Session, LogIndex)> {
+    /// Like [`Self::command`], for a command about the bug that the user has named.
+    fn command_about(&self, signature: &str, standing: Standing) -> Result<()> {
         let mut session = self.connect()?;
         let index = await_entry(&mut session, signature)?;
-        let index = latest_entry(&mut session, index)?;
-        let saved = submit_command(&mut session, make(index))?;
-        self.print_entry(&session, saved).map(|()| (session, index))
+        standing.give(&mut session, index, self.entry_printer())
+    }
+
+    /// Prints the entries of a command that may take several. JSON is one value, so it has only the first.
+    fn entry_printer(&self) -> impl FnMut(&Session, LogIndex) -> Result<()> {
+        let mut is_first = true;
+        move |session, index| {
+            if std::mem::take(&mut is_first) || !self.json {
+                return self.print_entry(session, index);
+            }
+            entry_row(session, index).iter().for_each(|row| eprint!("{row}"));
+            Ok(())
+        }
     }
 
     /// Connects, and prints the entry that `act` puts in the log.

@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use cordon_agent::ParallelVerifier;
 use cordon_ledger::{
     Block, BuildId, Candidate, Chain, Command, Digest, Entry, Height, HostId, Installed, LogIndex,
-    Rejection, Roster, SealClaim, Signature, UnknownFormat, Verifier,
+    Rejection, Roster, SealClaim, Services, Signature, UnknownFormat, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ pub(crate) struct History {
     pub void: BTreeSet<LogIndex>,
     /// The hosts that have left, whose names the chain no longer has.
     departed: BTreeMap<HostId, String>,
+    /// Each service that was retired, with the state just before. The chain forgets its moves, bars and observations.
+    retirements: Vec<(String, Arc<Services>)>,
     verifier: Arc<SkippableVerifier>,
 }
 
@@ -64,6 +66,7 @@ impl History {
             applied: BTreeMap::new(),
             void: BTreeSet::new(),
             departed: BTreeMap::new(),
+            retirements: Vec::new(),
             verifier,
         }
     }
@@ -115,6 +118,9 @@ impl History {
                 if let Some(host) = blocks[0].batch.command().and_then(Command::leaver) {
                     self.departed.insert(host, self.name(host));
                 }
+                if let Some(Command::Retire { service }) = blocks[0].batch.command() {
+                    self.retirements.push((service.clone(), self.chain.shared_services()));
+                }
                 blocks = &blocks[1..];
                 let installed = self.chain.install(certified);
                 self.applied.entry(self.chain.serial()).or_insert(self.chain.last().0);
@@ -155,6 +161,41 @@ impl History {
     /// The name of the service that a build belongs to.
     pub fn service_name(&self, build: BuildId) -> Option<&str> {
         Some(&self.chain.services().build(build)?.module.name)
+    }
+
+    /// The service whose builds `command` changes.
+    pub fn service_of<'a>(&'a self, command: &'a Command) -> Option<&'a str> {
+        match command {
+            Command::Retire { service } => Some(service),
+            Command::RetireBuilds(builds) => self.service_name(*builds.first()?),
+            _ => Some(&command.module()?.name),
+        }
+    }
+
+    /// The commands that took effect, oldest first.
+    pub fn commands(&self) -> impl Iterator<Item = (LogIndex, &Command)> {
+        let entries = self.applied.range(1..).map(|it| *it.1);
+        entries.filter_map(|index| Some((index, &self.entry(index)?.1.command()?.command)))
+    }
+
+    /// The signature that the entry at `index` ordered or barred, whatever has become of it.
+    pub fn signature_at(&self, index: LogIndex) -> Option<Signature> {
+        let entry = self.entry(index).filter(|_| !self.void.contains(&index))?.1;
+        match entry.command().map(|it| &it.command) {
+            Some(&Command::Bar(signature)) => Some(signature),
+            _ => entry.signature(),
+        }
+    }
+
+    /// The state just before each retirement of `service`, latest first.
+    pub fn before_retirements(&self, service: &str) -> impl Iterator<Item = &Services> {
+        self.retirements.iter().rev().filter(move |it| it.0 == service).map(|it| &*it.1)
+    }
+
+    /// The last state in which the signatures of `build` counted, if its service's retirement ended that.
+    pub fn before_retirement_of(&self, build: BuildId) -> Option<&Services> {
+        let has = |state: &&Services| state.enforced().any(|it| it.0 == build);
+        self.before_retirements(self.service_name(build)?).find(has)
     }
 
     /// Whether the candidate's reports were valid when its signature was last ordered.

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use cordon_ledger::{Command, Fleet, LogIndex, Observers, Signature};
+use cordon_ledger::{Chain, Command, Fleet, LogIndex, Observers, Signature};
 use cordon_native::BugName;
 
 use crate::client::lookup::await_entry;
 use crate::client::session::Session;
-use crate::commands::builds::heirs::latest_entry;
+use crate::commands::builds::standing::Standing;
 use crate::commands::hosts::find_host;
+use crate::commands::observers::describe;
 use crate::commands::submit::submit_command;
 
 #[derive(clap::Args)]
@@ -37,7 +38,12 @@ pub struct Observe {
 }
 
 impl Observe {
-    pub(crate) fn submit(self, session: &mut Session) -> Result<LogIndex> {
+    /// Calls `saved` with each new entry.
+    pub(crate) fn submit(
+        self,
+        session: &mut Session,
+        mut saved: impl FnMut(&Session, LogIndex) -> Result<()>,
+    ) -> Result<()> {
         let (observers, service) = (self.observers(session.chain().fleet())?, self.service);
         ensure!(
             session.chain().services().get(&service).is_some(),
@@ -48,19 +54,23 @@ impl Observe {
         let command = match self.entry {
             Some(name) => {
                 let entry = await_entry(session, &name)?;
-                let entry = latest_entry(session, entry)?;
-                let signature = session.chain().services().in_force_at(entry);
+                let signature = session.history().signature_at(entry);
                 ensure!(
                     signature.and_then(|it| session.history().service_name(it.build))
                         == Some(&service),
                     "entry {entry} is not a signature in force of {service}; `cordon log` lists them"
                 );
-                Command::ObserveEntry { entry, observers }
+                return Standing::Observed(observers).give(session, entry, saved);
             }
-            None if self.new => Command::ObserveNew { service, observers },
+            None if self.new => {
+                while let Some(pin) = pin_earlier(session.chain(), &service, &observers) {
+                    submit_command(session, pin).and_then(|entry| saved(session, entry))?;
+                }
+                Command::ObserveNew { service, observers }
+            }
             None => Command::Observe { service, only: !observers.is_nobody() },
         };
-        submit_command(session, command)
+        submit_command(session, command).and_then(|entry| saved(session, entry))
     }
 
     fn observers(&self, fleet: &Fleet) -> Result<Observers> {
@@ -84,17 +94,20 @@ impl Observe {
     }
 }
 
-pub(crate) fn describe(session: &Session, observers: &Observers) -> String {
-    let all = session.chain().fleet().datacenter_names().zip(0..=u8::MAX);
-    let datacenters = all.filter(|it| observers.datacenters.contains(&it.1));
-    let hosts = observers.hosts.iter().map(|&host| session.history().name(host));
-    let places = Vec::from_iter(datacenters.map(|it| format!("datacenter {}", it.0)).chain(hosts));
-    match (observers.except, places.is_empty()) {
-        (true, true) => "on every host".into(),
-        (true, false) => format!("everywhere but on {}", places.join(", ")),
-        (false, true) => "on no host".into(),
-        (false, false) => format!("on {}", places.join(", ")),
-    }
+/// The log gives the `wanted` observers of new signatures to all since the first such command. So if that would lift
+/// one of those on some host, this returns the command that first has it keep its present observers.
+fn pin_earlier(chain: &Chain, service: &str, wanted: &Observers) -> Option<Command> {
+    let (services, fleet) = (chain.services(), chain.fleet());
+    let build = services.get(service)?.active;
+    let (_, present) = services.observations(build)?.new.as_ref()?;
+    let mut places = fleet.hosts().filter_map(|host| Some((host, fleet.datacenter_of(host)?)));
+    places.find(|it| wanted.include(it.0, it.1) && !present.include(it.0, it.1))?;
+    let (_, ruling) = services.each_ruling(build).find(|&(bug, ruling)| {
+        let signature = Signature { build, bug };
+        let is_new = services.named_observers(signature).is_none();
+        !ruling.is_revoked && is_new && services.observers(signature).is_some()
+    })?;
+    Some(Command::ObserveEntry { entry: ruling.entry, observers: present.clone() })
 }
 
 /// A line for each signature that some host does not enforce.
@@ -128,7 +141,29 @@ mod tests {
     use cordon_native::{Class, SiteKey};
 
     use super::*;
-    use crate::testing::ToyLog;
+    use crate::testing::{ToyLog, on};
+
+    #[test]
+    fn observing_new_signatures_on_more_hosts_lifts_no_earlier_one() {
+        let (mut log, everyone) = (ToyLog::new(), Observers::everyone());
+        let one = Observers { hosts: [HostId(5)].into(), ..Observers::default() };
+        let observe_new = |log: &mut ToyLog, observers: &Observers| {
+            while let Some(pin) = pin_earlier(&log.history().chain, "toy", observers) {
+                log.give(pin);
+            }
+            log.give(Command::ObserveNew { service: "toy".into(), observers: observers.clone() });
+        };
+        observe_new(&mut log, &one);
+        log.order(on(0, 1));
+        observe_new(&mut log, &everyone);
+        log.order(on(0, 2));
+        assert_eq!(
+            [1, 2].map(|bug| log.services().observers(on(0, bug))),
+            [Some(&one), Some(&everyone)]
+        );
+        observe_new(&mut log, &one);
+        assert_eq!(log.services().observers(on(0, 2)), Some(&one), "fewer hosts still apply to it");
+    }
 
     #[test]
     fn a_covered_variant_is_a_gap_only_where_its_cover_is_one() {

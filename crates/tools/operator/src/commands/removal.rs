@@ -5,49 +5,17 @@
 //! f liars cannot withhold that many, and of the 2f that stay, f are correct.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use cordon_host::Presence;
-use cordon_ledger::{Chain, Command, HostId, LogIndex};
+use cordon_ledger::{Chain, Command, HostId};
 
 use crate::client::session::Session;
-use crate::commands::submit::{PendingCommand, approve, submit};
 use crate::founding::room::lack_of_room_without;
 use crate::limits;
 
-/// Puts `command` in the log, and returns its entry once any host that it removes may be switched
-/// off. With `force`, this waits only for a leaving member's seat to be filled.
-pub(crate) fn submit_safely(
-    session: &mut Session,
-    command: Command,
-    force: bool,
-) -> Result<LogIndex> {
-    let check = |it: &mut Session| wait_before(it, &command, force);
-    let index = submit(session, command.clone(), Default::default(), &Default::default(), check)?;
-    wait_after(session, &command, force).map(|()| index)
-}
-
-/// Like [`submit_safely`], for another operator's draft. Any other command makes that void, so one
-/// check is enough.
-pub(crate) fn approve_safely(
-    session: &mut Session,
-    pending: PendingCommand,
-    path: &Path,
-    force: bool,
-) -> Result<LogIndex> {
-    let command = pending.signed.command.clone();
-    let waited = wait_before(session, &command, force);
-    // Another operator may have approved it during that wait, or during the review before it.
-    // Neither of those reads the log to its end.
-    session.catch_up();
-    pending.ensure_not_in_log(session).and(waited)?;
-    let index = approve(session, pending, path)?;
-    wait_after(session, &command, force).map(|()| index)
-}
-
-fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<()> {
+pub(super) fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<()> {
     if let Some(lack) = command.leaver().and_then(|it| lack_of_room_without(session.chain(), it)) {
         eprintln!("warning: {lack}");
     }
@@ -62,7 +30,7 @@ fn wait_before(session: &mut Session, command: &Command, force: bool) -> Result<
     Ok(())
 }
 
-fn wait_after(session: &mut Session, command: &Command, force: bool) -> Result<()> {
+pub(super) fn wait_after(session: &mut Session, command: &Command, force: bool) -> Result<()> {
     if let Some(host) = command.leaver() {
         await_departure(session, host)?;
         if !force {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 
+use anyhow::{Result, anyhow};
 use cordon_ledger::{LogIndex, Module};
 use serde::Serialize;
 
@@ -24,6 +25,8 @@ pub struct Consent {
 
 pub(super) enum Fate {
     Carried,
+    /// It is carried over, and some hosts or all only observe it.
+    Observed,
     Fixed,
     StillRevoked,
     Overruled,
@@ -47,8 +50,10 @@ pub(crate) struct Report {
 pub(crate) struct Fates {
     /// The exploit still works, and is blocked on the new build too.
     pub carried: Vec<LogIndex>,
+    /// Those of the carried that some hosts or all only observe.
+    observed: Vec<LogIndex>,
     /// The captured exploit no longer trips the bug on the new build. Its signature stays in force.
-    fixed: Vec<LogIndex>,
+    pub fixed: Vec<LogIndex>,
     still_revoked: Vec<LogIndex>,
     /// A later decision about the same bug holds instead.
     overruled: Vec<LogIndex>,
@@ -71,6 +76,9 @@ impl Report {
         let fates = if imported { self.imported.get_or_insert_default() } else { &mut self.own };
         match fate {
             Fate::Carried => fates.carried.push(entry),
+            Fate::Observed => {
+                [&mut fates.carried, &mut fates.observed].into_iter().for_each(|it| it.push(entry))
+            }
             Fate::Fixed => fates.fixed.push(entry),
             Fate::StillRevoked => fates.still_revoked.push(entry),
             Fate::Overruled => fates.overruled.push(entry),
@@ -81,6 +89,11 @@ impl Report {
             }
         }
         fates.renamed.extend((!names.is_empty()).then_some((entry, names)));
+    }
+
+    /// Fails with `heading` and the [`Report::objection`], if there is one.
+    pub fn ensure_consent(&self, consent: &Consent, command: &str, heading: &str) -> Result<()> {
+        self.objection(consent, command).map_or(Ok(()), |it| Err(anyhow!("{heading}:\n{it}")))
     }
 
     /// Why the build may not be enrolled with only this consent, if it may not. `command` is what
@@ -107,6 +120,10 @@ impl Fates {
     fn write(&self, f: &mut fmt::Formatter, noun: &str) -> fmt::Result {
         let outcomes = [
             (&self.carried, "the exploit still works, and stays blocked"),
+            (
+                &self.observed,
+                "the exploit still works, and stays blocked where it is not only observed",
+            ),
             (&self.fixed, "the captured exploit no longer trips this bug"),
             (&self.still_revoked, "stays revoked"),
             (&self.overruled, "a later decision about this bug holds instead"),

@@ -2,11 +2,12 @@
 //!
 //! A further build is enrolled beside the service's others: see `builds`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_fixtures::fresh;
@@ -14,9 +15,10 @@ use cordon_ledger::{Command, Module};
 use serde::Serialize;
 
 use crate::audit::export::Export;
-use crate::client::evidence::read_module;
 use crate::client::session::Session;
+use crate::commands::builds::observing::Observing;
 use crate::commands::builds::{NativeBuild, on_retired_engine};
+use crate::commands::observers::Hold;
 use crate::commands::report::{Consent, Report};
 use crate::commands::submit::submit_with_module;
 use crate::founding::roster::build_service;
@@ -32,9 +34,6 @@ pub(crate) fn enrol(session: &mut Session, folder: &Path, consent: &Consent) -> 
     }
     let ((module, bytes), command) = (build_service(folder)?, command_line("upgrade", folder));
     let name = &module.name;
-    if session.chain().services().get(name).is_none() {
-        enrol_module(session, (module.clone(), bytes.clone()))?;
-    }
     let report =
         NativeBuild::load(session, module.clone(), bytes)?.add(session, consent, &command)?;
     if session.chain().services().enrolled(name).count() > 1 {
@@ -59,42 +58,82 @@ pub(crate) struct Imported {
     signatures: usize,
     /// How many of its entries could not be carried over.
     pub doubtful: usize,
+    /// A report for each enrolled build.
     services: Vec<Report>,
+    /// The services whose `observe --new` named hosts or datacenters that this fleet lacks.
+    partly_observed: Vec<String>,
 }
 
-/// Carries another fleet's signatures and revocations over to this fleet's newest builds.
+/// Carries another fleet's signatures, revocations and observations over to all of this fleet's builds.
 pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> {
     let (export, here) = (export.open()?, session.chain().shared_services());
-    let (theirs, mut modules, mut missing) = (export.chain.services(), Vec::new(), Vec::new());
-    // The signatures of drills protect nothing.
-    for (name, service) in theirs.iter().filter(|it| it.0 != fresh::NAME) {
-        match (here.enrolled(name).next(), theirs.rulings(service.active).is_empty()) {
-            (Some((id, build)), _) if on_retired_engine(session, name)?.is_empty() => {
-                modules.push((id, &build.module))
-            }
-            (Some(_), _) => bail!("{name} is built for a retired engine; first upgrade it"),
-            (None, true) => {}
-            (None, false) => missing.push(name),
-        }
-    }
+    let theirs = export.history.chain.services();
+    // The signatures of drills protect nothing, so their service need not be enrolled.
+    let needed =
+        theirs.iter().filter(|it| it.0 != fresh::NAME && !theirs.rulings(it.1.active).is_empty());
+    let missing = Vec::from_iter(needed.map(|it| it.0).filter(|it| here.get(it).is_none()));
     ensure!(missing.is_empty(), "first enrol the service {}", missing.join(", and "));
+    let mut services = Vec::new();
+    for (name, _) in here.iter() {
+        let last = export.history.before_retirements(name).next();
+        let Some(then) = theirs.get(name).map(|_| theirs).or(last) else { continue };
+        ensure!(
+            on_retired_engine(session, name)?.is_empty(),
+            "{name} is built for a retired engine; first upgrade it"
+        );
+        services.push((name, then));
+    }
     let mut imported = Imported::default();
-    for (build, module) in modules {
-        let bytes = read_module(session, build)?;
-        let mut build = NativeBuild::load(session, module.clone(), bytes.into())?;
-        let report = build.complete(session, Some(&export))?;
-        if let Some(fates) = &report.imported {
-            imported.signatures += fates.carried.len();
-            imported.doubtful += fates.doubtful.len();
-            imported.services.push(report);
+    for (name, then) in services {
+        let observing = Observing::new(
+            session.history(),
+            name,
+            Hold::Import,
+            Some((then, export.history.chain.fleet())),
+        );
+        observing.begin(session)?;
+        let mut reports = Vec::new();
+        for (build, _) in here.enrolled(name) {
+            reports
+                .push(NativeBuild::enrolled(session, build)?.import(session, &export, &observing)?);
+        }
+        observing.end(session)?;
+        imported.add(reports);
+        if observing.is_partial {
+            imported.doubtful += 1;
+            imported.partly_observed.push(name.into());
         }
     }
     Ok(imported)
 }
 
+impl Imported {
+    /// Adds the reports for all the builds of one service.
+    fn add(&mut self, mut reports: Vec<Report>) {
+        reports.retain(|it| it.imported.is_some());
+        let mut all = Vec::from_iter(reports.iter_mut().filter_map(|it| it.imported.as_mut()));
+        let fixed = all.iter().map(|it| BTreeSet::from_iter(it.fixed.iter().copied()));
+        let lost = fixed.reduce(|a, b| &a & &b).unwrap_or_default();
+        for fates in &mut all {
+            let why = "its exploit trips nothing on this fleet's builds";
+            fates.fixed.retain(|it| !lost.contains(it));
+            fates.doubtful.extend(lost.iter().map(|&it| (it, why.into())));
+        }
+        self.signatures += BTreeSet::from_iter(all.iter().flat_map(|it| &it.carried)).len();
+        self.doubtful += BTreeSet::from_iter(all.iter().flat_map(|it| it.doubtful.keys())).len();
+        self.services.extend(reports);
+    }
+}
+
 impl fmt::Display for Imported {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.services.iter().try_for_each(|report| report.fmt(f))?;
+        for name in &self.partly_observed {
+            writeln!(
+                f,
+                "{name}: `observe --new` named hosts or datacenters that this fleet lacks; give it again"
+            )?;
+        }
         writeln!(f, "{} signatures from the export are in the log", self.signatures)
     }
 }

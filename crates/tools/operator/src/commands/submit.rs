@@ -13,10 +13,12 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{
-    Command, Digest, Entry, HostId, LogIndex, Rejection, SignedCommand, chunk_hashes,
+    BuildId, Command, Digest, Entry, HostId, LogIndex, Rejection, SignedCommand, Subject,
+    chunk_hashes,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::approvers::{Approvers, names};
 use crate::commands::outcome::CommandId;
@@ -153,13 +155,9 @@ pub(super) fn submit(
     command: Command,
     module: Bytes,
     approvers: &Approvers,
-    check: impl Fn(&mut Session) -> Result<()>,
+    mut check: impl FnMut(&mut Session) -> Result<()>,
 ) -> Result<LogIndex> {
-    let acts_on = |session: &Session| {
-        let enrolled = command.module().map_or("", |it| &it.name);
-        let services = session.chain().services();
-        (session.chain().subject(&command), services.get(enrolled).copied())
-    };
+    let acts_on = |session: &Session| acts_on(session.history(), &command);
     let (fleet, subject) = (session.chain().fleet().id(), acts_on(session));
     for _ in 0..limits::COMMAND_ATTEMPTS_MAX {
         let serial = session.chain().serial();
@@ -182,6 +180,12 @@ pub(super) fn submit(
         }
     }
     bail!("other operators' commands kept coming first; run this again")
+}
+
+/// What must stay as it is for `command` to mean the same: its subject, and its service's builds from the newest.
+fn acts_on(log: &History, command: &Command) -> (Subject, Vec<BuildId>) {
+    let builds = log.chain.services().enrolled(log.service_of(command).unwrap_or_default());
+    (log.chain.subject(command), builds.map(|it| it.0).collect())
 }
 
 /// Adds this operator's seal to another operator's command, and submits it if that is enough.
@@ -275,4 +279,26 @@ pub fn rotate(session: &mut Session) -> Result<LogIndex> {
 
 pub(crate) fn rotate_with(session: &mut Session, approvers: &Approvers) -> Result<LogIndex> {
     submit_with_approvers(session, Command::Rotate { entropy: Digest(rand::random()) }, approvers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{ToyLog, toy};
+
+    #[test]
+    fn a_retirement_acts_on_the_order_of_its_service_s_builds() {
+        let newest = |version| Command::AddBuild {
+            module: toy(version),
+            moved: Vec::new(),
+            is_newest: true,
+        };
+        let (mut log, older) = (ToyLog::new(), Command::RetireBuilds([BuildId(0)].into()));
+        log.give(newest(1));
+        let before = acts_on(log.history(), &older);
+        log.give(Command::Observe { service: "toy".into(), only: true });
+        assert_eq!(acts_on(log.history(), &older), before, "the control");
+        log.give(newest(0));
+        assert_ne!(acts_on(log.history(), &older), before);
+    }
 }

@@ -9,7 +9,7 @@ use cordon_native::BugName;
 use serde::Serialize;
 
 use crate::client::session::Session;
-use crate::commands::observe;
+use crate::commands::observers::describe;
 use crate::commands::operators::describe_operator;
 use crate::commands::tokens::{describe_token, token_id};
 use crate::monitoring::times::{block_times, format_time};
@@ -136,10 +136,10 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
             format!("{service} {}", if *only { "on" } else { "off" })
         }
         Command::ObserveEntry { entry, observers } => {
-            format!("entry {entry}, {}", observe::describe(session, observers))
+            format!("entry {entry}, {}", describe(session, observers))
         }
         Command::ObserveNew { service, observers } => {
-            format!("{service}, {}", observe::describe(session, observers))
+            format!("{service}, {}", describe(session, observers))
         }
         Command::Revoke(index) | Command::Allow(index) => format!("entry {index}"),
         Command::Rotate { .. } => "a new committee".to_owned(),

@@ -14,6 +14,7 @@ use crate::client::by_host::ByHost;
 use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered};
+use crate::commands::builds::unfinished_upgrades;
 use crate::commands::observe;
 use crate::founding::room::hosts_lacking;
 use crate::limits;
@@ -200,7 +201,12 @@ fn survey_fleet(session: &mut Session) -> Status {
         archive,
         lost_retired: lost_evidence.iter().filter(|it| *it.1).map(|it| *it.0).collect(),
         lost_evidence: lost_evidence.into_keys().collect(),
-        gaps: [all_gaps(session, &services, &strays, counts), observe::gaps(session)].concat(),
+        gaps: [
+            all_gaps(session, &services, &strays, counts),
+            observe::gaps(session),
+            unfinished_upgrades(session.history()),
+        ]
+        .concat(),
         services,
         stray_servers: strays,
         versions: census.versions(),

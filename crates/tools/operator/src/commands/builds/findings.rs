@@ -3,12 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use cordon_host::Testimony;
-use cordon_ledger::{BugId, BuildId, Module, Ruling, Services, Signature};
+use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
+use super::decisions::{Decision, Origin, decisions};
+use super::observing::translate;
 use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
@@ -17,24 +19,6 @@ use crate::client::evidence::{
 };
 use crate::client::originals::fetch_original;
 use crate::client::session::Session;
-
-/// Where a decision was made. Of two about one bug, the lesser wins.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Origin {
-    /// On a build whose signatures the new one shares.
-    Shared,
-    /// On a build that this fleet has left behind, by an activation or by retiring the service.
-    Earlier,
-    Export,
-}
-
-pub(super) struct Decision {
-    pub origin: Origin,
-    pub ruling: Ruling,
-    /// Whether the revocation has since been undone. It then only outweighs earlier decisions.
-    pub is_undone: bool,
-    pub finding: Finding,
-}
 
 /// If there is no name and no doubt, the bug looks fixed.
 #[derive(Clone, Default)]
@@ -70,58 +54,84 @@ impl Findings {
         session: &mut Session,
         module: &Module,
         export: Option<&OpenExport>,
-    ) -> Result<Vec<Decision>> {
+    ) -> Result<Vec<(Decision, Finding)>> {
         let services = session.chain().shared_services();
-        let shared =
+        let all = all_decisions(session, module, export);
+        self.learn(session, export, all.iter().filter(|it| !it.is_bar).map(Decision::key))?;
+        let mut shared =
             services.get(&module.name).into_iter().flat_map(|it| services.sharing(it.active));
-        let shared = BTreeMap::from_iter(shared);
-        let own = rulings(&services, &module.name).filter_map(|it| {
-            match shared.get(&it.signature.build) {
-                Some(build) => (build.module != *module).then_some((Origin::Shared, it)),
-                None => Some((Origin::Earlier, it)),
+        let is_first = shared.all(|it| it.1.module == *module);
+        let with_finding = |mut decision: Decision| {
+            let mut finding = self.finding(&decision, is_first && decision.is_pending);
+            if let (Origin::Export, Some(export), Some(observers)) =
+                (decision.origin, export, &mut decision.observers)
+            {
+                let (here, is_partial) =
+                    translate(observers, export.history.chain.fleet(), session.chain().fleet());
+                *observers = here;
+                finding.doubt = finding.doubt.or(is_partial.then_some(OTHER_OBSERVERS));
             }
-        });
-        let theirs = export.into_iter().flat_map(|it| rulings(it.chain.services(), &module.name));
-        let all = Vec::from_iter(own.chain(theirs.map(|it| (Origin::Export, it))));
-
-        let logs = [
-            Some((Origin::Shared, &*services)),
-            export.map(|it| (Origin::Export, it.chain.services())),
-        ];
-        for (origin, log) in logs.into_iter().flatten() {
-            for Ruling { signature, .. } in log.bars() {
-                let finding = self.of_bar(log, signature);
-                self.known.entry((origin, signature)).or_insert(finding);
-            }
-        }
-        self.learn(session, export, all.iter().map(|&(origin, it)| (origin, it.signature)))?;
-        let decision = |(origin, ruling): (_, Ruling)| {
-            let log = export
-                .filter(|_| origin == Origin::Export)
-                .map_or(&*services, |it| it.chain.services());
-            let Signature { build, bug } = ruling.signature;
-            let is_undone = log.build(build).is_some_and(|it| it.allowed.contains_key(&bug));
-            Decision {
-                origin,
-                ruling,
-                is_undone,
-                finding: self.known[&(origin, ruling.signature)].clone(),
-            }
+            (decision, finding)
         };
-        let mut decisions = Vec::from_iter(all.into_iter().map(decision));
-        // Among the shared builds a signature outweighs a revocation, since nothing may be lifted unasked.
-        decisions.sort_by_key(|it| {
-            let age = (it.origin != Origin::Shared).then_some(Reverse(it.ruling.signature.build));
-            (it.origin, age, it.ruling.is_revoked, it.is_undone)
+        let mut all = Vec::from_iter(all.into_iter().map(with_finding));
+        // Among builds that share their signatures, one in force outweighs a revocation, since nothing may be lifted
+        // unasked. But a name that an earlier log had itself keeps the standing that it had there.
+        all.sort_by_key(|(it, finding)| {
+            let is_renamed = !finding.names.contains_key(&it.ruling.signature.bug);
+            let is_hearsay = it.origin != Origin::Shared && is_renamed;
+            (it.origin, Reverse(it.era), it.is_undone, is_hearsay, it.ruling.is_revoked)
         });
-        Ok(decisions)
+        Ok(all)
     }
 
-    /// The names that surely belong to the bug of a signature whose build has been left behind.
-    pub fn names_of(mut self, session: &mut Session, left: Signature) -> Result<Vec<BugId>> {
-        let key = (Origin::Earlier, left);
-        self.replay(session, None, &[key])?;
-        Ok(self.known[&key].names.iter().filter(|it| it.1.is_same).map(|it| *it.0).collect())
+    /// `is_restored` says that the new build is the first since the decision's service was retired.
+    fn finding(&self, decision: &Decision, is_restored: bool) -> Finding {
+        let (known, bug) = (self.known.get(&decision.key()), decision.ruling.signature.bug);
+        let mut finding = known.cloned().unwrap_or_default();
+        let has_place = |it| self.new.has_site_of(it) || self.new.has_object_of(it);
+        // A revocation needs no evidence. It holds for longer requests, even if its own no longer trips anything.
+        if decision.is_bar || decision.origin != Origin::Shared {
+            for &bug in decision.revoked_names.iter().filter(|&&it| has_place(it)) {
+                let name = Name { evidence: Bytes::new(), is_same: true };
+                finding.names.entry(bug).or_insert(name).is_same = true;
+            }
+        }
+        if known.is_none() && !decision.revoked_names.iter().any(|&it| self.new.has_site_of(it)) {
+            finding.doubt = Some(match decision.origin {
+                Origin::Export => {
+                    "it bars a bug in a function that has changed; import the export that it came from too"
+                }
+                _ => {
+                    "it bars a bug in a function that has changed; give --imported the export that it came from"
+                }
+            });
+        }
+        if decision.origin == Origin::Earlier && !is_restored {
+            // An operator has already accepted such a doubt.
+            finding.doubt.take_if(|it| ![NO_MODULE, NO_EVIDENCE].contains(it));
+        } else if decision.origin == Origin::Earlier && finding.names.is_empty() && has_place(bug) {
+            finding.doubt.get_or_insert(
+                "its exploit no longer works, so its variants must be detected again",
+            );
+        }
+        finding
+    }
+
+    /// The names that the bug of `signature` has on another build of this fleet.
+    pub fn names_on(
+        session: &mut Session,
+        signature: Signature,
+        build: BuildId,
+    ) -> Result<BTreeMap<BugId, Name>> {
+        let (mut findings, key) =
+            (Self::on(load_program(session, build)?), (Origin::Shared, signature));
+        if !findings.new.is_retired() {
+            findings.replay(session, None, &[key])?;
+        }
+        match findings.known.remove(&key).unwrap_or_default() {
+            Finding { doubt: Some(why @ (NO_MODULE | NO_EVIDENCE)), .. } => bail!(why),
+            finding => Ok(finding.names),
+        }
     }
 
     /// Follows each barred bug by the evidence of the revocation that it came from, in this log or in `export`.
@@ -131,45 +141,47 @@ impl Findings {
         module: &Module,
         export: Option<&OpenExport>,
     ) -> Result<()> {
-        let services = session.chain().shared_services();
-        let own = rulings(&services, &module.name).filter(|it| it.is_revoked);
-        let (bars, own): (Vec<_>, Vec<_>) =
-            own.partition(|it| services.bars().any(|bar| bar == *it));
-        let own = own.iter().filter(|it| !services.is_shared(it.signature.build));
-        let theirs = export.into_iter().map(|it| it.chain.services()).flat_map(|log| {
-            let has_evidence =
-                |it: &Ruling| it.is_revoked && log.ordered_at(it.signature).is_some();
-            rulings(log, &module.name).filter(has_evidence)
+        let revoked =
+            all_decisions(session, module, export).into_iter().filter(|it| it.ruling.is_revoked);
+        let (bars, mut sources): (Vec<_>, Vec<_>) = revoked.partition(|it| it.is_bar);
+        // A detection of a barred bug gives it an entry, which is revoked from the start.
+        let barred = BTreeSet::from_iter(bars.iter().map(|it| it.ruling.signature.bug));
+        sources.retain(|it| {
+            it.origin != Origin::Shared || it.revoked_names.iter().any(|it| barred.contains(it))
         });
-        let theirs = theirs.map(|it| (Origin::Export, it.signature));
-        let sources = Vec::from_iter(own.map(|it| (Origin::Earlier, it.signature)).chain(theirs));
-        for build in BTreeSet::from_iter(bars.iter().map(|it| it.signature.build)) {
-            let mut then = Self::on(load_program(session, build)?);
-            then.learn(session, export, sources.iter().copied())?;
-            self.learn(session, export, sources.iter().copied())?;
-            for Ruling { signature, .. } in bars.iter().filter(|it| it.signature.build == build) {
-                let is_source = |it: &&_| {
-                    then.known[*it].names.get(&signature.bug).is_some_and(|it| it.is_same)
-                };
-                if let Some(source) = sources.iter().find(is_source)
-                    && !self.known[source].names.is_empty()
-                {
-                    self.known.insert((Origin::Shared, *signature), self.known[source].clone());
-                }
+        if bars.is_empty() || sources.is_empty() {
+            return Ok(());
+        }
+        self.learn(session, export, sources.iter().map(Decision::key))?;
+        let mut on_their_builds = BTreeMap::new();
+        for (origin, barred) in bars.iter().map(Decision::key) {
+            let its_export = export.filter(|_| origin == Origin::Export);
+            let log = its_export.map_or(session.history(), |it| &it.history);
+            let then = log.before_retirement_of(barred.build).unwrap_or(log.chain.services());
+            let names = then.names_of(barred);
+            let mut source = sources.iter().find(|it| {
+                let link = Moved::link(barred.bug, it.ruling.entry).to;
+                let is_in_its_log = (it.origin == Origin::Export) == its_export.is_some();
+                names.contains(&it.ruling.signature.bug)
+                    || it.revoked_names.contains(&barred.bug)
+                    || (is_in_its_log && names.contains(&link))
+            });
+            if source.is_none() {
+                // Hosts need not keep a retired build that has no signature. Its bars then go by their sites.
+                let then = on_their_builds.entry((origin, barred.build)).or_insert_with(|| {
+                    let program = its_export.map(|it| it.program(barred.build));
+                    program.unwrap_or_else(|| load_program(session, barred.build)).map(Self::on)
+                });
+                let Ok(then) = then else { continue };
+                then.learn(session, export, sources.iter().map(Decision::key))?;
+                let name = |it: &Decision| then.known[&it.key()].names.get(&barred.bug);
+                source = sources.iter().find(|it| name(it).is_some_and(|it| it.is_same));
+            }
+            if let Some(source) = source {
+                self.known.insert((origin, barred), self.known[&source.key()].clone());
             }
         }
         Ok(())
-    }
-
-    /// Without evidence, a barred bug can be followed only while one of its names keeps its site.
-    fn of_bar(&self, log: &Services, barred: Signature) -> Finding {
-        let names = log.rulings(barred.build).into_iter().filter(|it| it.1.signature == barred);
-        let kept = names.map(|it| it.0).filter(|&it| self.new.has_site_of(it));
-        let names = BTreeMap::from_iter(
-            kept.map(|it| (it, Name { evidence: Bytes::new(), is_same: true })),
-        );
-        let doubt = "it bars a bug in a function that has changed; give --imported the export that it came from";
-        Finding { doubt: names.is_empty().then_some(doubt), names, is_partial: false }
     }
 
     fn learn(
@@ -198,7 +210,7 @@ impl Findings {
             Ok(program) => program,
             Err(error) => {
                 eprintln!("warning: {error:#}");
-                let doubt = Some("the module of its build cannot be loaded");
+                let doubt = Some(NO_MODULE);
                 self.known
                     .extend(keys.iter().map(|&it| (it, Finding { doubt, ..Finding::default() })));
                 return Ok(());
@@ -225,7 +237,9 @@ impl Findings {
             ))
         };
         let (all, needed) = match export {
-            Some(export) => (export.copies(signatures), export.chain.committee().weak_quorum()),
+            Some(export) => {
+                (export.copies(signatures), export.history.chain.committee().weak_quorum())
+            }
             None => (
                 fetch_copies(session, signatures, trips),
                 session.chain().committee().weak_quorum(),
@@ -266,10 +280,8 @@ impl Findings {
                 let mut same = finding.names.iter().filter(|it| it.1.is_same);
                 same.any(|(&name, _)| !sites.is_whole(signature.bug, name))
             });
-            // An operator has already accepted such a doubt, or has retired the service.
-            finding.doubt.take_if(|_| keys[0].0 == Origin::Earlier);
             if copies.holders() < needed {
-                finding.doubt = Some("fewer than f+1 members that answer have its evidence");
+                finding.doubt = Some(NO_EVIDENCE);
             }
             self.known.insert((keys[0].0, signature), finding);
         }
@@ -284,25 +296,14 @@ fn next_native(session: &mut Session, build: BuildId) -> Option<Program> {
     later.filter_map(|it| load_program(session, it.0).ok()).find(|it| !it.is_retired())
 }
 
-/// The service's signatures in the order of their builds, except those that an activation has carried over to a
-/// later entry, and then its bars.
-fn rulings(services: &Services, name: &str) -> impl Iterator<Item = Ruling> {
-    let all = services.history(name).flat_map(|(build, state)| {
-        [(&state.ordered, false), (&state.revoked, true), (&state.allowed, true)]
-            .into_iter()
-            .flat_map(move |(bugs, is_revoked)| {
-                bugs.iter().map(move |(&bug, &entry)| Ruling {
-                    entry,
-                    signature: Signature { build, bug },
-                    is_revoked,
-                })
-            })
-    });
-    let carried = services.carried_over(name);
-    let is_its = move |it: &Ruling| {
-        services.build(it.signature.build).is_some_and(|it| it.module.name == name)
-    };
-    all.filter(move |it| !carried.contains(&it.entry)).chain(services.bars().filter(is_its))
+/// What this fleet and `export` have decided about the service of `module`, except on that build itself.
+fn all_decisions(session: &Session, module: &Module, export: Option<&OpenExport>) -> Vec<Decision> {
+    let mut all = decisions(session.history(), &module.name, false);
+    let module_of =
+        |it: &Decision| Some(&session.chain().services().build(it.key().1.build)?.module);
+    all.retain(|it| it.origin != Origin::Shared || module_of(it) != Some(module));
+    all.extend(export.into_iter().flat_map(|it| decisions(&it.history, &module.name, true)));
+    all
 }
 
 /// No member could replay these `copies`, so they may all be a liar's. Unless they show exactly where the bug is, those of
@@ -381,6 +382,12 @@ fn compare(
     finding.doubt.take_if(|_| !finding.names.is_empty());
     Ok(finding)
 }
+
+const NO_MODULE: &str = "the module of its build cannot be loaded";
+
+const NO_EVIDENCE: &str = "fewer than f+1 members that answer have its evidence";
+
+const OTHER_OBSERVERS: &str = "its observation named hosts or datacenters that this fleet lacks; give `cordon observe` for it again";
 
 const HEARSAY: &str = "every copy of its evidence may be a liar's, since too few of the hosts that ordered it have one";
 

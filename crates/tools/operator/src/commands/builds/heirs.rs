@@ -5,23 +5,26 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use cordon_ledger::{BugId, BuildId, LogIndex, Services, Signature, SignatureState};
 
 use super::findings::Findings;
-use crate::client::evidence::load_program;
 use crate::client::session::Session;
 
-pub(crate) fn latest_entry(session: &mut Session, index: LogIndex) -> Result<LogIndex> {
-    follow(&session.chain().shared_services(), index, |signature, build| {
-        match load_program(session, build) {
-            Ok(program) if program.is_retired() => Ok(Vec::new()),
-            Ok(program) => Findings::on(program).names_of(session, signature),
-            Err(error) => {
-                eprintln!("warning: {error:#}");
-                Ok(Vec::new())
-            }
-        }
+/// There are several if an upgrade of 0.1.0 has split the bug.
+pub(super) fn latest_entries(session: &mut Session, index: LogIndex) -> Result<BTreeSet<LogIndex>> {
+    let services = session.chain().shared_services();
+    // A bar stands for the entry that its bug has had since, or else for that of its name on the present builds.
+    let is_command = session.history().entry(index).is_some_and(|it| it.1.command().is_some());
+    let barred = session.history().signature_at(index).filter(|_| is_command);
+    let stand_in = barred.and_then(|it| {
+        let build = services.get(session.history().service_name(it.build)?)?.active;
+        services.ordered_at(it).or(services.ruling(Signature { build, ..it }).map(|it| it.entry))
+    });
+    follow(&services, stand_in.unwrap_or(index), |signature, build| {
+        let names = Findings::names_on(session, signature, build);
+        let names = names.inspect_err(|error| eprintln!("warning: {error:#}")).unwrap_or_default();
+        Ok(names.into_iter().filter(|it| it.1.is_same).map(|it| it.0).collect())
     })
 }
 
@@ -30,7 +33,11 @@ fn follow(
     services: &Services,
     index: LogIndex,
     mut names_on: impl FnMut(Signature, BuildId) -> Result<Vec<BugId>>,
-) -> Result<LogIndex> {
+) -> Result<BTreeSet<LogIndex>> {
+    // Such an entry may be linked to another bug that has come to share its name.
+    if services.is_enforced_at(index) {
+        return Ok([index].into());
+    }
     let mut heirs = BTreeSet::new();
     for linked in services.heirs(index) {
         let mut found = Vec::new();
@@ -50,22 +57,15 @@ fn follow(
         }
         heirs.extend(if found.is_empty() { vec![linked] } else { found });
     }
-    match Vec::from_iter(heirs)[..] {
-        [only] => Ok(only),
-        ref all => {
-            let entries = Vec::from_iter(all.iter().map(LogIndex::to_string)).join(", ");
-            bail!(
-                "an upgrade has split entry {index} into the entries {entries}; name each of those"
-            )
-        }
-    }
+    Ok(heirs)
 }
 
 #[cfg(test)]
 mod tests {
     use cordon_ledger::{Command, Moved, Ruling};
 
-    use super::super::findings::{Decision, Finding, Name, Origin};
+    use super::super::decisions::{Decision, Origin};
+    use super::super::findings::{Finding, Name};
     use super::super::plan::Plan;
     use super::*;
     use crate::testing::{ToyLog, on, toy};
@@ -95,9 +95,12 @@ mod tests {
     #[test]
     fn an_entry_from_before_an_activation_still_names_its_bug() {
         let (mut log, old, now) = upgraded_twice();
-        assert_eq!(old.map(|it| follow(log.services(), it, native_names).unwrap()), now);
+        assert_eq!(
+            old.map(|it| follow(log.services(), it, native_names).unwrap()),
+            now.map(|it| BTreeSet::from([it]))
+        );
         let fixed = old.map(|it| follow(log.services(), it, |_, _| Ok(Vec::new())).unwrap());
-        assert_eq!(fixed, [old[0], now[1], old[2]]);
+        assert_eq!(fixed, [old[0], now[1], old[2]].map(|it| BTreeSet::from([it])));
 
         log.give(Command::Allow(now[0]));
         log.give(Command::Revoke(now[1]));
@@ -130,17 +133,11 @@ mod tests {
             let decisions = [0, 2].map(|at| {
                 let (signature, name) =
                     (on(0, at + 1), Name { evidence: "".into(), is_same: true });
-                Decision {
-                    origin: Origin::Earlier,
-                    ruling: Ruling { entry: old[usize::from(at)], signature, is_revoked: at == 0 },
-                    is_undone: false,
-                    finding: Finding {
-                        names: [([at + 21; 16], name)].into(),
-                        ..Finding::default()
-                    },
-                }
+                let ruling = Ruling { entry: old[usize::from(at)], signature, is_revoked: at == 0 };
+                let names = [([at + 21; 16], name)].into();
+                (Decision::new(Origin::Earlier, ruling), Finding { names, ..Finding::default() })
             });
-            Plan::new(log.services(), BuildId(2), &toy(2), decisions.into()).moved
+            Plan::new(log.history(), BuildId(2), &toy(2), decisions.into()).moved
         };
         log.give(Command::AddBuild { module: toy(2), moved: links(&log), is_newest: false });
         for (earlier, later) in old.into_iter().zip(now) {

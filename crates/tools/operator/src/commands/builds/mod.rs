@@ -1,41 +1,49 @@
-//! Adds a native build to a service, and retires those that no longer run.
+//! Adds a native build to a service, and gives it every decision that has been made about the service's bugs.
 //!
-//! The service's signatures hold for every enrolled build, so nothing is carried over. But an edit can give a bug
-//! another name. `findings` replays the stored evidence to learn those names, and `plan` says what the log lacks.
+//! The service's signatures hold for every enrolled build. But an edit can give a bug another name, and an export or a
+//! retired service shares nothing. `decisions` reads what was decided, `findings` replays the stored evidence to learn each
+//! bug's names, and `plan` says what the log lacks. An upgrade, a rollback, an enrolment and an import all go that one way.
 
+mod decisions;
 mod findings;
-pub mod heirs;
+mod heirs;
+pub mod observing;
 mod plan;
 mod retired;
-pub mod siblings;
+pub mod standing;
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
-use cordon_ledger::{
-    BuildId, Command, Digest, HostId, LogIndex, MOVED_BUGS_MAX, Module, Moved, Signature,
-};
+use cordon_ledger::{Build, BuildId, Command, Digest, MOVED_BUGS_MAX, Module, Moved, Signature};
 use cordon_sandbox::Program;
 
 use crate::audit::export::{Export, OpenExport};
 use crate::client::evidence::read_module;
+use crate::client::history::History;
 use crate::client::session::Session;
-use crate::commands::exploits::submit;
+use crate::commands::exploits;
+use crate::commands::observers::Hold;
 use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
-use crate::commands::submit::{submit_command, submit_with_module};
+use crate::commands::submit::{PendingCommand, submit, submit_command, submit_with_module};
 use crate::file::{self, Format};
-use crate::limits;
-use crate::monitoring::servers::FleetCensus;
 use findings::Findings;
+use observing::Observing;
 use plan::Plan;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; run `cordon upgrade` again")]
+struct Outdated(&'static str);
 
 pub(crate) struct NativeBuild {
     module: Module,
     bytes: Bytes,
     findings: Findings,
+    /// Whether hosts may still be fetching the module.
+    is_spreading: bool,
 }
 
 impl NativeBuild {
@@ -49,11 +57,23 @@ impl NativeBuild {
         let path = module_path(cache, module.digest);
         file::replace(&path, &bytes)?;
         let findings = Findings::on(Program::load(&path, &cache.join("code"))?);
-        Ok(Self { module, bytes, findings })
+        Ok(Self { module, bytes, findings, is_spreading: false })
     }
 
-    /// Returns once this is the newest build of its service, which must be enrolled already. If this is interrupted,
-    /// running it again carries on where it stopped. `command` is what the operator has run, for an error to quote.
+    pub fn enrolled(session: &mut Session, build: BuildId) -> Result<Self> {
+        let bytes = read_module(session, build)?;
+        let known = session.chain().services().build(build).context("no such build")?;
+        Self::load(session, known.module.clone(), bytes.into())
+    }
+
+    /// The build that a draft adds, if it adds one.
+    pub fn of(session: &Session, pending: &PendingCommand) -> Result<Option<Self>> {
+        let Command::AddBuild { module, .. } = &pending.signed.command else { return Ok(None) };
+        Self::load(session, module.clone(), pending.module.clone()).map(Some)
+    }
+
+    /// Returns once this is the newest build of its service. If this is interrupted, running it again carries on
+    /// where it stopped. `command` is what the operator has run, for an error to quote.
     pub fn add(
         &mut self,
         session: &mut Session,
@@ -61,79 +81,174 @@ impl NativeBuild {
         command: &str,
     ) -> Result<Report> {
         self.follow_bars(session, consent)?;
-        let before = newest(session, &self.module.name)?;
-        if self.id(session).ok() != Some(before) {
-            let plan = self.plan(session, None)?;
-            if let Some(objection) = plan.report.objection(consent, command) {
-                bail!("the upgrade has stopped, because of these entries:\n{objection}");
-            }
-            if self.id(session).is_err() {
-                // Guards go on checking requests on the old build, until the new one has all its signatures.
-                let moved = &plan.moved[..plan.moved.len().min(MOVED_BUGS_MAX)];
-                let is_whole =
-                    moved == plan.moved && plan.exploits.is_empty() && plan.barred.is_empty();
-                self.submit(session, moved, is_whole)?;
-            }
-            await_modules(session);
+        let name = self.module.name.clone();
+        if session.chain().services().get(&name).is_none() {
+            // The replays come first, so that the revocations follow the enrolment at once.
+            self.findings.of(session, &self.module, None)?;
+            submit_with_module(session, Command::Enrol(self.module.clone()), self.bytes.clone())?;
+            self.is_spreading = true;
         }
-        let (report, id) = (self.complete(session, None)?, self.id(session)?);
-        let retired = on_retired_engine(session, &self.module.name)?;
+        let (before, observing) = (newest(session, &name)?, self.left_to_observe(session));
+        observing.begin(session)?;
+        let retired = on_retired_engine(session, &name)?;
+        while self.id(session).ok() != Some(before) {
+            let plan = self.plan(session, None)?;
+            plan.report.ensure_consent(consent, command, STOPPED)?;
+            self.is_spreading = true;
+            // Guards go on checking requests on the old build, until the new one has all its signatures.
+            let moved = &plan.moved[..plan.moved.len().min(MOVED_BUGS_MAX)];
+            let is_whole = moved == plan.moved && plan.needs_only_moves();
+            if self.id(session).is_ok() && !(is_whole && retired.is_empty()) {
+                break;
+            }
+            let addition = self.addition(moved, is_whole);
+            let bytes = self.bytes.clone();
+            let check = |session: &mut Session| {
+                self.check(session, &addition)?.ensure_consent(consent, command, STOPPED)
+            };
+            match submit(session, addition.clone(), bytes, &Default::default(), check) {
+                Err(error) if error.is::<Outdated>() => {}
+                Err(error) => return Err(error),
+                Ok(_) => break,
+            }
+        }
+        let (mut report, id) = (self.complete(session, None, &observing)?, self.id(session)?);
         if !retired.is_empty() {
             submit_command(session, Command::RetireBuilds(retired))?;
-            return self.complete(session, None);
+            return self.catch_up(session);
         }
-        if newest(session, &self.module.name)? != id {
-            ensure!(newest(session, &self.module.name)? == before, OVERTAKEN);
+        if newest(session, &name)? != id {
+            ensure!(newest(session, &name)? == before, OVERTAKEN);
+            // Detectors sign each later bug on this build too, so no new signature may hold this up.
+            report.ensure_consent(consent, command, STOPPED)?;
             self.submit(session, &[], true)?;
+            report = self.catch_up(session)?;
         }
         Ok(report)
     }
 
-    /// Gives this build, which is enrolled, all that the service's other builds and `export` have decided.
-    pub fn complete(
+    /// What was observed when the service was retired, unless its enrolment since has gone past that.
+    fn left_to_observe(&self, session: &Session) -> Observing {
+        let (log, name) = (session.history(), &self.module.name);
+        let services = log.chain.services();
+        let is_first = services.get(name).is_some_and(|it| {
+            services.sharing(it.active).count() == 1 && !services.has_links(it.active)
+        });
+        let then = log.before_retirements(name).next().filter(|_| is_first);
+        Observing::new(log, name, Hold::Enrol, then.map(|it| (it, log.chain.fleet())))
+    }
+
+    /// Gives this build, which is enrolled, all that `export` has decided.
+    pub fn import(
+        &mut self,
+        session: &mut Session,
+        export: &OpenExport,
+        observing: &Observing,
+    ) -> Result<Report> {
+        self.findings.follow_bars(session, &self.module, Some(export))?;
+        self.complete(session, Some(export), observing)
+    }
+
+    /// Gives this build whatever the log has gained since its last plan.
+    fn catch_up(&mut self, session: &mut Session) -> Result<Report> {
+        let observing = Observing::new(session.history(), &self.module.name, Hold::Enrol, None);
+        self.complete(session, None, &observing)
+    }
+
+    /// Gets the signatures confirmed that this build, which is enrolled, is to enforce. That needs no operator's seal.
+    pub fn hand_in(&mut self, session: &mut Session) -> Result<()> {
+        let (enforced, _) = self.plan(session, None)?.take_exploits(self.id(session)?);
+        if !enforced.is_empty() {
+            await_modules(session);
+        }
+        exploits::submit(session, enforced, &self.findings.new)
+    }
+
+    /// Carries the standing of each bug to this build, which is enrolled, from the service's other builds and `export`.
+    /// What lets requests through comes before what blocks them.
+    fn complete(
         &mut self,
         session: &mut Session,
         export: Option<&OpenExport>,
+        observing: &Observing,
     ) -> Result<Report> {
-        session.poll_log();
-        let (Plan { moved, barred, exploits, mut links, report }, build) =
-            (self.plan(session, export)?, self.id(session)?);
+        session.catch_up();
+        let (mut plan, build) = (self.plan(session, export)?, self.id(session)?);
+        if !plan.outweighed.is_empty() {
+            for bug in plan.outweighed {
+                standing::revoke(session, Signature { build, bug }, None, &Bytes::new())?;
+            }
+            plan = self.plan(session, export)?;
+        }
+        let (enforced, observed) = plan.take_exploits(build);
+        let Plan { moved, revoked, observers, mut links, report, .. } = plan;
         moved.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
-        for bug in barred {
-            submit_command(session, Command::Bar(Signature { build, bug }))?;
+        for (bug, evidence) in revoked {
+            standing::revoke(session, Signature { build, bug }, None, &evidence)?;
         }
-        if !exploits.is_empty() {
-            let exploits = exploits.into_iter().map(|(bug, it)| (Signature { build, bug }, it));
-            submit(session, exploits.collect(), &self.findings.new)?;
+        if std::mem::take(&mut self.is_spreading) || enforced.len() + observed.len() > 0 {
+            await_modules(session);
         }
+        exploits::submit(session, enforced, &self.findings.new)?;
+        observing.hold(session, !observed.is_empty())?;
+        exploits::submit(session, observed, &self.findings.new)?;
         ensure!(self.id(session)? == build, OVERTAKEN);
+        observing.carry(session, build, observers)?;
+        if export.is_none() {
+            observing.end(session)?;
+        }
         links.retain(|it| session.chain().services().knows(Signature { build, bug: it.from }));
         links.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
         Ok(report)
     }
 
-    /// Repeats the replays, for an operator who is asked to approve this build with the `claimed` moves.
+    /// Repeats the replays, for an operator who is asked to approve `command`.
     pub fn review(
         &mut self,
         session: &mut Session,
-        claimed: &[Moved],
+        command: &Command,
         consent: &Consent,
     ) -> Result<Report> {
         self.follow_bars(session, consent)?;
-        let plan = self.plan(session, None)?;
-        let found = BTreeSet::from_iter(plan.moved.iter().chain(&plan.links));
-        let claimed = BTreeSet::from_iter(claimed);
-        let build = newest(session, &self.module.name)?;
-        let ruling = |bug| session.chain().services().ruling(Signature { build, bug });
-        let revoked = plan.moved.iter().filter(|it| {
-            it.linked_entry().is_none() && ruling(it.from).is_some_and(|it| it.is_revoked)
-        });
+        self.plan(session, None)?;
+        self.check(session, command)
+    }
+
+    /// Fails unless `command` fits the log as it is now. It replays only what is new since the last plan.
+    fn check(&mut self, session: &mut Session, command: &Command) -> Result<Report> {
+        session.catch_up();
+        let (plan, build) = (self.plan(session, None)?, newest(session, &self.module.name)?);
+        let Command::AddBuild { moved, is_newest, .. } = command else { return Ok(plan.report) };
+        let services = session.chain().services();
+        let plain = |it: &Moved| (services.first_name(Signature { build, bug: it.from }), it.to);
+        let found = BTreeSet::from_iter(plan.moved.iter().chain(&plan.links).map(plain));
+        let claimed = BTreeSet::from_iter(moved.iter().map(plain));
+        let misstated = "that command misstates which bugs have moved, unless it needs --imported";
+        ensure!(claimed.is_subset(&found), Outdated(misstated));
+        if self.id(session).is_ok() && !is_newest {
+            // It only adds names, and so accepts no doubt.
+            return Ok(Report::new(&self.module));
+        }
+        let ruling = |it: &Moved| services.ruling(Signature { build, bug: it.from });
+        let mut needed = plan.moved.iter().filter(|it| it.linked_entry().is_none());
+        let revoked = needed.clone().filter(|it| ruling(it).is_some_and(|it| it.is_revoked));
+        let is_claimed = |it: &Moved| claimed.contains(&plain(it));
+        ensure!(revoked.take(MOVED_BUGS_MAX).all(is_claimed), Outdated(misstated));
+        let is_whole =
+            plan.needs_only_moves() && needed.all(|it| is_claimed(it) || ruling(it).is_none());
         ensure!(
-            claimed.is_subset(&found)
-                && revoked.take(MOVED_BUGS_MAX).all(|it| claimed.contains(it)),
-            "that command misstates which bugs have moved; run `cordon upgrade` again"
+            is_whole || !is_newest,
+            Outdated("that build would lack a signature that is newer than the command")
         );
         Ok(plan.report)
+    }
+
+    /// Whether this build, which is enrolled, has every signature and revocation that it can be given.
+    pub fn is_whole(&mut self, session: &mut Session) -> Result<bool> {
+        match self.review(session, &self.addition(&[], true), &Consent::default()) {
+            Err(error) if error.is::<Outdated>() => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
     }
 
     fn follow_bars(&mut self, session: &mut Session, consent: &Consent) -> Result<()> {
@@ -144,7 +259,7 @@ impl NativeBuild {
     fn plan(&mut self, session: &mut Session, export: Option<&OpenExport>) -> Result<Plan> {
         let decisions = self.findings.of(session, &self.module, export)?;
         let build = newest(session, &self.module.name)?;
-        Ok(Plan::new(session.chain().services(), build, &self.module, decisions))
+        Ok(Plan::new(session.history(), build, &self.module, decisions))
     }
 
     fn id(&self, session: &Session) -> Result<BuildId> {
@@ -152,17 +267,42 @@ impl NativeBuild {
         enrolled.find(|it| it.1.module == self.module).map(|it| it.0).context(OVERTAKEN)
     }
 
+    fn addition(&self, moved: &[Moved], is_newest: bool) -> Command {
+        Command::AddBuild { module: self.module.clone(), moved: moved.to_vec(), is_newest }
+    }
+
+    /// For a build that is enrolled. It must not be enrolled again if another operator has retired it.
     fn submit(&self, session: &mut Session, moved: &[Moved], is_newest: bool) -> Result<()> {
-        let (module, moved) = (self.module.clone(), moved.to_vec());
-        let command = Command::AddBuild { module, moved, is_newest };
-        submit_with_module(session, command, self.bytes.clone()).map(drop)
+        self.id(session)?;
+        submit_with_module(session, self.addition(moved, is_newest), self.bytes.clone()).map(drop)
     }
 }
+
+/// A line for each build whose upgrade has not run to its end, so that its servers may lack signatures.
+pub(crate) fn unfinished_upgrades(log: &History) -> Vec<String> {
+    let services = log.chain.services();
+    let has_been_newest = |module: &Module| {
+        let mut commands = log.commands().map(|it| it.1);
+        commands.any(|it| matches!(it, Command::AddBuild { module: its, is_newest: true, .. } if its == module))
+    };
+    let later = services
+        .iter()
+        .flat_map(|(name, it)| services.enrolled(name).filter(|build| build.0 > it.active));
+    let line = |(id, build): (BuildId, &Build)| {
+        format!(
+            "{}: the upgrade to build {} is unfinished; run `cordon upgrade` again",
+            build.module.name, id.0
+        )
+    };
+    later.filter(|it| !has_been_newest(&it.1.module)).map(line).collect()
+}
+
+const STOPPED: &str = "the upgrade has stopped, because of these entries";
 
 const OVERTAKEN: &str =
     "another operator has changed this service's builds meanwhile; see `cordon log`";
 
-fn newest(session: &Session, service: &str) -> Result<BuildId> {
+pub(super) fn newest(session: &Session, service: &str) -> Result<BuildId> {
     let known = session.chain().services().get(service);
     known.map(|it| it.active).with_context(|| format!("no service named `{service}` is enrolled"))
 }
@@ -175,47 +315,17 @@ pub(crate) fn on_retired_engine(session: &mut Session, service: &str) -> Result<
     Ok(BTreeSet::from_iter((!is_native).then_some(first)))
 }
 
-/// Retires the `named` builds of a service, or with none named, all but its newest.
-pub(crate) fn retire(
-    session: &mut Session,
-    service: &str,
-    named: &[u32],
-    force: bool,
-) -> Result<LogIndex> {
-    let newest = newest(session, service)?;
-    let mut builds =
-        BTreeSet::from_iter(session.chain().services().enrolled(service).map(|it| it.0));
-    if let Some(unknown) = named.iter().find(|&&it| !builds.contains(&BuildId(it))) {
-        bail!("{service} has no build {unknown}; `cordon status` lists its builds");
-    }
-    ensure!(builds.len() > 1, "{service} has only one build");
-    builds.retain(|&it| named.contains(&it.0) || (named.is_empty() && it != newest));
-    if !force {
-        ensure_unused(session, service, |build| build.is_some_and(|it| builds.contains(&it)))?;
-    }
-    submit_command(session, Command::RetireBuilds(builds))
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{ToyLog, toy};
 
-/// Fails if a host says that a server of `service` runs a build that `is_retired`.
-pub(crate) fn ensure_unused(
-    session: &mut Session,
-    service: &str,
-    is_retired: impl Fn(Option<BuildId>) -> bool,
-) -> Result<()> {
-    let mut hosts = session.hosts();
-    let census = FleetCensus::take(session, &hosts, limits::THOROUGH_PASSES);
-    let names = |hosts: &[HostId]| session.history().some_names(hosts);
-    let builds = census.servers(session, service).unwrap_or_default().builds.into_iter();
-    let users =
-        BTreeSet::from_iter(builds.filter(|it| is_retired(it.build)).flat_map(|it| it.hosts));
-    ensure!(
-        users.is_empty(),
-        "servers still run what this would retire, on {}; replace or stop them, or add --force",
-        names(&Vec::from_iter(users))
-    );
-    hosts.retain(|&host| census.version(host).is_none());
-    if !hosts.is_empty() {
-        eprintln!("warning: these hosts did not say what their servers run: {}", names(&hosts));
+    #[test]
+    fn an_upgrade_is_a_gap_until_its_build_has_been_the_newest() {
+        let mut log = ToyLog::new();
+        for (version, is_newest, gaps) in [(1, false, 1), (1, true, 0), (0, true, 0)] {
+            log.give(Command::AddBuild { module: toy(version), moved: Vec::new(), is_newest });
+            assert_eq!(unfinished_upgrades(log.history()).len(), gaps);
+        }
     }
-    Ok(())
 }

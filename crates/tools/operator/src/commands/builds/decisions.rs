@@ -1,0 +1,124 @@
+//! Reads from a log where each of a service's bugs stands: in force, observed, revoked or allowed again.
+
+use std::collections::BTreeMap;
+
+use cordon_ledger::{
+    BugId, BuildId, Command, LogIndex, Moved, Observers, Ruling, Services, Signature,
+};
+use cordon_native::BugName;
+
+use crate::client::history::History;
+
+/// Where a decision was made. Of two about one bug, the lesser wins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Origin {
+    /// On a build whose signatures the new one shares.
+    Shared,
+    /// On a build that this fleet has left behind, by an activation or by retiring the service.
+    Earlier,
+    Export,
+}
+
+#[derive(Clone)]
+pub(super) struct Decision {
+    pub origin: Origin,
+    pub ruling: Ruling,
+    /// The first of the builds that shared this decision.
+    pub era: BuildId,
+    /// Whether the revocation has since been undone. It then only outweighs earlier decisions.
+    pub is_undone: bool,
+    /// Whether it is a bar, which has no evidence.
+    pub is_bar: bool,
+    /// Whether it comes from an export or a retired service, and the log does not say that it has been carried over.
+    pub is_pending: bool,
+    /// Every name that a revocation held for.
+    pub revoked_names: Vec<BugId>,
+    /// Who only observed the signature, if that is to be carried over.
+    pub observers: Option<Observers>,
+}
+
+impl Decision {
+    pub fn new(origin: Origin, ruling: Ruling) -> Self {
+        let (is_undone, is_bar, is_pending, revoked_names, observers) = Default::default();
+        let era = ruling.signature.build;
+        Self { origin, ruling, era, is_undone, is_bar, is_pending, revoked_names, observers }
+    }
+
+    pub fn key(&self) -> (Origin, Signature) {
+        (self.origin, self.ruling.signature)
+    }
+}
+
+/// The service's signatures in the order of their builds, except those that an activation has carried over to a
+/// later entry, and then its bars.
+pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<Decision> {
+    let (now, mut all) = (log.chain.services(), Vec::new());
+    let active = now.get(service).map(|it| it.active);
+    let decision = |ruling: Ruling, is_undone: bool| {
+        let signature @ Signature { build, .. } = ruling.signature;
+        let retired = log.before_retirement_of(build);
+        let then = retired.unwrap_or(now);
+        let origin = match now.sharing(build).any(|it| Some(it.0) == active) {
+            _ if is_export => Origin::Export,
+            true => Origin::Shared,
+            false => Origin::Earlier,
+        };
+        let bug = Moved::link(signature.bug, ruling.entry).to;
+        let is_linked = active.is_some_and(|build| now.knows(Signature { build, bug }));
+        let is_pending = is_export || (retired.is_some() && !is_linked);
+        let observers = match origin {
+            Origin::Shared => now.named_observers(signature).cloned(),
+            _ => is_pending.then(|| observers_in(then, signature)),
+        };
+        let names = (ruling.is_revoked && !is_undone).then(|| then.names_of(signature));
+        Decision {
+            era: then.sharing(build).next().map_or(build, |it| it.0),
+            revoked_names: names.unwrap_or_default(),
+            is_undone,
+            is_pending,
+            observers,
+            ..Decision::new(origin, ruling)
+        }
+    };
+    let carried = now.carried_over(service);
+    for (build, it) in now.history(service) {
+        for (bugs, is_revoked, is_undone) in
+            [(&it.ordered, false, false), (&it.revoked, true, false), (&it.allowed, true, true)]
+        {
+            for (&bug, &entry) in bugs.iter().filter(|it| !carried.contains(it.1)) {
+                let signature = Signature { build, bug };
+                all.push(decision(Ruling { entry, signature, is_revoked }, is_undone));
+            }
+        }
+    }
+    // The state forgets a bar that is allowed or whose service is retired, so these come from the entries.
+    for (entry, command) in log.commands() {
+        if let Command::Bar(signature) = *command
+            && log.service_name(signature.build) == Some(service)
+            && now.ordered_at(signature).is_none()
+        {
+            let then = log.before_retirement_of(signature.build).unwrap_or(now);
+            let is_undone = then.ruling(signature).is_none_or(|it| !it.is_revoked);
+            let ruling = Ruling { entry, signature, is_revoked: true };
+            all.push(Decision { is_bar: true, ..decision(ruling, is_undone) });
+        }
+    }
+    all
+}
+
+pub(super) fn observers_in(services: &Services, signature: Signature) -> Observers {
+    let groups = services.observing_groups(signature, BugName::id_covers);
+    groups.and(services.observers(signature)).cloned().unwrap_or_default()
+}
+
+/// The last entry by which operators revoked or allowed each bug that `build` shares, by the bug's first name.
+pub(super) fn last_words(log: &History, build: BuildId) -> BTreeMap<BugId, LogIndex> {
+    let services = log.chain.services();
+    let word = |(at, command): (_, &Command)| {
+        let (Command::Revoke(entry) | Command::Allow(entry)) = *command else { return None };
+        let signature = log.signature_at(entry)?;
+        let is_shared = services.sharing(build).any(|it| it.0 == signature.build);
+        is_shared.then(|| (services.first_name(signature), at))
+    };
+    log.commands().filter_map(word).collect()
+}

@@ -1,0 +1,64 @@
+"""Versions of one small server, for cases about upgrades and restores."""
+
+import re
+
+from rig.program import WORK, cordon, summary, wait_for
+from rig.servers import MAIN, Server
+from rig.services import COMMANDS
+
+BUGS = "ABCD"
+FUNCTION = """__attribute__((noinline)) static void %(function)s(const char *text) {
+    volatile char *field = malloc(%(size)d);
+    for (long at = 0; text[at]; at++) field[at] = text[at];
+    sink += field[0] + '%(bug)s';
+    free((void *)field);
+}
+"""
+
+
+def overrun(bug, length=18):
+    """By default it overruns the block by two bytes, which a server survives."""
+    return f"{bug} ".encode() + b"x" * length
+
+
+def app(version, renamed="", size=16):
+    """Builds a version of the service `app`. Each bug in `renamed` has a name that no other version gives it."""
+    (folder := WORK / "services" / f"app{version}").mkdir(parents=True)
+    functions = {bug: f"copy_{bug}{version if bug in renamed else ''}" for bug in BUGS}
+    source = f"int version = {version};\n"
+    source += "".join(FUNCTION % {"function": name, "size": size, "bug": bug} for bug, name in functions.items())
+    calls = "\n".join(f'if (!strcmp(line, "{bug}")) {function}(argument);' for bug, function in functions.items())
+    (folder / "server.c").write_text(COMMANDS % {"source": source, "calls": calls} + MAIN)
+    (folder / "service.toml").write_text('name = "app"\ncommand = ["./server", "7000"]\n')
+    cordon("cc", "-O2", "-w", "-o", "server", "server.c", cwd=folder)
+    cordon("service", "build", folder)
+    return folder
+
+
+def linked_server(host, folder, **options):
+    """A server that its agent knows of."""
+    server = Server(host, folder, **options)
+    wait_for(lambda: any(it["pid"] == server.process.pid for it in host.status().get("servers", [])))
+    return server
+
+
+def sign(fleet, request):
+    """Has the request signed on every enrolled build, and returns the entry by which the newest blocks or counts it."""
+    detector = next(host for host in fleet.split()[1] if host.is_alive())
+    wait_for(lambda: detector.detect(request)[0] in (200, 202))
+    wait_for(lambda: not any(host.status().get("unordered") for host in fleet.running()))
+    fleet.settle()
+    return wait_for(lambda: (reply := detector.check(request)).get("entry") or reply.get("would_block"))
+
+
+def with_approvals(fleet, *words):
+    """Gives a command as the guide says: the other operator approves each draft, and a long command is run again."""
+    done, by = fleet.attempt(*words), "operator"
+    while draft := re.search(r"cordon approve ([^-\s`][^\s`]*)`", done.stderr):
+        by = "bob" if by == "operator" else "operator"
+        export = words[-1] if words[0] == "import" or "--imported" in words else None
+        done = fleet.attempt("approve", draft[1], *(["--imported", export] if export else []), by=by)
+        if done.returncode == 0 and words[0] in ("import", "enrol", "upgrade"):
+            done, by = fleet.attempt(*words), "operator"
+    assert done.returncode == 0, f"cordon {words}: {summary(done)}\n{fleet.command('log')}"
+    fleet.settle()
