@@ -146,7 +146,9 @@ pub(crate) fn record(record: &Record) -> String {
         Record::Staged(_, it) => format!("staged bug {}", sandbox::number(it.signature)),
         Record::Certificate(it) => format!("certificate {}", confirmation(&it.confirmation)),
         Record::Block(logged) => format!("block #{}", logged.height),
-        Record::Detection(..) => "its detection".to_owned(),
+        Record::Detection(_, it) => {
+            format!("its detection of {}", signatures(&Vec::from_iter(it.signatures())))
+        }
         other => format!("{other:?}"),
     }
 }

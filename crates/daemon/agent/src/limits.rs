@@ -342,6 +342,11 @@ pub const POSTED_DETECTION_BYTES_MAX: usize = 256 << 20;
 /// longer than this, the detector is told that the host is busy, and keeps its input.
 pub const DETECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The same limit on the whole call, with the wait for the sandbox and the replay. An input gets as long again for
+/// each so many bytes, or one that uses all of its budget could never be called harmless.
+pub const DETECTION_CALL_MAX: Duration = Duration::from_secs(9);
+pub const BYTES_PER_DETECTION_CALL: usize = 512 << 10;
+
 /// This many sampled requests may be in memory to be tried as detections. Further ones are skipped.
 pub const SAMPLED_REQUESTS_MAX: usize = 256;
 

@@ -12,7 +12,7 @@
 //! |---|---|
 //! | `host` | Takes each input to the part that it is for, and each part's output to where it goes |
 //! | `recovery` | Brings a host from a start to being ready, and to voting |
-//! | `detections` | Answers detectors, and keeps each accepted input until the log has its bugs |
+//! | `detections` | Answers detectors, and keeps each accepted input until the log has its bugs on every build |
 //! | `membership` | Holds the seat on the committee, the keys for it and the clock of its term |
 //! | `health` | Tracks the signs of trouble that a host reports to operators |
 //! | `storage` | Decides what the disk keeps, copies and drops: checkpoints, old blocks, evidence and modules |

@@ -47,8 +47,13 @@ pub const LAG_HALF_LIFE: Time = Time::from_millis(500);
 pub const CONFIRMATION_WAIT: Time = Time::from_secs(4);
 /// With this many detectors waiting for a reply, further ones are told that the host is busy.
 pub const WAITING_DETECTORS_MAX: usize = 1024;
-/// The pause after the sandbox could not be run on a new build, so that the host does not spin.
-pub const UPGRADE_RETRY_AFTER: Time = Time::from_secs(1);
+/// A host keeps this many different inputs for one signature. A further one is not answered as kept.
+pub const INPUTS_PER_SIGNATURE_MAX: usize = 8;
+/// It keeps a second one only below this many inputs and bytes in all, which is half of intake's limits.
+pub const SPARE_ROOM: (usize, usize) = (512, 8 << 20);
+/// The pause after an input could not be replayed on another build, and how often it doubles.
+pub const FOLLOW_RETRY_AFTER: Time = Time::from_secs(1);
+pub const FOLLOW_RETRY_DOUBLINGS: u32 = 4;
 
 // The recovery query.
 

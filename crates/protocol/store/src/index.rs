@@ -1,7 +1,7 @@
 //! The position in the store of each block and each candidate. The index is kept only in memory,
 //! and is rebuilt at a start by scanning the whole file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use cordon_host::{Candidates, Record};
@@ -37,6 +37,8 @@ pub(crate) struct Index {
     /// The digest and the position of each capture, under both that digest and its trimmed input's.
     pub originals: BTreeMap<Digest, (Digest, FileSpan)>,
     pub staged: BTreeMap<(Epoch, Signature), FileSpan>,
+    /// The detections that no pruning may drop.
+    pub unsettled: BTreeSet<Digest>,
 }
 
 /// What a start must know of a record to decide whether to read it again.
@@ -68,6 +70,8 @@ impl Index {
                     let digest = Digest::of_bytes(&input);
                     self.originals.extend([trimmed, digest].map(|key| (key, (digest, span))));
                 }
+                Record::Unsettled { id, .. } => _ = self.unsettled.insert(id),
+                Record::Settled(id) => _ = self.unsettled.remove(&id),
                 Record::Staged(epoch, it) => {
                     self.staged.insert((epoch, it.signature), span);
                     return Ok(Kind::Unneeded);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use cordon_host::{Prune, Record};
-use cordon_ledger::{Chain, Height, encode};
+use cordon_ledger::{Chain, Digest, Height, encode};
 
 use crate::disk::Disk;
 use crate::frame::FrameKey;
@@ -20,6 +20,8 @@ pub(crate) struct PrunePlan {
     /// The blocks that hold a signature in force, and the blocks that cover those. They are kept
     /// because a new host needs their certificates.
     in_force: BTreeSet<Height>,
+    /// The detections to keep, whatever the state says of their signatures.
+    unsettled: BTreeSet<Digest>,
 }
 
 /// A pruned copy of the store, with its own index.
@@ -49,6 +51,7 @@ impl PrunePlan {
             state,
             through,
             in_force,
+            unsettled: index.unsettled.clone(),
         })
     }
 
@@ -58,7 +61,7 @@ impl PrunePlan {
         Ok(match Record::block_heading(body) {
             Some((height, ..)) => height > self.through || self.in_force.contains(&height),
             None if log_height > self.state.height() => true,
-            None => !index::decode(body)?.is_obsolete(&self.state, self.through),
+            None => !index::decode(body)?.is_obsolete(&self.state, self.through, &self.unsettled),
         })
     }
 

@@ -71,3 +71,16 @@ fn an_input_that_gets_no_voucher_does_not_keep_out_another_for_the_same_bug() {
         }
     });
 }
+
+#[test]
+fn an_input_that_no_witness_reproduces_gives_way_to_a_later_one_of_the_same_host() -> crate::Verdict
+{
+    let mut world = fleet()?;
+    let (host, [racy, sound]) = (world.ordinary()[0], [0, 1].map(|it| sandbox::input(1, it)));
+    world.machines.iter_mut().for_each(|it| _ = it.programs.unseen_inputs.insert(racy.clone()));
+    world.hand_in(host, 1, |_| racy.clone());
+    world.run_for(ms(10_000))?;
+    assert_eq!(world.confirmed_at(1), None);
+    world.hand_in(host, 1, |_| sound.clone());
+    world.expect("confirmed", ms(1000), |world| world.confirmed_at(1).is_some())
+}

@@ -82,6 +82,9 @@ impl World {
                 return Ok(Some(self.machines[at].process().store.find_signers(signature, height)));
             }
             Action::Replay { job, module, input, .. } => self.start_replay(at, job, module, &input),
+            Action::Follow { origin, module, submitted, .. } => {
+                self.start_follow(at, origin, module, &submitted)
+            }
             Action::LoadModule { module, fetched, .. } => {
                 return Ok(self.start_load(at, module.digest, fetched));
             }

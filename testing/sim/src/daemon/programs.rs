@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cordon_host::{Input, Job, Message};
-use cordon_ledger::{Digest, HostId, Signature, Time};
+use cordon_host::{Detection, Input, Job, Message};
+use cordon_ledger::{BugId, Digest, HostId, Signature, Time};
 use rand::RngExt;
 
 use super::Task;
@@ -54,21 +54,51 @@ impl World {
     }
 
     pub(super) fn start_replay(&mut self, at: usize, job: Job, module: Digest, input: &[u8]) {
+        match self.replay(at, module, input) {
+            (takes, None) => self.post(at, takes, Input::Replayed { job, bugs: None }),
+            (takes, Some(bugs)) => {
+                let task = Task::Replayed { job, build: sandbox::build_of(module), bugs };
+                self.task(at, self.now + takes, task);
+            }
+        }
+    }
+
+    /// Like the agent, this leaves out the names that are being submitted, and those that are in force.
+    pub(super) fn start_follow(
+        &mut self,
+        at: usize,
+        origin: Detection,
+        module: Digest,
+        submitted: &[BugId],
+    ) {
+        let ((takes, bugs), build) =
+            (self.replay(at, module, &origin.input), sandbox::build_of(module));
+        let services = self.machines[at].process().protocol.host().chain().services();
+        let is_new = |&bug: &BugId| {
+            !submitted.contains(&bug)
+                && services.ruling(Signature { build, bug }).is_none_or(|it| it.is_revoked)
+        };
+        let bugs = bugs.map(|all| all.into_iter().filter(is_new).collect());
+        let found = bugs.map(|bugs| Detection { build, bugs, ..origin }.into());
+        self.post(at, takes, Input::Followed(found));
+    }
+
+    /// How long a replay takes, and what it finds if it can be run.
+    fn replay(&mut self, at: usize, module: Digest, input: &[u8]) -> (Time, Option<Vec<BugId>>) {
         let conditions = self.machines[at].programs.conditions;
         let (takes, build) =
             (up_to(conditions.replay_takes, &mut self.rng), sandbox::build_of(module));
         if !self.has_loaded(at, module) || self.fails(conditions.replay_failures) {
             note!(self, "h{} cannot replay on build {}", self.machines[at].host, build.0);
-            return self.post(at, takes, Input::Replayed { job, bugs: None });
+            return (takes, None);
         }
         let Programs { unseen_bugs, unseen_inputs, .. } = &self.machines[at].programs;
         let is_unseen = |&bug| unseen_bugs.contains(&sandbox::number(Signature { build, bug }));
         let bugs = sandbox::replay_on(build, input);
         if bugs.iter().any(is_unseen) || unseen_inputs.contains(input) {
-            return self.post(at, takes, Input::Replayed { job, bugs: None });
+            return (takes, None);
         }
-        let task = Task::Replayed { job, build, bugs };
-        self.task(at, self.now + takes + sandbox::extra_time(build, input), task);
+        (takes + sandbox::extra_time(build, input), Some(bugs))
     }
 
     /// Returns the answer, if it comes at once.

@@ -32,9 +32,13 @@ pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)
         if trial - began >= TRIM_FOR {
             return None;
         }
-        let trips = faults(program, &evidence(shorter))? == whole;
+        let shorter = evidence(shorter);
+        let (has_same_faults, takes) = (faults(program, &shorter)? == whole, trial.elapsed());
+        // A witness has less time than this replay had, and the shorter the input, the less it has.
+        let is_proved = |&(bug, ..): &(BugId, _, _)| program.proves(&shorter, bug).unwrap_or(false);
+        let trips = has_same_faults && whole.iter().all(is_proved);
         if trips {
-            took = Some(trial.elapsed());
+            took = Some(takes);
         }
         Some(trips)
     });

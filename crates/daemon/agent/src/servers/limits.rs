@@ -37,9 +37,10 @@ pub const MINIMISE_FOR: Duration = Duration::from_secs(10);
 pub const FUTILE_REPLAY_COST: u32 = 2;
 pub const FUTILE_REPLAY_BURST: Duration = Duration::from_secs(30);
 
-/// How often a busy host tries a report, and the pause between two tries.
+/// How often a host tries a report that it cannot replay, and the first and the longest pause between two tries.
 pub const SERVER_REPORT_ATTEMPTS: usize = 20;
 pub const SERVER_REPORT_RETRY: Duration = Duration::from_millis(500);
+pub const SERVER_REPORT_RETRY_MAX: Duration = Duration::from_secs(4);
 
 /// A group of servers gets ten log lines a second, after a burst of 100. The metrics count the rest.
 pub const SERVER_LINE_COST: Duration = Duration::from_millis(100);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cordon_host::{Detection, Reply};
+use cordon_host::{Detection, NotReady, Reply};
 use cordon_ledger::BuildId;
 use cordon_native::link::ToSidecar;
 use cordon_native::{Abstention, BugName, Class, Fault, Transcript, Verdict};
@@ -20,7 +20,7 @@ use crate::guard::detection::DetectionOutcome;
 use crate::limits::REPORTABLE_BYTES_MAX;
 use crate::servers::limits::{
     MINIMISE_FOR, SERVER_FRAME_TIMEOUT, SERVER_REPLAY_BUDGET, SERVER_REPORT_ATTEMPTS,
-    SERVER_REPORT_RETRY,
+    SERVER_REPORT_RETRY, SERVER_REPORT_RETRY_MAX,
 };
 use crate::servers::{Group, counts, tables};
 use crate::shared::Agent;
@@ -56,7 +56,7 @@ pub(super) async fn take(
     }
     // Every name has a group of its own, so a transcript for each invented one would fill the memory.
     while agent.guard.active_build(&group.service).is_none() {
-        if agent.standing().has_log() || ask.is_closed() {
+        if agent.current_builds(&group.service).is_some() || ask.is_closed() {
             counts::show_unreproduced(&agent, &group, fault, "the service is not enrolled");
             return answer(false);
         }
@@ -105,31 +105,54 @@ async fn search(
     report: (ProgramHash, Fault),
     transcript: &Bytes,
 ) -> bool {
-    let _turn = group.searches.turn(agent).await;
-    if is_decided(agent, group, report) {
-        return true;
-    }
-    let attempt = || async {
-        let found = replay(agent, &group.service, report, transcript, Clients::Any).await?;
-        submit(agent, &group.service, found).await
-    };
-    let began = Instant::now();
-    let mut outcome = attempt().await;
-    for _ in 1..SERVER_REPORT_ATTEMPTS {
-        if outcome != Err(Refusal::Busy) {
-            break;
+    let mut pauses = pauses().take(SERVER_REPORT_ATTEMPTS);
+    let why = loop {
+        let turn = group.searches.turn(agent).await;
+        if is_decided(agent, group, report) {
+            return true;
         }
-        sleep(SERVER_REPORT_RETRY).await;
-        outcome = attempt().await;
-    }
-    let why = match outcome {
-        Ok(()) => return true,
-        Err(Refusal::Busy) => "this host could not replay or submit it in time",
-        Err(Refusal::Unreproduced(why)) => why,
+        let (began, judged_by) = (Instant::now(), builds_to_judge_by(agent, group, report.0));
+        let found = replay(agent, &group.service, report, transcript, Clients::Any).await;
+        if found.is_err() {
+            group.searches.charge(agent, began);
+        }
+        drop(turn);
+        let refusal = match found {
+            Ok(found) => submit(agent, &group.service, found).await.err(),
+            Err(refusal) => Some(refusal),
+        };
+        let Some(refusal) = refusal else { return true };
+        // The server may run a build that this host has yet to hear of. Its slot keeps the report meanwhile.
+        while builds_to_judge_by(agent, group, report.0).is_none() {
+            sleep(SERVER_REPORT_RETRY).await;
+        }
+        let is_final = judged_by == builds_to_judge_by(agent, group, report.0);
+        match (refusal, pauses.next()) {
+            (Refusal::Unreproduced(why), _) if is_final => break why,
+            (_, Some(pause)) => sleep(pause).await,
+            (_, None) => break "this host could not replay or submit it in time",
+        }
     };
     counts::show_unreproduced(agent, group, report.1, why);
-    group.searches.charge(agent, began);
     false
+}
+
+/// The pauses between attempts. They double, so that a host that is busy gets little more to do.
+fn pauses() -> impl Iterator<Item = Duration> {
+    let next = |&pause: &Duration| Some(SERVER_REPORT_RETRY_MAX.min(2 * pause));
+    std::iter::successors(Some(SERVER_REPORT_RETRY), next)
+}
+
+/// The enrolled builds, unless the server's own may be one that this host's log lacks.
+fn builds_to_judge_by(agent: &Agent, group: &Group, server: ProgramHash) -> Option<Vec<BuildId>> {
+    let may_judge = agent.current_builds(&group.service).is_some()
+        || agent.builds(&group.service, Some(server)).own.is_some()
+        || is_removed(agent);
+    may_judge.then(|| agent.guard.services().enrolled(&group.service).map(|it| it.0).collect())
+}
+
+fn is_removed(agent: &Agent) -> bool {
+    agent.standing().not_ready == Some(NotReady::Removed)
 }
 
 async fn replay(
@@ -148,14 +171,27 @@ async fn replay(
     prepared.unwrap_or(Err(Refusal::Busy))
 }
 
+/// Offers the detection until the host takes it, or has it covered by a log that is current. It fails only if the
+/// host never can, since it was removed or the build was retired.
 async fn submit(
     agent: &Arc<Agent>,
     service: &str,
     (detection, took): (Detection, Duration),
 ) -> Result<(), Refusal> {
-    let reply = agent.submit_on_all_builds(service, detection, None, took).await;
-    agent.metrics.on_detection(service, DetectionOutcome::HostReply(reply).name());
-    if reply == Reply::Busy { Err(Refusal::Busy) } else { Ok(()) }
+    for pause in pauses() {
+        let reply = agent.submit(detection.clone(), None, took).await;
+        agent.metrics.on_detection(service, DetectionOutcome::HostReply(reply).name());
+        match reply {
+            Reply::Reported | Reply::Kept => return Ok(()),
+            Reply::Covered(_) | Reply::Revoked if agent.current_builds(service).is_some() => {
+                return Ok(());
+            }
+            _ if is_removed(agent) => break,
+            _ if agent.guard.services().live_build(detection.build).is_none() => break,
+            _ => sleep(pause).await,
+        }
+    }
+    Err(Refusal::Busy)
 }
 
 /// Replays on the server's own build. If that lacks the fault's site, the server has executed another
@@ -251,7 +287,7 @@ fn other_name(
         Verdict::Clean => "a fresh copy takes the recorded input without a fault",
         Verdict::Abstained(Abstention::OverBudget) => "the replay ran out of time or memory",
         Verdict::Abstained(Abstention::Inconclusive) => "the replay ended or hung without a fault",
-        Verdict::Abstained(Abstention::Unavailable) => "this host cannot start the sandbox",
+        Verdict::Abstained(Abstention::Unavailable) => return Err(Refusal::Busy),
     };
     Err(Refusal::Unreproduced(why))
 }

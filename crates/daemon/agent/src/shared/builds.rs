@@ -1,20 +1,16 @@
-//! A service's enrolled builds, and the detection on all of them of what was detected on one.
+//! A service's enrolled builds, and the replay on one of them of what was detected on another.
 //!
 //! An edit can give a bug another name. The servers of the other builds then need a signature of their own.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use cordon_host::{Detection, Reply};
-use cordon_ledger::{BugId, BuildId, Digest};
-use cordon_native::BugName;
+use cordon_host::{Detection, Finding};
+use cordon_ledger::{BugId, BuildId, Digest, Signature};
+use cordon_native::{BugName, TRANSCRIPT_FORMAT};
 use cordon_sandbox::{Elsewhere, Program};
-use tokio::sync::oneshot;
-use tokio::time::timeout;
 
 use crate::guard::trim::trim;
-use crate::limits::DETECTION_TIMEOUT;
 use crate::shared::Agent;
 
 /// The hash of the program that a server was started from.
@@ -26,10 +22,6 @@ pub(crate) struct Builds {
     /// The newest of those that has the server's program.
     pub own: Option<BuildId>,
     pub lacks_some: bool,
-}
-
-async fn reply_in_time(reply: oneshot::Receiver<Reply>) -> Reply {
-    timeout(DETECTION_TIMEOUT, reply).await.ok().and_then(Result::ok).unwrap_or(Reply::Busy)
 }
 
 impl Agent {
@@ -49,93 +41,88 @@ impl Agent {
         Builds { own, lacks_some, loaded }
     }
 
-    /// Submits `detection`, and what its input trips on the service's other builds unless a signature covers
-    /// that. The reply is `Busy` unless the host has accepted them all. See [`Agent::post_detection`].
-    pub async fn submit_on_all_builds(
-        self: &Arc<Self>,
-        service: &str,
-        detection: Detection,
-        trimmed: Option<Bytes>,
-        took: Duration,
-    ) -> Reply {
-        let reply = self.post_detection(detection.clone(), trimmed, took);
-        match tokio::join!(reply_in_time(reply), self.submit_on_other_builds(service, detection)) {
-            (reply, true) => reply,
-            (_, false) => Reply::Busy,
-        }
-    }
-
-    /// Submits a harness's `input`, which was on its way to the log, on the real server that has replaced the
-    /// harness. Returns whether the host has saved the transcript, or need not.
-    pub async fn detect_in_server(
-        self: &Arc<Self>,
-        module: Digest,
-        input: Bytes,
-        has_reads: bool,
-    ) -> bool {
-        let agent = self.clone();
-        let replay = move || {
-            let build = agent.guard.services().live().find(|it| it.1.module.digest == module)?.0;
-            let program = agent.programs.get(module)?;
-            let input = program.evidence_from_harness(&input).ok()?;
-            let mut outcome = program.run(&input).ok()?;
-            agent.guard.drop_covered(build, &mut outcome);
-            outcome.bugs.retain(|bug| has_reads || outcome.reportable.contains(bug));
-            Some(Detection { build, bugs: outcome.bugs, input, has_reads })
-        };
-        let replayed = async { self.detections.turn_for_other_builds().await?.run(replay).await? };
-        let Some(found) = replayed.await else { return false };
-        found.bugs.is_empty()
-            || reply_in_time(self.post_detection(found, None, Duration::ZERO)).await != Reply::Busy
-    }
-
-    /// Returns false if this host was too busy, or lacks a build.
-    async fn submit_on_other_builds(self: &Arc<Self>, service: &str, detection: Detection) -> bool {
-        if self.guard.services().enrolled(service).all(|it| it.0 == detection.build) {
-            return true;
-        }
-        let Some(turn) = self.detections.turn_for_other_builds().await else { return false };
-        let (agent, service) = (self.clone(), service.to_owned());
-        let replay = move || agent.replay_on_other_builds(&service, &detection);
-        let Some((replies, mut is_done)) = turn.run(replay).await else { return false };
-        for reply in replies {
-            is_done &= reply_in_time(reply).await != Reply::Busy;
-        }
-        is_done
-    }
-
-    /// Posts the further detections. Returns their replies, and whether every build was tried.
-    fn replay_on_other_builds(
+    /// Carries out [`cordon_host::Action::Follow`]. Returns `None` if a replay could not be run.
+    pub fn follow(
         &self,
-        service: &str,
-        first @ Detection { input, .. }: &Detection,
-    ) -> (Vec<oneshot::Receiver<Reply>>, bool) {
-        let Builds { loaded, lacks_some, .. } = self.builds(service, None);
-        let Some((_, origin)) = loaded.iter().find(|it| it.0 == first.build) else {
-            return (Vec::new(), false);
-        };
-        let own = first.bugs.iter().copied().filter_map(BugName::from_id);
-        let known = self.guard.decided_names(first.build).into_iter().chain(own);
-        let (mut known, mut found, mut is_done) = (Vec::from_iter(known), Vec::new(), !lacks_some);
-        let is_wanted = |bug: &&BugId| !self.guard.is_lifted(first.build, **bug);
-        for &(build, ref program) in loaded.iter().filter(|it| it.0 != first.build) {
-            for &bug in first.bugs.iter().filter(is_wanted) {
-                let outcome = origin.follow(bug, input, program);
-                is_done &= outcome.is_ok();
-                if let Ok((Elsewhere::Named(bug) | Elsewhere::OtherBug(bug), input)) = outcome
-                    && let Some(name) = BugName::from_id(bug)
-                    && !known.iter().any(|it| it.covers(name))
-                    && let began = Instant::now()
-                    && program.proves(&input, bug).unwrap_or(false)
-                {
-                    known.push(name);
-                    let (took, (trimmed, takes)) = (began.elapsed(), trim(program, &input).unzip());
-                    let detection =
-                        Detection { build, bugs: vec![bug], input, has_reads: first.has_reads };
-                    found.push(self.post_detection(detection, trimmed, takes.unwrap_or(took)));
-                }
+        origin: &Detection,
+        (build, module): (BuildId, Digest),
+        submitted: &[BugId],
+    ) -> Option<Finding> {
+        let (services, program) = (self.guard.services(), self.programs.get(module)?);
+        let nothing = Detection { build, bugs: Vec::new(), ..origin.clone() };
+        if program.is_retired() {
+            return Some(nothing.into());
+        }
+        let mut detection = nothing.clone();
+        let first = services.build(origin.build).map(|it| it.module.digest);
+        let is_enrolled = services.live_build(origin.build).is_some();
+        let loaded = first.and_then(|it| self.programs.get(it)).filter(|it| !it.is_retired());
+        match loaded.filter(|_| is_enrolled) {
+            Some(first) => self.compare_builds((origin, &first), (&mut detection, &program))?,
+            None => self.detect_afresh((origin, first), (&mut detection, &program))?,
+        }
+        let own = submitted.iter().copied().filter_map(BugName::from_id);
+        let mut known = Vec::from_iter(self.guard.decided_names(build).into_iter().chain(own));
+        detection.bugs.retain(|&bug| {
+            let new = BugName::from_id(bug).filter(|&name| !known.iter().any(|it| it.covers(name)));
+            known.extend(new);
+            new.is_some()
+        });
+        // A witness that finds nothing takes this host for a liar. One that abstains does not, and another may succeed.
+        let mut took = Duration::ZERO;
+        detection.bugs.retain(|&bug| {
+            let (began, proof) = (Instant::now(), program.proves(&detection.input, bug));
+            took = took.max(began.elapsed());
+            proof.unwrap_or(true)
+        });
+        if detection.bugs.is_empty() {
+            return Some(nothing.into());
+        }
+        let (trimmed, takes) = trim(&program, &detection.input).unzip();
+        Some(Finding { detection, trimmed, took: takes.unwrap_or(took) })
+    }
+
+    /// Gives `found` the counterpart on `program` of each bug that `origin` has on the `first`, unless that is revoked.
+    fn compare_builds(
+        &self,
+        (origin, first): (&Detection, &Program),
+        (found, program): (&mut Detection, &Program),
+    ) -> Option<()> {
+        let is_revoked = |it| self.guard.services().ruling(it).is_some_and(|it| it.is_revoked);
+        for Signature { bug, .. } in origin.signatures().filter(|&it| !is_revoked(it)) {
+            let outcome = first.follow(bug, &origin.input, program).ok()?;
+            if let (Elsewhere::Named(bug) | Elsewhere::OtherBug(bug), input) = outcome {
+                found.bugs.push(bug);
+                found.input = input;
             }
         }
-        (found, is_done)
+        Some(())
+    }
+
+    /// Gives `found` what the input trips on `program`, since its `first` module is no longer there to compare with.
+    fn detect_afresh(
+        &self,
+        (origin, first): (&Detection, Option<Digest>),
+        (found, program): (&mut Detection, &Program),
+    ) -> Option<()> {
+        // A real server may have replaced a harness.
+        let is_converted =
+            program.takes_transcripts() && !origin.input.starts_with(TRANSCRIPT_FORMAT);
+        if is_converted {
+            found.input = program.evidence_from_harness(&origin.input).ok()?;
+        }
+        if program.check_size(&found.input).is_err() {
+            return Some(());
+        }
+        if is_converted || origin.has_reads {
+            let outcome = program.run(&found.input).ok()?;
+            found.bugs = if origin.has_reads { outcome.bugs } else { outcome.reportable };
+            return Some(());
+        }
+        for &bug in &origin.bugs {
+            let module = Digest(program.digest());
+            found.bugs.extend(self.programs.overtaken_bugs((first, bug), module, &found.input)?);
+        }
+        Some(())
     }
 }

@@ -34,7 +34,7 @@ impl Agent {
         if let Some(bug) = self.guard.bug_to_report(service, replay) {
             let (build, input) = (replay.build, replay.evidence());
             let detection = Detection { build, bugs: vec![bug], input, has_reads: false };
-            self.report(service, detection, replay);
+            self.report(detection, replay);
         }
         let decided = async {
             while self.guard.bug_to_report(service, replay).is_some() {
@@ -61,9 +61,9 @@ impl Agent {
     ///
     /// A large request is trimmed first, in a task that goes on even if the client leaves. If other
     /// requests keep it from its turn, it is reported whole.
-    fn report(self: &Arc<Self>, service: &str, detection: Detection, replay: &Replay) {
+    fn report(self: &Arc<Self>, detection: Detection, replay: &Replay) {
         let (mut trimmed, mut took) = (None, replay.took);
-        let (agent, service, trimming) = (self.clone(), service.to_owned(), replay.trimming());
+        let (agent, trimming) = (self.clone(), replay.trimming());
         tokio::spawn(async move {
             if detection.input.len() > TRIMMED_BYTES
                 && let Ok(turn) =
@@ -72,7 +72,7 @@ impl Agent {
             {
                 (trimmed, took) = (Some(shorter), takes);
             }
-            agent.submit_on_all_builds(&service, detection, trimmed, took).await
+            agent.submit(detection, trimmed, took).await
         });
     }
 }

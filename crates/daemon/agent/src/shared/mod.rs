@@ -1,7 +1,7 @@
 //! [`Agent`], the state that the engine and the API threads share, and the operations on it.
 //!
 //! `checks` and `holding` answer whether a request may pass, `detections` takes inputs from
-//! detectors, `builds` tries them on every build, and `event_lines` writes the log lines about signatures. The crate's documentation
+//! detectors, `builds` replays them on other builds, and `event_lines` writes the log lines about signatures. The crate's documentation
 //! gives the order in which the locks must be taken.
 
 pub mod builds;
@@ -22,6 +22,7 @@ use cordon_ledger::TRIMMED_BYTES;
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 use crate::engine::page_checker::PageCheck;
 use crate::files::config::Config;
@@ -32,7 +33,7 @@ use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
-use crate::limits::POSTED_DETECTION_BYTES_MAX;
+use crate::limits::{DETECTION_TIMEOUT, POSTED_DETECTION_BYTES_MAX};
 use crate::locks::{lock_mutex, read_lock};
 use crate::monitoring::event_log::EventLog;
 use crate::monitoring::metrics::Metrics;
@@ -41,7 +42,7 @@ use crate::niceness::alert_engine;
 use crate::servers::Servers;
 
 /// What other threads hand to the engine. Only detections need a limit, which
-/// [`Agent::post_detection`] applies. Each other event ends a job that the engine began, or is the operator's doing.
+/// [`Agent::submit`] applies. Each other event ends a job that the engine began, or is the operator's doing.
 pub(crate) enum EngineEvent {
     Input(Input),
     /// A detection, any trimmed input, how long its replay took, and the channel for the host's reply.
@@ -101,14 +102,14 @@ impl Agent {
         self.waker.wake().expect("an eventfd can always be written");
     }
 
-    /// Hands a detection to the engine, and returns the channel for the host's reply. If too many
-    /// wait already, as they do while the engine is stuck, the channel closes with no reply.
-    pub fn post_detection(
+    /// Hands a detection to the host, which then owns it on every build unless it answers `Busy`. That is also
+    /// the answer if too many wait already, or if the host gives none in time, as while the engine is stuck.
+    pub async fn submit(
         &self,
         detection: Detection,
         trimmed: Option<Bytes>,
         took: Duration,
-    ) -> oneshot::Receiver<Reply> {
+    ) -> Reply {
         let bytes = |event: &EngineEvent| match event {
             EngineEvent::Detected(detection, ..) => detection.input.len().max(TRIMMED_BYTES),
             _ => 0,
@@ -119,7 +120,7 @@ impl Agent {
             alert_engine();
             self.post(EngineEvent::Detected(detection, trimmed, took, sender));
         }
-        reply
+        timeout(DETECTION_TIMEOUT, reply).await.ok().and_then(Result::ok).unwrap_or(Reply::Busy)
     }
 
     /// What the host's lease says at this moment. Every answer of the API goes by this.

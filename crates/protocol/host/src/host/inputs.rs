@@ -8,8 +8,8 @@ use cordon_ledger::{Entry, HostId, Signature};
 use super::Host;
 use crate::health::is_removed;
 use crate::interface::{
-    Action, Copies, Input, Job, Message, Presence, Query, Reply, Stage, freshness, restoration,
-    transfer,
+    Action, Copies, Finding, Input, Job, Message, Presence, Query, Reply, Stage, freshness,
+    restoration, transfer,
 };
 use crate::outbox::AfterSync;
 use crate::storage::{is_evidence_replica, may_witness};
@@ -22,8 +22,8 @@ impl Host {
             Input::Message { from, message } => self.on_message(from, message),
             Input::Detected { request_id, detection, trimmed, took } => {
                 self.storage.restoration.on_detected(cx, &detection);
-                let intake = &mut self.intake;
-                self.detections.on_detected(cx, request_id, detection, (trimmed, took), intake, out)
+                let found = Finding { detection, trimmed, took };
+                self.detections.on_detected(cx, request_id, found, &mut self.intake, out)
             }
             Input::Replayed { job: Job::Intake(job), bugs } => {
                 self.intake.on_replayed(cx, job, bugs.as_deref(), &mut out.intake)
@@ -32,9 +32,7 @@ impl Host {
                 self.storage.evidence.on_replayed(cx, bugs.as_deref(), &mut out.actions)
             }
             Input::Unreplayable => self.storage.evidence.on_unreplayable(cx, &mut out.actions),
-            Input::Replayed { job: Job::Upgrade(_), bugs } => {
-                self.detections.on_replayed_on_new_build(cx, bugs, &mut self.intake, out)
-            }
+            Input::Followed(found) => self.detections.on_followed(cx, found, &mut out.actions),
             Input::Replayed { job: Job::Other(_), .. } => {}
             Input::Overridden(overridden) => self.health.overridden = overridden,
             Input::Lag(lag) => {
@@ -77,6 +75,7 @@ impl Host {
             Input::TermKey { epoch, key } => self.membership.keys_mut().add(epoch, key),
             Input::Module { digest, loaded } => {
                 self.storage.modules.on_loaded(cx, digest, loaded, &mut out.actions);
+                self.detections.on_news();
                 if self.storage.modules.is_vetted(digest)
                     && let Some(member) = self.membership.member_mut()
                 {

@@ -14,7 +14,7 @@ use super::checkpoint::{KeptCheckpoint, Prune};
 use super::lifts::Lift;
 use super::message::{Message, Presence, Stage};
 use super::page::{CheckedPage, Page};
-use super::record::{Detection, Record};
+use super::record::{Detection, Finding, Record};
 
 /// The shell's name for a detection that awaits its [`Reply`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,8 +25,6 @@ pub struct RequestId(pub u64);
 pub enum Job {
     Intake(JobId),
     Evidence,
-    /// The input was reported on this build, which an upgrade has overtaken.
-    Upgrade(BuildId),
     /// A host never issues this. It is for code that wraps a host.
     Other(u64),
 }
@@ -54,6 +52,8 @@ pub enum Input {
         job: Job,
         bugs: Option<Vec<BugId>>,
     },
+    /// Answers [`Action::Follow`]. It is `None` if the replay could not be run.
+    Followed(Option<Finding>),
     /// Answers an [`Action::Replay`] for [`Job::Evidence`], if no host can run that module any more.
     Unreplayable,
     /// Answers [`Action::CheckPage`].
@@ -125,11 +125,17 @@ pub enum Action {
         job: Job,
         module: Digest,
         input: Bytes,
-        /// If this is given, the answer need not name any other bug. For [`Job::Upgrade`] it is the
-        /// bug that was reported on the old build. If a guard may have reported that, the answer must
-        /// name only bugs that a guard may report, because a faulting read may be harmless. It is
-        /// absent if a detector is known to have reported such a read.
+        /// If this is given, the answer need not name any other bug.
         claim: Option<BugId>,
+    },
+    /// Find the bugs that an input trips on another `build` of its service, and that need a signature there.
+    /// A faulting read may be harmless, so it counts only if the `origin` was reported for such a read.
+    Follow {
+        origin: Detection,
+        build: BuildId,
+        module: Digest,
+        /// The names that the host is submitting for this input already.
+        submitted: Vec<BugId>,
     },
     /// Call [`Page::check`], at a low priority if that is possible. A host has one page checked at
     /// a time.

@@ -35,6 +35,7 @@ pub use lease::{Lease, NotReady, Standing};
 pub use lifts::{Lift, Lifts};
 pub use message::{Activity, Beacon, Message, Presence, Stage, Tally, TermAge, Timeline};
 pub use page::{CheckedPage, Page};
-pub use record::{Detection, LoggedBlock, Record};
+pub(crate) use record::SavedDetection;
+pub use record::{Detection, Finding, LoggedBlock, Record};
 pub use servers::{Census, CensusRow, Containment, Stop, StopDetail};
 pub use status::{Status, Waiting};

@@ -1,10 +1,12 @@
 //! The records that a host appends to its disk, and reads back at a start.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cordon_committee::WalRecord;
 use cordon_ledger::{
     Block, BlockCommittee, BugId, BuildId, Candidate, Certificate, CertificateKind, Chain, Digest,
-    Entry, Epoch, Excerpt, Height, HostId, Installed, LogIndex, Signature, SignatureState,
+    Entry, Epoch, Excerpt, Height, HostId, Installed, LogIndex, Signature, SignatureState, Time,
     decode_start,
 };
 use serde::{Deserialize, Serialize};
@@ -41,6 +43,14 @@ pub enum Record {
     Staged(Epoch, Candidate),
     /// Stands in for `Candidate` if nothing shows which input is true.
     Rivals(Height, Rivals<Candidate>),
+    /// Comes before the detection with this [`Detection::id`], and says that no log settles it, but only `Settled`.
+    /// Unless the host `was_current`, blocks above the detection's height may be older than the detection.
+    Unsettled {
+        id: Digest,
+        was_current: bool,
+    },
+    /// That detection needs nothing more on any enrolled build.
+    Settled(Digest),
 }
 
 impl Record {
@@ -70,8 +80,13 @@ impl Record {
     }
 
     /// Whether a record other than a block can be dropped, once the host has a snapshot of `state`
-    /// and prunes its log up to the height `through`. Evidence is never dropped.
-    pub fn is_obsolete(&self, state: &Chain, through: Height) -> bool {
+    /// and prunes its log up to the height `through`. Evidence is never dropped, nor is a detection that is `unsettled`.
+    pub fn is_obsolete(
+        &self,
+        state: &Chain,
+        through: Height,
+        unsettled: &BTreeSet<Digest>,
+    ) -> bool {
         match self {
             Self::WalRecord(height, _) => *height <= through && self.candidate().is_none(),
             Self::Certificate(Certificate { confirmation, .. }) => {
@@ -79,7 +94,11 @@ impl Record {
                     && confirmation.signatures.iter().all(|&signature| !state.is_open(signature))
             }
             Self::TermAge(age) => age.draw < state.draws(),
-            Self::Detection(height, detection) => detection.is_ordered(*height, state),
+            Self::Detection(height, detection) => {
+                detection.is_ordered(*height, state) && !unsettled.contains(&detection.id())
+            }
+            Self::Unsettled { id, .. } => !unsettled.contains(id),
+            Self::Settled(_) => true,
             _ => false,
         }
     }
@@ -157,6 +176,12 @@ pub struct Detection {
 }
 
 impl Detection {
+    /// Tells this detection from every other.
+    pub fn id(&self) -> Digest {
+        let input = Digest::of_bytes(&self.input);
+        Digest::of("cordon detection", &(self.build, &self.bugs, input, self.has_reads))
+    }
+
     pub(crate) fn is_ordered(&self, saved_at: Height, chain: &Chain) -> bool {
         chain.height() >= saved_at
             && self.signatures().all(|signature| {
@@ -169,4 +194,30 @@ impl Detection {
     pub fn signatures(&self) -> impl Iterator<Item = Signature> {
         self.bugs.iter().map(|&bug| Signature { build: self.build, bug })
     }
+}
+
+/// A detection, with what the shell has prepared for its submission.
+#[derive(derive_more::Debug)]
+#[debug("{detection:?}")]
+pub struct Finding {
+    pub detection: Detection,
+    /// What to submit in place of the captured input, which is then kept as a [`Record::Original`].
+    pub trimmed: Option<Bytes>,
+    /// How long the replay of what is submitted took.
+    pub took: Time,
+}
+
+impl From<Detection> for Finding {
+    fn from(detection: Detection) -> Self {
+        Self { detection, trimmed: None, took: Time::ZERO }
+    }
+}
+
+/// A detection that a start finds unsettled.
+pub(crate) struct SavedDetection {
+    pub detection: Detection,
+    pub saved_at: Height,
+    /// The id in its [`Record::Unsettled`], if it has one.
+    pub mark: Option<Digest>,
+    pub was_current: bool,
 }

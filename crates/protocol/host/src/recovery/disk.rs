@@ -174,6 +174,7 @@ impl Recovery {
             Record::TermAge(age) => self.term_age = age,
             Record::Candidate(..) | Record::Rivals(..) => {}
             Record::Detection(..) | Record::Certificate(_) => {}
+            Record::Unsettled { .. } | Record::Settled(_) => {}
             Record::Original(..) | Record::Captured(..) | Record::Staged(..) => {}
         }
     }

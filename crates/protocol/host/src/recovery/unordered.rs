@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cordon_committee::{Custody, WalRecord};
-use cordon_ledger::{Certificate, Chain, ConfirmedSignatures, Height, Sequence, Signature};
+use cordon_ledger::{Certificate, Chain, ConfirmedSignatures, Digest, Sequence, Signature};
 
-use crate::interface::{Detection, Record};
+use crate::interface::{Record, SavedDetection};
 
 #[derive(Default)]
 pub(crate) struct Unordered {
-    /// Each detection comes with the height of the log when it was saved.
-    pub detections: Vec<(Height, Detection)>,
+    pub detections: Vec<SavedDetection>,
+    /// The last [`Record::Unsettled`], until its detection has been read.
+    mark: Option<(Digest, bool)>,
     pub custody: Custody,
     /// For each signature, the newest certificate that names it.
     certificates: BTreeMap<Signature, Arc<Certificate>>,
@@ -32,14 +33,21 @@ impl Unordered {
                             || chain.services().overtaken_by(signature) == Some(detection.build))
                         && input == detection.input
                 };
-                self.detections
-                    .retain(|(_, old)| !old.signatures().any(|it| is_replaced(it, &old.input)));
+                self.detections.retain(|SavedDetection { detection: old, mark, .. }| {
+                    mark.is_some() || !old.signatures().any(|it| is_replaced(it, &old.input))
+                });
                 self.custody.forget(|old| is_replaced(old.signature, &old.input));
+                let mark = self.mark.take().filter(|it| it.0 == detection.id());
+                let (mark, was_current) = (mark.map(|it| it.0), mark.is_none_or(|it| it.1));
+                self.detections.retain(|old| mark.is_none() || old.mark != mark);
                 // The blocks before a snapshot are not read, so they cannot remove it later.
-                if !detection.is_ordered(*height, chain) {
-                    self.detections.push((*height, detection.clone()));
+                if mark.is_some() || !detection.is_ordered(*height, chain) {
+                    let (detection, saved_at) = (detection.clone(), *height);
+                    self.detections.push(SavedDetection { detection, saved_at, mark, was_current });
                 }
             }
+            &Record::Unsettled { id, was_current } => self.mark = Some((id, was_current)),
+            &Record::Settled(id) => self.detections.retain(|it| it.mark != Some(id)),
             Record::WalRecord(height, WalRecord::Proof(_, proof)) => {
                 self.custody.on_saved(chain, *height, proof)
             }
@@ -68,7 +76,8 @@ impl Unordered {
     }
 
     pub fn on_installed(&mut self, chain: &Chain) {
-        self.detections.retain(|(height, detection)| !detection.is_ordered(*height, chain));
+        self.detections
+            .retain(|it| it.mark.is_some() || !it.detection.is_ordered(it.saved_at, chain));
     }
 
     /// Checks the seals of the certificates that still matter, because the disk is not trusted to

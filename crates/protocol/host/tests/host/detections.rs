@@ -64,7 +64,8 @@ fn a_detection_that_only_this_host_has_is_kept_but_not_called_reported() {
     assert!(reply(&actions).is_none() && !actions.iter().any(is_work), "a retry only waits");
     let block = certify(&mut genesis_chain(), &[Entry::Signature(signature(1))]);
     let actions = step(&mut host, now, first_blocks(members::<1>()[0], vec![block]));
-    assert_eq!(reply(&actions), Some(Reply::Reported));
+    assert_eq!(reply(&actions), None, "a later block may have revoked and allowed it");
+    assert_eq!(reply(&make_current(&mut host, &mut now)), Some(Reply::Reported));
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! An input with several signatures is replayed once for each, and the log may move on in between.
+//! An input whose build is retired is replayed on the builds that are left, and the log may move on meanwhile.
 
-use cordon_host::{Detection, Job, LoggedBlock, Record, RequestId, committee, intake};
+use cordon_host::{Detection, LoggedBlock, Record, RequestId, committee, intake};
 
 use super::*;
 
@@ -35,18 +35,19 @@ fn a_second_upgrade_between_two_replays_of_an_input_loses_none_of_its_bugs() {
     let fresh =
         freshness::Message::FreshnessCertificate(freshness_certificate(&chain, nonce, [2; 3]));
     let mut actions = step(&mut host, now, freshness_message(member, fresh));
-    assert!(actions.iter().any(|it| matches!(it, Action::Replay { job: Job::Upgrade(_), .. })));
+    assert!(actions.iter().any(|it| matches!(it, Action::Follow { .. })));
 
     let log = [first, upgrade(&mut chain, 2)].concat();
     actions.extend(step(&mut host, now, first_blocks(member, log)));
     actions.extend(step(&mut host, now, loaded(2)));
     let mut submitted = Vec::new();
     while let Some(action) = actions.pop() {
-        if let Action::Replay { job: job @ Job::Upgrade(_), module, claim: Some(bug), .. } = action
-        {
-            // On build 1 the two bugs are called 11 and 12, and on build 2 they are 21 and 22.
-            let bugs = Some(vec![[10 * module.0[0] + bug[0] % 10; 16]]);
-            actions.extend(step(&mut host, now, Input::Replayed { job, bugs }));
+        // On build 1 the two bugs are called 11 and 12, and on build 2 they are 21 and 22.
+        let rename = |origin: &Detection, build: BuildId| {
+            origin.bugs.iter().map(|bug| [10 * build.0 as u8 + bug[0] % 10; 16]).collect()
+        };
+        if let Some(answer) = followed(&action, rename) {
+            actions.extend(step(&mut host, now, answer));
         } else if let Action::Save(Record::Detection(_, it)) = action
             && it.build == BuildId(2)
         {
@@ -82,7 +83,7 @@ fn a_copy_beside_the_keys_is_not_replayed_again_after_an_upgrade() {
         actions.extend(step(&mut host, now, loaded));
         actions.extend(step(&mut host, now, Input::Tick));
         assert!(host.is_ready());
-        actions.iter().any(|it| matches!(it, Action::Replay { job: Job::Upgrade(_), .. }))
+        actions.iter().any(|it| matches!(it, Action::Follow { .. }))
     };
     assert_eq!([true, false].map(is_replayed), [true, false]);
 }
@@ -132,9 +133,9 @@ fn replayed_after_an_upgrade(host: &mut Host, now: Time) -> Vec<u8> {
     actions.extend(step(host, now, Input::Module { digest: Digest([1; 32]), loaded: true }));
     let mut replayed = Vec::new();
     while let Some(action) = actions.pop() {
-        if let Action::Replay { job: job @ Job::Upgrade(_), input, .. } = action {
-            replayed.push(input[0]);
-            actions.extend(step(host, now, Input::Replayed { job, bugs: Some(Vec::new()) }));
+        if let Action::Follow { origin, .. } = &action {
+            replayed.push(origin.input[0]);
+            actions.extend(step(host, now, followed(&action, |_, _| Vec::new()).unwrap()));
         }
     }
     replayed.sort();
