@@ -56,7 +56,7 @@ static void on_diverted_call(int signal, siginfo_t *info, void *context) {
                               {registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                                registers[REG_R10], registers[REG_R8], registers[REG_R9]},
                               context};
-    registers[REG_RAX] = number < ANSWERS_MAX && answers[number] ? answers[number](&call) : -ENOSYS;
+    registers[REG_RAX] = number < ANSWERS_MAX && answers[number] ? admit_descriptors(&call, answers[number](&call)) : -ENOSYS;
     if (registers[REG_RAX] == -ENOSYS && !has_fallback(&call)) tell(MESSAGE_REFUSED, number, 0, -1);
 }
 
@@ -64,8 +64,9 @@ static void on_diverted_call(int signal, siginfo_t *info, void *context) {
 static size_t prepend_mask(struct sock_filter *filter, size_t at, const struct diversion *diversion) {
     const size_t distance = TESTS_MAX - at;
     filter[--at] = JUMP(BPF_JSET, diversion->mask, distance, distance - 1);
+    filter[--at] = JUMP(BPF_JSET, diversion->unless, distance, 0);
     filter[--at] = LOAD(offsetof(struct seccomp_data, args) + sizeof(long) * diversion->argument);
-    filter[--at] = JUMP(BPF_JEQ, diversion->number, 0, 2);
+    filter[--at] = JUMP(BPF_JEQ, diversion->number, 0, 3);
     return at;
 }
 
@@ -76,8 +77,9 @@ static size_t prepend_direct(struct sock_filter *filter, size_t at, unsigned num
 }
 
 void divert_calls(void) {
-    const struct diversion *const lists[] = {file_calls,   identity_calls, process_calls, request_calls,
-                                             socket_calls, timer_calls,    wait_calls,    watch_calls};
+    const struct diversion *const lists[] = {file_calls,   id_calls,      identity_calls, limit_calls,  memory_calls,
+                                             number_calls, process_calls, request_calls,  socket_calls, timer_calls,
+                                             user_calls,   wait_calls,    watch_calls};
     struct sock_filter filter[TESTS_MAX + 6];
     size_t first = TESTS_MAX, at = TESTS_MAX;
     filter[--first] = RETURN(SECCOMP_RET_ALLOW);

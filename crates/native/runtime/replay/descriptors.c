@@ -80,8 +80,36 @@ static void survey(int number) {
     }
 }
 
+static int numbers[DESCRIPTORS_MAX];
+
+int keep_memory_file(uint64_t inode) {
+    struct stat status = {0};
+    for (size_t at = list_numbers("/proc/self/fd", numbers, DESCRIPTORS_MAX); at--;)
+        if (RAW(fstat, numbers[at], &status) == 0 && S_ISREG(status.st_mode) && !status.st_nlink && status.st_ino == inode)
+            return hide(reopen(numbers[at], O_RDWR));
+    return -1;
+}
+
+/* Returns a lower descriptor of which this one is a copy, and so must share its offset, or a negative number. */
+static int original_of(int descriptor) {
+    const int first = descriptor < SERVER_DESCRIPTORS && openings[descriptor] ? descriptor_of(openings[descriptor]) : -1;
+    return first < descriptor ? first : -1;
+}
+
+void move_descriptors(const struct stat *packed, int file) {
+    struct stat status = {0};
+    for (int it = 0; it < SERVER_DESCRIPTORS; it++) {
+        /* Another process may share this one's offset, and could not follow. */
+        if (replaying && world->forks && (int)(openings[it] >> 32) != virtual_process) continue;
+        if (!openings[it] || RAW(fstat, it, &status) < 0 || status.st_ino != packed->st_ino || status.st_dev != packed->st_dev) continue;
+        const long moved = original_of(it) < 0 ? reopen(file, (int)RAW(fcntl, it, F_GETFL)) : RAW(dup, original_of(it));
+        RAW(lseek, must(moved, "reopen a file"), RAW(lseek, it, 0, SEEK_CUR), SEEK_SET);
+        RAW(dup3, moved, it, RAW(fcntl, it, F_GETFD) ? O_CLOEXEC : 0);
+        RAW(close, moved);
+    }
+}
+
 void survey_descriptors(int rules) {
-    static int numbers[DESCRIPTORS_MAX];
     const size_t count = list_numbers("/proc/self/fd", numbers, DESCRIPTORS_MAX);
     for (size_t at = 0; at < count; at++)
         if (numbers[at] != rules && numbers[at] != channel) survey(numbers[at]);
@@ -117,7 +145,9 @@ static void copy_unread(const struct descriptor *it, int far_end) {
 }
 
 static void replace(struct descriptor *it, int object) {
-    const long source = it->kind == MEMORY_FILE ? must(reopen(object, it->flags), "reopen a file") : object;
+    long source = object;
+    if (it->kind <= MEMORY_FILE && original_of(it->number) >= 0) source = RAW(dup, original_of(it->number));
+    else if (it->kind == MEMORY_FILE) source = must(reopen(object, it->flags), "reopen a file");
     must(RAW(dup3, source, it->number, it->flags & O_CLOEXEC), "renew a descriptor");
     RAW(fcntl, it->number, F_SETFL, it->flags);
     if (it->kind <= MEMORY_FILE && it->value) RAW(lseek, it->number, it->value, SEEK_SET);

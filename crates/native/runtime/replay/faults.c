@@ -43,6 +43,7 @@ static enum novelty { KNOWN, FARTHER, NEW } remember(const struct cordon_fault *
 
 EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     start();
+    if (fault->kind == CORDON_STACK_OVERFLOW && stack_is_short && virtual_thread == virtual_process) give_up("give it so large a stack");
     const bool changes_nothing = cordon_write_is_harmless;
     cordon_write_is_harmless = false;
     const bool tolerated = replaying && is_tolerated(fault);

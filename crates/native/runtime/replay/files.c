@@ -1,7 +1,9 @@
 /* Answers the system calls that name files, from the overlay. */
 #include "replay.h"
 
+#include <linux/magic.h>
 #include <linux/sockios.h>
+#include <stdio.h>
 #include <sys/ioctl.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
@@ -16,7 +18,10 @@ static long first_path(const struct call *call, bool newer, char path[PATH_BYTES
     return resolve(newer ? call->args[0] : AT_FDCWD, (const char *)call->args[newer], path);
 }
 
-static long look_up(const char *path, struct stat *status) { return note_if_missing(path, stat_path(path, status)); }
+static long look_up(const char *path, struct stat *status) {
+    imagine(path, false);
+    return note_if_missing(path, stat_path(path, status));
+}
 
 static bool ends_in_slash(long path) {
     const char *slash = strrchr((const char *)path, '/');
@@ -32,15 +37,27 @@ static long answer_open(const struct call *call) {
     const mode_t mode = rest[call->number != SYS_creat] & ~creation_mask;
     /* The program may read what a real machine has there. */
     if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, &(struct stat){0});
+    if (!(flags & O_CREAT)) imagine(path, flags & O_DIRECTORY);
     const long opened = open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0), mode);
     /* A start-up that is given a guess finds every file that it asks for. */
     if (opened == -ENOENT && !replaying && world->has_guess && !change_of(path))
         return open_path(flags & O_DIRECTORY ? "/.cordon/empty" : "/dev/null", flags, mode);
-    return flags & O_CREAT ? opened : note_if_missing(path, opened);
+    if (opened == -ENOENT && !(flags & O_CREAT) && !change_of(path)) note_missing(path, true);
+    return opened;
 }
 
 static long answer_umask(const struct call *call) {
     return __atomic_exchange_n(&creation_mask, call->args[0] & ACCESSPERMS, __ATOMIC_RELAXED);
+}
+
+/* A file of fixed bytes stands in for the device. */
+static void disguise_random_device(struct stat *status) {
+    enum { STAND_IN_BYTES = 1 << 20, MEMORY_DEVICES = 1, URANDOM = 9 };
+    struct stat device = {0};
+    if (status->st_size != STAND_IN_BYTES || stat_path("/dev/urandom", &device) < 0) return;
+    if (device.st_ino != status->st_ino || device.st_dev != status->st_dev) return;
+    status->st_mode = S_IFCHR | DEFFILEMODE, status->st_rdev = makedev(MEMORY_DEVICES, URANDOM);
+    status->st_size = status->st_blocks = 0;
 }
 
 static long answer_stat(const struct call *call) {
@@ -57,10 +74,11 @@ static long answer_stat(const struct call *call) {
     }
     if (result < 0) return result;
     struct stat *status = (struct stat *)rest[0];
-    status->st_uid = status->st_gid = VIRTUAL_USER;
     /* A file in memory would otherwise have the real date, and no name. */
     if (S_ISREG(status->st_mode) && status->st_nlink == 0)
         status->st_nlink = 1, status->st_mtim = timespec_of(started_ns());
+    disguise_random_device(status);
+    status->st_uid = status->st_gid = S_ISCHR(status->st_mode) ? 0 : first_user;
     status->st_atim = status->st_ctim = status->st_mtim;
     return 0;
 }
@@ -75,7 +93,8 @@ static long answer_statx(const struct call *call) {
         .stx_mask = STATX_BASIC_STATS, .stx_blksize = it.st_blksize, .stx_nlink = it.st_nlink, .stx_uid = it.st_uid,
         .stx_gid = it.st_gid, .stx_mode = it.st_mode, .stx_ino = it.st_ino, .stx_size = it.st_size,
         .stx_blocks = it.st_blocks, .stx_atime = time, .stx_ctime = time, .stx_mtime = time,
-        .stx_dev_major = major(it.st_dev), .stx_dev_minor = minor(it.st_dev)};
+        .stx_dev_major = major(it.st_dev), .stx_dev_minor = minor(it.st_dev),
+        .stx_rdev_major = major(it.st_rdev), .stx_rdev_minor = minor(it.st_rdev)};
     return 0;
 }
 
@@ -109,8 +128,12 @@ static long answer_getcwd(const struct call *call) {
 static long answer_chdir(const struct call *call) {
     char path[PATH_BYTES];
     const bool opened = call->number == SYS_fchdir;
-    return resolve(opened ? call->args[0] : AT_FDCWD, opened ? "." : (char *)call->args[0], path) ?:
-        note_if_missing(path, change_folder(path));
+    const long resolved = resolve(opened ? call->args[0] : AT_FDCWD, opened ? "." : (char *)call->args[0], path);
+    if (resolved < 0) return resolved;
+    imagine(path, true);
+    const long result = call->number == SYS_chroot ? change_root(path) : change_folder(path);
+    if (result == -ENOENT && !change_of(path)) note_missing(path, true);
+    return result;
 }
 
 static long answer_mkdir(const struct call *call) {
@@ -133,6 +156,9 @@ static long answer_rename(const struct call *call) {
     const long *rest;
     const bool newer = call->number != SYS_rename && call->number != SYS_link;
     const long resolved = first_path(call, newer, from, &rest) ?: resolve(newer ? rest[0] : AT_FDCWD, (char *)rest[newer], to);
+    const unsigned flags = call->number == SYS_renameat2 ? call->args[4] : 0;
+    if (flags & ~RENAME_NOREPLACE) return -ENOSYS;
+    if (resolved == 0 && flags && stat_path(to, &(struct stat){0}) == 0) return -EEXIST;
     return resolved ?: rename_path(from, to, call->number == SYS_link || call->number == SYS_linkat);
 }
 
@@ -195,6 +221,14 @@ static long pretend_to_sync(const struct call *call) {
     return RAW(fstat, call->args[0], &status) ?: S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? 0 : -EINVAL;
 }
 
+/* Every pipe keeps the usual size, but a server that enlarges one carries on as if it had. */
+static long answer_pipe_size(const struct call *call) {
+    enum { PIPE_BYTES = 1 << 16 };
+    struct stat status = {0};
+    if (RAW(fstat, call->args[0], &status) < 0 || !S_ISFIFO(status.st_mode)) return -EBADF;
+    return (int)call->args[1] == F_SETPIPE_SZ && (unsigned)call->args[2] > PIPE_BYTES ? (unsigned)call->args[2] : PIPE_BYTES;
+}
+
 static long answer_fcntl(const struct call *call) {
     enum { COMMAND_MAX = 1100 };
     if ((unsigned)call->args[1] > COMMAND_MAX) return pretend_on_descriptor(call) ?: -EINVAL;
@@ -212,6 +246,12 @@ static long answer_fcntl(const struct call *call) {
     case F_SETFD:
     case F_GETFL:
     case F_SETFL: return pass_on(call);
+    case F_GETPIPE_SZ:
+    case F_SETPIPE_SZ: return answer_pipe_size(call);
+    /* What the server has set is not kept, so a fault must come with either answer. */
+    case F_GETSIG:
+    case F_GETLEASE:
+    case F_GET_SEALS: return pretend_on_descriptor(call) ?: may_refuse();
     default: return pretend_on_descriptor(call);
     }
 }
@@ -225,8 +265,10 @@ static long answer_close(const struct call *call) {
 
 static long answer_statfs(const struct call *call) {
     const long blocks = 1 << 20;
+    if (call->number == SYS_fstatfs && pretend_on_descriptor(call)) return -EBADF;
     *(struct statfs *)call->args[1] = (struct statfs){
-        .f_bsize = 4096, .f_frsize = 4096, .f_blocks = blocks, .f_bfree = blocks, .f_bavail = blocks, .f_namelen = 255};
+        .f_bsize = 4096, .f_frsize = 4096, .f_blocks = blocks, .f_bfree = blocks / 2, .f_bavail = blocks / 2,
+        .f_type = EXT4_SUPER_MAGIC, .f_files = blocks, .f_ffree = blocks / 2, .f_namelen = 255};
     return 0;
 }
 
@@ -262,6 +304,7 @@ const struct diversion file_calls[] = {
     {.number = SYS_getcwd, answer_getcwd},
     {.number = SYS_chdir, answer_chdir},
     {.number = SYS_fchdir, answer_chdir},
+    {.number = SYS_chroot, answer_chdir},
     {.number = SYS_mkdir, answer_mkdir},
     {.number = SYS_mkdirat, answer_mkdir},
     {.number = SYS_unlink, answer_unlink},
@@ -278,7 +321,7 @@ const struct diversion file_calls[] = {
     {.number = SYS_fstatfs, answer_statfs},
     {.number = SYS_ioctl, answer_ioctl},
     {.number = SYS_fcntl, answer_fcntl},
-    {.number = SYS_close, answer_close, .argument = 0, .mask = ~(SERVER_DESCRIPTORS - 1U)},
+    {.number = SYS_close, answer_close, .argument = 0, .mask = SERVER_DESCRIPTORS, .unless = -2U * SERVER_DESCRIPTORS},
     {.number = SYS_close_range, answer_close},
     {.number = SYS_flock, answer_flock},
     {.number = SYS_umask, answer_umask},

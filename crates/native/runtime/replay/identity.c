@@ -1,42 +1,17 @@
-/* Shows the server the same user, machine and random bytes on every host. */
+/* Shows the server the same machine and random bytes on every host. */
 #include "replay.h"
 
-#include <linux/capability.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
+#include <sys/time.h>
 #include <sys/times.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
-enum { FIRST_PROCESS = 4242, PROCESSOR_MASK = 0x3, TICKS_PER_SECOND = 100 };
-
-int virtual_process = FIRST_PROCESS;
-
-static long answer_getpid(const struct call *call) {
-    return call->number == SYS_getppid ? FIRST_PROCESS - 1 : virtual_process;
-}
-
-static long answer_getuid(const struct call *call) {
-    (void)call;
-    return VIRTUAL_USER;
-}
-
-static long answer_getresuid(const struct call *call) {
-    for (int at = 0; at < 3; at++) *(uid_t *)call->args[at] = VIRTUAL_USER;
-    return 0;
-}
-
-/* The user has no capabilities. A program asks for the version by giving a wrong one. */
-static long answer_capget(const struct call *call) {
-    uint32_t *version = (uint32_t *)call->args[0];
-    const bool is_wide = *version == _LINUX_CAPABILITY_VERSION_2 || *version == _LINUX_CAPABILITY_VERSION_3;
-    const size_t count = is_wide ? 2 : *version == _LINUX_CAPABILITY_VERSION_1;
-    if (!count) *version = _LINUX_CAPABILITY_VERSION_3;
-    if (call->args[1]) memset((void *)call->args[1], 0, count * sizeof(struct __user_cap_data_struct));
-    return call->args[1] && !count ? -EINVAL : 0;
-}
+enum { PROCESSOR_MASK = 0x3, TICKS_PER_SECOND = 100 };
 
 static long answer_uname(const struct call *call) {
     *(struct utsname *)call->args[0] = (struct utsname){"Linux", "localhost", "6.1.0", "#1", "x86_64", ""};
@@ -44,12 +19,23 @@ static long answer_uname(const struct call *call) {
 }
 
 static long answer_sysinfo(const struct call *call) {
-    *(struct sysinfo *)call->args[0] = (struct sysinfo){.totalram = 4UL << 30, .freeram = 2UL << 30, .mem_unit = 1};
+    struct timespec now;
+    clock_gettime(CLOCK_BOOTTIME, &now);
+    *(struct sysinfo *)call->args[0] = (struct sysinfo){
+        .uptime = now.tv_sec, .loads = {1 << SI_LOAD_SHIFT, 1 << SI_LOAD_SHIFT, 1 << SI_LOAD_SHIFT}, .totalram = 4UL << 30,
+        .freeram = 2UL << 30, .sharedram = 16 << 20, .bufferram = 64 << 20, .procs = 200, .mem_unit = 1};
     return 0;
 }
 
+/* The process seems to have been computing since it started, as its own clock says too. */
 static long answer_getrusage(const struct call *call) {
-    memset((void *)call->args[1], 0, sizeof(struct rusage));
+    const int who = (int)call->args[0];
+    if (who < RUSAGE_CHILDREN || who > RUSAGE_THREAD) return -EINVAL;
+    struct timespec used;
+    struct rusage usage = {.ru_stime.tv_usec = 1000, .ru_maxrss = 8192, .ru_minflt = 1000, .ru_nvcsw = 10, .ru_nivcsw = 1};
+    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+    TIMESPEC_TO_TIMEVAL(&usage.ru_utime, &used);
+    *(struct rusage *)call->args[1] = who == RUSAGE_CHILDREN && !world->forks ? (struct rusage){0} : usage;
     return 0;
 }
 
@@ -59,18 +45,27 @@ static long answer_sched_getaffinity(const struct call *call) {
     return sizeof(uint64_t);
 }
 
-static long answer_times(const struct call *call) {
-    if (call->args[0]) memset((void *)call->args[0], 0, sizeof(struct tms));
+static long ticks_of(clockid_t clock) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
+    clock_gettime(clock, &now);
     return now.tv_sec * TICKS_PER_SECOND + now.tv_nsec / (long)(SECOND_NS / TICKS_PER_SECOND);
 }
 
-static long answer_getcpu(const struct call *call) {
-    for (int at = 0; at < 2; at++)
-        if (call->args[at]) *(unsigned *)call->args[at] = 0;
+static long answer_times(const struct call *call) {
+    if (call->args[0]) *(struct tms *)call->args[0] = (struct tms){.tms_utime = 1 + ticks_of(CLOCK_PROCESS_CPUTIME_ID)};
+    return ticks_of(CLOCK_MONOTONIC);
+}
+
+/* The C library finds the processor's number without a system call. */
+EXPORTED int sched_getcpu(void) { return 0; }
+
+EXPORTED int getcpu(unsigned *processor, unsigned *node) {
+    if (processor) *processor = 0;
+    if (node) *node = 0;
     return 0;
 }
+
+static long answer_getcpu(const struct call *call) { return getcpu((unsigned *)call->args[0], (unsigned *)call->args[1]); }
 
 static long answer_sched_getparam(const struct call *call) { return call->args[1] ? *(int *)call->args[1] = 0 : -EINVAL; }
 
@@ -86,32 +81,20 @@ static long answer_mincore(const struct call *call) {
     return result;
 }
 
-/* A request to change a limit succeeds, and changes nothing. */
-static long answer_prlimit(const struct call *call) {
-    const bool old_call = call->number == SYS_getrlimit;
-    const int resource = (int)call->args[old_call ? 0 : 1];
-    struct rlimit *limit = (struct rlimit *)call->args[old_call ? 1 : 3];
-    rlim_t value = RLIM_INFINITY;
-    if (resource == RLIMIT_NOFILE) value = SERVER_DESCRIPTORS;
-    if (resource == RLIMIT_STACK) value = 8 << 20;
-    if (limit) *limit = (struct rlimit){value, value};
-    return 0;
+/* This is SplitMix64, with a fixed seed. */
+static uint8_t next_fixed_byte(void) {
+    static uint64_t state;
+    uint64_t mixed = __atomic_add_fetch(&state, 0x9e3779b97f4a7c15, __ATOMIC_RELAXED);
+    mixed = (mixed ^ mixed >> 30) * 0xbf58476d1ce4e5b9;
+    return ((mixed ^ mixed >> 27) * 0x94d049bb133111eb) >> 56;
 }
 
-/* Gives the transcript's random bytes, and then those of SplitMix64 with a fixed seed. */
+/* Gives the transcript's random bytes, and then fixed ones. */
 static void fill_random(uint8_t *bytes, size_t size) {
-    static uint64_t state;
     start();
     uint64_t taken = __atomic_fetch_add(&world->random_taken, size, __ATOMIC_RELAXED);
-    for (size_t at = 0; at < size; at++, taken++) {
-        if (taken < world->random_length) {
-            bytes[at] = world->random[taken % RANDOM_MAX];
-            continue;
-        }
-        uint64_t mixed = __atomic_add_fetch(&state, 0x9e3779b97f4a7c15, __ATOMIC_RELAXED);
-        mixed = (mixed ^ mixed >> 30) * 0xbf58476d1ce4e5b9;
-        bytes[at] = ((mixed ^ mixed >> 27) * 0x94d049bb133111eb) >> 56;
-    }
+    for (size_t at = 0; at < size; at++, taken++)
+        bytes[at] = taken < world->random_length ? world->random[taken % RANDOM_MAX] : next_fixed_byte();
 }
 
 /* Newer C libraries make random bytes without a system call. */
@@ -121,27 +104,21 @@ EXPORTED ssize_t getrandom(void *bytes, size_t size, unsigned flags) {
     return (ssize_t)size;
 }
 
+/* This is `std::random_device::_M_getval`, which would ask the processor. */
+EXPORTED unsigned random_device_value(void) __asm__("_ZNSt13random_device9_M_getvalEv");
+
+unsigned random_device_value(void) {
+    unsigned value = 0;
+    for (size_t at = 0; at < sizeof value; at++) value = value << 8 | next_fixed_byte();
+    return value;
+}
+
 static long answer_getrandom(const struct call *call) {
     fill_random((uint8_t *)call->args[0], call->args[1]);
     return call->args[1];
 }
 
 const struct diversion identity_calls[] = {
-    {.number = SYS_getpid, answer_getpid},
-    {.number = SYS_getppid, answer_getpid},
-    {.number = SYS_getpgrp, answer_getpid},
-    {.number = SYS_getpgid, answer_getpid},
-    {.number = SYS_getsid, answer_getpid},
-    {.number = SYS_setsid, answer_getpid},
-    {.number = SYS_getuid, answer_getuid},
-    {.number = SYS_geteuid, answer_getuid},
-    {.number = SYS_getgid, answer_getuid},
-    {.number = SYS_getegid, answer_getuid},
-    {.number = SYS_setfsuid, answer_getuid},
-    {.number = SYS_setfsgid, answer_getuid},
-    {.number = SYS_getresuid, answer_getresuid},
-    {.number = SYS_getresgid, answer_getresuid},
-    {.number = SYS_capget, answer_capget},
     {.number = SYS_uname, answer_uname},
     {.number = SYS_sysinfo, answer_sysinfo},
     {.number = SYS_getrusage, answer_getrusage},
@@ -153,28 +130,14 @@ const struct diversion identity_calls[] = {
     {.number = SYS_sched_getscheduler, succeed},
     {.number = SYS_ioprio_get, succeed},
     {.number = SYS_mincore, answer_mincore},
-    {.number = SYS_prlimit64, answer_prlimit},
-    {.number = SYS_getrlimit, answer_prlimit},
     {.number = SYS_getrandom, answer_getrandom},
     /* A server that hardens or tunes itself carries on as if it had. */
-    {.number = SYS_getgroups, succeed},
-    {.number = SYS_setgroups, succeed},
-    {.number = SYS_setuid, succeed},
-    {.number = SYS_setgid, succeed},
-    {.number = SYS_setreuid, succeed},
-    {.number = SYS_setregid, succeed},
-    {.number = SYS_setresuid, succeed},
-    {.number = SYS_setresgid, succeed},
-    {.number = SYS_setpgid, succeed},
-    {.number = SYS_setrlimit, succeed},
     {.number = SYS_setpriority, answer_setpriority},
     {.number = SYS_sched_setaffinity, succeed},
     {.number = SYS_sched_setscheduler, succeed},
     {.number = SYS_sched_setparam, succeed},
     {.number = SYS_ioprio_set, succeed},
-    {.number = SYS_prctl, succeed},
     {.number = SYS_seccomp, succeed},
-    {.number = SYS_capset, succeed},
     {.number = SYS_mlock, succeed},
     {.number = SYS_mlock2, succeed},
     {.number = SYS_mlockall, succeed},

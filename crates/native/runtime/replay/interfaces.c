@@ -4,8 +4,9 @@
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
+#include <sys/time.h>
 
-enum { LOOPBACK_INDEX = 1, MTU = 1500 };
+enum { LOOPBACK_INDEX = 1, MTU = 1500, HOPS = 64 };
 
 static const struct {
     char name[IFNAMSIZ];
@@ -33,14 +34,44 @@ long describe_interface(unsigned request, struct ifreq *about) {
     return -ENODEV;
 }
 
-void write_destination(int family, struct msghdr *message, size_t room) {
-    const struct in_pktinfo four = {LOOPBACK_INDEX, {htonl(INADDR_LOOPBACK)}, {htonl(INADDR_LOOPBACK)}};
-    const struct in6_pktinfo six = {IN6ADDR_LOOPBACK_INIT, LOOPBACK_INDEX};
-    const bool is_four = family == AF_INET;
-    const size_t size = is_four ? sizeof four : sizeof six;
-    if (room < CMSG_SPACE(size)) return;
-    struct cmsghdr *header = message->msg_control;
-    *header = (struct cmsghdr){CMSG_LEN(size), is_four ? IPPROTO_IP : IPPROTO_IPV6, is_four ? IP_PKTINFO : IPV6_PKTINFO};
-    memcpy(CMSG_DATA(header), is_four ? (const void *)&four : &six, size);
-    message->msg_controllen = CMSG_SPACE(size);
+static void add_control(struct msghdr *message, size_t room, int level, int type, const void *data, size_t size) {
+    if (room < message->msg_controllen + CMSG_LEN(size)) {
+        message->msg_flags |= MSG_CTRUNC;
+        return;
+    }
+    struct cmsghdr *header = (struct cmsghdr *)((char *)message->msg_control + message->msg_controllen);
+    *header = (struct cmsghdr){CMSG_LEN(size), level, type};
+    memcpy(CMSG_DATA(header), data, size);
+    message->msg_controllen += CMSG_SPACE(size);
+    if (message->msg_controllen > room) message->msg_controllen = room;
+}
+
+#define ADD_IF(level, option, type, data) \
+    if (has_option(socket, level, option)) add_control(message, room, level, type, &(data), sizeof(data))
+
+void describe_datagram(struct virtual_socket *socket, struct msghdr *message, size_t room) {
+    const int hops = HOPS, traffic_class = 0;
+    const uint8_t service = 0;
+    struct timespec exact = {0};
+    struct timeval rough;
+    if (has_option(socket, SOL_SOCKET, SO_TIMESTAMP) || has_option(socket, SOL_SOCKET, SO_TIMESTAMPNS))
+        clock_gettime(CLOCK_REALTIME, &exact);
+    TIMESPEC_TO_TIMEVAL(&rough, &exact);
+    ADD_IF(SOL_SOCKET, SO_TIMESTAMPNS, SCM_TIMESTAMPNS, exact);
+    else ADD_IF(SOL_SOCKET, SO_TIMESTAMP, SCM_TIMESTAMP, rough);
+    if (socket->family == AF_INET) {
+        const struct in_pktinfo arrival = {LOOPBACK_INDEX, {htonl(INADDR_LOOPBACK)}, {htonl(INADDR_LOOPBACK)}};
+        const struct sockaddr_in destination = {AF_INET, htons(socket->port), arrival.ipi_addr, {0}};
+        ADD_IF(SOL_IP, IP_PKTINFO, IP_PKTINFO, arrival);
+        ADD_IF(SOL_IP, IP_RECVTTL, IP_TTL, hops);
+        ADD_IF(SOL_IP, IP_RECVTOS, IP_TOS, service);
+        ADD_IF(SOL_IP, IP_RECVORIGDSTADDR, IP_ORIGDSTADDR, destination);
+    } else {
+        const struct in6_pktinfo arrival = {IN6ADDR_LOOPBACK_INIT, LOOPBACK_INDEX};
+        const struct sockaddr_in6 destination = {AF_INET6, htons(socket->port), 0, arrival.ipi6_addr, 0};
+        ADD_IF(SOL_IPV6, IPV6_RECVPKTINFO, IPV6_PKTINFO, arrival);
+        ADD_IF(SOL_IPV6, IPV6_RECVHOPLIMIT, IPV6_HOPLIMIT, hops);
+        ADD_IF(SOL_IPV6, IPV6_RECVTCLASS, IPV6_TCLASS, traffic_class);
+        ADD_IF(SOL_IPV6, IPV6_RECVORIGDSTADDR, IPV6_ORIGDSTADDR, destination);
+    }
 }

@@ -1,80 +1,176 @@
-/* Locks on files. A real one would be shared with other replays, so each is only noted. The library does not see
- * descriptors being closed or copied, so it can only suspect a conflict. */
+/* Locks on files. A real one would be shared with other replays, so the library keeps its own table. It does not see
+ * descriptors being closed, so each process drops its stale locks whenever it uses the table or is woken. */
 #include "replay.h"
 
+#include <linux/futex.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 
-enum { LOCKS_MAX = 64 };
+enum { LOCKS_MAX = 1024, LOOK_AGAIN_NS = 1000000 };
+
+/* Those of the first kind conflict only with each other. */
+enum lock_kind { BY_FLOCK, OF_PROCESS, OF_OPENING };
 
 static struct table {
-    unsigned taken;
+    bool is_busy;
+    unsigned count, changes;
+    /* Each process that shares an opening has an entry for each of that opening's locks. */
     struct lock {
-        uint64_t inode; /* It is zero in a free slot. */
-        int descriptor, process;
-        bool is_exclusive;
+        uint64_t inode, opening;
+        off_t start, end;
+        int process, type;
+        enum lock_kind kind;
     } locks[LOCKS_MAX];
 } own_table, *table = &own_table;
 
+/* Returns the signal mask to leave with. A handler might otherwise wait for its own thread. */
+static uint64_t enter_table(void) {
+    uint64_t mask = 0;
+    RAW(rt_sigprocmask, SIG_BLOCK, &(uint64_t){UINT64_MAX}, &mask, sizeof mask);
+    while (__atomic_test_and_set(&table->is_busy, __ATOMIC_ACQUIRE)) RAW(sched_yield);
+    return mask;
+}
+
+static void leave_table(uint64_t mask) {
+    __atomic_clear(&table->is_busy, __ATOMIC_RELEASE);
+    set_signal_mask(mask);
+}
+
+static void add(struct lock lock) {
+    if (table->count == LOCKS_MAX) give_up("hold so many locks");
+    table->locks[table->count++] = lock;
+}
+
+/* The last entry takes its place, so callers go through the table backwards. */
+static void release(unsigned at) {
+    table->locks[at] = table->locks[--table->count];
+    table->changes++;
+    RAW(futex, &table->changes, FUTEX_WAKE, INT32_MAX);
+}
+
 static uint64_t inode_of(int descriptor) {
-    struct stat status;
+    struct stat status = {0};
     return RAW(fstat, descriptor, &status) == 0 ? status.st_ino : 0;
 }
 
+void drop_locks(bool all) {
+    if (!table->count) return;
+    const uint64_t mask = enter_table();
+    for (unsigned at = table->count; at--;)
+        if (table->locks[at].process == virtual_process && (all || descriptor_of(table->locks[at].opening) < 0)) release(at);
+    leave_table(mask);
+}
+
 void renew_locks(void) {
-    for (struct lock *lock = table->locks; lock < table->locks + LOCKS_MAX; lock++)
-        if (lock->inode) lock->inode = inode_of(lock->descriptor);
-}
-
-void share_locks(void) {
-    if (table != &own_table) return;
-    const long address = RAW(mmap, NULL, sizeof *table, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    table = memcpy((void *)must(address, "share its locks"), &own_table, sizeof own_table);
-}
-
-static bool is_own(const struct lock *lock, int descriptor, bool of_process) {
-    return lock->process == virtual_process && (of_process || lock->descriptor == descriptor);
-}
-
-static const struct lock *obstacle(int descriptor, int type, bool of_process) {
-    const uint64_t inode = inode_of(descriptor);
-    for (const struct lock *lock = table->locks; inode && type != F_UNLCK && lock < table->locks + LOCKS_MAX; lock++) {
-        if (lock->inode != inode || is_own(lock, descriptor, of_process)) continue;
-        if (lock->is_exclusive || type == F_WRLCK) return may_refuse() ? lock : NULL;
+    for (unsigned at = table->count; at--;) {
+        table->locks[at].inode = inode_of(descriptor_of(table->locks[at].opening));
+        if (table->locks[at].process != virtual_process) release(at);
     }
-    return NULL;
 }
 
-static long set_lock(int descriptor, int type, bool of_process, bool waits) {
-    const uint64_t inode = inode_of(descriptor);
-    if (!inode) return -EBADF;
-    if (!waits && obstacle(descriptor, type, of_process)) return -EAGAIN;
-    struct lock *slot = NULL;
-    for (struct lock *lock = table->locks; lock < table->locks + LOCKS_MAX; lock++) {
-        if (lock->inode == inode && is_own(lock, descriptor, of_process)) lock->inode = 0;
-        if (!lock->inode) slot = lock;
+void move_locks(uint64_t from, uint64_t to) {
+    for (unsigned at = 0; at < table->count; at++)
+        if (table->locks[at].inode == from) table->locks[at].inode = to;
+}
+
+void share_locks(int child) {
+    if (table == &own_table) table = shared_copy(&own_table, sizeof own_table);
+    drop_locks(false);
+    const uint64_t mask = enter_table();
+    for (unsigned at = table->count; child && at--;) {
+        struct lock lock = table->locks[at];
+        if (lock.process == virtual_process && lock.kind != OF_PROCESS) lock.process = child, add(lock);
     }
-    if (type == F_UNLCK) return 0;
-    if (!slot) slot = &table->locks[table->taken++ % LOCKS_MAX];
-    *slot = (struct lock){inode, descriptor, virtual_process, type == F_WRLCK};
-    return 0;
+    leave_table(mask);
+}
+
+static bool overlap(const struct lock *one, const struct lock *other) {
+    return one->inode == other->inode && (one->kind == BY_FLOCK) == (other->kind == BY_FLOCK) &&
+           one->start < other->end && other->start < one->end;
+}
+
+static bool have_same_owner(const struct lock *one, const struct lock *other) {
+    return one->kind == other->kind && (one->kind == OF_PROCESS ? one->process == other->process : one->opening == other->opening);
+}
+
+/* Its type is F_UNLCK if there is none. */
+static struct lock obstacle(const struct lock *wanted) {
+    for (const struct lock *it = table->locks; wanted->type != F_UNLCK && it < table->locks + table->count; it++)
+        if (overlap(it, wanted) && !have_same_owner(it, wanted) && (it->type == F_WRLCK || wanted->type == F_WRLCK)) return *it;
+    return (struct lock){.type = F_UNLCK};
+}
+
+static void replace_own(const struct lock *wanted) {
+    for (unsigned at = table->count; at--;) {
+        struct lock before = table->locks[at], after = before;
+        if (!overlap(&before, wanted) || !have_same_owner(&before, wanted)) continue;
+        release(at);
+        struct lock of_other = *wanted;
+        of_other.process = before.process;
+        if (wanted->type != F_UNLCK && before.process != wanted->process) add(of_other);
+        before.end = wanted->start, after.start = wanted->end;
+        if (before.start < before.end) add(before);
+        if (after.start < after.end) add(after);
+    }
+    if (wanted->type != F_UNLCK) add(*wanted);
+}
+
+/* Programs bound such a wait with an alarm. The library cannot tell which signal came, so it goes by that one. */
+static bool signals_interrupt(void) {
+    struct kernel_action action = {0};
+    RAW(rt_sigaction, SIGALRM, NULL, &action, sizeof action.mask);
+    return action.handler > (uint64_t)SIG_IGN && !(action.flags & SA_RESTART);
+}
+
+static long set_lock(const struct lock *wanted, bool waits) {
+    for (unsigned rounds = 0;; rounds++) {
+        drop_locks(false);
+        const uint64_t mask = enter_table();
+        const struct lock held = obstacle(wanted);
+        if (held.type == F_UNLCK) replace_own(wanted);
+        const unsigned changes = table->changes, before = wakes;
+        leave_table(mask);
+        if (held.type == F_UNLCK) return 0;
+        /* Another process may have closed its file, which it notices only when it is woken. All are woken together, so
+         * it takes a second round to be sure that it has looked. */
+        const bool has_asked = rounds >= 2;
+        if (!waits && (has_asked || held.process == virtual_process)) return -EAGAIN;
+        wake_threads_at(has_asked ? uptime_ns() + LOOK_AGAIN_NS : 0, UINT64_MAX);
+        const long result = RAW(futex, &table->changes, FUTEX_WAIT, changes, &(struct timespec){.tv_sec = INT32_MAX});
+        if (result == -EINTR && wakes == before && waits && signals_interrupt()) return result;
+    }
 }
 
 long answer_flock(const struct call *call) {
-    const int operation = (int)call->args[1];
-    const int type = operation & LOCK_UN ? F_UNLCK : operation & LOCK_EX ? F_WRLCK : F_RDLCK;
-    return set_lock((int)call->args[0], type, false, !(operation & LOCK_NB));
+    const int descriptor = (int)call->args[0], operation = (int)call->args[1] & ~LOCK_NB;
+    const uint64_t inode = descriptor < SERVER_DESCRIPTORS ? inode_of(descriptor) : 0;
+    if (!inode) return -EBADF;
+    if (operation != LOCK_UN && operation != LOCK_EX && operation != LOCK_SH) return -EINVAL;
+    const int type = operation == LOCK_UN ? F_UNLCK : operation == LOCK_EX ? F_WRLCK : F_RDLCK;
+    const struct lock wanted = {inode, openings[descriptor], 0, INT64_MAX, virtual_process, type, BY_FLOCK};
+    return set_lock(&wanted, !(call->args[1] & LOCK_NB));
+}
+
+static void describe_obstacle(const struct lock *wanted, struct flock *range) {
+    drop_locks(false);
+    const uint64_t mask = enter_table();
+    const struct lock held = obstacle(wanted);
+    leave_table(mask);
+    const off_t length = held.end == INT64_MAX ? 0 : held.end - held.start;
+    if (held.type == F_UNLCK) range->l_type = F_UNLCK;
+    else *range = (struct flock){(short)held.type, SEEK_SET, held.start, length, held.kind == OF_PROCESS ? held.process : -1};
 }
 
 long lock_range(int descriptor, int command, struct flock *range) {
-    const bool of_process = command == F_GETLK || command == F_SETLK || command == F_SETLKW;
-    if (command == F_GETLK || command == F_OFD_GETLK) {
-        const struct lock *held = obstacle(descriptor, range->l_type, of_process);
-        range->l_type = F_UNLCK;
-        if (held) range->l_type = held->is_exclusive ? F_WRLCK : F_RDLCK, range->l_pid = held->process;
-        return 0;
-    }
-    /* The rest of the file may stay locked. */
-    if (range->l_type == F_UNLCK && (range->l_start || range->l_len)) return 0;
-    return set_lock(descriptor, range->l_type, of_process, command == F_SETLKW || command == F_OFD_SETLKW);
+    struct stat status = {0};
+    if (descriptor >= SERVER_DESCRIPTORS || RAW(fstat, descriptor, &status) < 0) return -EBADF;
+    const enum lock_kind kind = command == F_GETLK || command == F_SETLK || command == F_SETLKW ? OF_PROCESS : OF_OPENING;
+    off_t start = range->l_start, end = INT64_MAX;
+    if (range->l_whence == SEEK_CUR) start += RAW(lseek, descriptor, 0, SEEK_CUR);
+    if (range->l_whence == SEEK_END) start += status.st_size;
+    if (range->l_len > 0 && range->l_len < INT64_MAX - start) end = start + range->l_len;
+    if (range->l_len < 0) end = start, start += range->l_len;
+    if (start < 0) return -EINVAL;
+    const struct lock wanted = {status.st_ino, openings[descriptor], start, end, virtual_process, range->l_type, kind};
+    if (command == F_GETLK || command == F_OFD_GETLK) return describe_obstacle(&wanted, range), 0;
+    return set_lock(&wanted, command == F_SETLKW || command == F_OFD_SETLKW);
 }

@@ -3,25 +3,35 @@
 
 #include <dirent.h>
 
-enum { OPEN_FOLDERS_MAX = 32 };
-
-/* The folders that were opened last, for calls that take a folder's descriptor. */
+/* The folder that each descriptor was last opened for. */
 static struct open_folder {
-    int descriptor;
-    unsigned changes_listed;
+    uint64_t inode;
+    unsigned extras_listed;
     char path[PATH_BYTES];
-} open_folders[OPEN_FOLDERS_MAX];
-static unsigned folders_opened;
+} open_folders[SERVER_DESCRIPTORS];
 
-static char working_folder[PATH_BYTES] = "/";
+/* Every path here starts from the bundle's root, whatever the server's root is. */
+static char working_folder[PATH_BYTES] = "/", root_folder[PATH_BYTES] = "/";
 
-static struct open_folder *open_folder_of(int descriptor) {
-    for (unsigned age = 1; age <= OPEN_FOLDERS_MAX && age <= folders_opened; age++) {
-        struct open_folder *folder = &open_folders[(folders_opened - age) % OPEN_FOLDERS_MAX];
-        if (folder->descriptor == descriptor) return folder;
-    }
-    return NULL;
+/* Returns zero if `open_folders` has the descriptor. It lacks one that another process has sent. */
+static long check_open_folder(int descriptor) {
+    struct stat status = {0};
+    if (descriptor >= SERVER_DESCRIPTORS || RAW(fstat, descriptor, &status) < 0) return -EBADF;
+    if (!S_ISDIR(status.st_mode)) return -ENOTDIR;
+    return open_folders[descriptor].inode == status.st_ino ? 0 : -ENOSYS;
 }
+
+void copy_open_folder(int original, int copy) {
+    if (check_open_folder(original) == 0) open_folders[copy] = open_folders[original];
+}
+
+/* Returns the rest of `path` if it is `folder` or lies under it. */
+static const char *rest_after(const char *folder, const char *path) {
+    const size_t length = folder[1] ? strlen(folder) : 0;
+    return strncmp(path, folder, length) == 0 && (!path[length] || path[length] == '/') ? path + length : NULL;
+}
+
+static bool lists_descriptors(const char *path) { return strcmp(path, "/proc/self/fd") == 0 || strcmp(path, "/dev/fd") == 0; }
 
 /* A bundle has no symbolic links, so dots can be removed without looking at it. */
 long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
@@ -29,13 +39,14 @@ long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
     const char *base = working_folder;
     if (!path) return -EFAULT;
     /* The loader knows the libraries by their real paths. */
-    if (strncmp(path, settings.root, root_length) == 0 && path[root_length] == '/') path += root_length;
-    if (*path == '/') {
-        base = "/";
+    if (rest_after(settings.root, path)) {
+        path += root_length, base = "/";
+    } else if (*path == '/') {
+        base = root_folder;
     } else if ((int)folder != AT_FDCWD) {
-        const struct open_folder *opened = open_folder_of((int)folder);
-        if (!opened) return -EBADF;
-        base = opened->path;
+        const long found = check_open_folder((int)folder);
+        if (found < 0) return found;
+        base = open_folders[(int)folder].path;
     }
     if (!*path) return -ENOENT;
     size_t length = base[1] ? stpcpy(resolved, base) - resolved : 0;
@@ -43,7 +54,7 @@ long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
         part = strcspn(path, "/");
         if (part == 2 && path[0] == '.' && path[1] == '.') {
             const char *slash = memrchr(resolved, '/', length);
-            length = slash ? slash - resolved : 0;
+            if (root_folder[length] || strncmp(resolved, root_folder, length) != 0) length = slash ? slash - resolved : 0;
         } else if (part > 1 || (part == 1 && *path != '.')) {
             if (part > NAME_MAX || root_length + length + part + 2 > PATH_BYTES) return -ENAMETOOLONG;
             resolved[length++] = '/';
@@ -64,6 +75,7 @@ static const char *packed(const char *path, char real[PATH_BYTES]) {
     /* The C library finds the main thread's stack in here. */
     if (strcmp(path, "/proc/self/maps") == 0) return path;
     if (strcmp(path, "/proc/self/exe") == 0) path = settings.program;
+    if (lists_descriptors(path)) path = "/.cordon/empty";
     if (strcmp(path, "/dev/random") == 0) path = "/dev/urandom";
     stpcpy(stpcpy(real, settings.root), path);
     return real;
@@ -91,8 +103,7 @@ long stat_path(const char *path, struct stat *status) {
 }
 
 const char *path_of(int descriptor, const struct stat *status) {
-    const struct open_folder *folder = S_ISDIR(status->st_mode) ? open_folder_of(descriptor) : NULL;
-    if (folder) return folder->path;
+    if (S_ISDIR(status->st_mode) && check_open_folder(descriptor) == 0) return open_folders[descriptor].path;
     const struct change *change;
     struct stat other;
     for (unsigned at = 0; status->st_nlink == 0 && (change = change_at(at)); at++)
@@ -151,18 +162,21 @@ static long open_folder(const char *path, int flags) {
     if ((flags & O_TMPFILE) == O_TMPFILE) return copy_file(-1);
     if ((flags & O_ACCMODE) != O_RDONLY) return -EISDIR;
     const long descriptor = open_unchanged(packed_folder(path), flags);
-    if (descriptor < 0) return descriptor;
-    struct open_folder *folder = &open_folders[__atomic_fetch_add(&folders_opened, 1, __ATOMIC_RELAXED) % OPEN_FOLDERS_MAX];
-    *folder = (struct open_folder){.descriptor = (int)descriptor};
+    struct stat status = {0};
+    if (descriptor < 0 || descriptor >= SERVER_DESCRIPTORS || RAW(fstat, descriptor, &status) < 0) return descriptor;
+    struct open_folder *folder = &open_folders[descriptor];
+    folder->inode = status.st_ino, folder->extras_listed = 0;
     memcpy(folder->path, path, strlen(path) + 1);
     return descriptor;
 }
 
-/* Moves a file into memory, with the contents of the packed one if `is_kept`. */
+/* Moves a file into memory, with the contents of the packed one if `is_kept`. Whatever had that one open follows. */
 static long store_path(const char *path, bool is_kept, mode_t mode) {
-    const long original = is_kept ? open_unchanged(path, O_RDONLY) : -1;
-    const int copy = store_file(original);
-    RAW(close, original);
+    const long original = change_of(path) ? -1 : open_unchanged(path, O_RDONLY);
+    const int copy = store_file(is_kept ? original : -1);
+    struct stat from = {0}, to = {0};
+    if (RAW(fstat, original, &from) == 0 && RAW(close, original) == 0 && RAW(fstat, copy, &to) == 0)
+        move_descriptors(&from, copy), move_mappings(from.st_ino, copy), move_locks(from.st_ino, to.st_ino);
     return record_change(path, WRITTEN, copy, mode);
 }
 
@@ -225,11 +239,32 @@ long remove_path(const char *path, bool wants_folder) {
     return wants_folder && !is_empty(path) ? -ENOTEMPTY : record_change(path, REMOVED, -1, 0);
 }
 
+/* Only a folder that the server has made can be moved, since all that is in it is among the changes. */
+static long rename_folder(const char *from, const char *to) {
+    struct stat replaced = {0};
+    if (rest_after(from, to)) return -EINVAL;
+    if (packed_folder(from) == from) return -ENOSYS;
+    if (stat_path(to, &replaced) == 0 && !S_ISDIR(replaced.st_mode)) return -ENOTDIR;
+    const long allowed = !replaced.st_mode ? check_making(to) : is_empty(to) ? 0 : -ENOTEMPTY;
+    const struct change *change;
+    for (unsigned at = 0; allowed == 0 && (change = change_at(at)); at++) {
+        char moved[PATH_BYTES];
+        const char *rest = change->kind == WRITTEN || change->kind == FOLDER ? rest_after(from, change->path) : NULL;
+        if (!rest) continue;
+        if (strlen(settings.root) + strlen(to) + strlen(rest) >= PATH_BYTES) return -ENOSYS;
+        stpcpy(stpcpy(moved, to), rest);
+        record_change(moved, change->kind, change->descriptor, change->mode);
+        record_change(change->path, REMOVED, -1, 0);
+    }
+    return allowed;
+}
+
 long rename_path(const char *from, const char *to, bool keep) {
     struct stat status;
     struct stat replaced;
     const long found = stat_path(from, &status);
     if (found < 0 || strcmp(from, to) == 0) return found;
+    if (S_ISDIR(status.st_mode)) return keep ? -EPERM : rename_folder(from, to);
     if (!S_ISREG(status.st_mode)) return -EXDEV;
     const bool replaces = stat_path(to, &replaced) == 0;
     if (replaces && (keep || S_ISDIR(replaced.st_mode))) return keep ? -EEXIST : -EISDIR;
@@ -246,17 +281,26 @@ static bool is_changed(const char *folder, const char *name) {
     return false;
 }
 
+static long list_one(const struct open_folder *folder, const char *name, unsigned char type, char *entries, size_t size) {
+    if (size < sizeof(struct dirent64)) return -EINVAL;
+    struct dirent64 *entry = (struct dirent64 *)entries;
+    *entry = (struct dirent64){folder->extras_listed, 0, sizeof *entry, type, ""};
+    memcpy(entry->d_name, name, strlen(name) + 1);
+    return sizeof *entry;
+}
+
 /* Lists the packed entries that are unchanged, and then one change for each call. */
 long list_folder(int descriptor, char *entries, size_t size) {
-    struct open_folder *folder = open_folder_of(descriptor);
-    if (!folder) return -ENOTDIR;
+    const long found = check_open_folder(descriptor);
+    if (found < 0) return found;
+    struct open_folder *folder = &open_folders[descriptor];
     /* A real machine may have more in it. */
     char rest[PATH_BYTES + 2];
     stpcpy(stpcpy(rest, folder->path), folder->path[1] ? "/" : "");
-    if (!change_of(folder->path)) note_if_missing(rest, -ENOENT);
+    if (!change_of(folder->path) && !lists_descriptors(folder->path)) note_if_missing(rest, -ENOENT);
     long listed;
     while ((listed = RAW(getdents64, descriptor, entries, size)) > 0) {
-        folder->changes_listed = 0;
+        folder->extras_listed = 0;
         long kept = 0;
         for (long at = 0, length; at < listed; at += length) {
             const struct dirent64 *entry = (struct dirent64 *)(entries + at);
@@ -265,25 +309,32 @@ long list_folder(int descriptor, char *entries, size_t size) {
         }
         if (kept) return kept;
     }
-    while (listed == 0 && change_at(folder->changes_listed)) {
-        const struct change *change = change_at(folder->changes_listed++);
+    while (listed == 0 && lists_descriptors(folder->path) && folder->extras_listed < SERVER_DESCRIPTORS) {
+        char name[64];
+        const unsigned number = folder->extras_listed++;
+        if (RAW(fcntl, number, F_GETFD) >= 0) return list_one(folder, numbered(name, "", number), DT_LNK, entries, size);
+    }
+    while (listed == 0 && change_at(folder->extras_listed)) {
+        const struct change *change = change_at(folder->extras_listed++);
         const char *name = name_made_inside(folder->path, change);
-        if (!name) continue;
-        if (size < sizeof(struct dirent64)) return -EINVAL;
-        struct dirent64 *entry = (struct dirent64 *)entries;
-        *entry = (struct dirent64){folder->changes_listed, 0, sizeof *entry, change->kind == FOLDER ? DT_DIR : DT_REG, ""};
-        memcpy(entry->d_name, name, strlen(name) + 1);
-        return sizeof *entry;
+        if (name) return list_one(folder, name, change->kind == FOLDER ? DT_DIR : DT_REG, entries, size);
     }
     return listed;
 }
 
-long change_folder(const char *path) {
+static long choose_folder(char chosen[PATH_BYTES], const char *path) {
     struct stat status;
     const long found = stat_path(path, &status);
     if (found < 0 || !S_ISDIR(status.st_mode)) return found ?: -ENOTDIR;
-    memcpy(working_folder, path, strlen(path) + 1);
+    strncpy(chosen, path, PATH_BYTES);
     return 0;
 }
 
-const char *current_folder(void) { return working_folder; }
+long change_folder(const char *path) { return choose_folder(working_folder, path); }
+
+long change_root(const char *path) { return choose_folder(root_folder, path); }
+
+const char *current_folder(void) {
+    const char *rest = rest_after(root_folder, working_folder);
+    return !rest ? "(unreachable)/" : *rest ? rest : "/";
+}

@@ -5,12 +5,18 @@
 
 enum { TEXT_BYTES = 4 << 20 };
 
-char *numbered(char path[64], const char *prefix, long number) {
-    char *end = stpcpy(path, prefix);
-    long power = 1;
-    while (number / power >= 10) power *= 10;
-    for (; power; power /= 10) *end++ = (char)('0' + number / power % 10);
+static const char digits[] = "0123456789abcdef";
+
+char *write_number(char *end, uint64_t number, unsigned base) {
+    uint64_t power = 1;
+    while (number / power >= base) power *= base;
+    for (; power; power /= base) *end++ = digits[number / power % base];
     *end = 0;
+    return end;
+}
+
+char *numbered(char path[64], const char *prefix, long number) {
+    write_number(stpcpy(path, prefix), number, 10);
     return path;
 }
 
@@ -27,7 +33,6 @@ const char *read_opened(long file) {
 }
 
 static const char *parse(const char *text, int base, uint64_t *value) {
-    static const char digits[] = "0123456789abcdef";
     const char *digit;
     for (*value = 0; (digit = memchr(digits, *text, base)); text++) *value = *value * base + (digit - digits);
     return text;

@@ -6,10 +6,6 @@
 
 void set_signal_mask(uint64_t mask) { RAW(rt_sigprocmask, SIG_SETMASK, &mask, NULL, sizeof mask); }
 
-struct kernel_action {
-    uint64_t handler, flags, restorer, mask;
-};
-
 void set_handler(int signal, void *handler) {
     /* This borrows the C library's routine for returning from a handler. */
     struct kernel_action action = {0};
@@ -26,19 +22,23 @@ static long answer_execve(const struct call *call) {
 }
 
 static long answer_fork(const struct call *call) {
-    static int forks;
     const bool plain = call->number != SYS_clone;
     /* A child that borrows its parent's memory could only run another program, which none may. */
     if (!plain && call->args[0] & CLONE_VM) return answer_execve(call);
     const uint64_t ordinal = __atomic_add_fetch(&world->forks, 1, __ATOMIC_RELAXED);
-    if (replaying) share_memory_again(), share_changes(), share_locks();
-    const int child = virtual_process + ++forks;
+    if (replaying) share_memory_again(), share_changes();
+    const int child = begin_fork();
+    share_locks(child);
     long result;
-    /* A signal can interrupt the wait for the supervisor's consent. */
+    /* A handler must not hear of the child before its id is known. A stop can still interrupt the wait for consent. */
+    uint64_t mask = 0;
+    RAW(rt_sigprocmask, SIG_BLOCK, &(uint64_t){UINT64_MAX}, &mask, sizeof mask);
     do result = plain ? RAW(clone, SIGCHLD) : pass_on(call);
     while (result == -EINTR);
+    result = finish_fork(child, result);
+    set_signal_mask(mask);
     if (result > 0) __atomic_add_fetch(&world->children, 1, __ATOMIC_RELAXED);
-    if (result == 0) virtual_process = child, waiting_for_client = false, cancel_alarm();
+    if (result == 0) waiting_for_client = false, cancel_alarm();
     if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
     return result;
 }
@@ -60,17 +60,33 @@ EXPORTED pid_t fork(void) {
     return child;
 }
 
-static long real_process(int process) { return process == virtual_process ? RAW(getpid) : process; }
+/* The C library knows each thread by the real id that it had at first, and the server by what `gettid` said. */
+static long signal_thread(long process, int thread, long signal) {
+    const long result = RAW(tgkill, process, thread == virtual_thread ? RAW(gettid) : current_thread_id(thread), signal);
+    return result == -ESRCH ? RAW(tgkill, process, real_id(thread), signal) : result;
+}
 
 /* In a replay the supervisor allows only signals to the replay's own processes. In start-up nothing
  * watches, so a signal to any other process is dropped. */
 static long answer_kill(const struct call *call) {
-    const long process = real_process((int)call->args[0]);
+    const long process = real_id((int)call->args[0]);
     if (!replaying && process != RAW(getpid)) return 0;
-    const long result = call->number == SYS_kill
-                            ? RAW(kill, process, call->args[1])
-                            : RAW(tgkill, process, current_thread_id((int)call->args[1]), call->args[2]);
-    return result == -EPERM ? -ENOSYS : result;
+    const long result = call->number == SYS_kill ? RAW(kill, process, call->args[1])
+                                                 : signal_thread(process, (int)call->args[1], call->args[2]);
+    if (result != -EPERM) return result;
+    return is_of_replay((int)call->args[0]) ? -ESRCH : -ENOSYS;
+}
+
+static void (*informed_handlers[WAKE_SIGNAL])(int, siginfo_t *, void *);
+
+static void inform_handler(int signal, siginfo_t *about, void *context) {
+    translate_sender(about);
+    informed_handlers[signal](signal, about, context);
+}
+
+static bool has_sender(int signal) {
+    return signal == SIGCHLD || signal == SIGHUP || signal == SIGINT || signal == SIGQUIT || signal == SIGTERM ||
+           signal == SIGUSR1 || signal == SIGUSR2 || (signal >= SIGRTMIN && signal < WAKE_SIGNAL);
 }
 
 static long answer_sigaction(const struct call *call) {
@@ -82,7 +98,13 @@ static long answer_sigaction(const struct call *call) {
     }
     if (call->args[1]) memcpy(&action, (void *)call->args[1], sizeof action);
     action.mask &= ~RESERVED_SIGNALS;
-    return RAW(rt_sigaction, signal, call->args[1] ? &action : NULL, call->args[2], call->args[3]);
+    const uint64_t informed = has_sender(signal) ? (uint64_t)informed_handlers[signal] : 0;
+    if (has_sender(signal) && action.flags & SA_SIGINFO && action.handler > (uint64_t)SIG_IGN)
+        informed_handlers[signal] = (void *)action.handler, action.handler = (uint64_t)inform_handler;
+    struct kernel_action *earlier = (void *)call->args[2];
+    const long result = RAW(rt_sigaction, signal, call->args[1] ? &action : NULL, earlier, call->args[3]);
+    if (result == 0 && earlier && earlier->handler == (uint64_t)inform_handler) earlier->handler = informed;
+    return result;
 }
 
 /* The kernel restores the mask from the context when the handler returns, so that is what must change. */

@@ -61,11 +61,13 @@ struct diversion {
     /* If `mask` is not zero, the call is diverted only if this argument has one of those bits. */
     unsigned argument;
     uint32_t mask;
+    /* Such a call is not diverted if that argument also has one of these. */
+    uint32_t unless;
 };
 
 /* Each list ends with an entry that has no answer. */
-extern const struct diversion file_calls[], identity_calls[], process_calls[], request_calls[], socket_calls[],
-    timer_calls[], wait_calls[], watch_calls[];
+extern const struct diversion file_calls[], id_calls[], identity_calls[], limit_calls[], memory_calls[], number_calls[],
+    process_calls[], request_calls[], socket_calls[], timer_calls[], user_calls[], wait_calls[], watch_calls[];
 
 void divert_calls(void);
 /* Makes the call as the server gave it. */
@@ -107,6 +109,8 @@ void start(void);
 
 /* ---- proc.c: reads /proc/self, which only start-up may do. */
 
+/* Writes a number as a string, and returns its end. */
+char *write_number(char *end, uint64_t number, unsigned base);
 /* Writes `prefix` and `number` to `path`, and returns it. */
 char *numbered(char path[64], const char *prefix, long number);
 /* Reads a whole file into a buffer that the next call reuses. */
@@ -135,6 +139,8 @@ uint64_t deadline_of(const struct timespec *time, clockid_t clock, bool absolute
 struct timespec timespec_of(uint64_t ns);
 /* Asks the supervisor for WAKE_SIGNAL at that uptime. */
 void wake_at(uint64_t deadline_ns);
+/* The same, for each thread that has its bit in `threads`. */
+void wake_threads_at(uint64_t deadline_ns, uint64_t threads);
 long sleep_until(uint64_t deadline_ns);
 /* Makes the timer descriptors that are due readable, and rings the alarm if that is due. */
 void fire_timers(void);
@@ -149,8 +155,11 @@ struct virtual_socket {
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
     bool datagrams, plaintext, handshaken;
-    bool wants_destinations; /* Whether each datagram comes with the address that it was sent to. */
     bool mapped; /* Whether its peer has an IPv4 address, which an IPv6 socket must show as such. */
+    struct socket_option {
+        int16_t level, name, size;
+        int value[4];
+    } options[20];
 };
 
 struct virtual_socket *socket_of(long descriptor);
@@ -161,14 +170,21 @@ void announce_listeners(void);
 /* Tells the supervisor, if `descriptor` takes clients and start-up is about to wait for it. */
 void note_wait_for(long descriptor);
 
+/* ---- options.c */
+
+long get_option(struct virtual_socket *socket, const struct call *call);
+long set_option(struct virtual_socket *socket, const struct call *call);
+/* Whether the server has turned this option on. */
+bool has_option(struct virtual_socket *socket, int level, int name);
+
 /* ---- interfaces.c */
 
 struct ifreq;
 struct msghdr;
 /* Answers an `ioctl` that the kernel is not allowed to. */
 long describe_interface(unsigned request, struct ifreq *about);
-/* Says that a datagram came to the loopback address, if its control data has room for that. */
-void write_destination(int family, struct msghdr *message, size_t room);
+/* Adds the control messages that the server has asked for with each datagram, as far as there is room. */
+void describe_datagram(struct virtual_socket *socket, struct msghdr *message, size_t room);
 
 /* ---- overlay.c: the bundle's files, under what this process has written. */
 
@@ -187,7 +203,10 @@ long remove_path(const char *path, bool wants_folder);
 long rename_path(const char *from, const char *to, bool keep);
 long list_folder(int descriptor, char *entries, size_t size);
 long change_folder(const char *path);
+long change_root(const char *path);
+/* As the server sees it, from its root. */
 const char *current_folder(void);
+void copy_open_folder(int original, int copy);
 
 /* ---- changes.c */
 
@@ -221,9 +240,31 @@ void note_if_watched(const char *path);
 long answer_flock(const struct call *call);
 /* Answers the commands of `fcntl` that are about locks. */
 long lock_range(int descriptor, int command, struct flock *range);
-/* The first follows `renew_descriptors`, and the second `share_changes`. */
+/* Releases this process's locks on the files that it has closed, or all of them. */
+void drop_locks(bool all);
+/* This follows `renew_descriptors`. */
 void renew_locks(void);
-void share_locks(void);
+/* A file has a new inode. */
+void move_locks(uint64_t from, uint64_t to);
+/* This comes before the fork that makes `child`. */
+void share_locks(int child);
+
+/* ---- numbers.c */
+
+/* For each of the server's descriptors, a number that only its copies have, in any process. */
+extern uint64_t openings[SERVER_DESCRIPTORS];
+/* Takes the result of any call, and returns the one that the server is to get. */
+long admit_descriptors(const struct call *call, long result);
+/* Returns one of this process's descriptors for that opening, or a negative number. */
+int descriptor_of(uint64_t opening);
+
+/* ---- missing.c */
+
+void note_missing(const char *name, bool is_opened);
+/* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
+long note_if_missing(const char *path, long result);
+/* Makes an empty file or folder at this path, if the supervisor has asked for one. */
+void imagine(const char *path, bool is_folder);
 
 /* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
 
@@ -233,7 +274,16 @@ extern uint64_t output_inode;
 /* Runs once, in the snapshot. It leaves out the library's `rules` and `channel`. */
 void survey_descriptors(int rules);
 void renew_descriptors(void);
+/* Returns a new descriptor of the library's for an open file in memory, or a negative number. */
+int keep_memory_file(uint64_t inode);
+/* These make this process's descriptors and mappings of a packed file show `file` instead. */
+void move_descriptors(const struct stat *packed, int file);
+void move_mappings(uint64_t inode, int file);
+/* Whether the same memory is mapped at two addresses. */
+extern bool has_mirrored_memory;
+void *shared_copy(const void *bytes, size_t size);
 void make_shared_memory_private(void);
+void renew_shared_memory(void);
 void share_memory_again(void);
 void freeze_other_threads(void);
 /* Stops this thread for good, and returns whenever a replay revives it. */
@@ -259,8 +309,6 @@ uint32_t answer_number(enum request_end end);
 /* Whether a harness has used or kept bytes from outside its objects, and whether it or its start-up has used any. */
 bool has_unknown(void);
 bool has_used_unknown(void);
-/* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
-long note_if_missing(const char *path, long result);
 /* This process's `/proc/self/maps`, if it was forked to run many requests. Otherwise it is negative. */
 extern int own_maps;
 
@@ -276,16 +324,43 @@ void unprotect_undoably(char *page);
 bool is_undoable(void);
 _Noreturn void abandon_request(void);
 
-/* ---- identity.c */
+/* ---- ids.c */
 
-enum { VIRTUAL_USER = 1000 };
 extern int virtual_process;
+/* It is zero until the thread asks for it. */
+extern THREAD_LOCAL int virtual_thread;
+long real_id(int id);
+int virtual_id(int real);
+void translate_sender(siginfo_t *about);
+/* Whether this replay has made that process. */
+bool is_of_replay(int id);
+/* A replay lacks the other processes of start-up. */
+void forget_other_ids(void);
+/* Returns the child's id, or zero if that is to be its real one. */
+int begin_fork(void);
+/* Takes the real fork's result, and returns the server's. */
+long finish_fork(int child, long result);
+void note_exit(void);
+
+/* ---- users.c and limits.c */
+
+/* The user that starts the server, and owns every file. */
+extern uid_t first_user;
+void choose_user(void);
+bool keeps_capabilities(void);
+uint64_t descriptor_limit(void);
+/* Whether the server has asked for a larger stack than it has here. */
+extern bool stack_is_short;
 
 /* ---- processes.c */
 
 #define SIGNAL_BIT(signal) (UINT64_C(1) << ((signal) - 1))
 /* The server can neither block nor handle these. */
 #define RESERVED_SIGNALS (SIGNAL_BIT(SIGSYS) | SIGNAL_BIT(WAKE_SIGNAL))
+
+struct kernel_action {
+    uint64_t handler, flags, restorer, mask;
+};
 
 void set_signal_mask(uint64_t mask);
 /* Handles any signal, even a reserved one, on the alternate stack. */

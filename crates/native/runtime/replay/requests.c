@@ -44,6 +44,8 @@ static void answer(enum request_end end) { tell(MESSAGE_ANSWER, answer_number(en
 /* A server would end here too, so the request has done all that it can. */
 static _Noreturn void end_program(long status) {
     if (RAW(getpid) == serving_process) answer(REQUEST_EXITED);
+    drop_locks(true);
+    note_exit();
     __atomic_sub_fetch(&world->children, 1, __ATOMIC_RELAXED);
     RAW(exit_group, status);
     __builtin_unreachable();
@@ -57,19 +59,6 @@ static void on_abort(int signal) { end_program(128 + signal); }
 static void on_bus_error(int signal, siginfo_t *info, void *context) {
     if ((uintptr_t)info->si_addr - (uintptr_t)world < sizeof *world) cordon_check_crash(SIGSEGV, context, true);
     RAW(exit_group, 128 + signal);
-}
-
-long note_if_missing(const char *path, long result) {
-    enum { NAME_BYTES = 256 };
-    struct {
-        struct message message;
-        char path[NAME_BYTES];
-    } note = {.message.kind = MESSAGE_MISSING};
-    if (result != -ENOENT || (replaying && !serves_requests) || change_of(path)) return result;
-    const size_t length = strnlen(path, NAME_BYTES);
-    memcpy(note.path, path, length);
-    must(send_with(channel, &note, sizeof note.message + length, -1), "reach the supervisor");
-    return result;
 }
 
 static void receive_request(void) {
@@ -144,6 +133,8 @@ EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*han
     receive_request();
     run_request();
     if (RAW(getpid) == serving_process) answer(REQUEST_RETURNED);
+    /* Other threads and processes may still be at work on the request. */
+    while (RAW(getpid) == serving_process && !is_alone()) RAW(ppoll, NULL, 0, NULL);
     RAW(exit_group, 0);
     __builtin_unreachable();
 }

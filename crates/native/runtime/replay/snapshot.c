@@ -50,7 +50,7 @@ static bool fork_replay(uint64_t id) {
 
 static void become_replay(int own_channel, int own_world, bool reusable) {
     replaying = true;
-    if (reusable && has_other_threads()) RAW(exit_group, 0);
+    if (reusable && (has_other_threads() || has_mirrored_memory)) RAW(exit_group, 0);
     must(RAW(setpgid, 0, 0), "start a process group");
     must(RAW(prctl, PR_SET_PDEATHSIG, SIGKILL), "follow the snapshot");
     must(RAW(prctl, PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
@@ -60,6 +60,9 @@ static void become_replay(int own_channel, int own_world, bool reusable) {
     enter_world(own_world);
     renew_descriptors();
     renew_locks();
+    forget_other_ids();
+    /* Such a replay makes no system call, so nothing but a mapping can change its file. */
+    if (!reusable) renew_shared_memory();
     announce_listeners();
     if (reusable) own_maps = must(hide(RAW(openat, AT_FDCWD, "/proc/self/maps", O_RDONLY)), "read its mappings");
     must(RAW(landlock_restrict_self, rules, 0), "apply Landlock");
@@ -80,8 +83,8 @@ static void become_replay(int own_channel, int own_world, bool reusable) {
 static void become_snapshot(void) {
     freezing = true;
     freeze_other_threads();
-    survey_descriptors(rules);
     make_shared_memory_private();
+    survey_descriptors(rules);
     /* A server that ignores SIGCHLD would have the kernel reap the replays. */
     uint64_t server_action[4];
     const uint64_t default_action[4] = {0};
@@ -115,6 +118,7 @@ static void on_wake(int signal, siginfo_t *info, void *context) {
     if (!replaying && info->si_code == SI_USER) become_snapshot();
     const uint64_t wake = SIGNAL_BIT(WAKE_SIGNAL);
     while (__atomic_load_n(&world->held, __ATOMIC_ACQUIRE)) RAW(rt_sigtimedwait, &wake, NULL, NULL, sizeof wake);
+    drop_locks(false);
     fire_timers();
 }
 

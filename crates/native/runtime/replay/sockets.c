@@ -144,11 +144,13 @@ static long answer_accept(const struct call *call) {
     const long result = receive_with((int)call->args[0], &plaintext, 1, received);
     if (result <= 0 || received[0] < 0) return result < 0 ? result : -ECONNABORTED;
     /* A snapshot gives the listener a new inode while this call waits, but keeps its record. */
-    const struct virtual_socket *connection = remember((struct virtual_socket){
+    struct virtual_socket *connection = remember((struct virtual_socket){
         .inode = inode_of(received[0]), .family = listener->family, .port = listener->port,
         .peer_port = FIRST_CLIENT_PORT + sockets_made % CLIENT_PORTS, .plaintext = plaintext});
+    memcpy(connection->options, listener->options, sizeof listener->options);
     const long flags = call->number == SYS_accept4 ? call->args[3] : 0;
     if (flags & SOCK_NONBLOCK) RAW(fcntl, received[0], F_SETFL, O_NONBLOCK);
+    if (flags & SOCK_CLOEXEC) RAW(fcntl, received[0], F_SETFD, FD_CLOEXEC);
     write_address(connection, connection->peer_port, call->args[1], call->args[2]);
     return received[0];
 }
@@ -185,26 +187,26 @@ static long answer_name(const struct call *call) {
 }
 
 static long answer_getsockopt(const struct call *call) {
-    const struct virtual_socket *socket = socket_of(call->args[0]);
-    const int option = (int)call->args[2];
-    int *value = (int *)call->args[3];
-    const socklen_t size = *(socklen_t *)call->args[4];
-    if (!socket) return no_socket(call);
-    memset(value, 0, size);
-    if ((int)call->args[1] != SOL_SOCKET || size < sizeof *value) return 0;
-    if (option == SO_TYPE) *value = socket->datagrams ? SOCK_DGRAM : SOCK_STREAM;
-    if (option == SO_DOMAIN) *value = socket->family;
-    if (option == SO_ACCEPTCONN) *value = socket->position && !socket->datagrams;
-    if (option == SO_SNDBUF || option == SO_RCVBUF) *value = 1 << 17;
-    return 0;
+    struct virtual_socket *socket = socket_of(call->args[0]);
+    return socket ? get_option(socket, call) : no_socket(call);
 }
 
+/* The library has no record of a socket that another process has sent. */
 static long answer_setsockopt(const struct call *call) {
-    const int level = (int)call->args[1], option = (int)call->args[2];
-    const bool is_wish = (level == IPPROTO_IP && option == IP_PKTINFO) || (level == IPPROTO_IPV6 && option == IPV6_RECVPKTINFO);
-    struct virtual_socket *socket = is_wish ? socket_of(call->args[0]) : NULL;
-    if (socket && call->args[4]) socket->wants_destinations = *(const char *)call->args[3];
-    return 0;
+    struct virtual_socket *socket = socket_of(call->args[0]);
+    if (socket) return set_option(socket, call);
+    return inode_of(call->args[0]) ? 0 : no_socket(call);
+}
+
+/* TCP ignores an address, which the Unix socket in its place would refuse. */
+static long answer_sendto(const struct call *call) {
+    return RAW(sendto, call->args[0], call->args[1], call->args[2], call->args[3]);
+}
+
+static long answer_sendmsg(const struct call *call) {
+    struct msghdr message = *(struct msghdr *)call->args[1];
+    message.msg_name = NULL, message.msg_namelen = 0;
+    return RAW(sendmsg, call->args[0], &message, call->args[2]);
 }
 
 static void write_sender(const struct virtual_socket *socket, long address, long size) {
@@ -230,9 +232,9 @@ static long receive_message(long descriptor, struct msghdr *message, long flags)
     const socklen_t room = message->msg_namelen;
     const size_t control_room = message->msg_controllen;
     const long result = RAW(recvmsg, descriptor, message, flags);
-    const struct virtual_socket *socket = message->msg_name || control_room ? socket_of(descriptor) : NULL;
+    struct virtual_socket *socket = message->msg_name || control_room ? socket_of(descriptor) : NULL;
     if (result < 0 || !socket || !socket->datagrams) return result;
-    if (socket->wants_destinations) write_destination(socket->family, message, control_room);
+    describe_datagram(socket, message, control_room);
     message->msg_namelen = room;
     write_sender(socket, (long)message->msg_name, (long)&message->msg_namelen);
     return result;
@@ -262,6 +264,8 @@ const struct diversion socket_calls[] = {
     {.number = SYS_getpeername, answer_name},
     {.number = SYS_getsockopt, answer_getsockopt},
     {.number = SYS_setsockopt, answer_setsockopt},
+    {.number = SYS_sendto, answer_sendto, .argument = 5, .mask = UINT32_MAX},
+    {.number = SYS_sendmsg, answer_sendmsg},
     {.number = SYS_recvfrom, answer_recvfrom},
     {.number = SYS_recvmsg, answer_recvmsg},
     {.number = SYS_recvmmsg, answer_recvmmsg},

@@ -62,6 +62,8 @@ __attribute__((constructor)) void start(void) {
     must(RAW(prctl, PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
     if (must((long)_Fork(), "fork")) keep();
     set_signal_mask(0);
+    virtual_thread = virtual_process;
+    choose_user();
     must(change_folder(settings.folder), "enter the service's folder");
     prepare_snapshot(rules);
     divert_calls();

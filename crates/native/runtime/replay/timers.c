@@ -34,7 +34,7 @@ uint64_t deadline_of(const struct timespec *time, clockid_t clock, bool absolute
     return deadline < 0 ? 0 : (uint64_t)deadline;
 }
 
-static void wake_threads_at(uint64_t deadline_ns, uint64_t threads) {
+void wake_threads_at(uint64_t deadline_ns, uint64_t threads) {
     if (deadline_ns == NEVER) return;
     __atomic_fetch_or(&world->timed, threads, __ATOMIC_RELAXED);
     __atomic_fetch_min(&world->earliest_ns, deadline_ns, __ATOMIC_RELAXED);
@@ -42,7 +42,7 @@ static void wake_threads_at(uint64_t deadline_ns, uint64_t threads) {
 
 void wake_at(uint64_t deadline_ns) { wake_threads_at(deadline_ns, UINT64_C(1) << RAW(gettid) % 64); }
 
-/* The C library reads the clock without a system call, so these three replace its functions. */
+/* The C library reads the clock without a system call, so these replace its functions. */
 static struct timespec read_clock(clockid_t clock) {
     start();
     return timespec_of(reading_at_start(clock) + __atomic_add_fetch(&world->uptime_ns, READING_NS, __ATOMIC_RELAXED));
@@ -64,6 +64,12 @@ EXPORTED int gettimeofday(struct timeval *restrict now, void *restrict zone) {
 EXPORTED time_t time(time_t *now) {
     const time_t seconds = read_clock(CLOCK_REALTIME).tv_sec;
     return now ? *now = seconds : seconds;
+}
+
+EXPORTED int timespec_get(struct timespec *now, int base) {
+    if (base != TIME_UTC) return 0;
+    *now = read_clock(CLOCK_REALTIME);
+    return base;
 }
 
 static long answer_clock_gettime(const struct call *call) {

@@ -139,7 +139,9 @@ static long answer_pause(const struct call *call) {
 static long attempt_sigtimedwait(const struct call *call, struct timespec timeout, const uint64_t *mask) {
     (void)mask;
     const uint64_t wanted = *(uint64_t *)call->args[0] & ~RESERVED_SIGNALS;
-    return RAW(rt_sigtimedwait, &wanted, call->args[1], &timeout, sizeof wanted);
+    const long result = RAW(rt_sigtimedwait, &wanted, call->args[1], &timeout, sizeof wanted);
+    if (result > 0 && call->args[1]) translate_sender((siginfo_t *)call->args[1]);
+    return result;
 }
 
 static long answer_sigtimedwait(const struct call *call) {

@@ -38,7 +38,8 @@ enum message_kind {
     MESSAGE_FORK_REUSABLE = 18, /* Like MESSAGE_FORK, for a replay that undoes each request and takes another. */
     MESSAGE_REQUEST = 19,       /* `world.request` has a request of `id` bytes. */
     MESSAGE_ANSWER = 20,        /* `number` is a `struct answer`. */
-    MESSAGE_MISSING = 21,       /* The program found nothing at the path that follows the message. */
+    MESSAGE_MISSING = 21,       /* The program found nothing at the path, or for the `$` and variable, that follows
+                                 * the message. `number` says whether it tried to open it. */
     /* From the library. */
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
@@ -103,6 +104,8 @@ struct world {
     uint8_t random[RANDOM_MAX];
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
+        /* For a server with no names: what it is to find although it is missing, as strings, up to an empty one. */
+        char imagined[NAMES_MAX];
         uint8_t request[NAMES_MAX * sizeof(struct cordon_fault)];
     };
 };

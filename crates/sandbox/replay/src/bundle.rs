@@ -30,6 +30,8 @@ const COMPRESSION_LEVEL: i32 = 9;
 pub(crate) const LOADER: &str = "/.cordon/ld.so";
 pub(crate) const LIBRARIES: &str = "/.cordon/lib";
 pub(crate) const REPLAY_LIBRARY: &str = "/.cordon/replay.so";
+/// A server believes that it starts as root if its bundle has this folder.
+pub(crate) const AS_ROOT: &str = "/.cordon/as-root";
 
 /// The first byte of a TLS handshake.
 pub(crate) const TLS_HANDSHAKE: u8 = 0x16;

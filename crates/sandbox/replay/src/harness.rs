@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// The date at which a harness starts, unless a replay gives another, in seconds. Stored evidence relies on it.
 pub const FIXED_DATE: u64 = 1_700_000_000;
 /// The C library looks for these by itself, and without them behaves as on a plain server.
-const DEFAULTED: [&str; 8] = [
+pub(crate) const DEFAULTED: [&str; 8] = [
     "/etc/localtime",
     "/etc/nsswitch.conf",
     "/etc/gai.conf",

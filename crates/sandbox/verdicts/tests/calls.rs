@@ -73,6 +73,22 @@ fn start_up_may_watch_a_folder_and_a_request_that_changes_it_is_unchecked() {
     assert_eq!(verdicts, [Verdict::Allow, Verdict::Unchecked]);
 }
 
+#[test]
+fn a_request_is_not_over_while_its_thread_or_its_child_is_at_work() {
+    let source = "#include <pthread.h>
+        #include <unistd.h>
+        static void *work(void *at) { usleep(1000); return ((volatile char *)malloc(8))[(long)at] = 1, NULL; }
+        int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+            if (*data == 't') pthread_create(&(pthread_t){0}, 0, work, (void *)(long)data[1]);
+            else if (!fork()) work((void *)(long)data[1]), _exit(0);
+            return 0;
+        }";
+    let program = common::load_with(source, &[], "");
+    let verdicts =
+        [b"t\x07", b"t\x08", b"f\x07", b"f\x08"].map(|it| common::verdict(&program, &[], it));
+    assert_eq!(verdicts, [Verdict::Allow, Verdict::Hold, Verdict::Allow, Verdict::Hold]);
+}
+
 /// It overruns if `call` succeeds for `s`, if it fails for `f`, and if `start_up` has failed for `u`.
 fn server(start_up: &str, call: &str) -> (common::Loaded, String) {
     let routines = format!(

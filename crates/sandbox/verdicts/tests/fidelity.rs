@@ -39,6 +39,11 @@ fn check_cases(source: &str, build: fn(&Path) -> Native) {
 }
 
 #[test]
+fn each_imitated_call_acts_as_it_does_outside_the_sandbox() {
+    check_cases(include_str!("cases/fidelity/imitations.c"), Native::with_sanitizer);
+}
+
+#[test]
 fn a_bit_field_is_checked_only_as_far_as_it_is_stored() {
     check_cases(include_str!("cases/fidelity/bit_fields.c"), Native::with_sanitizer);
 }

@@ -5,8 +5,8 @@ use std::io;
 use cordon_native::{Abstention, BugName, Fault, Verdict};
 
 use super::{
-    BENIGN_PROCESSOR, End, Judged, Mode, Outcome, Request, Sandbox, Snapshot, Stop, Unknown,
-    is_known, judge, lesson, play_past,
+    BENIGN_PROCESSOR, Conditions, End, Judged, Mode, Outcome, Request, Sandbox, Snapshot, Stop,
+    Unknown, is_known, judge, lesson, play_past,
 };
 use crate::{Bundle, Error, evidence};
 
@@ -145,7 +145,7 @@ impl Sandbox {
 
     /// Like [`Sandbox::call`], in a program that has started with the last request's date and guess.
     pub fn call_after_start_up(&self, requests: &[Request]) -> Result<Vec<Called>, Error> {
-        let like = requests.last().copied();
+        let like = requests.last().copied().map(Conditions::Like);
         let snapshot = self.0.start(&[], false, like)?;
         let names = self.0.state().names.clone();
         snapshot.arm(&names)?;

@@ -12,7 +12,7 @@ use landlock::{
     Ruleset, RulesetAttr, RulesetCreatedAttr, Scope,
 };
 use rustix::fs::{Mode, OFlags};
-use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CapabilitySet, CapabilitySets};
 
 use super::cache::{Unpacked, inside};
@@ -22,6 +22,8 @@ use super::jail::{DEVICES, Namespaces};
 use crate::Error;
 use crate::bundle::{LIBRARIES, LOADER, Launch, REPLAY_LIBRARY};
 
+/// Start-up may raise its own limit on the stack this far. The kernel leaves at least 128 MiB free for that.
+const STACK_BYTES_MAX: u64 = 128 << 20;
 const LIMITS: [(Resource, u64); 6] = [
     (Resource::Core, 0),
     (Resource::Memlock, 0),
@@ -190,7 +192,10 @@ fn command_line(launch: &Launch, root: &Path) -> io::Result<CommandLine> {
 fn drop_privileges(is_root: bool) -> io::Result<()> {
     _ = set_real_time(false);
     for (resource, limit) in LIMITS {
-        setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+        let own = getrlimit(resource).maximum.unwrap_or(u64::MAX);
+        let maximum =
+            if resource == Resource::Stack { own.clamp(limit, STACK_BYTES_MAX) } else { limit };
+        setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(maximum) })?;
     }
     // Any other user keeps only its ambient capabilities across `exec`, and the unit forbids `capset`.
     if is_root {

@@ -19,7 +19,7 @@ pub struct Consent {
     pub listener: OwnedFd,
     /// The processes to which the replay has sent a signal that may end them, other than by `abort`.
     pub signalled: BTreeSet<i32>,
-    clones: u32,
+    pub clones: u32,
     files: u32,
 }
 

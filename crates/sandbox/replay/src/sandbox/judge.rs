@@ -80,7 +80,10 @@ pub fn judge(bundle: &Bundle, outcome: &Outcome) -> Judged {
     let faults = heard.faults.iter().copied().filter(|it| !bundle.tolerates(it));
     let (doubtful, faults): (Vec<_>, Vec<_>) =
         faults.partition(|it| outcome.doubtful.contains(&it.name));
-    let is_faithful = !outcome.called_for_help && heard.refused.is_none() && doubtful.is_empty();
+    let is_faithful = !outcome.called_for_help
+        && !outcome.needs_missing_file
+        && heard.refused.is_none()
+        && doubtful.is_empty();
     let end = match stop {
         None if is_faithful => End::Finished(Finished(())),
         Some(Stop::Faulted) if doubtful.is_empty() => End::AtFault,

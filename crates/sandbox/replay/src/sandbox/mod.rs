@@ -11,8 +11,10 @@ mod confine;
 mod consent;
 mod crashes;
 mod filters;
+mod imagining;
 mod jail;
 mod judge;
+mod lacks;
 mod lifts;
 mod peers;
 mod player;
@@ -39,10 +41,12 @@ pub(crate) use jail::Jail;
 pub(crate) use judge::is_known;
 use judge::judge;
 pub use judge::{End, Finished, Judged};
+pub(crate) use lacks::{Lack, at_least};
 use lifts::{Lifts, play_past};
 pub(crate) use player::{Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
+use snapshot::Conditions;
 pub(crate) use snapshot::{Outcome, Snapshot};
 pub(crate) use watch::Stop;
 pub(crate) use wire::TOLERATED_MAX;
@@ -247,14 +251,16 @@ impl Sandbox {
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
-            let play = |passes| snapshot.replay_past(transcript, cpu, passes);
+            let play = |passes| self.replay_in(snapshot, transcript, cpu, passes);
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
         self.0.with_snapshot(replay).ok()
     }
 
     fn outcome_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
-        self.0.with_snapshot(|it| it.replay_past(transcript, cpu, Some(Arc::new(|_| true)))).ok()
+        self.0
+            .with_snapshot(|it| self.replay_in(it, transcript, cpu, Some(Arc::new(|_| true))))
+            .ok()
     }
 }
 
@@ -291,7 +297,7 @@ impl Shared {
         &self,
         names: &[BugName],
         learning: bool,
-        like: Option<Request>,
+        like: Option<Conditions>,
     ) -> Result<Snapshot, Error> {
         Snapshot::start(&self.bundle, &self.cache, &self.jail, names, learning, like)
     }

@@ -179,6 +179,10 @@ impl Peers {
         peers.for_each(|(_, peer)| peer.closing = true);
     }
 
+    pub fn is_connected(&self, number: u32) -> bool {
+        self.peers.contains_key(&Key::Connection(number))
+    }
+
     pub fn has_open_connection(&self) -> bool {
         self.peers.range(Key::Connection(0)..).any(|(_, peer)| !peer.closed)
     }

@@ -8,7 +8,7 @@ use super::wire::Word;
 /// The kernel hands a longer write to the reader in parts, and a quick server would see only the first.
 const ATOMIC_WRITE_BYTES: usize = 32 << 10;
 /// After the last event the clock takes these steps, in milliseconds, while the clients stay connected.
-const LINGER_MS: [u64; 5] = [8, 32, 128, 512, 1024];
+pub const LINGER_MS: [u64; 5] = [8, 32, 128, 512, 1024];
 /// It takes these once the clients have closed.
 const AFTER_CLOSING_MS: [u64; 2] = [128, 1024];
 /// The most outgoing connections that may be promised and not yet made.
@@ -21,6 +21,8 @@ pub struct Outlook {
     pub listeners: Vec<u16>,
     /// The same for its datagram sockets.
     pub datagram_sockets: Vec<u16>,
+    /// Whether a client could send anything. A server may hang up on it first.
+    pub has_sent: bool,
     /// Whether the server was waiting for a later time when the clients closed, or at the end.
     pub has_timer: bool,
     /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
@@ -53,6 +55,11 @@ pub fn play(
         let position = progress.played;
         progress.played += events.len();
         prepare_answers(watch, events)?;
+        outlook.has_sent |= match events[0] {
+            Event::Data { connection, .. } => watch.peers.is_connected(connection),
+            Event::Datagram { .. } => true,
+            _ => false,
+        };
         deliver(watch, &events[0])?;
         let is_silent =
             !std::mem::take(&mut watch.peers.has_answered) && watch.world.get(Word::Dozing)? <= 1;
@@ -68,7 +75,7 @@ pub fn play(
     }
     linger(watch, &AFTER_CLOSING_MS)?;
     outlook.has_timer |= has_timer(watch)?;
-    watch.check_budget().map(drop)
+    watch.check_whole_budget()
 }
 
 /// A recorder sees a dial, or a request for random bytes, after the event that caused it. The server
@@ -150,12 +157,15 @@ fn flush(watch: &mut Watch) -> Result<(), Stop> {
         } else if sent {
             watch.settle()?;
         }
-        if !sent {
+        // A thread may have asked for the others to be woken at once, to learn whether they still hold a lock.
+        if watch.world.get(Word::EarliestNs)? == 0 {
+            watch.wake_all()?;
+        } else if !sent {
             return Ok(());
         }
     }
 }
 
-fn linger(watch: &mut Watch, steps_ms: &[u64]) -> Result<(), Stop> {
+pub fn linger(watch: &mut Watch, steps_ms: &[u64]) -> Result<(), Stop> {
     steps_ms.iter().try_for_each(|ms| deliver(watch, &Event::Pause { ns: ms * 1_000_000 }))
 }

@@ -150,6 +150,7 @@ impl Sandbox {
             || self.0.with_snapshot(entrances).ok().map(|it| self.0.entrances.get_or_init(|| it));
         let Some(entrances) = self.0.entrances.get().or_else(find) else { return unavailable };
         let (mut gravest, mut all, mut ends) = ((false, false, usual), Vec::new(), Vec::new());
+        let mut has_sent = false;
         let flow = each_reading(entrances, request, |transcript| {
             let Some(outcome) = replay(transcript) else { return Break(unavailable.clone()) };
             let judged = judge(self.bundle(), &outcome);
@@ -164,6 +165,7 @@ impl Sandbox {
             if gravity > (gravest.0, gravest.1) {
                 gravest = (gravity.0, gravity.1, transcript.clone());
             }
+            has_sent |= outcome.outlook.has_sent;
             all.extend(faults);
             ends.push(judged.end);
             Continue(outcome.outlook)
@@ -171,6 +173,8 @@ impl Sandbox {
         match flow {
             Break(found) => found,
             Continue(has_finished) => {
+                // A server that hangs up on every client has not seen the request.
+                ends.extend((!has_sent).then(End::default));
                 ends.extend((!has_finished).then_some(End::Unfinished(Abstention::OverBudget)));
                 (gravest.2, Judged::new(all, ends.into_iter().reduce(End::and).unwrap_or_default()))
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cordon_native::BugName;
 
+use super::player::{LINGER_MS, linger};
 use super::snapshot::{Fork, Outcome, Snapshot, budget};
 use super::watch::{Passes, Stop, TIME_MAX_NS, Watch};
 use super::wire::{Kind, RequestEnd, Word, World};
@@ -100,15 +101,33 @@ impl Default for Reuse {
 
 impl Snapshot {
     pub fn request(&self, request: Request) -> io::Result<Outcome> {
-        self.in_fork(request.processor, |watch, _| play(watch, request))
+        self.in_fork(request.processor, |watch, _| self.play_out(watch, request))
     }
 
     /// The same, where `passes` decides which faulting writes go ahead.
     pub fn request_past(&self, request: Request, passes: &Passes) -> io::Result<Outcome> {
         self.in_fork(request.processor, |watch, _| {
             watch.passes = Some(passes.clone());
-            play(watch, Request { mode: Mode::PastWrites, ..request })
+            self.play_out(watch, Request { mode: Mode::PastWrites, ..request })
         })
+    }
+
+    /// A harness may return while another thread or process is still at work, so those get some more time.
+    fn play_out(&self, watch: &mut Watch, request: Request) -> Result<(), Stop> {
+        play(watch, request)?;
+        let answer = watch.heard.answer.filter(|it| it.end == RequestEnd::Returned);
+        if answer.is_none() || (self.lone_bytes.is_some() && !watch.has_made_threads()) {
+            return Ok(());
+        }
+        let uptime_ns = watch.world.get(Word::UptimeNs)?;
+        let end = watch.settle().and_then(|()| linger(watch, &LINGER_MS));
+        watch.world.set(Word::UptimeNs, uptime_ns)?;
+        watch.heard.answer = watch.heard.answer.or(answer);
+        match end {
+            // The library of an older build exits as soon as it has answered.
+            Err(Stop::Ended) if !watch.heard.has_met_limit() && !watch.was_killed() => Ok(()),
+            end => end,
+        }
     }
 
     /// Returns `None` unless a reusable fork can play the request.

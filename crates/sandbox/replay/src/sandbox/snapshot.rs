@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use cordon_native::{BugName, Fault, Transcript};
@@ -14,6 +14,7 @@ use rustix::process::getpriority_process;
 use super::cache::{Unpacked, unpack};
 use super::child::Child;
 use super::jail::{Jail, Namespaces};
+use super::lacks::{KnownFolders, Lacks};
 use super::requests::{Mode, Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
@@ -26,6 +27,15 @@ const START_UP_PROCESSOR: Duration = Duration::from_secs(60);
 const START_UP_MEMORY_BYTES: u64 = 4 << 30;
 /// What a replay may add to the snapshot's memory.
 const REPLAY_MEMORY_BYTES: u64 = 512 << 20;
+
+/// How a start-up is to differ from the usual one.
+#[derive(Clone, Copy)]
+pub enum Conditions<'a> {
+    /// A harness has the date and the guess of this request.
+    Like(Request<'a>),
+    /// A server finds these paths and variables.
+    Imagining(&'a [&'a str]),
+}
 
 /// How one replay went.
 #[derive(Default)]
@@ -42,6 +52,8 @@ pub struct Outcome {
     pub outlook: player::Outlook,
     /// Whether the server wrote to a process that replays lack, which might have found a fault.
     pub called_for_help: bool,
+    /// Whether the input might have gone further with a file that a real server may have.
+    pub needs_missing_file: bool,
     /// Whether any time passed, as it does at each reading of the clock.
     pub clock_moved: bool,
     /// The first call that the sandbox refused before there was any input.
@@ -82,6 +94,9 @@ pub struct Snapshot {
     pub has_unknown: bool,
     pub follows_unknowns: bool,
     pub unknown_paths: BTreeSet<String>,
+    known_folders: Arc<KnownFolders>,
+    pub lacks: Lacks,
+    pub(super) twin: OnceLock<Option<Box<Snapshot>>>,
     pub refused: Option<u32>,
     pub left_out: Option<LeftOut>,
     /// The first process. When its channel closes, it kills all the others and exits.
@@ -103,15 +118,14 @@ impl Files {
 }
 
 impl Snapshot {
-    /// With `learning`, replays go on after every fault that the server can survive. A harness
-    /// starts with the date and the guess of the request `like`.
+    /// With `learning`, replays go on after every fault that the server can survive.
     pub fn start(
         bundle: &Bundle,
         cache: &Path,
         jail: &Jail,
         names: &[BugName],
         learning: bool,
-        like: Option<Request>,
+        like: Option<Conditions>,
     ) -> Result<Self, Error> {
         let launch = &bundle.manifest.launch;
         let unpacked = unpack(bundle, cache)?;
@@ -123,10 +137,11 @@ impl Snapshot {
         let rules = confine::landlock_rules(&unpacked.root, false)?;
         let (world, (channel, far), (output, printed)) =
             (World::with_names(names)?, Channel::new()?, io::pipe()?);
-        if let Some(request) = like {
-            request.set_conditions(&world)?;
-        } else if bundle.harness().is_some() {
-            world.set_date(FIXED_DATE)?;
+        match like {
+            Some(Conditions::Like(request)) => request.set_conditions(&world)?,
+            Some(Conditions::Imagining(names)) => world.set_imagined(names)?,
+            None if bundle.harness().is_some() => world.set_date(FIXED_DATE)?,
+            None => {}
         }
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 
@@ -139,6 +154,7 @@ impl Snapshot {
         let mut watch = Watch::new(channel, world, Tasks::new(first, false), budget);
         watch.output = Some(output);
         watch.harness = bundle.harness().cloned().map(Arc::new);
+        watch.known_folders = Arc::new(KnownFolders::new(launch));
         let left_out = start_up::run(&mut watch, first);
         let left_out =
             files.check().map_err(Error::from).and(left_out).map_err(|error| match error {
@@ -166,6 +182,9 @@ impl Snapshot {
             has_unknown: watch.heard.has_unknown,
             follows_unknowns: watch.heard.follows_unknowns,
             unknown_paths: watch.heard.unknown_paths,
+            known_folders: watch.known_folders,
+            lacks: watch.heard.lacks,
+            twin: OnceLock::new(),
             refused: watch.heard.refused,
             harness: watch.harness,
             keeper,
@@ -212,20 +231,24 @@ impl Snapshot {
 
     /// An error means that the snapshot is of no more use. The transcript cannot cause one.
     pub fn replay(&self, transcript: &Transcript, processor: Duration) -> io::Result<Outcome> {
-        self.replay_past(transcript, processor, None)
+        self.replay_with(transcript, processor, None, &[])
     }
 
-    /// With `passes`, that decides which faulting writes go ahead.
-    pub fn replay_past(
+    /// With `passes`, that decides which faulting writes go ahead. The server finds whatever is `imagined`.
+    pub fn replay_with(
         &self,
         transcript: &Transcript,
         processor: Duration,
         passes: Option<Passes>,
+        imagined: &[&str],
     ) -> io::Result<Outcome> {
         self.in_fork(processor, |watch, Outcome { progress, outlook, .. }| {
             if passes.is_some() {
                 watch.passes.clone_from(&passes);
                 watch.world.set(Word::ModeAndGuess, Mode::PastWrites as u64)?;
+            }
+            if !imagined.is_empty() {
+                watch.world.set_imagined(imagined)?;
             }
             player::play(watch, transcript, progress, outlook)
         })
@@ -277,6 +300,7 @@ impl Snapshot {
         };
         let mut watch = Watch::of_fork(channel, world, budget());
         watch.harness = self.harness.clone();
+        watch.known_folders = self.known_folders.clone();
         let outcome = self.begin(&mut watch).and_then(|()| {
             watch.allow(processor);
             let mut outcome = Outcome {

@@ -201,9 +201,11 @@ impl Tasks {
         usage
     }
 
-    /// Adds up the files in memory that the root process has open.
+    /// Adds up the files in memory that any process has open.
     pub fn written_bytes(&self) -> u64 {
-        let open = fs::read_dir(format!("/proc/{}/fd", self.root)).into_iter().flatten().flatten();
+        let processes = self.threads.chunk_by(|one, other| one.process == other.process);
+        let open =
+            processes.flat_map(|it| fs::read_dir(it[it.len() - 1].path("fd"))).flatten().flatten();
         let files = open.filter_map(|entry| fs::metadata(entry.path()).ok());
         let written = files.filter(|file| file.nlink() == 0).map(|it| (it.ino(), it.blocks()));
         written.collect::<BTreeMap<_, _>>().values().sum::<u64>() * 512

@@ -11,6 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::consent::Consent;
 use super::crashes::Crashes;
+use super::lacks::{KnownFolders, Lacks};
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{Answer, Channel, FOLLOWS_UNKNOWNS, HAS_UNKNOWN, Kind, Message, Word, World};
@@ -110,6 +111,8 @@ pub struct Heard {
     pub answer: Option<Answer>,
     /// The paths at which a harness found nothing, although a real machine may have something there.
     pub unknown_paths: BTreeSet<String>,
+    /// The same for a server, whose replay goes on.
+    pub lacks: Lacks,
     pub exit_status: Option<i32>,
     /// The end of what start-up printed.
     pub output: Vec<u8>,
@@ -136,6 +139,7 @@ pub struct Watch {
     pub wanted: Option<BugName>,
     pub passes: Option<Passes>,
     pub harness: Option<Arc<Harness>>,
+    pub known_folders: Arc<KnownFolders>,
     /// The ends of pipes and pairs that only a process outside the snapshot had.
     loose_ends: Vec<OwnedFd>,
     consent: Option<Consent>,
@@ -163,6 +167,7 @@ impl Watch {
             wanted: None,
             passes: None,
             harness: None,
+            known_folders: Arc::default(),
             loose_ends: Vec::new(),
             consent: None,
             interval: CHECK_INTERVAL,
@@ -241,6 +246,14 @@ impl Watch {
         if self.checked.elapsed() >= self.interval { self.check_budget().map(drop) } else { Ok(()) }
     }
 
+    /// Includes the files if the replay has run for long enough to fill any.
+    pub fn check_whole_budget(&mut self) -> Result<(), Stop> {
+        if self.tasks.processor_time() > CHECK_INTERVAL * CHECKS_PER_FILE_CHECK as u32 {
+            self.checks = CHECKS_PER_FILE_CHECK - 1;
+        }
+        self.check_budget().map(drop)
+    }
+
     /// Returns whether the server wants a processor.
     pub fn check_budget(&mut self) -> Result<bool, Stop> {
         self.checks += 1;
@@ -286,6 +299,10 @@ impl Watch {
         let living = BTreeSet::from_iter(self.tasks.living().into_iter().map(|it| it.0));
         let told = self.consent.iter().flat_map(|it| it.signalled.difference(&living)).count();
         Ok(living.len() + told <= expected)
+    }
+
+    pub fn has_made_threads(&self) -> bool {
+        self.consent.as_ref().is_some_and(|it| it.clones > 0)
     }
 
     /// Whether something outside the replay has ended its first process, as the kernel does for lack of memory.
@@ -424,6 +441,14 @@ impl Watch {
                 self.tasks = Tasks::new(number as i32, true);
                 self.consent = listener.map(Consent::new);
             }
+            (Kind::Missing, _) if self.harness.is_none() => {
+                let lack = self.known_folders.weigh(&text, trusted, number != 0);
+                let lacks = &mut self.heard.lacks;
+                if let Some(lack) = lack.filter(|_| lacks.len() < UNKNOWN_PATHS_MAX) {
+                    lacks.entry(text).and_modify(|it| *it = lack.max(*it)).or_insert(lack);
+                }
+            }
+            (Kind::Missing, _) if text.starts_with('$') => {}
             (Kind::Missing, _)
                 if self.harness.as_ref().is_none_or(|it| it.knows(&text, trusted)) => {}
             (Kind::Missing, _) => {

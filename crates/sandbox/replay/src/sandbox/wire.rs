@@ -258,6 +258,11 @@ impl World {
         self.0.write_all_at(bytes, Word::FirstRandom as u64 * 8 + RANDOM_MAX as u64)
     }
 
+    /// Has a server find something at each of these paths, and for each of these variables.
+    pub fn set_imagined(&self, names: &[&str]) -> io::Result<()> {
+        self.set_request((names.join("\0") + "\0\0").as_bytes())
+    }
+
     /// Sets the date at which the program started, in seconds.
     pub fn set_date(&self, date: u64) -> io::Result<()> {
         self.set(Word::StartedNs, date.min(u32::MAX.into()) * 1_000_000_000)

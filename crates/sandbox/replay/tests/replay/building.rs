@@ -58,18 +58,16 @@ fn the_folder_is_packed_without_sources_hidden_files_or_ground_truth() {
     {
         assert!(server.trips(&format!("exists {path}")), "{path}");
     }
-    for path in [
-        ".env",
-        "src/a.c",
-        "attack",
-        "legit",
-        "build",
-        "benign",
-        "html/link/a",
-        "/etc/shadow",
-        &unnamed,
-    ] {
+    for path in [".env", "src/a.c", "attack", "legit", "build", "benign", "html/link/a"] {
         assert!(!server.trips(&format!("exists {path}")), "{path}");
+    }
+    // A real machine may have these, so the request is not clean, although it finds neither.
+    for path in ["/etc/shadow", &unnamed] {
+        assert_eq!(
+            server.request(&format!("exists {path}")),
+            Verdict::Abstained(Abstention::Inconclusive),
+            "{path}"
+        );
     }
 }
 

@@ -197,6 +197,7 @@ fn a_replay_that_runs_away_or_ends_abstains_and_leaves_the_snapshot_whole() {
     assert_eq!(briefly("spin-in-child"), OVER_BUDGET);
     assert_eq!(server.request("hog"), OVER_BUDGET);
     assert_eq!(server.request("fill"), OVER_BUDGET);
+    assert_eq!(Running::shaped("forks").request("spool"), OVER_BUDGET);
     assert_eq!(server.request("exit"), INCONCLUSIVE);
     assert_eq!(server.request("run true"), INCONCLUSIVE);
     assert!(server.trips("run true\nboom"));

@@ -3,6 +3,7 @@
 mod building;
 mod common;
 mod confinement;
+mod machines;
 mod minimising;
 mod mishaps;
 mod readings;

@@ -56,7 +56,7 @@ fn a_server_with_both_kinds_of_socket_gets_a_datagram_too_and_sees_its_interface
 fn a_raw_request_and_a_benign_sample_reach_every_port() {
     for shape in ["epoll", "tls", "datagrams"] {
         let server =
-            Service::new(shape, "").with("health-ports", "").with("benign/a", "other").run();
+            Service::new(shape, "").with("health-ports", "").with("benign/more/a", "other").run();
         assert!(server.trips("boom") && !server.trips("other"), "{shape}");
     }
 }

@@ -242,7 +242,7 @@ fn calls_on_files_fail_where_linux_refuses_them() {
     fs::set_permissions(service.path().join("page"), Permissions::from_mode(0o604)).unwrap();
     let server = service.run();
     assert!(server.trips("differs 0\nboom"));
-    for which in 0..13 {
+    for which in (0..13).chain([14, 15]) {
         assert!(!server.trips(&format!("differs {which}")), "{which}");
     }
 }
@@ -250,7 +250,7 @@ fn calls_on_files_fail_where_linux_refuses_them() {
 #[test]
 fn a_fault_must_come_whether_or_not_a_doubtful_call_on_a_file_succeeds() {
     let server = Running::shaped("epoll");
-    for which in 13..17 {
+    for which in [13, 16] {
         let verdict = server.request(&format!("differs {which}"));
         assert_eq!(verdict, Verdict::Abstained(Abstention::Inconclusive), "{which}");
         assert!(server.trips(&format!("differs {which}\nboom")), "{which}");

@@ -8,6 +8,7 @@
 #include <signal.h>
 #include <sys/file.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
@@ -20,6 +21,8 @@ static bool armed;
 static time_t armed_at;
 static long quiet_lines;
 static char *shared;
+static const volatile char *page;
+static const volatile int *volatile weights;
 static int log_file, config_file, notes[2], counter;
 
 __attribute__((noinline)) void overflow(void) {
@@ -56,8 +59,8 @@ static __attribute__((noinline)) void far_write(size_t between) {
     from[distance] = 1; // NOLINT
 }
 
-static void fill_files(void) {
-    for (;;) posix_fallocate(open("/tmp", O_TMPFILE | O_RDWR, 0600), 0, 64 << 20);
+static void fill_files(long count) {
+    while (count--) posix_fallocate(open("/tmp", O_TMPFILE | O_RDWR, 0600), 0, 64 << 20);
 }
 
 static void *keep_house(void *unused) {
@@ -75,6 +78,10 @@ void prepare_commands(void) {
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
     for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
     if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
+    if (access("needs-root", F_OK) == 0 && getuid() != 0) exit(1);
+    if (access("needs-weights", F_OK) == 0 && open("/etc/weights", O_RDONLY) >= 0) weights = &counter;
+    if (access("maps-page", F_OK) == 0) page = mmap(NULL, 4, PROT_READ, MAP_SHARED, open("page", O_RDONLY), 0);
+    if (access("deep-stack", F_OK) == 0) setrlimit(RLIMIT_STACK, &(struct rlimit){64 << 20, RLIM_INFINITY});
     if (access("far-at-start", F_OK) == 0) far_write(0);
 }
 
@@ -250,6 +257,13 @@ static __attribute__((noinline)) void crash(const char *how) {
     if (!setjmp(landing)) *nowhere = 1;
 }
 
+static __attribute__((noinline)) void recurse(long depth) { // NOLINT
+    volatile char frame[4096];
+    frame[depth % 4096] = 1;
+    if (depth) recurse(depth - 1);
+    frame[0] = 0;
+}
+
 static bool condition(const char *name, const char *argument, long number) {
     char bytes[4] = {0};
     if (!strcmp(name, "boom")) return true;
@@ -257,6 +271,10 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "heard")) return armed && quiet_lines >= number;
     if (!strcmp(name, "traces")) return count_traces() == number;
     if (!strcmp(name, "exists")) return access(argument, F_OK) == 0;
+    if (!strcmp(name, "lacks")) return open(argument, O_RDONLY) < 0;
+    if (!strcmp(name, "unconfigured")) return open("/etc/depot.conf", O_RDONLY) < 0 && number;
+    if (!strcmp(name, "enabled")) return access("/etc/depot.on", F_OK) == 0 && number;
+    if (!strcmp(name, "edits")) return write(open("page", O_WRONLY), "!", 1) == 1 && *page == '!';
     if (!strcmp(name, "stores")) return stores_deep(number);
     if (!strcmp(name, "differs")) return !acts_as_linux(number);
     if (!strcmp(name, "after")) return time(NULL) >= number;
@@ -282,7 +300,11 @@ void run_command(char *line) {
     if (!strcmp(line, "touch")) touch_files(number);
     if (!strcmp(line, "reap")) poll_children(number);
     if (!strcmp(line, "crash")) crash(argument);
-    if (!strcmp(line, "fill")) fill_files();
+    if (!strcmp(line, "weigh")) (void)*weights;
+    if (!strcmp(line, "region")) (void)*(volatile char *)getenv("REGION"); // NOLINT
+    if (!strcmp(line, "recurse")) recurse(number);
+    if (!strcmp(line, "fill")) fill_files(-1);
+    if (!strcmp(line, "spool")) fill_files(10), pause();
     if (!strcmp(line, "arm")) armed = true, armed_at = time(NULL);
     if (!strcmp(line, "quiet") && !*argument) quiet_lines++;
     if (!strcmp(line, "piece") && number) quiet_lines++;

@@ -130,6 +130,14 @@ static void with_forks(void) {
         if (fork() == 0) serve((void *)client), exit(0);
 }
 
+/* It greets with the code that it would use for a datagram. Without root, it hangs up. */
+static void with_greeting(void) {
+    struct sockaddr_in peer;
+    socklen_t size = sizeof peer;
+    for (int client; (client = accept(listener, (void *)&peer, &size)) >= 0; close(client))
+        if (!getuid() && sendto(client, "hi", 2, 0, (void *)&peer, size) == 2) serve_once(dup(client));
+}
+
 static void to_end_of_file(void) {
     for (long client; (client = accept_client()) >= 0; close((int)client)) {
         char text[256];
@@ -201,13 +209,14 @@ static void with_interfaces(const struct sockaddr_in *address) {
     const int datagrams = socket(AF_INET, SOCK_DGRAM, 0);
     if (datagrams < 0 || !loopback_index() || bind(datagrams, (const void *)address, sizeof *address)) return;
     setsockopt(datagrams, IPPROTO_IP, IP_PKTINFO, &(int){1}, sizeof(int));
+    setsockopt(datagrams, IPPROTO_IP, IP_RECVTTL, &(int){1}, sizeof(int));
     for (;;) {
         char text[256];
-        _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof(struct in_pktinfo))];
+        _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof(struct in_pktinfo)) + CMSG_SPACE(sizeof(int))];
         struct msghdr message = {NULL, 0, &(struct iovec){text, sizeof text - 1}, 1, control, sizeof control, 0};
         const long got = recvmsg(datagrams, &message, 0);
         const struct cmsghdr *header = CMSG_FIRSTHDR(&message);
-        if (got < 0 || !header) return;
+        if (got < 0 || !header || message.msg_controllen != sizeof control) return;
         if (((struct in_pktinfo *)CMSG_DATA(header))->ipi_ifindex == (int)loopback_index()) run_lines(text, got);
     }
 }
@@ -239,6 +248,8 @@ int main(int count, char **words) {
     if (!strcmp(shape, "workers")) with_workers();
     if (!strcmp(shape, "forks")) with_forks();
     if (!strcmp(shape, "end-of-file")) to_end_of_file();
+    if (!strcmp(shape, "greeting")) with_greeting();
+    while (!strcmp(shape, "deaf")) close((int)accept_client());
     if (!strcmp(shape, "tls")) with_tls();
     if (!strcmp(shape, "time-out")) with_time_out();
     if (!strcmp(shape, "lines")) line_by_line();

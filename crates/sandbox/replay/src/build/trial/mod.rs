@@ -11,10 +11,10 @@ use bytes::Bytes;
 use cordon_native::{BugName, Class, Event, Fault, Sides, SiteKey, Tolerated, Transcript};
 
 use super::config::Config;
-use crate::bundle::Transport;
+use crate::bundle::{AS_ROOT, Entry, Transport};
 use crate::sandbox::{
-    BENIGN_PROCESSOR, Entrance, Jail, Outcome, Snapshot, Stop, TOLERATED_MAX, each_reading,
-    entrances, is_known, lesson,
+    BENIGN_PROCESSOR, Entrance, Jail, Lack, Outcome, Snapshot, Stop, TOLERATED_MAX, at_least,
+    each_reading, entrances, is_known, lesson,
 };
 use crate::{Bundle, Error};
 
@@ -42,7 +42,8 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
     let cache = tempfile::Builder::new().prefix("cordon-build-").tempdir()?;
     let names = every_site(bundle);
     let jail = Jail::default();
-    let mut snapshot = Snapshot::start(bundle, cache.path(), &jail, &names, true, None)?;
+    let start = |bundle: &Bundle| Snapshot::start(bundle, cache.path(), &jail, &names, true, None);
+    let mut snapshot = start_as_fitting_user(bundle, start)?;
     snapshot.prepare()?;
     let mut lessons = match config.is_harness() {
         true => {
@@ -54,7 +55,7 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
     if let Some(others) = snapshot.left_out.take_if(|it| it.has_helpers || lessons.called_for_help)
     {
         bundle.manifest.early_snapshot = Some(others.remedy);
-        snapshot = Snapshot::start(bundle, cache.path(), &jail, &names, true, None)?;
+        snapshot = start(bundle)?;
         lessons = Lessons::gather(bundle, &snapshot, folder)?;
     }
 
@@ -74,6 +75,34 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
     Ok(warnings)
 }
 
+/// Some servers refuse to run as root, and others insist on it. So root is tried only if an ordinary user will not do.
+fn start_as_fitting_user(
+    bundle: &mut Bundle,
+    start: impl Fn(&Bundle) -> Result<Snapshot, Error>,
+) -> Result<Snapshot, Error> {
+    let serves = |started: &Result<Snapshot, Error>| {
+        let probe = Transcript::of_connection(Bytes::from_static(b"\n"));
+        let probed = started.as_ref().ok().and_then(|it| it.replay(&probe, BENIGN_PROCESSOR).ok());
+        probed.is_some_and(|it| !it.has_listener || it.outlook.has_sent)
+    };
+    let as_user = start(bundle);
+    if bundle.harness().is_some() || serves(&as_user) {
+        return as_user;
+    }
+    bundle.manifest.launch.entries.push(Entry { path: AS_ROOT.into(), size: None, mode: 0o755 });
+    let as_root = start(bundle);
+    if serves(&as_root) || (as_root.is_ok() && as_user.is_err()) {
+        return as_root;
+    }
+    bundle.manifest.launch.entries.pop();
+    match (as_user, as_root) {
+        (Err(Error::NeverListens(one)), Err(Error::NeverListens(other))) if one != other => {
+            Err(Error::NeverListens(format!("{one}\nAs root, {other}")))
+        }
+        (as_user, _) => as_user,
+    }
+}
+
 impl Lessons {
     fn gather(bundle: &mut Bundle, snapshot: &Snapshot, folder: &Path) -> Result<Self, Error> {
         let mut lessons = Self::default();
@@ -82,6 +111,15 @@ impl Lessons {
         lessons.learn("start-up", &idle.heard.faults);
         lessons.warnings.extend(idle.refused_in_start_up.map(|call| {
             format!("start-up {}. `cordon run` protects the server, but `check` will answer `unchecked`", needs(call))
+        }));
+        let lacks =
+            [&snapshot.lacks, &idle.heard.lacks].map(|it| at_least(it, Lack::InStartUp)).concat();
+        lessons.warnings.extend((!lacks.is_empty()).then(|| {
+            format!(
+                "start-up looks for {}, which is not in `files`, and finds nothing. If your servers have it, \
+                 add it to `files`, or replays will differ from them",
+                lacks.join(" and ").escape_debug()
+            )
         }));
 
         // A connection that claims to be TLS shows whether the first listener takes that.
@@ -149,7 +187,14 @@ impl Lessons {
         path: &Path,
         outcome: Outcome,
     ) -> Result<(), Error> {
-        let lacks = outcome.heard.unknown_paths.first().map(|it| it.escape_debug());
+        let opened = at_least(&outcome.heard.lacks, Lack::Opened).first().copied();
+        let lacks = outcome
+            .heard
+            .unknown_paths
+            .first()
+            .map(String::as_str)
+            .or(opened)
+            .map(str::escape_debug);
         let lacks = lacks.map(|path| format!("it looks for {path}, which is not in `files`"));
         let lacks = lacks.or(outcome.heard.refused.map(|call| format!("it {}", needs(call))));
         let why = match (outcome.stop, outcome.heard.faults.last()) {
@@ -196,6 +241,10 @@ fn files_in(folder: &Path) -> std::io::Result<Vec<PathBuf>> {
     let mut paths = fs::read_dir(folder)?
         .map(|entry| Ok(entry?.path()))
         .collect::<std::io::Result<Vec<_>>>()?;
+    // A link to a folder is not followed, since it may lead back here.
+    for inner in paths.clone().iter().filter(|it| it.is_dir() && !it.is_symlink()) {
+        paths.extend(files_in(inner)?);
+    }
     paths.retain(|path| path.is_file());
     paths.sort();
     Ok(paths)

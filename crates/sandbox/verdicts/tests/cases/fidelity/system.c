@@ -79,7 +79,7 @@ static void run(int line, char *text) {
     FOLLOWS(CHECK(fcntl(1, 9999) < 0))
     FOLLOWS(write(ends[1], text, 4), CHECK(read(ends[0], out, 4) == 4))
     FOLLOWS(shutdown(pair[0], SHUT_WR), CHECK(send(pair[0], text, 1, MSG_NOSIGNAL) < 0))
-    STOPS(file = creat(path, 0600), other = creat(path, 0600), unlink(path), flock(file, LOCK_EX), CHECK(flock(other, LOCK_EX | LOCK_NB)))
+    FOLLOWS(file = creat(path, 0600), other = creat(path, 0600), unlink(path), flock(file, LOCK_EX), CHECK(flock(other, LOCK_EX | LOCK_NB)))
     STOPS(DIR *root = opendir("/"); CHECK(readdir(root) && readdir(root) && readdir(root)))
     STOPS(glob_t found; CHECK(!glob("/etc/pass*", 0, 0, &found)))
     FOLLOWS(p = PAGES(2, PROT_READ), munmap(p, 8192), CHECK(msync(p, 4096, MS_ASYNC) < 0))

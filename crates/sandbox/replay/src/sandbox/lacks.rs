@@ -1,0 +1,69 @@
+//! What a server looks for in vain in the sandbox, although a real machine may have it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use crate::bundle::Launch;
+use crate::harness::DEFAULTED;
+
+/// Libraries look for these by themselves, and do as well without. The last few are there only to shut clients out.
+const OPTIONAL: &str = "/etc/host.conf /etc/ld.so.cache /etc/ssl/openssl.cnf /usr/lib/ssl/openssl.cnf \
+    /usr/lib/locale /usr/share/locale /usr/lib/x86_64-linux-gnu/gconv /usr/share/zoneinfo/posixrules /.cordon \
+    /etc/hosts.allow /etc/hosts.deny /etc/nologin /run/nologin /var/run/nologin /etc/shutmsg";
+/// Every build has these folders, with nothing that a real machine keeps in them.
+const MADE_UP: [&str; 4] = ["/run", "/tmp", "/var/run", "/var/tmp"];
+
+/// How a server came to miss something, from the weakest sign that it needs it to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lack {
+    /// A variable of the environment, or one of the kernel's files. Most servers ask for some, and need none.
+    Incidental,
+    InStartUp,
+    /// An input made it ask whether the file is there.
+    Asked,
+    /// An input made it try to open the file.
+    Opened,
+}
+
+/// By path, or by `$` and a variable's name.
+pub type Lacks = BTreeMap<String, Lack>;
+
+/// The folders in which a build has all that its server needs.
+#[derive(Default)]
+pub struct KnownFolders(Vec<String>);
+
+impl KnownFolders {
+    pub fn new(launch: &Launch) -> Self {
+        let mut known =
+            Self(OPTIONAL.split_whitespace().chain(DEFAULTED).map(Into::into).collect());
+        for folder in launch.entries.iter().filter(|it| it.size.is_none()) {
+            if !known.hold(&folder.path) && !MADE_UP.contains(&&*folder.path) {
+                known.0.push(folder.path.clone());
+            }
+        }
+        known
+    }
+
+    fn hold(&self, path: &str) -> bool {
+        self.0.iter().any(|folder| Path::new(path).starts_with(folder))
+    }
+
+    /// Returns `None` if a real server would find nothing there either.
+    pub fn weigh(&self, name: &str, in_start_up: bool, is_opened: bool) -> Option<Lack> {
+        let is_incidental = ["$", "/proc/", "/sys/"].iter().any(|it| name.starts_with(it));
+        // A name that ends in a slash is a folder that was found and listed. No server needs an old pid file.
+        (!self.hold(name) && !name.ends_with('/') && !name.ends_with(".pid")).then_some(
+            match (in_start_up, is_opened) {
+                _ if is_incidental => Lack::Incidental,
+                (true, _) => Lack::InStartUp,
+                (false, false) => Lack::Asked,
+                (false, true) => Lack::Opened,
+            },
+        )
+    }
+}
+
+/// The names that were missed in this way, or in a stronger one.
+pub fn at_least(lacks: &Lacks, least: Lack) -> Vec<&str> {
+    lacks.iter().filter(|it| *it.1 >= least).map(|it| it.0.as_str()).collect()
+}
