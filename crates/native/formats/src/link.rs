@@ -19,6 +19,8 @@ use crate::transcript::TRANSCRIPT_BYTES_MAX;
 pub const FRAME_BYTES_MAX: usize = TRANSCRIPT_BYTES_MAX + 1024;
 /// The most counts in one message.
 pub const COUNTS_MAX: usize = 256;
+/// How often a sidecar says that its server is not paused.
+pub const SIGN_OF_LIFE_EVERY: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// The socket on which the agent whose API is at `api` meets sidecars.
 pub fn socket_path(api: &Path) -> PathBuf {
@@ -107,6 +109,7 @@ pub struct Armed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToAgent {
     Armed(Armed),
+    /// An empty list is a sign of life. The sidecar of 0.2.0 sends none.
     Counts(Vec<Count>),
     /// A fault with no signature. The sidecar sends no other report until it has [`ToSidecar::Answer`]
     /// or [`ToSidecar::Searching`].

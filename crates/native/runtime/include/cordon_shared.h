@@ -81,7 +81,8 @@ struct cordon_mailbox {
     _Atomic int32_t pids[CORDON_PIDS];
     struct cordon_report reports[CORDON_REPORTS];
     _Atomic uint64_t holds_paid_at_ns;
-    uint8_t unused[2280];
+    _Atomic uint32_t starter;
+    uint8_t unused[2276];
     struct cordon_tally tallies[CORDON_TALLIES];
     uint8_t transcripts[CORDON_REPORTS][CORDON_TRANSCRIPT_BYTES_MAX];
 };

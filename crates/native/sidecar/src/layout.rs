@@ -114,7 +114,9 @@ pub struct MailboxFile {
     pub reports: [Report; REPORTS],
     /// When the server will again have a whole second to spend on holds.
     holds_paid_at_ns: AtomicU64,
-    unused: SharedBytes<2280>,
+    /// The id of `cordon run`, which becomes the server.
+    pub starter: AtomicU32,
+    unused: SharedBytes<2276>,
     pub tallies: [Tally; TALLIES],
     pub transcripts: [SharedBytes<TRANSCRIPT_BYTES_MAX>; REPORTS],
 }
@@ -204,7 +206,7 @@ mod tests {
             .chain(offsets!("cordon_tally", Tally: client, counts, has_fault))
             .chain(offsets!("cordon_report", Report: state, tally, length, fault))
             .chain(offsets!("cordon_mailbox", MailboxFile: doorbell, answers, linked, forks, pids))
-            .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns))
+            .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns, starter))
             .chain(offsets!("cordon_mailbox", MailboxFile: tallies, transcripts));
         let mut source = "#include \"cordon_runtime.h\"\n#include \"cordon_shared.h\"\n".to_owned();
         source

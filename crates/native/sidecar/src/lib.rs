@@ -11,11 +11,15 @@
 //! one, and ends with the server. A standby replaces it if it is killed, and the server starts another
 //! if both are. `journal/decisions/arming.md` gives the other designs.
 
+mod foster;
 mod layout;
 mod mailbox;
 mod priority;
+mod processes;
 mod run;
+mod saved;
 mod sidecar;
+mod signals;
 mod standby;
 mod table;
 mod title;

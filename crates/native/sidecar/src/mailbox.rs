@@ -21,6 +21,7 @@ use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, TALLIES, ToldFile};
+use crate::processes;
 
 pub struct Mailbox {
     file: File,
@@ -70,6 +71,10 @@ impl Mailbox {
         self.wake_held();
     }
 
+    pub fn starter(&self) -> u32 {
+        self.shared.starter.load(SeqCst)
+    }
+
     /// `pid` while it lives, and then the oldest living process of the server. A daemon leaves its
     /// first process behind.
     pub fn main_process(&self, pid: u32) -> u32 {
@@ -78,30 +83,41 @@ impl Mailbox {
         let lives = |&pid: &i32| {
             Pid::from_raw(pid.max(0)).is_some_and(|pid| test_kill_process(pid) != Err(Errno::SRCH))
         };
-        [pid as i32].into_iter().chain(ring).find(lives).map_or(pid, |pid| pid as u32)
+        if lives(&(pid as i32)) {
+            return pid;
+        }
+        // A master renews its place in the ring at each fork, so it may come after its workers.
+        let master = |&pid: &u32| {
+            processes::parent(pid).filter(|&it| ring.clone().any(|id| id > 0 && id as u32 == it))
+        };
+        let oldest = ring.clone().find(lives).map(|pid| pid as u32);
+        std::iter::successors(oldest, master).take(PIDS).last().unwrap_or(pid)
+    }
+
+    /// Whether [`Self::new_counts`] would return any.
+    pub fn has_new_counts(&self) -> bool {
+        self.untold().next().is_some()
     }
 
     /// What has been counted since the last call. Whatever does not fit a message waits for the next.
     pub fn new_counts(&self) -> Vec<Count> {
-        let mut counts = Vec::new();
+        let tell = |(count, told): (Count, &AtomicU32)| {
+            told.fetch_add(count.times, SeqCst);
+            count
+        };
+        self.untold().take(COUNTS_MAX).map(tell).collect()
+    }
+
+    fn untold(&self) -> impl Iterator<Item = (Count, &AtomicU32)> {
         let tallies = self.shared.tallies.iter().zip(&self.told.0);
-        for (tally, told) in tallies.filter(|(tally, _)| tally.has_fault.load(SeqCst) != 0) {
-            let Some(fault) = Fault::decode(&tally.fault.get()) else { continue };
-            for (outcome, (count, told)) in tally.counts.iter().zip(told).enumerate() {
+        tallies.filter(|(tally, _)| tally.has_fault.load(SeqCst) != 0).flat_map(|(tally, told)| {
+            tally.counts.iter().zip(told).enumerate().filter_map(|(outcome, (count, told))| {
                 let times = count.load(SeqCst).wrapping_sub(told.load(SeqCst));
-                if times > 0 && counts.len() < COUNTS_MAX {
-                    told.fetch_add(times, SeqCst);
-                    let outcome = Outcome::from_repr(outcome).expect("there is a count for each");
-                    counts.push(Count {
-                        fault,
-                        outcome,
-                        times,
-                        client: client(tally.client.get()),
-                    });
-                }
-            }
-        }
-        counts
+                let fault = (times > 0).then(|| Fault::decode(&tally.fault.get()))??;
+                let outcome = Outcome::from_repr(outcome).expect("there is a count for each");
+                Some((Count { fault, outcome, times, client: client(tally.client.get()) }, told))
+            })
+        })
     }
 
     /// The slots in which the server has begun a report and not finished it.

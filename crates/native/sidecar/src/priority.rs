@@ -26,3 +26,10 @@ pub fn wake_promptly() {
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }
 }
+
+/// Whether seccomp restricts the calling thread.
+#[expect(unsafe_code)]
+pub fn has_call_filter() -> bool {
+    // SAFETY: This request takes no argument, and changes nothing.
+    unsafe { libc::prctl(libc::PR_GET_SECCOMP) != 0 }
+}

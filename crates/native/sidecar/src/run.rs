@@ -3,7 +3,9 @@
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs::File;
+use std::mem::offset_of;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,7 +16,8 @@ use object::{Object, ObjectSection};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
 
-use crate::layout::{FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, TABLE_DESCRIPTOR};
+use crate::layout::{FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, MailboxFile, TABLE_DESCRIPTOR};
+use crate::{foster, signals};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Choice {
@@ -63,6 +66,8 @@ impl Run {
         let mailbox = File::from(memfd_create("cordon-mailbox", flags)?);
         // The sidecar opens the mailbox again, and learns that the server has ended by getting this lock.
         mailbox.lock()?;
+        let own_id = std::process::id().to_ne_bytes();
+        mailbox.write_all_at(&own_id, offset_of!(MailboxFile, starter) as u64)?;
         let mut sidecar = Command::new(std::env::current_exe()?);
         sidecar.args(["sidecar", "--program", &digest.to_hex(), "--api"]);
         sidecar.arg(std::path::absolute(&self.link.api)?);
@@ -71,7 +76,8 @@ impl Run {
         }
         sidecar.args(["--", &self.link.name]);
         sidecar.stdin(table.try_clone()?).stdout(mailbox.try_clone()?);
-        let started = sidecar.status().context("cannot start the sidecar")?;
+        let started = signals::with_exit_statuses(|| foster::status_of(&mut sidecar));
+        let started = started.context("cannot start the sidecar")?;
         let is_limited = started.signal() == Some(nix::sys::signal::Signal::SIGXFSZ as i32);
         ensure!(
             !is_limited,
@@ -81,7 +87,7 @@ impl Run {
 
         leave_at(TABLE_DESCRIPTOR, table.into())?;
         leave_at(MAILBOX_DESCRIPTOR, mailbox.into())?;
-        let error = Command::new(&program).arg0(name).args(arguments).exec();
+        let error = execute(Command::new(&program).arg0(name).args(arguments));
         Err(error).with_context(|| format!("cannot run {}", program.display()))
     }
 }
@@ -101,6 +107,16 @@ fn check_program(path: &Path) -> Result<blake3::Hash> {
              `make CC=\"cordon cc\"`, or if it is a script or a wrapper, have it call `cordon run`"
         ),
     }
+}
+
+#[expect(unsafe_code)]
+fn execute(program: &mut Command) -> std::io::Error {
+    let last_step = || {
+        signals::restore_sigpipe();
+        Ok(())
+    };
+    // SAFETY: Nothing forks, so the step runs in this process as any other code does.
+    unsafe { program.pre_exec(last_step) }.exec()
 }
 
 /// Leaves `file` open for the program, under this number.

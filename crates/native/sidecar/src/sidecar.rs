@@ -1,25 +1,25 @@
 //! The sidecar's process. One thread listens to the agent, one tells the agent what the server has
 //! put in its mailbox, one waits for the server to end, and the first keeps a standby.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::sync::{Arc, Barrier, Mutex, MutexGuard};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use cordon_native::link::{self, Armed, Detect, Hello, ToAgent, ToSidecar};
+use cordon_native::link::{self, Armed, Detect, Hello, SIGN_OF_LIFE_EVERY, ToAgent, ToSidecar};
 use cordon_native::{BugName, Table};
-use nix::sys::signal::SigSet;
+use nix::sys::signal::{SigSet, Signal};
 use nix::unistd::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::layout::REPORTS;
 use crate::mailbox::Mailbox;
+use crate::processes;
 use crate::run::{Choice, Link};
 use crate::standby::{self, Predecessor, Role};
 use crate::table::TableWriter;
@@ -29,6 +29,8 @@ const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long it waits for an agent that is catching up, and whose table may lack any signature.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_EVERY: Duration = Duration::from_millis(50);
+/// An agent that closes this many connections in a row, with no message, is running and has too many servers.
+const REFUSALS_OF_A_FULL_AGENT: u64 = 5;
 /// How often the counts are sent, if the doorbell does not ring.
 const TICK: Duration = Duration::from_secs(1);
 /// A server that rings all the time gets no more of the sidecar's time, or the agent's, than this allows.
@@ -37,8 +39,10 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(1);
 const FUTILE_REPORT_BACKOFF: u32 = 3;
 /// A report that takes this long to write belongs to a worker that has died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
-/// How long the sidecar outlives its server, if that is needed to deliver the server's last reports.
+/// How long the sidecar outlives its server, if that is needed to deliver the server's last reports and counts.
 const LINGER: Duration = Duration::from_secs(30);
+/// The same after SIGTERM. systemd starts a unit again only once all its processes have ended.
+const LINGER_AFTER_SIGTERM: Duration = Duration::from_secs(2);
 
 /// `cordon run` starts this, with the table as its input and the mailbox as its output.
 /// So does a server that has lost its sidecar, with its last table and its process id in those.
@@ -69,6 +73,8 @@ struct Connection {
     /// The agent counts as linked once it has sent a message.
     is_linked: bool,
     told: Option<Armed>,
+    /// When the agent was last told that the server is not paused.
+    told_alive_at: Option<Instant>,
     /// The report that the agent has yet to answer, and those that it has put off.
     reporting: Option<Sent>,
     searching: Vec<Sent>,
@@ -93,14 +99,9 @@ impl Sidecar {
         let writer = TableWriter::new(&file)?;
         let mailbox = File::options().read(true).write(true).open("/proc/self/fd/1");
         let mailbox = Mailbox::new(mailbox.context("cannot open the mailbox; mount /proc")?)?;
-        let read = |folder: PathBuf| Table::decode(&fs::read(folder.join(&self.link.name)).ok()?);
-        // The agent removes the first only after it has replaced the second.
-        let unsaved = read(link::unsaved_path(&self.link.api)).unwrap_or_default();
-        let saved = || read(link::tables_path(&self.link.api));
-        let mut table = Table::decode(&last).or_else(saved).unwrap_or_default();
-        table.lift_as(&unsaved);
+        let table = self.link.saved_table(Table::decode(&last)).unwrap_or_default();
         let running = Some(mailbox.main_process(0)).filter(|&pid| pid != 0);
-        let pid = running.unwrap_or_else(std::os::unix::process::parent_id);
+        let pid = running.unwrap_or(mailbox.starter());
         let armed = Armed { pid, ..Armed::default() };
         let state = Mutex::new(State { writer, table, chosen: false, armed, connection: None });
         let shared = Shared { arguments: self, mailbox, state };
@@ -149,6 +150,16 @@ fn detach(first: impl FnOnce()) -> Result<()> {
 fn close_inherited_descriptors() {
     // SAFETY: The process has only just started, so nothing in it owns a descriptor above 2.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
+}
+
+/// Every signal is blocked, so a SIGTERM is still pending however long ago it came.
+#[expect(unsafe_code)]
+fn linger() {
+    let longest = nix::sys::time::TimeSpec::from(LINGER - LINGER_AFTER_SIGTERM);
+    let wanted = SigSet::from(Signal::SIGTERM);
+    // SAFETY: The kernel only reads the two structures.
+    unsafe { libc::sigtimedwait(wanted.as_ref(), std::ptr::null_mut(), longest.as_ref()) };
+    thread::sleep(LINGER_AFTER_SIGTERM);
 }
 
 /// Whether the agent has read all that it was sent, and is still connected.
@@ -200,7 +211,7 @@ impl Shared {
                 self.mailbox.wait_for_server_to_end();
                 self.mailbox.ring();
                 // The mailbox's thread may be stuck in a write to the agent.
-                thread::sleep(LINGER);
+                linger();
             }),
         ];
         let started = Arc::new(Barrier::new(jobs.len() + 1));
@@ -249,23 +260,24 @@ impl Shared {
             stream.set_read_timeout(None).map(|()| stream)
         });
         let table = self.state().table.clone();
-        match &met {
-            Err(error) => eprintln!(
-                "cordon: no agent answers at {} ({error}); {name} starts with {} signatures, and \
-                 gets the rest when one does",
+        let count = table.enforced().count();
+        let warning = match &met {
+            Err(error) => format!(
+                "cordon: no agent answers at {} ({error}); {name} starts with {count} signatures, and \
+                 gets the rest when one does\n",
                 api.display(),
-                table.enforced().count(),
             ),
-            Ok(_) if table.provisional => eprintln!(
-                "cordon: the agent has not caught up; {name} starts with {} signatures, and gets the \
-                 rest when it has",
-                table.enforced().count(),
+            Ok(_) if table.provisional => format!(
+                "cordon: the agent has not caught up; {name} starts with {count} signatures, and gets \
+                 the rest when it has\n"
             ),
-            Ok(_) if table.tolerated.is_none() => eprintln!(
-                "cordon: the fleet has no server named {name}; it is protected once it is enrolled"
+            Ok(_) if table.tolerated.is_none() => format!(
+                "cordon: the fleet has no server named {name}; it is protected once it is enrolled\n"
             ),
-            Ok(_) => {}
-        }
+            Ok(_) => String::new(),
+        };
+        // The server must start even if its log's disk is full.
+        io::stderr().write_all(warning.as_bytes()).ok();
         met.inspect_err(|_| self.disconnect()).ok()
     }
 
@@ -298,6 +310,7 @@ impl Shared {
             stream: Arc::new(stream),
             is_linked: false,
             told: None,
+            told_alive_at: None,
             reporting: None,
             searching: Vec::new(),
             wants_transcript: false,
@@ -313,13 +326,37 @@ impl Shared {
     }
 
     fn follow_agent(&self, mut first: Option<Arc<UnixStream>>) {
-        crate::wake_promptly();
+        // The server's unit may have a filter that kills a process for changing its priority.
+        if !crate::priority::has_call_filter() {
+            crate::wake_promptly();
+        }
+        let (mut refusals, mut saved_at) = (0, None);
         loop {
             if let Some(stream) = first.take().or_else(|| self.connect().ok()) {
-                while self.receive(&stream).is_ok() {}
+                refusals += 1;
+                while self.receive(&stream).is_ok() {
+                    (refusals, saved_at) = (0, None);
+                }
                 self.disconnect();
+                if refusals >= REFUSALS_OF_A_FULL_AGENT {
+                    self.follow_files(&mut saved_at);
+                }
+            } else {
+                refusals = 0;
             }
             thread::sleep(RECONNECT_EVERY);
+        }
+    }
+
+    /// An agent that has no room for this server still keeps the files current.
+    fn follow_files(&self, saved_at: &mut Option<[Option<SystemTime>; 2]>) {
+        let link = &self.arguments.link;
+        if saved_at.replace(link.saved_at()) != *saved_at
+            && let Some(table) = link.saved_table(None)
+        {
+            let state = &mut *self.state();
+            (state.table, state.chosen) = (table.after(&state.table), false);
+            self.publish(state);
         }
     }
 
@@ -377,7 +414,7 @@ impl Shared {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
             self.free_abandoned_slots(&mut unfinished_since);
             let (stream, mut messages) = self.news(&mut last_slot, has_ended);
-            let is_done = has_ended && !self.mailbox.has_report();
+            let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
             messages.extend(is_done.then_some(ToAgent::Ended));
             if let Some(stream) = stream {
                 // If this fails, the other thread's read fails too, and that thread connects again.
@@ -428,7 +465,10 @@ impl Shared {
         }
         let wanted =
             connection.reporting.filter(|_| std::mem::take(&mut connection.wants_transcript));
-        let stream = connection.stream.clone();
+        connection.told_alive_at.take_if(|at| at.elapsed() >= SIGN_OF_LIFE_EVERY);
+        let owes_sign_of_life = connection.told_alive_at.is_none();
+        connection.told_alive_at.get_or_insert_with(Instant::now);
+        let (stream, pid) = (connection.stream.clone(), armed.pid);
         drop(state);
 
         messages.extend(wanted.map(|it| ToAgent::Transcript(self.mailbox.transcript(it.slot))));
@@ -436,6 +476,9 @@ impl Shared {
         if has_ended || has_read_all(&stream) {
             let counts = self.mailbox.new_counts();
             messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
+            if owes_sign_of_life && !processes::is_stopped(pid) {
+                messages.push(ToAgent::Counts(Vec::new()));
+            }
         }
         (Some(stream), messages)
     }

@@ -14,7 +14,8 @@ use nix::unistd::{ForkResult, Pid, fork, getpid, getppid, setsid};
 use crate::table::TableWriter;
 use crate::title;
 
-/// A machine that is short of memory or processes is not asked for a standby more often than this.
+/// A machine that is short of memory or processes is not asked for a standby more often than this. Nor is one
+/// that kills each new sidecar.
 const REPLACE_AFTER: Duration = Duration::from_millis(10);
 
 pub enum Role {
@@ -60,5 +61,6 @@ impl Predecessor {
         while getppid() == self.0 {
             SigSet::from(Signal::SIGHUP).wait().ok();
         }
+        sleep(REPLACE_AFTER);
     }
 }

@@ -1,6 +1,7 @@
 //! `cordon run`, its sidecar and runtime/live, between a scripted agent and a scripted server.
 
 mod rig;
+mod surroundings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -63,9 +63,9 @@ static void become_worker(bool parent_waits) {
     if (getuid() == 0 && (chroot("empty") != 0 || setuid(65534) != 0)) abort();
 }
 
-static bool die_at_any_clone(void) {
+static bool die_at_any(unsigned call) {
     struct sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-                                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clone, 0, 1),
+                                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1),
                                   BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
                                   BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
     return !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) &&
@@ -94,7 +94,8 @@ static void scribble(void) {
 }
 
 int main(int count, char **arguments) {
-    (void)count;
+    /* With arguments, it stands for a unit whose filter forbids changes of priority. */
+    if (count > 1) return die_at_any(SYS_sched_setattr) && execv(arguments[1], arguments + 1);
     cordon_live_start();
     setvbuf(stdout, NULL, _IOLBF, 0);
     printf("%d\n", getpid());
@@ -113,7 +114,9 @@ int main(int count, char **arguments) {
             cordon_may_recover = true;
             puts("done");
         } else if (strcmp(line, "confine\n") == 0) {
-            puts(die_at_any_clone() ? "done" : "failed");
+            puts(die_at_any(SYS_clone) ? "done" : "failed");
+        } else if (strcmp(line, "children\n") == 0) {
+            puts(waitpid(-1, NULL, WNOHANG) < 0 ? "none" : "some");
         } else if (strcmp(line, "tamper\n") == 0) {
             puts(can_change_table() ? "changed" : "refused");
         } else if (strcmp(line, "scribble\n") == 0) {

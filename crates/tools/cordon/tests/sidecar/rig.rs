@@ -60,14 +60,20 @@ impl Host {
     }
 
     pub fn start(&self, options: &str) -> Server {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
+        let mut server = self.start_under("exec \"$@\"", options);
+        assert_eq!(server.line(), server.child.id().to_string());
+        server
+    }
+
+    /// Has a shell's `script` start the server, with `cordon run` and its arguments in `$@`.
+    pub fn start_under(&self, script: &str, options: &str) -> Server {
+        let mut command = Command::new("bash");
+        command.args(["-c", script]).arg(puppet()).arg(env!("CARGO_BIN_EXE_cordon"));
         command.args(["run", "depot", "--api", "run/api.sock"]).args(options.split_whitespace());
         command.arg("--").arg(puppet()).current_dir(&self.0).env("TEST_HOST", self.api());
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap());
-        let mut server = Server { child, output };
-        assert_eq!(server.line(), server.child.id().to_string());
-        server
+        Server { child, output }
     }
 
     /// Starts a server, and then an agent that gives it this table.
@@ -212,7 +218,10 @@ impl Agent {
     }
 
     pub fn counts(&mut self) -> Vec<Count> {
-        self.wait_for(|it| if let ToAgent::Counts(counts) = it { Some(counts) } else { None })
+        self.wait_for(|it| match it {
+            ToAgent::Counts(counts) if !counts.is_empty() => Some(counts),
+            _ => None,
+        })
     }
 
     pub fn report(&mut self) -> (Fault, Vec<u8>) {

@@ -1,0 +1,16 @@
+//! What `/proc` says of the server's processes.
+
+/// The field of `/proc/PID/stat` that is `at` places after the process's name.
+fn field(pid: u32, at: usize) -> Option<String> {
+    let status = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
+    Some(String::from_utf8_lossy(&status).rsplit_once(')')?.1.split_whitespace().nth(at)?.into())
+}
+
+/// Whether a signal has stopped the process.
+pub fn is_stopped(pid: u32) -> bool {
+    field(pid, 0).is_some_and(|state| state == "T")
+}
+
+pub fn parent(pid: u32) -> Option<u32> {
+    field(pid, 1)?.parse().ok()
+}
