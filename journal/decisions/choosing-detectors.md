@@ -43,7 +43,28 @@ In virtual time, with every host running the service:
 
 A fleet that runs no native server sends none.
 
+## Unfit hosts
+
+A host is *unfit* if it cannot replay, is catching up, or is isolated. Its detector would get no signature, so it must not hold others back.
+
+Our first idea was that an unfit host sends no beacon. But every host is isolated while the committee is down, so every server would then become a detector.
+Giving unfit hosts an election under another name has the same effect for a moment, at each change, since nobody has yet heard a beacon under the new name.
+So an unfit host keeps its place in the same election, with a ticket in a range above all others. A fit host treats such a beacon as one that has just ended, and volunteers in its turn.
+In virtual time, 40 hosts that all became unfit and then fit again had between 1 and 10 detectors at every step, on 30 seeds.
+
 ## What a liar can do
+
+Hosts with even numbers and hosts with odd numbers hold separate elections. A host sends beacons only to its own half, and ignores the other's, which it can do because links prove the sender.
+One liar therefore cannot silence a service that runs in both halves. That needs no new message, costs no more datagrams, and still names no detector. It costs a second detector,
+and any design must, because a liar cannot be told from the one true detector.
+
+| Option, reasoned and not built | Against |
+|---|---|
+| Sealed beacons, and a host detects until two others claim the post | It also covers a service in one half. But it names two detectors, and older hosts do not relay a new message, so every host of the first upgraded datacenter would detect |
+| A silenced host asks the detector directly | The detector's load grows with the fleet |
+| An election for each bit of a host's number | It covers every pair of a liar and a host, at 16 times the datagrams |
+
+Within its own half:
 
 A forged beacon with a low ticket stops the volunteers, but not the one host in 32. A service with few hosts may then have no detector. No design without a trusted
 list of servers can prevent that, because a liar can always claim to run the service and to detect. `cordon run --detect always` does not depend on any other host.

@@ -44,15 +44,17 @@ impl Table {
         if !self.provisional || earlier.tolerated.is_none() {
             return self;
         }
+        // The host can tell by itself whether the override still covers a name that its log has.
+        if let Some(overridden) = &mut self.overridden {
+            let earlier = earlier.overridden.iter().flatten();
+            overridden.extend(earlier.filter(|name| !self.certified.contains(name)));
+        }
         self.certified.retain(|name| !earlier.revoked.contains(name));
         self.certified.extend(&earlier.certified - &self.certified);
         self.revoked.retain(|name| !earlier.certified.contains(name));
         self.revoked.extend(&earlier.revoked);
         self.observed_names.retain(|name| !earlier.certified.contains(name));
         self.observed_names.extend(&earlier.observed_names);
-        if let Some(overridden) = &mut self.overridden {
-            overridden.extend(earlier.overridden.iter().flatten());
-        }
         self.tolerated.get_or_insert_default().extend(earlier.tolerated.iter().flatten());
         Self { observed: earlier.observed, ..self }
     }
@@ -103,6 +105,18 @@ impl Table {
         self.observed |= later.observed;
         self.observed_names.extend(&later.observed_names);
         self.switched_off |= later.switched_off;
+    }
+
+    /// A table that has no signature which `later` lifts, and no more names than this one.
+    #[must_use]
+    pub fn without_lifts_of(mut self, later: &Self) -> Self {
+        for name in later.lifted().chain(later.observed_names.iter().copied()) {
+            if self.certified.remove(&name) && later.revoked.contains(&name) {
+                self.revoked.insert(name);
+            }
+        }
+        let observed = self.observed || later.observed;
+        Self { observed, switched_off: self.switched_off || later.switched_off, ..self }
     }
 
     /// The contents of the table's file. A checksum ends it.

@@ -7,10 +7,14 @@ use cordon_ledger::{Digest, HostId};
 use crate::clock::wall_clock;
 use crate::engine::Engine;
 use crate::locks::lock_mutex;
-use crate::servers::election::{RECEIVERS, post};
+use crate::servers::can_get_signatures;
+use crate::servers::election::{RECEIVERS, post, share_an_election};
 
 impl Engine {
     pub(super) fn on_beacons(&mut self, host: &Host, from: HostId, beacons: Vec<Beacon>) {
+        if !share_an_election(from, host.id()) {
+            return;
+        }
         let (now, chain) = (self.now(), host.chain());
         let enrolled = beacons.into_iter().filter(|beacon| {
             let name = beacon.service.split_once('/').map_or(&*beacon.service, |it| it.0);
@@ -25,12 +29,17 @@ impl Engine {
 
     pub(super) fn follow_servers(&mut self, host: &Host) {
         let (now, fleet) = (self.now(), host.chain().fleet());
-        let (has_changed, news) = lock_mutex(&self.agent.servers.election).tick(now, wall_clock());
+        let is_fit = can_get_signatures(&self.agent);
+        let mut election = lock_mutex(&self.agent.servers.election);
+        election.is_fit = is_fit;
+        let (has_changed, news) = election.tick(now, wall_clock());
+        drop(election);
         if has_changed {
             self.agent.servers.review();
         }
         if !news.is_empty() {
-            let peers = fleet.shuffled(Digest(rand::random())).filter(|&peer| peer != host.id());
+            let is_peer = |&peer: &HostId| peer != host.id() && share_an_election(peer, host.id());
+            let peers = fleet.shuffled(Digest(rand::random())).filter(is_peer);
             self.net.send(
                 now,
                 fleet,

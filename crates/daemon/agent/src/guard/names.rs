@@ -97,7 +97,13 @@ impl Guard {
         let (overrides, signatures) = (self.overrides(), read_lock(&self.table).clone());
         let Some(&Service { active: build, observe_only, .. }) = signatures.services.get(service)
         else {
-            return Table::default();
+            // The servers may still enforce a saved table, from which the override must lift.
+            let overridden = (!overrides.entries.is_empty()).then(BTreeSet::new);
+            return Table {
+                switched_off: overrides.covers(service),
+                overridden,
+                ..Table::default()
+            };
         };
         let _alone = lock_mutex(&self.making_table);
         let mut table = Table::clone(&self.logged(&signatures, &overrides, build));

@@ -3,9 +3,14 @@
 use std::collections::BTreeMap;
 
 use cordon_host::{Census, CensusRow};
+use cordon_ledger::Time;
 
 use crate::locks::lock_mutex;
+use crate::servers::can_get_signatures;
 use crate::shared::Agent;
+
+/// A sidecar that is refused tries again many times within this long.
+const REFUSAL_COUNTS_FOR: Time = Time::from_secs(2);
 
 pub(crate) fn census(agent: &Agent) -> Census {
     let (services, mut rows) = (agent.guard.services(), BTreeMap::<_, CensusRow>::new());
@@ -16,6 +21,7 @@ pub(crate) fn census(agent: &Agent) -> Census {
             rows.insert((Some(service.active), Some(service.active)), row);
         }
     }
+    let is_fit = can_get_signatures(agent);
     for server in lock_mutex(&agent.servers.linked).values() {
         let (name, Some(armed)) = (&server.group.service, server.armed) else { continue };
         let build = agent.builds(name, Some(server.program)).own;
@@ -28,7 +34,14 @@ pub(crate) fn census(agent: &Agent) -> Census {
         row.running += 1;
         // Any other program may have no checks at all, or other names for its bugs.
         row.armed += u16::from(build.is_some() && enforces && is_native);
-        row.detecting += u16::from(build.is_some() && armed.detector);
+        row.detecting +=
+            u16::from(build.is_some() && armed.detector && !server.is_paused && is_fit);
+    }
+    let mut refused = lock_mutex(&agent.servers.refused);
+    refused.retain(|_, at| agent.started.elapsed() < *at + REFUSAL_COUNTS_FOR);
+    // Nothing says how many there are, or what they enforce. So they count as one that is not armed.
+    for (name, build) in refused.keys() {
+        rows.entry((services.get(name).map(|it| it.active), *build)).or_default().running += 1;
     }
     let rows = rows.into_iter().map(|((service, build), row)| CensusRow { service, build, ..row });
     Census {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use cordon_host::{Containment, Stop, StopDetail};
 use cordon_ledger::{RateLimiter, Signature};
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
-use cordon_native::{BugName, Fault, SiteKey};
+use cordon_native::{BugName, Fault, SiteKey, Table};
 use cordon_sandbox::Program;
 
-use crate::clock::{wall_clock, wall_clock_us};
+use crate::clock::wall_clock_us;
 use crate::locks::lock_mutex;
 use crate::servers::limits::{SERVER_LINE_COST, SERVER_LINES_BURST, SERVER_NAMES_LOGGED_MAX};
 use crate::servers::{Group, tables};
@@ -26,37 +26,33 @@ impl Group {
         let account = (self.user, agent.label(&self.service).to_owned(), is_end);
         let mut accounts = lock_mutex(&agent.servers.log_lines);
         let lines = accounts.entry(account).or_insert(RateLimiter::new(SERVER_LINES_BURST));
-        lines.admit(wall_clock(), SERVER_LINE_COST)
+        lines.admit(agent.started.elapsed(), SERVER_LINE_COST)
     }
 }
 
-/// The faults that one server lets go ahead, and that have had their line. Ordinary requests may trip
-/// them all day, so only the metrics count the later ones.
 #[derive(Default)]
-pub(super) struct CountLog(BTreeSet<(BugName, Outcome)>);
+pub(super) struct CountLog {
+    /// The faults that one server lets go ahead, and that have had their line. Ordinary requests may trip
+    /// them all day, so only the metrics count the later ones.
+    logged: BTreeSet<(BugName, Outcome)>,
+    /// The first attacks that it stopped before the host had its service's enrolment, which their records must name.
+    early: Vec<Count>,
+}
 
 impl CountLog {
     pub fn record(&mut self, agent: &Agent, server: u64, group: &Group, counts: &[Count]) {
+        let awaits_log = !agent.standing().has_log() && agent.label(&group.service).is_empty();
         let mut table = None;
+        for count in self.early.extract_if(.., |_| !awaits_log) {
+            keep_stop(agent, group, Some(server), tally(agent, group, &mut table, &count), &count);
+        }
         for count @ &Count { fault, outcome, times, .. } in counts.iter().take(COUNTS_MAX) {
             agent.metrics.on_server_fault(
                 agent.label(&group.service),
                 outcome.into(),
                 times.into(),
             );
-            let mut signature = None;
-            if matches!(outcome, Outcome::Blocked | Outcome::Observed) {
-                let table =
-                    table.get_or_insert_with(|| tables::current(agent, &group.service, None));
-                let covering = table.enforced().filter(|name| name.covers(fault.name));
-                signature = covering.min_by_key(|&name| name != fault.name);
-            }
-            if let Some(signature) = signature.and_then(|name| signature_of(agent, group, name)) {
-                agent.event_log.tally(signature, |tally| match outcome {
-                    Outcome::Blocked => tally.blocks += u64::from(times),
-                    _ => tally.observed += u64::from(times),
-                });
-            }
+            let bug = if awaits_log { fault.name } else { tally(agent, group, &mut table, count) };
             let (event, message) = match outcome {
                 Outcome::Blocked => ("block", "blocked a request"),
                 Outcome::StoppedByDetector => {
@@ -70,14 +66,18 @@ impl CountLog {
             };
             let key = (fault.name, outcome);
             let is_once = matches!(outcome, Outcome::ShortRead | Outcome::Undecided);
-            let has_line = (!is_once || !self.0.contains(&key))
+            let has_line = (!is_once || !self.logged.contains(&key))
                 && group.spend_line(agent, outcome == Outcome::WorkerEnded);
-            let bug = signature.unwrap_or(fault.name);
-            if matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector) {
+            let is_stop = matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector);
+            if is_stop && awaits_log {
+                self.early.extend((self.early.len() < COUNTS_MAX).then_some(*count));
+            } else if is_stop {
                 keep_stop(agent, group, has_line.then_some(server), bug, count);
             }
             if has_line {
-                self.0.extend((is_once && self.0.len() < SERVER_NAMES_LOGGED_MAX).then_some(key));
+                self.logged.extend(
+                    (is_once && self.logged.len() < SERVER_NAMES_LOGGED_MAX).then_some(key),
+                );
                 write_line(agent, group, (event, message), bug, count);
             }
         }
@@ -89,6 +89,24 @@ impl CountLog {
             }
         }
     }
+}
+
+/// Adds the count to its signature's tally. Returns the name of that signature, or else the fault's own.
+fn tally(agent: &Agent, group: &Group, table: &mut Option<Table>, count: &Count) -> BugName {
+    let &Count { fault, outcome, times, .. } = count;
+    if !matches!(outcome, Outcome::Blocked | Outcome::Observed) {
+        return fault.name;
+    }
+    let table = table.get_or_insert_with(|| tables::current(agent, &group.service, None));
+    let covering = table.enforced().filter(|name| name.covers(fault.name));
+    let name = covering.min_by_key(|&name| name != fault.name);
+    if let Some(signature) = name.and_then(|name| signature_of(agent, group, name)) {
+        agent.event_log.tally(signature, |tally| match outcome {
+            Outcome::Blocked => tally.blocks += u64::from(times),
+            _ => tally.observed += u64::from(times),
+        });
+    }
+    name.unwrap_or(fault.name)
 }
 
 fn containment(outcome: Outcome) -> Option<Containment> {

@@ -7,14 +7,18 @@
 //!
 //! Each enrolled build counts as a service of its own here, since it may have bugs of its own: see [`post`].
 //!
-//! A liar's beacon can silence the volunteers, but not the one in 32. `journal/decisions/choosing-detectors.md` has
-//! the other options. This file does no I/O and has no clock.
+//! A host that could get no signature for what it finds is *unfit*. Its beacons hold back only other unfit hosts, so
+//! that a fit host replaces it, and so that the loss of the committee does not make every server a detector.
+//!
+//! A liar's beacon can silence the volunteers, but not the one in 32. So each half of the fleet holds an election of its
+//! own: see [`share_an_election`]. `journal/decisions/choosing-detectors.md` has the other options. This file does no I/O
+//! and has no clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cordon_host::Beacon;
-use cordon_ledger::{BuildId, RateLimiter, Time};
+use cordon_ledger::{BuildId, HostId, RateLimiter, Time};
 
 /// One host in this many detects, whatever it hears.
 const SHARE: u64 = 32;
@@ -36,6 +40,18 @@ const WITHDRAWALS_KEPT: usize = 64;
 /// The name under which a server stands. The servers of a service that run no enrolled build stand together.
 pub(crate) fn post(service: &str, build: Option<BuildId>) -> String {
     build.map_or_else(|| service.to_owned(), |build| format!("{service}/{}", build.0))
+}
+
+/// Whether two hosts exchange beacons. Links prove the sender, so a liar can reach only its own half.
+pub(crate) fn share_an_election(one: HostId, other: HostId) -> bool {
+    one.0 % 2 == other.0 % 2
+}
+
+/// The tickets from this one up are those of unfit hosts. They keep their order among themselves.
+const FIRST_UNFIT: u64 = u64::MAX << 32;
+
+fn as_unfit(ticket: u64) -> u64 {
+    FIRST_UNFIT | ticket >> 32
 }
 
 /// The lowest ticket that has been heard for a service.
@@ -66,18 +82,23 @@ struct Candidacy {
     ticket: Option<u64>,
     is_chosen: bool,
     renew_at: Time,
+    /// Since when this host has been fit, and the best beacon that it knows has not.
+    outranks_since: Option<Time>,
 }
 
 pub(crate) struct Election {
     /// The tickets come from this, so that a restarted agent knows its own beacon.
     secret: [u8; 32],
     wanted: BTreeSet<String>,
+    /// A change takes effect at the next [`Self::tick`].
+    pub is_fit: bool,
     candidacies: BTreeMap<String, Candidacy>,
     heard: BTreeMap<String, Heard>,
-    /// The latest withdrawals. A host that missed one would otherwise spread the old beacon again.
+    /// The latest withdrawals, and beacons that have lapsed. A host that missed one would otherwise spread the old beacon again.
     withdrawals: VecDeque<Beacon>,
     /// What has yet to be passed on, for each service.
     news: BTreeMap<(String, News), Heard>,
+    ticked_at: Time,
     sending: RateLimiter,
     correcting: RateLimiter,
 }
@@ -86,7 +107,18 @@ impl Election {
     pub fn new(secret: [u8; 32]) -> Self {
         let (wanted, candidacies, heard, withdrawals, news) = Default::default();
         let sending = RateLimiter::new(MESSAGE_BURST);
-        Self { secret, wanted, candidacies, heard, withdrawals, news, sending, correcting: sending }
+        Self {
+            secret,
+            is_fit: true,
+            wanted,
+            candidacies,
+            heard,
+            withdrawals,
+            news,
+            ticked_at: Time::ZERO,
+            sending,
+            correcting: sending,
+        }
     }
 
     /// Sets the services for which this host has a server that could detect. Returns whether that
@@ -133,6 +165,12 @@ impl Election {
     /// Call this at least once a second. `date` is the time since 1970. Returns whether any
     /// [`Self::is_chosen`] may have changed, and the beacons for [`RECEIVERS`] random hosts.
     pub fn tick(&mut self, now: Time, date: Time) -> (bool, Vec<Beacon>) {
+        // A host that was paused meanwhile will pass these on as if they were new.
+        let since = std::mem::replace(&mut self.ticked_at, now);
+        let lapsed = self.heard.iter().filter(|it| since < it.1.until && it.1.until <= now);
+        for ended in Vec::from_iter(lapsed.map(|(service, heard)| heard.beacon(now, service))) {
+            self.remember_end(ended);
+        }
         let services: Vec<_> = self.wanted.iter().chain(self.candidacies.keys()).cloned().collect();
         let mut has_changed = false;
         for service in services {
@@ -149,7 +187,9 @@ impl Election {
     }
 
     fn review(&mut self, now: Time, date: Time, service: &str) {
-        let ticket = self.wanted.contains(service).then(|| self.ticket(date, service));
+        let drawn = self.ticket(date, service);
+        let ticket = if self.is_fit { drawn } else { as_unfit(drawn) };
+        let ticket = self.wanted.contains(service).then_some(ticket);
         let mut own = self.candidacies.remove(service).unwrap_or_default();
         let known = self.heard.get(service).copied();
         // A stamp must grow even if the wall clock goes back.
@@ -159,9 +199,16 @@ impl Election {
         }
         let Some(ticket) = ticket else { return };
 
-        let rival = self.heard.get(service).filter(|known| known.ticket != ticket);
+        let is_own = |known: &Heard| [drawn, as_unfit(drawn)].contains(&known.ticket);
+        let mut rival = self.heard.get(service).copied().filter(|known| !is_own(known));
+        // To a fit host, an unfit one's beacon ends at the moment when it first meets it.
+        let unfit = rival.as_mut().filter(|rival| self.is_fit && rival.ticket >= FIRST_UNFIT);
+        own.outranks_since = unfit.map(|rival| {
+            rival.until = rival.until.min(own.outranks_since.unwrap_or(now));
+            rival.until
+        });
         let is_lowest = rival.is_none_or(|rival| rival.until <= now || ticket < rival.ticket);
-        let turn = VOLUNTEER_WITHIN.mul_f64(ticket as f64 / u64::MAX as f64);
+        let turn = VOLUNTEER_WITHIN.mul_f64(drawn as f64 / u64::MAX as f64);
         let volunteers = rival.is_none_or(|rival| rival.until + turn <= now);
         // At the end of its term a detector carries on until it hears of another.
         own.is_chosen = ticket <= u64::MAX / SHARE || volunteers || (own.is_chosen && is_lowest);
@@ -197,8 +244,13 @@ impl Election {
             *known = Heard { until: known.until.min(now), ..ended };
         }
         self.news.insert((withdrawal.service.clone(), News::Withdrawal), ended);
+        self.remember_end(withdrawal);
+    }
+
+    fn remember_end(&mut self, ended: Beacon) {
+        self.withdrawals.retain(|known| *known != ended);
         self.withdrawals.truncate(WITHDRAWALS_KEPT - 1);
-        self.withdrawals.push_front(withdrawal);
+        self.withdrawals.push_front(ended);
     }
 }
 

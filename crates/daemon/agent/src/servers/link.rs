@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::limits::ACCEPT_RETRY;
 use crate::locks::lock_mutex;
@@ -24,6 +24,11 @@ use crate::servers::limits::{
 use crate::servers::{Group, Server, reports};
 use crate::shared::Agent;
 use crate::shared::builds::ProgramHash;
+
+/// A sidecar that is refused has this long to say which server it has. Ten at most are waited for at a time.
+const REFUSED_HELLO_TIMEOUT: Time = SERVER_FRAME_COST.saturating_mul(10);
+/// A server counts as paused once its sidecar has given no sign of life for this long.
+const PAUSED_AFTER: Time = link::SIGN_OF_LIFE_EVERY.saturating_mul(5);
 
 struct User {
     uid: u32,
@@ -70,27 +75,43 @@ pub(super) async fn serve(agent: Arc<Agent>, listener: UnixListener, mut stream:
             tokio::spawn(async move { serve_sidecar(&agent, id, &user, stream).await });
         } else {
             agent.metrics.servers_refused.inc();
-            drop(stream);
+            tokio::spawn(timeout(REFUSED_HELLO_TIMEOUT, note_refusal(agent.clone(), stream)));
         }
         sleep(SERVER_FRAME_COST).await;
         stream = accept(&listener).await;
     }
 }
 
+async fn read_hello(reader: &mut ReadHalf<'_>) -> io::Result<Hello> {
+    let length = read_length(reader, 256).await?;
+    read_message(reader, length).await
+}
+
+/// Lets the census count a server for which there is no room.
+async fn note_refusal(agent: Arc<Agent>, mut stream: UnixStream) {
+    if let Ok(Hello::V1 { service, program, .. }) = read_hello(&mut stream.split().0).await
+        && !agent.label(&service).is_empty()
+    {
+        let build = agent.builds(&service, Some(program)).own;
+        lock_mutex(&agent.servers.refused).insert((service, build), agent.started.elapsed());
+    }
+}
+
 async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: UnixStream) {
     let (mut reader, writer) = stream.split();
-    let hello = async {
-        let length = read_length(&mut reader, 256).await?;
-        read_message(&mut reader, length).await
-    };
-    let Ok(Ok(Hello::V1 { service, program, detect })) = timeout(SERVER_FRAME_TIMEOUT, hello).await
-    else {
-        return;
-    };
+    let hello = timeout(SERVER_FRAME_TIMEOUT, read_hello(&mut reader)).await;
+    let Ok(Ok(Hello::V1 { service, program, detect })) = hello else { return };
     let (group, (outbox, tables)) =
         (agent.servers.group(agent.started.elapsed(), service, user.uid), watch::channel(None));
-    let server =
-        Server { group: group.clone(), program, detect, lot: rand::random(), armed: None, outbox };
+    let server = Server {
+        group: group.clone(),
+        program,
+        detect,
+        lot: rand::random(),
+        armed: None,
+        is_paused: false,
+        outbox,
+    };
     lock_mutex(&agent.servers.linked).insert(id, server);
     agent.servers.review();
 
@@ -143,8 +164,10 @@ async fn read_from_sidecar(
     to_sidecar: mpsc::Sender<ToSidecar>,
 ) -> io::Result<()> {
     let (mut log, mut report) = (CountLog::default(), None::<Awaited>);
+    let mut alive_until = None;
     loop {
-        let length = read_length(&mut reader, FRAME_BYTES_MAX).await?;
+        let next = read_length(&mut reader, FRAME_BYTES_MAX);
+        let length = noting_pause(agent, id, alive_until, next).await?;
         // Only a transcript is long, and a group is asked for one at a time. That bounds their memory.
         let is_long = length > SMALL_SERVER_FRAME_BYTES_MAX;
         let mut wanted = if is_long { Some(asked_for(&mut report)?) } else { None };
@@ -153,7 +176,13 @@ async fn read_from_sidecar(
             ToAgent::Armed(armed) => {
                 lock_mutex(&agent.servers.linked).entry(id).and_modify(|it| it.armed = Some(armed));
             }
-            ToAgent::Counts(counts) => log.record(agent, id, group, &counts),
+            ToAgent::Counts(counts) => {
+                if counts.is_empty() {
+                    alive_until = Some(Instant::now() + PAUSED_AFTER);
+                    set_paused(agent, id, false);
+                }
+                log.record(agent, id, group, &counts);
+            }
             ToAgent::Report(fault) => {
                 let (ask, asked) = oneshot::channel();
                 // This drops any earlier report that still waits for its turn.
@@ -172,6 +201,31 @@ async fn read_from_sidecar(
             ToAgent::Ended => return Ok(()),
         }
         user.pay_for_message(agent.started.elapsed()).await;
+    }
+}
+
+/// Waits for a sidecar's `next` message, and meanwhile notes if its last sign of life runs out.
+async fn noting_pause<T>(
+    agent: &Agent,
+    id: u64,
+    alive_until: Option<Instant>,
+    next: impl Future<Output = T>,
+) -> T {
+    let mut next = std::pin::pin!(next);
+    if let Some(until) = alive_until {
+        match timeout_at(until, &mut next).await {
+            Ok(outcome) => return outcome,
+            Err(_) => set_paused(agent, id, true),
+        }
+    }
+    next.await
+}
+
+fn set_paused(agent: &Agent, id: u64, is_paused: bool) {
+    let set =
+        |server: &mut Server| std::mem::replace(&mut server.is_paused, is_paused) != is_paused;
+    if lock_mutex(&agent.servers.linked).get_mut(&id).is_some_and(set) {
+        agent.servers.review();
     }
 }
 

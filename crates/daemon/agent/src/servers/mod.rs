@@ -16,6 +16,8 @@ pub mod tables;
 mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
@@ -24,11 +26,12 @@ use cordon_native::Table;
 use cordon_native::link::{Armed, Detect, tables_path, unsaved_path};
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use crate::files::config::Config;
 use crate::files::setup::Secret;
 use crate::guard::lanes::Lane;
+use crate::limits::ACCEPT_RETRY;
 use crate::locks::lock_mutex;
 use crate::niceness::Urgency;
 use crate::servers::election::Election;
@@ -49,6 +52,8 @@ struct Server {
     lot: u64,
     /// What the sidecar last said. It is `None` until the sidecar has its first table.
     armed: Option<Armed>,
+    /// Its signs of life have ceased, so it detects nothing.
+    is_paused: bool,
     /// The newest table, and whether the server is chosen. A slow sidecar skips older ones.
     outbox: watch::Sender<Option<(Arc<Table>, bool)>>,
 }
@@ -71,6 +76,8 @@ pub(crate) struct Servers {
     /// The name for log lines. It is kept here so that no server waits for the protocol's lock.
     host_name: String,
     linked: Mutex<BTreeMap<u64, Server>>,
+    /// When a server of each enrolled service and build last found no room among them.
+    refused: Mutex<BTreeMap<(String, Option<BuildId>), Time>>,
     /// Whether a server has connected since the agent started.
     has_seen_one: AtomicBool,
     /// Until then, how long new signatures may wait to be saved.
@@ -119,6 +126,7 @@ impl Servers {
         Self {
             host_name,
             linked: Mutex::default(),
+            refused: Mutex::default(),
             has_seen_one: AtomicBool::default(),
             save_delay_max: (SERVERLESS_SAVE_DELAY_PER_HOST * hosts as u32)
                 .min(SERVERLESS_SAVE_DELAY_MAX),
@@ -176,35 +184,50 @@ impl Servers {
 /// The sidecars get a thread of their own when the first connects, so that no load on the API delays arming.
 pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
     let start_thread = async {
-        let first = link::accept(&listener).await.into_std()?;
+        let first = link::accept(&listener).await;
         agent.servers.has_seen_one.store(true, SeqCst);
         agent.servers.review();
-        let (agent, listener) = (agent.clone(), listener.into_std()?);
-        let work = move || {
-            cordon_sidecar::wake_promptly();
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(async {
-                let (listener, first) =
-                    (UnixListener::from_std(listener)?, UnixStream::from_std(first)?);
-                let linking = link::serve(agent.clone(), listener, first);
-                tokio::join!(tables::keep_publishing(agent), linking);
-                Ok(())
-            })
-        };
-        std::thread::Builder::new().name("servers".into()).spawn(|| log_failure(work())).map(drop)
+        let mut has_warned = false;
+        while let Err(error) = start_thread(&agent, &listener, &first).await {
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::error!(%error, "cannot serve this host's servers yet; trying again");
+            }
+            tokio::time::sleep(ACCEPT_RETRY).await;
+        }
+        drop(listener);
     };
     tokio::join!(
-        async { log_failure(start_thread.await) },
+        start_thread,
         unsaved::keep_noting(agent.clone()),
         tables::keep_saving(agent.clone()),
         stops::keep_saving(agent.clone())
     );
 }
 
-fn log_failure(outcome: std::io::Result<()>) {
-    if let Err(error) = outcome {
-        tracing::error!(%error, "cannot serve this host's servers; restart the agent");
-    }
+/// The thread gets copies of the sockets, so that a shortage of descriptors or threads loses neither.
+async fn start_thread(
+    agent: &Arc<Agent>,
+    listener: &UnixListener,
+    first: &UnixStream,
+) -> io::Result<()> {
+    let sockets = (listener.as_fd().try_clone_to_owned()?, first.as_fd().try_clone_to_owned()?);
+    let (agent, (has_started, started)) = (agent.clone(), oneshot::channel());
+    let work = move || {
+        cordon_sidecar::wake_promptly();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            let (listener, first) = (
+                UnixListener::from_std(sockets.0.into())?,
+                UnixStream::from_std(sockets.1.into())?,
+            );
+            has_started.send(()).ok();
+            let linking = link::serve(agent.clone(), listener, first);
+            tokio::join!(tables::keep_publishing(agent), linking);
+            Ok(())
+        })
+    };
+    let thread = std::thread::Builder::new().name("servers".into()).spawn(work)?;
+    started.await.or_else(|_| thread.join().expect("a panic ends the process"))
 }
 
 /// The servers that are linked to this agent, in the order in which they connected.
@@ -212,7 +235,14 @@ pub(crate) fn views(agent: &Agent) -> Vec<ServerView> {
     let view = |server: &Server| {
         let (service, Armed { pid, signatures, detector }) = (&server.group.service, server.armed?);
         let (service, build) = (service.clone(), agent.builds(service, Some(server.program)).own);
+        let detector = detector && !server.is_paused;
         Some(ServerView { service, pid, build, detector, signatures })
     };
     lock_mutex(&agent.servers.linked).values().filter_map(view).collect()
+}
+
+/// Whether a fault that a detector finds on this host can become a signature.
+pub(crate) fn can_get_signatures(agent: &Agent) -> bool {
+    let standing = agent.standing();
+    standing.has_log() && !standing.is_isolated() && agent.metrics.sandbox_unavailable.get() == 0
 }

@@ -5,6 +5,7 @@
 //! to it before any server is told.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
@@ -12,6 +13,7 @@ use std::{fs, io};
 
 use cordon_native::Table;
 use cordon_native::link::{Detect, tables_path};
+use rustix::fs::{FallocateFlags, fallocate};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::files::replace::replace_file;
@@ -99,6 +101,7 @@ pub(crate) async fn keep_publishing(agent: Arc<Agent>) {
 
 /// Returns whether some table lifts more than its file does. If so, and `may_wait`, it sends nothing.
 fn publish(agent: &Agent, may_wait: bool) -> bool {
+    let standing = agent.standing();
     let linked = || lock_mutex(&agent.servers.linked);
     let kind = |server: &Server| (server.group.service.clone(), server.program);
     let kinds: BTreeSet<_> = linked().values().map(kind).collect();
@@ -119,7 +122,9 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
     let linked = linked();
     let is_eligible = |server: &&Server| {
         let table = tables.get(&kind(server));
-        server.detect == Detect::IfChosen && table.is_some_and(|table| table.tolerated.is_some())
+        server.detect == Detect::IfChosen
+            && !server.is_paused
+            && table.is_some_and(|table| table.tolerated.is_some())
     };
     let eligible = || linked.values().filter(is_eligible);
     let mut election = lock_mutex(&agent.servers.election);
@@ -134,7 +139,14 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
         });
         let chosen =
             election.is_chosen(post) && rivals.map(|other| other.lot).min() == Some(server.lot);
-        let news = Some((table.clone(), chosen));
+        let mut table = table.clone();
+        // Only a module is missing, which a starting server waits for. A running one must obey the log's lifts.
+        let has_whole_log = standing.has_log() && standing.may_block;
+        if table.provisional && has_whole_log && table.tolerated.is_some() && server.armed.is_some()
+        {
+            Arc::make_mut(&mut table).provisional = false;
+        }
+        let news = Some((table, chosen));
         server.outbox.send_if_modified(|sent| std::mem::replace(sent, news.clone()) != news);
     }
     has_unsaved
@@ -229,15 +241,29 @@ fn save_one(agent: &Agent, service: String) -> io::Result<()> {
     if saved.as_ref() == Some(&table) && file.exists() {
         return Ok(());
     }
-    write(&folder, &service, &table, true).inspect_err(|_| {
-        // No table is better than one that blocks what is revoked, and a full disk still allows this.
-        if saved.is_some_and(|saved| table.lifts_more_than(&saved)) {
+    let written = write(&folder, &service, &table, true);
+    written.or_else(|error| overwrite(&file, &table).or(Err(error))).inspect_err(|_| {
+        // No table is better than one that blocks what is revoked.
+        if let Some(saved) = saved.filter(|saved| table.lifts_more_than(saved))
+            && overwrite(&file, &Table::clone(&saved).without_lifts_of(&table)).is_err()
+        {
             fs::remove_file(&file).and_then(|()| fs::File::open(&folder)?.sync_all()).ok();
         }
     })?;
     lock_mutex(&agent.servers.saved).insert(service, table);
     agent.servers.saves.send_replace(());
     Ok(())
+}
+
+/// Writes a table in the blocks that its file has, which a full disk allows. One that does not fit changes nothing.
+fn overwrite(path: &Path, table: &Table) -> io::Result<()> {
+    let (file, bytes) = (fs::File::options().write(true).open(path)?, table.encode());
+    if bytes.len() as u64 > file.metadata()?.len() {
+        fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes.len() as u64)?;
+    }
+    file.write_all_at(&bytes, 0)?;
+    file.set_len(bytes.len() as u64)?;
+    file.sync_all()
 }
 
 pub(super) fn write(folder: &Path, service: &str, table: &Table, sync: bool) -> io::Result<()> {

@@ -138,3 +138,104 @@ fn a_liar_neither_silences_the_share_nor_makes_a_host_send_much() {
     assert!(fleet.detectors().len() >= 3);
     assert!(fleet.messages < 300 * 60 * 3 * RECEIVERS);
 }
+
+impl Fleet {
+    fn set_fit(&mut self, hosts: impl IntoIterator<Item = usize>, is_fit: bool) {
+        hosts.into_iter().for_each(|host| self.hosts[host].as_mut().unwrap().is_fit = is_fit);
+    }
+
+    /// The fewest and the most detectors at any step of the next seconds.
+    fn range_of_detectors(&mut self, seconds: u32) -> (usize, usize) {
+        let step = |_| {
+            self.run_until(self.now + STEP);
+            self.detectors().len()
+        };
+        let counts = Vec::from_iter((0..20 * seconds).map(step));
+        (*counts.iter().min().unwrap(), *counts.iter().max().unwrap())
+    }
+}
+
+#[test]
+fn a_fit_host_replaces_a_detector_that_is_unfit() {
+    for seed in 0..30 {
+        let mut fleet = Fleet::new(8, 1, seed);
+        fleet.set_fit([0], false);
+        fleet.run(5);
+        (1..8).for_each(|host| fleet.set_running(host, true));
+        fleet.run(4);
+        let first = fleet.detectors();
+        assert!(first.iter().any(|&host| host != 0), "seed {seed}");
+        fleet.set_fit(first.clone(), false);
+        fleet.run(8);
+        assert!(fleet.detectors().iter().any(|it| *it != 0 && !first.contains(it)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_fleet_that_loses_its_committee_and_regains_it_keeps_few_detectors_and_never_none() {
+    for seed in 0..30 {
+        let mut fleet = Fleet::new(40, 40, seed);
+        fleet.run(5);
+        for is_fit in [false, true, false, true] {
+            fleet.set_fit(0..40, is_fit);
+            let (fewest, most) = fleet.range_of_detectors(50);
+            assert!(fewest >= 1 && most <= 10, "seed {seed}: {fewest} to {most}");
+            assert!(fleet.volunteers() <= 1, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_host_that_was_paused_does_not_bring_a_dead_detectors_beacon_back() {
+    for seed in 0..30 {
+        let mut fleet = Fleet::new(8, 7, seed);
+        fleet.run(9);
+        let paused = fleet.hosts[7].take();
+        fleet.run(2);
+        let last = fleet.hosts[0].as_ref().unwrap().heard["depot"].beacon(fleet.now, "depot");
+        fleet.detectors().into_iter().for_each(|host| fleet.hosts[host] = None);
+        fleet.run(36);
+        fleet.hosts[7] = paused;
+        fleet.in_flight.push((0, 7, vec![last]));
+        fleet.run(4);
+        assert!(fleet.range_of_detectors(10).0 >= 1, "seed {seed}");
+    }
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "K1: a forged beacon leaves an election with no detector")]
+    fn a_liar_cannot_silence_the_hosts_of_its_own_election() {
+        let mut fleet = Fleet::new(8, 3, 1);
+        fleet.run(5);
+        assert_eq!((fleet.detectors().len(), fleet.volunteers()), (1, 1));
+        let lie = Beacon { service: "depot".into(), ticket: 0, stamp: 1, life: LIFE };
+        fleet.in_flight.extend((0..7).map(|to| (7, to, vec![lie.clone()])));
+        fleet.run(5);
+        assert!(
+            !fleet.detectors().is_empty(),
+            "K1: a forged beacon leaves an election with no detector"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "liars-5: a liar makes every server of its election a detector")]
+    fn a_liar_cannot_withdraw_other_hosts_tickets() {
+        let mut fleet = Fleet::new(8, 8, 1);
+        fleet.run(5);
+        assert!(fleet.volunteers() <= 1);
+        for _ in 0..8 {
+            let heard = fleet.hosts.iter().flatten().filter_map(|it| it.heard.get("depot"));
+            let end = |it: &Heard| Heard { stamp: u64::MAX, ..*it }.beacon(it.until, "depot");
+            let lies = Vec::from_iter(heard.map(end));
+            fleet.in_flight.extend((0..8).map(|to| (0, to, lies.clone())));
+            fleet.run(4);
+        }
+        assert!(
+            fleet.volunteers() <= 1,
+            "liars-5: a liar makes every server of its election a detector"
+        );
+    }
+}

@@ -1,0 +1,25 @@
+"""A unit takes 30 s to stop, if its sidecar has a report for an agent that is down.
+
+Trigger: every process of the unit gets SIGTERM, as from systemd.
+Control: the detector has stopped an attack, and has a sidecar.
+Before the fix: the sidecar ignored the signal.
+"""
+
+import os
+import signal
+
+from rig.names import TOWN, helpers, names_fleet
+from rig.program import timed, wait_for
+from rig.servers import Server
+from rig.verdict import expect, fixed_bug
+
+
+@fixed_bug("clients-11", alone=True)
+def case():
+    fleet, folder = names_fleet()
+    server = Server(fleet.hosts[0], folder, "always")
+    fleet.hosts[0].stop()
+    assert not server.serves(TOWN) and helpers()
+    for process in server.process.pid, *helpers():
+        os.kill(process, signal.SIGTERM)
+    expect(timed(lambda: wait_for(lambda: not helpers())) < 5, "the unit's processes end within 5 s")
