@@ -16,6 +16,7 @@
 #include "copies.h"
 #include "gaps.h"
 #include "harness.h"
+#include "imports.h"
 #include "library.h"
 #include "origins.h"
 #include "resume.h"
@@ -74,6 +75,7 @@ public:
     Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module) {}
 
     void run() {
+        const SmallVector<Function *> imports = findImports(module);
         SmallVector<Function *> functions;
         for (Function &function : module) {
             function.removeFnAttr(Attribute::SanitizeAddress);
@@ -95,6 +97,7 @@ public:
         gaps.offer(unit);
         followDepartures(module);
         settleJumps(module);
+        keepLazy(imports);
         unit.emit(names.origins);
         names.sites.emitTable(module);
     }

@@ -202,6 +202,7 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
     // Programs may use priorities from 101 on.
     appendToGlobalCtors(module, announcer("cordon_unit_added"), 1);
     if (measuresStack) appendToGlobalCtors(module, announcer("cordon_stack_is_measured"), 1);
+    if (module.getFunction("_Znwm") || module.getFunction("_Znam")) appendToGlobalCtors(module, announcer("cordon_check_new"), 1);
     runtime.refuseEarlier();
     appendToGlobalDtors(module, announcer("cordon_unit_unloaded"), 1);
 }

@@ -31,10 +31,10 @@ public:
     llvm::GlobalVariable *flag(llvm::StringRef name) const;
     // The flag that is 1 while functions must run their checked copies.
     llvm::GlobalVariable *armed() const { return flag("cordon_armed"); }
-
-private:
+    // Whether the unit may become part of a shared library.
     bool mayBeAbsent() const;
 
+private:
     llvm::Module &module;
 };
 

@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::{Error, allocators, parts};
+use crate::{Error, allocators, exports, parts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language {
@@ -26,6 +26,13 @@ impl Language {
 /// Asking for remarks that match nothing makes clang track positions in the source without emitting debug
 /// information. It comes first, so that the user's own `-Rpass` wins.
 const BEFORE: [&str; 1] = ["-Rpass=^$"];
+/// Debian 12's own compiler only warns of these, and old servers and their `configure` scripts rely on that.
+const OLDER_C: [&str; 4] = [
+    "-Wno-error=implicit-function-declaration",
+    "-Wno-error=implicit-int",
+    "-Wno-error=int-conversion",
+    "-Wno-error=incompatible-function-pointer-types",
+];
 /// Keys are made from columns and variables' names. Link-time optimisation would bypass the jumps to checked copies.
 /// `EXEMPTIONS` must not make a strict C89 build warn. The last makes clang mark variables' scopes even at `-O0`.
 const AFTER: [&str; 5] = [
@@ -49,38 +56,64 @@ const EXEMPTIONS: [&str; 6] = [
 const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";
 
 const STOPS_BEFORE_LINKING: [&str; 6] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"];
-const RIVAL_SANITIZERS: [&str; 5] = ["address", "hwaddress", "leak", "memory", "thread"];
+const LINKS_NO_PROGRAM: [&str; 7] =
+    ["-r", "-i", "-Ur", "--relocatable", "-shared", "--shared", "-Bshareable"];
+/// Each one's name, and its library's.
+const RIVAL_SANITIZERS: [(&str, &str); 5] = [
+    ("address", "asan"),
+    ("hwaddress", "hwasan"),
+    ("leak", "lsan"),
+    ("memory", "msan"),
+    ("thread", "tsan"),
+];
 
-/// Clang knows best what its arguments and response files mean, so this asks what it would run.
-fn links_executable(
+/// Clang knows best what its arguments and response files mean, so this asks for the words of each job that it would run.
+fn jobs(
     language: Language,
     folder: &Path,
-    arguments: &[&OsStr],
-) -> Result<bool, Error> {
-    if arguments.iter().any(|argument| STOPS_BEFORE_LINKING.iter().any(|stop| argument == stop)) {
-        return Ok(false);
+    arguments: &[OsString],
+) -> Result<Vec<Vec<String>>, Error> {
+    let only_compiles =
+        arguments.iter().any(|it| STOPS_BEFORE_LINKING.iter().any(|stop| it == stop));
+    let may_sanitize = |it: &OsString| {
+        ["@", "-fsanitize="].iter().any(|start| it.as_encoded_bytes().starts_with(start.as_bytes()))
+    };
+    if only_compiles && !arguments.iter().any(may_sanitize) {
+        return Ok(Vec::new());
     }
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).arg("-###").args(arguments).stdin(Stdio::null());
-    let jobs = clang.output().map_err(Error::run(language.clang()))?.stderr;
-    let jobs = String::from_utf8_lossy(&jobs);
-    let last = jobs.lines().last().unwrap_or_default();
-    let has = |flag: &str| last.contains(&format!(" \"{flag}\" "));
-    if has("-static") && !has("-shared") && !has("-r") {
+    let listed = clang.output().map_err(Error::run(language.clang()))?.stderr;
+    let listed = String::from_utf8_lossy(&listed);
+    let jobs = listed.lines().filter_map(|line| line.strip_prefix(" \"")?.strip_suffix('"'));
+    Ok(jobs.map(|job| job.split("\" \"").map(str::to_owned).collect()).collect())
+}
+
+fn links_executable(job: &[String]) -> Result<bool, Error> {
+    let has = |flag: &&str| job.iter().any(|word| word == flag);
+    let is_partial = LINKS_NO_PROGRAM.iter().any(has);
+    if has(&"-static") && !is_partial {
         return Err(Error::Static);
     }
     // Gold does not expand the pattern in `EXPORTS`, so shared libraries would go unchecked.
-    if last.split('"').nth(1).is_some_and(|linker| linker.ends_with("gold")) {
+    if job.first().is_some_and(|linker| linker.ends_with("gold")) {
         return Err(Error::Gold);
     }
-    Ok(has("-dynamic-linker"))
+    Ok(has(&"-dynamic-linker") && !is_partial)
 }
 
-fn refuse_rival_sanitizers(arguments: &[&OsStr]) -> Result<(), Error> {
-    let lists =
-        arguments.iter().filter_map(|argument| argument.to_str()?.strip_prefix("-fsanitize="));
-    match lists.flat_map(|list| list.split(',')).find(|name| RIVAL_SANITIZERS.contains(name)) {
-        Some(name) => Err(Error::Sanitizer(format!("-fsanitize={name}"))),
+fn refuse_rival_sanitizers(jobs: &[Vec<String>]) -> Result<(), Error> {
+    let is_used = |name: &str| {
+        jobs.iter().flatten().any(|word| {
+            let listed = word.strip_prefix("-fsanitize=").unwrap_or_default();
+            listed.split(',').any(|each| each == name)
+        })
+    };
+    let is_linked = |library: &str| {
+        jobs.iter().flatten().any(|word| word.contains(&format!("libclang_rt.{library}")))
+    };
+    match RIVAL_SANITIZERS.iter().find(|(name, library)| is_used(name) || is_linked(library)) {
+        Some((name, _)) => Err(Error::Sanitizer(format!("-fsanitize={name}"))),
         None => Ok(()),
     }
 }
@@ -91,8 +124,9 @@ pub fn command(
     folder: &Path,
     arguments: &[impl AsRef<OsStr>],
 ) -> Result<Command, Error> {
-    let arguments: Vec<&OsStr> = arguments.iter().map(AsRef::as_ref).collect();
-    refuse_rival_sanitizers(&arguments)?;
+    let mut arguments: Vec<OsString> = arguments.iter().map(Into::into).collect();
+    let jobs = jobs(language, folder, &arguments)?;
+    refuse_rival_sanitizers(&jobs)?;
     let mut plugin = OsString::from("-fpass-plugin=");
     plugin.push(parts::pass()?);
     let allocators = allocators::listed(folder)?;
@@ -102,14 +136,25 @@ pub fn command(
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).env("CORDON_ALLOCATORS", allocators.collect::<String>());
     clang.arg("--start-no-unused-arguments").args(BEFORE).args(EXEMPTIONS).arg(plugin);
+    // These would outrank a later `-Werror`, with which a `configure` script may be testing for a declaration.
+    if !arguments.iter().any(|it| it == "-Werror" || it == "-pedantic-errors") {
+        clang.args(OLDER_C);
+    }
     clang.arg("-isystem").arg(parts::headers()?).arg("--end-no-unused-arguments");
-    if links_executable(language, folder, &arguments)? {
-        clang.arg(parts::runtime()?).arg(EXPORTS);
+    let link = jobs.last().map_or(&[][..], Vec::as_slice);
+    let runtime = links_executable(link)?.then(parts::runtime).transpose()?;
+    if let Some(runtime) = &runtime {
+        exports::keep_visible(runtime, link, folder, &mut arguments)?;
     }
     // All that follows `--` is a file's name.
     let (options, files) =
         arguments.split_at(arguments.iter().take_while(|each| **each != "--").count());
-    clang.args(options).arg("--start-no-unused-arguments").args(AFTER);
+    clang.args(options);
+    // The runtime comes after the user's archives, or its weak functions would keep theirs from being linked.
+    if let Some(runtime) = runtime {
+        clang.arg("-Xlinker").arg(runtime).arg(EXPORTS);
+    }
+    clang.arg("--start-no-unused-arguments").args(AFTER);
     clang.arg("--end-no-unused-arguments").args(files);
     Ok(clang)
 }

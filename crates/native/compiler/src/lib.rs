@@ -7,6 +7,7 @@ mod allocators;
 mod cache;
 mod driver;
 mod error;
+mod exports;
 mod harness;
 mod link;
 mod parts;

@@ -73,7 +73,7 @@ fn with_private_stubs(units: &[Unit], folder: &Path) -> Result<Vec<PathBuf>, Err
     objects.enumerate().map(rename).collect()
 }
 
-fn functions(
+pub(crate) fn functions(
     arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
 ) -> Result<BTreeSet<String>, Error> {
     let listed = run("nm", Command::new("nm").args(["-gP", "--defined-only"]).args(arguments))?;

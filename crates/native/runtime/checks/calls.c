@@ -21,8 +21,6 @@ struct unwind_record {
     uint32_t bytes;
 };
 
-extern const char runtime_start[] __asm__("__start_cordon_runtime"), runtime_end[] __asm__("__stop_cordon_runtime");
-
 static bool is_inside_function(const char *code) {
     struct dl_find_object file;
     if (_dl_find_object((void *)code, &file)) return false;
@@ -44,7 +42,7 @@ static bool is_inside_function(const char *code) {
 /* Hand-written code may have several entries, so only what Cordon has compiled is judged. */
 static __attribute__((noinline)) COLD_ENTRY void look_at_call(const struct cordon_site *site, const char *target,
                                                               const char **known) {
-    bool is_compiled = (target >= runtime_start && target < runtime_end) || cordon_is_compiled(target);
+    bool is_compiled = is_runtimes(target) || cordon_is_compiled(target);
     if (is_compiled && is_inside_function(target)) {
         cordon_raise((struct cordon_fault){.kind = CORDON_WILD, .site = named_site(site)->key}, false);
     } else {

@@ -52,6 +52,9 @@ static inline bool contains(const struct object *object, const char *address, si
     return offset <= object->bytes && bytes <= object->bytes - offset;
 }
 
+extern const char runtime_start[] __asm__("__start_cordon_runtime"), runtime_end[] __asm__("__stop_cordon_runtime");
+static inline bool is_runtimes(const char *code) { return code >= runtime_start && code < runtime_end; }
+
 /* ---- start.c */
 
 _Noreturn void cordon_give_up(const char *message);
@@ -436,6 +439,13 @@ void cordon_foresee_crash(struct cordon_fault fault, int signal);
 /* ---- depth.c */
 
 void cordon_depth_start(void);
+/* UINTPTR_MAX has the thread's stack measured again. */
+extern __thread uintptr_t cordon_stack_limit __attribute__((visibility("default")));
+
+/* ---- limits.c */
+
+/* Whether the limits that the program has set itself let its heap grow by this much. */
+bool cordon_limits_allow(size_t bytes);
 
 /* ---- faults.c */
 

@@ -94,8 +94,18 @@ static uintptr_t mapped_end(const struct region *region, uint64_t usable) {
     return round_up(end, takes_huge_pages(region, usable) ? HUGE_PAGE_BYTES : PAGE_BYTES);
 }
 
+size_t cordon_heap_in_use(void) {
+    size_t bytes = 0;
+    for (unsigned number = 0; number < ONE_WAY_REGIONS; number++) {
+        long taken = (long)cordon_regions[number].used - 1 - supplies[number].free_count;
+        if (taken > 0) bytes += taken * cordon_regions[number].slot_bytes;
+    }
+    return bytes;
+}
+
 /* A region is mapped only as it fills, because some crash handlers write to every writable page. */
 static bool grow(struct region *region, struct supply *supply) {
+    if (!cordon_limits_allow(region->slot_bytes)) return false;
     uint64_t usable = supply->usable + GROWTH_BYTES / region->slot_bytes + 2;
     uintptr_t slots = (uintptr_t)region->slots, tag_bytes = region->tag_words * sizeof(uint32_t);
     uintptr_t end = mapped_end(region, usable);

@@ -68,6 +68,8 @@ extern __thread struct bin *cordon_bins;
 __attribute__((noinline)) uint32_t cordon_heap_refill(unsigned region);
 __attribute__((noinline)) void cordon_heap_spill(struct slot slot);
 __attribute__((noinline)) void cordon_heap_start_once(void);
+/* This is only an estimate while other threads allocate. */
+size_t cordon_heap_in_use(void);
 void cordon_heap_lock_all(void);
 void cordon_heap_unlock_all(void);
 

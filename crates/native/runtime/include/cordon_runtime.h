@@ -97,6 +97,14 @@ void cordon_check_recovery(const void *context);
 void cordon_stack_wake(void);
 bool cordon_has_crash_handler(int number);
 
+/* Around an `exec` of a program that has no runtime. The first gives it the soft limits on memory that this program asked
+ * for, and returns the wider ones. The second is for an `exec` that has failed. */
+struct cordon_limits {
+    uint64_t soft[2];
+};
+struct cordon_limits cordon_limits_hand_over(void);
+void cordon_limits_take_back(struct cordon_limits wide);
+
 /* The number of the allocating call that is in progress, shifted as in a tag. Compiled code sets it. */
 extern __thread uint32_t cordon_origin;
 

@@ -97,16 +97,25 @@ static bool finds_runtime(const char *name) {
     set_flags(FD_CLOEXEC);                       \
     return result;
 
+#define EXECUTE(is_heir, call)                                     \
+    if (cordon_table && (is_heir)) {                               \
+        START(true, call)                                          \
+    }                                                              \
+    const struct cordon_limits wide = cordon_limits_hand_over();   \
+    int result = call;                                             \
+    cordon_limits_take_back(wide);                                 \
+    return result;
+
 WRAPPER int execve(const char *path, char *const words[], char *const environment[]) {
-    START(has_runtime(path), NEXT(execve)(path, words, environment))
+    EXECUTE(has_runtime(path), NEXT(execve)(path, words, environment))
 }
 
 WRAPPER int execvpe(const char *name, char *const words[], char *const environment[]) {
-    START(finds_runtime(name), NEXT(execvpe)(name, words, environment))
+    EXECUTE(finds_runtime(name), NEXT(execvpe)(name, words, environment))
 }
 
 WRAPPER int fexecve(int file, char *const words[], char *const environment[]) {
-    START(file_has_runtime(file), NEXT(fexecve)(file, words, environment))
+    EXECUTE(file_has_runtime(file), NEXT(fexecve)(file, words, environment))
 }
 
 WRAPPER int posix_spawn(pid_t *child, const char *path, const posix_spawn_file_actions_t *actions,

@@ -1,11 +1,12 @@
 //! `cordon cc` does what build systems expect of a compiler.
 
 use std::fs;
+use std::process::Command;
 
 use cordon_compiler::Error;
 use cordon_native::{Class, Sites};
 
-use crate::rig::{Armed, Folder};
+use crate::rig::{Armed, Folder, succeeds};
 
 const LIBRARY: &str = "
     #include <stdlib.h>
@@ -71,6 +72,10 @@ fn each_mode_of_the_compiler_is_quiet() {
         "@arguments",
         "-c -MD main.c",
         "-r main.o start.o -o both.o",
+        "-no-pie -nostdlib -Wl,-r main.o -o partial.o",
+        "partial.o -o whole",
+        "-nostartfiles -Wl,-shared start.o -o start.so",
+        "-fsanitize=address -fno-sanitize=all -c main.c",
         "-x c main.c -o direct",
         "-o dashes -- main.c",
         "both.o -fuse-ld=lld-19 -o linked",
@@ -110,6 +115,72 @@ fn what_cannot_work_is_refused() {
         folder.compiler("-c -fsanitize=undefined,address bugs.c"),
         Err(Error::Sanitizer(_))
     ));
+    folder.write("flags", "-fsanitize=address");
+    assert!(matches!(folder.compiler("-c @flags bugs.c"), Err(Error::Sanitizer(_))));
+    folder.write("named.map", "ONE { global: api_*; local: *; };");
+    assert!(matches!(
+        folder.compiler("-Wl,--version-script=named.map probe.c"),
+        Err(Error::VersionScript(_))
+    ));
     folder.write("service.toml", "allocators = [{ function = 3 }]");
     assert!(matches!(folder.compiler("-c bugs.c"), Err(Error::Service { .. })));
+}
+
+#[test]
+fn a_version_script_does_not_hide_the_runtime() {
+    let folder = with_library();
+    folder.write("exports", "/* Only these. */ { global: api_*; local: *; };");
+    folder.write(
+        "user.c",
+        r#"#include <string.h>
+        #include "probe.h"
+        int fill(long);
+        CASE(overruns) { fill(9); }
+        CASE(grows) { opaque(realloc(opaque(strdup(opaque("a"))), 99)); }"#,
+    );
+    let program =
+        folder.build("user.c -rdynamic -L. -lfill -Wl,--version-script,exports,-rpath,$ORIGIN");
+    assert_eq!(program.name_of("overruns").class, Class::Bounds);
+    assert_eq!(program.run("grows", Armed::Not), None);
+}
+
+#[test]
+fn a_programs_own_function_is_taken_from_its_archive() {
+    let folder = Folder::new();
+    folder.write("own.c", "long signal(int number, long handler) { return 7; }");
+    folder.write("main.c", "long signal(int, long); int main(void) { return signal(2, 0) != 7; }");
+    folder.compile("-w -c own.c");
+    folder.run("ar rc libown.a own.o");
+    folder.compile("-w main.c libown.a -o main");
+    folder.run(folder.path("main").to_str().unwrap());
+}
+
+#[test]
+fn older_c_compiles_unless_warnings_are_errors() {
+    let folder = Folder::new();
+    folder.write("old.c", "main() { return !getpid(); }");
+    folder.compile("-c old.c");
+    assert!(!folder.compiler("-Werror -c old.c").unwrap().output().unwrap().status.success());
+}
+
+#[test]
+fn a_preloaded_allocator_is_refused_at_start() {
+    let folder = Folder::new();
+    folder.write(
+        "rival.c",
+        "void *__libc_malloc(long);
+        void *malloc(long bytes) { return __libc_malloc(bytes); }
+        void *_Znwm(long bytes) { return __libc_malloc(bytes); }",
+    );
+    folder.run("clang-19 -w -fPIC -shared rival.c -o rival.so");
+    folder.write("main.cpp", "int main() { return !new int; }");
+    folder.compile("main.cpp -o main");
+    succeeds(&mut Command::new(folder.path("main")));
+    let output = Command::new(folder.path("main"))
+        .env("LD_PRELOAD", folder.path("rival.so"))
+        .output()
+        .unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("LD_PRELOAD")
+    );
 }

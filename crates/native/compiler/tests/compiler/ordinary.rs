@@ -47,3 +47,8 @@ fn a_program_may_rely_on_the_stack_that_its_plain_build_uses() {
 fn a_program_with_threads_may_fork() {
     never_faults(&Program::build("-O2 -Wl,--wrap=pthread_atfork forks.c"));
 }
+
+#[test]
+fn a_program_may_confine_itself() {
+    never_faults(&Program::build("-O2 confined.c"));
+}

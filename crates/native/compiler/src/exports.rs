@@ -1,0 +1,86 @@
+//! Keeps a program's version script from hiding the runtime. Its libraries would go unchecked, and the C library would
+//! use another heap than the program.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::Path;
+
+use crate::{Error, cache, link};
+
+const SCRIPT: &str = "exports.map";
+
+fn scripts_of(link: &[String]) -> impl Iterator<Item = &str> {
+    link.iter().enumerate().filter_map(|(at, word)| {
+        match word.strip_prefix('-')?.trim_start_matches('-').strip_prefix("version-script")? {
+            "" => link.get(at + 1).map(String::as_str),
+            rest => rest.strip_prefix('='),
+        }
+    })
+}
+
+/// The script without its comments.
+fn uncommented(mut script: &str) -> String {
+    let mut kept = String::new();
+    while let Some(start) = [script.find("/*"), script.find('#')].into_iter().flatten().min() {
+        kept.extend([&script[..start], " "]);
+        let end = if script[start..].starts_with('#') { "\n" } else { "*/" };
+        script = script[start..].split_once(end).map_or("", |(_, rest)| rest);
+    }
+    kept + script
+}
+
+fn hides_all_else(script: &str) -> bool {
+    let script: String = script.split_whitespace().collect();
+    let mut lists = script.split("local:").skip(1).filter_map(|rest| rest.split('}').next());
+    lists.any(|list| list.split(';').any(|pattern| pattern == "*"))
+}
+
+/// Only a script with no version's name can take the runtime's symbols, since `malloc` must have none.
+fn with_globals(script: &str, names: &str) -> Option<String> {
+    let body = script.trim_start().strip_prefix('{')?.trim_start();
+    let listed = body.strip_prefix("global").and_then(|rest| rest.trim_start().strip_prefix(':'));
+    Some(format!("{{ global: {names} {}", listed.unwrap_or(body)))
+}
+
+/// Replaces, in `arguments`, each script of the job `link` that would hide the runtime's symbols.
+pub(crate) fn keep_visible(
+    runtime: &Path,
+    link: &[String],
+    folder: &Path,
+    arguments: &mut [OsString],
+) -> Result<(), Error> {
+    for path in scripts_of(link) {
+        // The linker says best what is wrong with a script that cannot be read.
+        let script =
+            uncommented(&String::from_utf8_lossy(&fs::read(folder.join(path)).unwrap_or_default()));
+        if !hides_all_else(&script) {
+            continue;
+        }
+        let refusal = || Error::VersionScript(path.into());
+        let names: String =
+            link::functions([runtime])?.into_iter().map(|name| name + "; ").collect();
+        let script = with_globals(&script, &(names + "cordon_*;")).ok_or_else(refusal)?;
+        let copy =
+            cache::get_or_build_briefly(SCRIPT, blake3::hash(script.as_bytes()), |scratch| {
+                fs::write(scratch.join(SCRIPT), &script).map_err(Error::file(scratch))
+            })?;
+        let mut is_replaced = false;
+        for argument in &mut *arguments {
+            if let Some(replaced) = argument.to_str().and_then(|it| replace_path(it, path, &copy)) {
+                (*argument, is_replaced) = (replaced, true);
+            }
+        }
+        is_replaced.then_some(()).ok_or_else(refusal)?;
+    }
+    Ok(())
+}
+
+fn replace_path(argument: &str, path: &str, copy: &Path) -> Option<OsString> {
+    let mut places =
+        argument.match_indices(path).map(|(at, _)| (&argument[..at], &argument[at + path.len()..]));
+    let (before, after) = places.find(|(before, after)| {
+        (before.is_empty() || before.ends_with([',', '=']))
+            && (after.is_empty() || after.starts_with(','))
+    })?;
+    Some([before.as_ref(), copy.as_os_str(), after.as_ref()].into_iter().collect())
+}
