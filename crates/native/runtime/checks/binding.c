@@ -41,7 +41,7 @@ static void redirect_library(void) {
     if (_dl_find_object((void *)NEXT(gnu_get_libc_version), &library)) return;
     const struct link_map *file = library.dlfo_link_map;
     const char *names = table_of(file, DT_STRTAB);
-    for (Elf64_Sym *symbol = table_of(file, DT_SYMTAB); (const char *)(symbol + 1) <= names; symbol++) {
+    for (Elf64_Sym *symbol = table_of(file, DT_SYMTAB); symbol && (const char *)(symbol + 1) <= names; symbol++) {
         const char *name = names + symbol->st_name;
         const char *own = symbol->st_shndx && must_be_shared(name) ? dlsym(RTLD_DEFAULT, name) : NULL;
         if (is_runtimes(own)) redirect(symbol, (Elf64_Addr)own - file->l_addr);
