@@ -63,7 +63,8 @@ static struct sock_filter *add_call(struct sock_filter *at, const struct own_cal
 }
 
 /* The C library declares this with variable arguments, and always reads six. */
-WRAPPER long syscall(long number, long a, long b, long c, long d, long e, long f);
+typedef long any_call(long number, long a, long b, long c, long d, long e, long f);
+WRAPPER any_call cordon_syscall __asm__("syscall");
 
 /* Both `prctl` and `seccomp` take the filter as their third argument. */
 static __attribute__((noinline)) long install(long number, long first, long second, const struct sock_fprog *given) {
@@ -75,17 +76,17 @@ static __attribute__((noinline)) long install(long number, long first, long seco
     *end++ = (struct sock_filter)BPF_STMT(BPF_LD | BPF_IMM, 0);
     end = mempcpy(end, given->filter, given->len * sizeof *end);
     if (end - filter > BPF_MAXINSNS) cordon_give_up("cordon: this seccomp filter leaves no room for the runtime's own calls.\n");
-    return NEXT(syscall)(number, first, second, (long)&(struct sock_fprog){end - filter, filter}, 0, 0, 0);
+    return NEXT(syscall)(number, first, second, (long)&(struct sock_fprog){end - filter, filter}, 0L, 0L, 0L);
 }
 
 /* Libraries probe the kernel with filters that it must refuse. */
 static bool is_filter(const struct sock_fprog *given) { return given && given->filter && given->len - 1U < BPF_MAXINSNS; }
 
-long syscall(long number, long a, long b, long c, long d, long e, long f) {
+long cordon_syscall(long number, long a, long b, long c, long d, long e, long f) {
     bool confines = number == SYS_seccomp ? (int)a == SECCOMP_SET_MODE_FILTER
                                           : number == SYS_prctl && (int)a == PR_SET_SECCOMP && b == SECCOMP_MODE_FILTER;
     if (confines && is_filter((const struct sock_fprog *)c)) return install(number, a, b, (const struct sock_fprog *)c);
-    __attribute__((musttail)) return NEXT(syscall)(number, a, b, c, d, e, f);
+    __attribute__((musttail)) return ((any_call *)NEXT(syscall))(number, a, b, c, d, e, f);
 }
 
 WRAPPER int prctl(int option, ...) {
@@ -94,5 +95,5 @@ WRAPPER int prctl(int option, ...) {
     va_start(rest, option);
     for (size_t at = 0; at < 4; at++) words[at] = va_arg(rest, long);
     va_end(rest);
-    return (int)syscall(SYS_prctl, option, words[0], words[1], words[2], words[3], 0);
+    return (int)cordon_syscall(SYS_prctl, option, words[0], words[1], words[2], words[3], 0);
 }
