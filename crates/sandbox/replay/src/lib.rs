@@ -10,6 +10,7 @@
 
 mod build;
 mod bundle;
+mod comparing;
 mod error;
 pub mod evidence;
 mod harness;

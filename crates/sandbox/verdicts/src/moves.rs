@@ -1,22 +1,33 @@
 //! Follows a bug from one build of a service to another, by replaying its evidence on both.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use bytes::Bytes;
-use cordon_native::{BugName, SiteKey};
+use cordon_native::{BugName, Event, SiteKey, Transcript, Verdict};
 use cordon_replay::evidence::split;
+use cordon_replay::{End, Mode, Request};
 
 use crate::{BugId, Error, Fault, Program};
 
-/// What a bug's evidence does on another build.
+/// The processor time for a replay that notices every jump, which makes each access many times slower.
+const STRICT_BUDGET: Duration = Duration::from_secs(20);
+
+/// What a bug's evidence does on another build. Of two findings, the lesser says more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Elsewhere {
     /// It trips the same bug, which has this name there.
     Named(BugId),
+    /// It trips a fault like the bug's, which only that build tolerates.
+    Tolerated,
     /// It trips a fault that it did not, and that any guard would report.
     OtherBug(BugId),
     /// It makes a faulting read that it did not, or a fault that hangs on such a read. That may be harmless.
     OtherRead,
-    /// That build tolerates a fault like the bug's.
-    Tolerated,
+    /// Its access now lands in another object. Only a signature for that very site stops it, and it can earn none.
+    Jumps {
+        at_same_site: bool,
+    },
     TooLarge,
     Unfinished,
     /// It trips nothing, but the two builds differ in their engines or in what they take as input.
@@ -37,7 +48,116 @@ impl Program {
             true => evidence.clone(),
             false => other.evidence_from_harness(evidence)?,
         };
-        Ok((self.compare(bug, evidence, other, &theirs)?, theirs))
+        let mut outcome = self.compare(bug, evidence, other, &theirs)?;
+        if !matches!(outcome, Elsewhere::Named(_)) {
+            for variant in other.at_other_listeners(&theirs)? {
+                match self.compare(bug, evidence, other, &variant)? {
+                    found @ Elsewhere::Named(_) => return Ok((found, variant)),
+                    // If the listeners have changed, this may be the one that the evidence was for.
+                    Elsewhere::Unfinished if self.positions()? != other.positions()? => {
+                        outcome = outcome.min(Elsewhere::Unfinished)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok((outcome, theirs))
+    }
+
+    /// Like [`Program::follow`], for a caller that takes [`Elsewhere::Gone`] for a fix. An ordinary replay shows
+    /// neither tolerated faults nor jumps, so this looks for those too.
+    pub fn follow_closely(
+        &self,
+        bug: BugId,
+        evidence: &Bytes,
+        other: &Program,
+    ) -> Result<(Elsewhere, Bytes), Error> {
+        let (mut outcome, theirs) = self.follow(bug, evidence, other)?;
+        let may_hide =
+            !matches!(outcome, Elsewhere::Named(_) | Elsewhere::TooLarge | Elsewhere::Unfinished);
+        if let Some(own) = may_hide.then(|| self.fault(evidence, bug)).flatten() {
+            let before = self.every_fault(evidence)?.unwrap_or_default();
+            for input in [theirs.clone()].into_iter().chain(other.at_other_listeners(&theirs)?) {
+                let after = other.every_fault(&input)?;
+                let hidden =
+                    after.iter().flatten().filter_map(|it| self.hides(&own, &before, other, it));
+                let unknown = (after.is_none() && input == theirs).then_some(Elsewhere::Unfinished);
+                outcome = hidden.chain(unknown).fold(outcome, Elsewhere::min);
+            }
+        }
+        Ok((outcome, theirs))
+    }
+
+    /// What it means that the evidence of `own` has this `fault` on the other build. Here it has those `before`.
+    fn hides(
+        &self,
+        own: &Fault,
+        before: &[cordon_native::Fault],
+        other: &Program,
+        fault: &cordon_native::Fault,
+    ) -> Option<Elsewhere> {
+        let (ours, theirs, name) = (self.server()?, other.server()?, BugName::from_id(own.bug)?);
+        let function = theirs.for_people(fault).function;
+        // An edit renames harmless faults too, but seldom changes both their function and their extent.
+        let is_alike = |old: &cordon_native::Fault| {
+            (old.name.class, old.write, old.far) == (fault.name.class, fault.write, fault.far)
+                && (ours.for_people(old).function == function || old.extent == fault.extent)
+        };
+        let mut tolerated = ours.sandbox().bundle().tolerated().iter().map(|it| &it.0);
+        let mut others =
+            before.iter().filter(|it| !name.covers(it.name) && !name.covers(fault.name));
+        let is_old =
+            others.any(is_alike) || tolerated.any(|it| is_alike(it) && it.extent >= fault.extent);
+        if fault.write != own.write || is_old {
+            None
+        } else if theirs.sandbox().bundle().tolerated().iter().any(|it| it.excuses(fault)) {
+            Some(Elsewhere::Tolerated)
+        } else {
+            fault.far.then_some(Elsewhere::Jumps { at_same_site: fault.name.site == name.site })
+        }
+    }
+
+    /// All that some evidence trips if its faults go ahead, or `None` if its replay shows nothing.
+    fn every_fault(&self, evidence: &Bytes) -> Result<Option<Vec<cordon_native::Fault>>, Error> {
+        let sandbox = self.server().ok_or(Error::Retired)?.strictly()?;
+        let (request, date) = split(evidence);
+        let verdict = match Transcript::decode(evidence.clone()) {
+            Ok(it) if self.takes_transcripts() => {
+                sandbox.judge_past_writes(&it, STRICT_BUDGET).verdict
+            }
+            _ => {
+                sandbox.call(Request::new(request, date, STRICT_BUDGET, Mode::PastWrites))?.verdict
+            }
+        };
+        Ok(match verdict {
+            Verdict::Faulted(faults) => Some(faults),
+            Verdict::Clean => Some(Vec::new()),
+            Verdict::Abstained(_) => None,
+        })
+    }
+
+    fn positions(&self) -> Result<BTreeSet<u16>, Error> {
+        let sandbox = self.native().filter(|_| self.takes_transcripts());
+        Ok(sandbox.map(|it| it.positions()).transpose()?.into_iter().flatten().collect())
+    }
+
+    /// A transcript names a listener by its position, which an edit can change. These are the same events, with the
+    /// last client at each other position. Any other listeners are moved along with it, and then left where they were.
+    fn at_other_listeners(&self, evidence: &Bytes) -> Result<Vec<Bytes>, Error> {
+        let Ok(transcript) = Transcript::decode(evidence.clone()) else { return Ok(Vec::new()) };
+        let last = listeners(&mut transcript.clone()).last().copied().unwrap_or_default();
+        let mut variants = Vec::new();
+        for position in self.positions()?.into_iter().filter(|&it| it != last) {
+            for moves_all in [true, false] {
+                let mut variant = transcript.clone();
+                for listener in listeners(&mut variant).filter(|it| moves_all || **it == last) {
+                    *listener = listener.saturating_add(position).saturating_sub(last);
+                }
+                variants.push(variant.encode().into());
+            }
+        }
+        variants.dedup();
+        Ok(variants)
     }
 
     /// A harness's evidence as this build takes it. A real server gets its request from one client.
@@ -62,20 +182,25 @@ impl Program {
         if outcome.bugs.contains(&bug) {
             return Ok(Elsewhere::Named(bug));
         }
-        let before = bugs(self.explain(ours)?);
+        let mut before = bugs(self.explain(ours)?);
+        // A bug can be signed behind a write that is revoked, at which these replays stop.
+        let is_behind = before.iter().all(|it| it.bug != bug);
+        let is_out_of_sight = is_behind && outcome.end == End::AtFault;
+        if is_out_of_sight && other.confirms(theirs, bug).unwrap_or(false) {
+            return Ok(Elsewhere::Named(bug));
+        }
+        before.extend(is_behind.then(|| self.fault(ours, bug)).flatten());
         let after = if outcome.bugs.is_empty() { vec![] } else { bugs(other.explain(theirs)?) };
         let (gone, new) = (missing(&before, &after), missing(&after, &before));
         let own = before.iter().find(|it| it.bug == bug);
         let kind = |it: &Program| (it.native().is_some(), it.takes_transcripts());
         Ok(if let Some(same) = own.and_then(|own| in_place_of(own, &gone, &new)) {
             Elsewhere::Named(same)
-        } else if own.is_some_and(|own| other.tolerates_like(own)) {
-            Elsewhere::Tolerated
         } else if let Some(fault) = new.iter().find(|it| outcome.reportable.contains(&it.bug)) {
             Elsewhere::OtherBug(fault.bug)
         } else if !new.is_empty() || other.may_still_trip(bug, theirs)? {
             Elsewhere::OtherRead
-        } else if outcome.is_unfinished() {
+        } else if outcome.is_unfinished() || is_out_of_sight {
             Elsewhere::Unfinished
         } else if kind(self) != kind(other) {
             Elsewhere::Unmapped
@@ -103,22 +228,20 @@ impl Program {
     fn has_site(&self, key: SiteKey) -> bool {
         self.native().is_some_and(|it| it.bundle().sites().get(key).is_some())
     }
+}
 
-    /// A replay does not list the faults that a server tolerates, so this goes by the build's own list.
-    fn tolerates_like(&self, fault: &Fault) -> bool {
-        self.server().is_some_and(|server| {
-            let tolerated = server.sandbox().bundle().tolerated().iter().filter(|it| !it.0.far);
-            tolerated.map(|it| server.for_people(&it.0)).any(|it| {
-                (&it.function, it.write) == (&fault.function, fault.write)
-                    && it.extent >= fault.extent
-            })
-        })
-    }
+fn listeners(transcript: &mut Transcript) -> impl Iterator<Item = &mut u16> {
+    transcript.events.iter_mut().filter_map(|event| match event {
+        Event::Open { listener, .. } | Event::Datagram { listener, .. } => {
+            Some(listener).filter(|it| **it != Event::UNBOUND)
+        }
+        _ => None,
+    })
 }
 
 /// The first fault of each bug.
 fn bugs(faults: Vec<Fault>) -> Vec<Fault> {
-    let mut seen = std::collections::BTreeSet::new();
+    let mut seen = BTreeSet::new();
     faults.into_iter().filter(|it| !it.tolerated && seen.insert(it.bug)).collect()
 }
 
@@ -136,7 +259,13 @@ fn in_place_of(own: &Fault, gone: &[&Fault], new: &[&Fault]) -> Option<BugId> {
     let is_in_its_function =
         |fault: &Fault| (fault.kind, &fault.function) == (own.kind, &own.function);
     let reaches_as_far = |fault: &Fault| (fault.kind, fault.extent) == (own.kind, own.extent);
-    let tests: [&dyn Fn(&Fault) -> bool; 3] = [&shares_a_key, &is_in_its_function, &reaches_as_far];
+    // Its object may have moved between the stack, the heap and a global.
+    let class = |fault: &Fault| BugName::from_id(fault.bug).map(|it| it.class);
+    let has_moved = |fault: &Fault| {
+        class(fault) == class(own) && (fault.function == own.function || fault.extent == own.extent)
+    };
+    let tests: [&dyn Fn(&Fault) -> bool; 4] =
+        [&shares_a_key, &is_in_its_function, &reaches_as_far, &has_moved];
     tests.into_iter().find_map(|is_alike| {
         let alike = |faults: &[&Fault]| {
             let alike = faults.iter().filter(|it| it.write == own.write && is_alike(it));

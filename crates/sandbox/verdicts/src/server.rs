@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,6 +43,9 @@ pub(crate) struct Server {
     digest: blake3::Hash,
     cached_files: Vec<PathBuf>,
     sandbox: Sandbox,
+    code_cache: PathBuf,
+    /// See [`Server::strictly`].
+    strict: OnceLock<Sandbox>,
 }
 
 impl Server {
@@ -58,11 +61,28 @@ impl Server {
         let sandbox = Sandbox::new(Arc::new(bundle), code_cache);
         // A host enforces signatures without these files, and the first replay tries again.
         _ = sandbox.unpack();
-        Ok(Server { digest, cached_files, sandbox })
+        Ok(Server {
+            digest,
+            cached_files,
+            sandbox,
+            code_cache: code_cache.into(),
+            strict: OnceLock::new(),
+        })
     }
 
     pub fn sandbox(&self) -> &Sandbox {
         &self.sandbox
+    }
+
+    /// A second sandbox, which tolerates nothing and notices every jump. It is slow, and only an upgrade starts it.
+    pub fn strictly(&self) -> Result<&Sandbox, Error> {
+        if let Some(sandbox) = self.strict.get() {
+            return Ok(sandbox);
+        }
+        let (bundle, names) = self.bundle().strict()?;
+        let sandbox = Sandbox::new(Arc::new(bundle), &self.code_cache);
+        sandbox.arm(&names);
+        Ok(self.strict.get_or_init(|| sandbox))
     }
 
     fn bundle(&self) -> &Bundle {

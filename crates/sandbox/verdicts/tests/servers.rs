@@ -2,7 +2,9 @@
 
 mod common;
 
-use cordon_sandbox::{BugId, Error, Outcome, Program};
+use std::sync::LazyLock;
+
+use cordon_sandbox::{BugId, Elsewhere, Error, Outcome, Program};
 
 fn server() -> common::Loaded {
     common::load_server(include_str!("cases/tiny_server.c")).0
@@ -66,4 +68,52 @@ fn the_guard_leaves_a_faulting_read_to_detectors() {
     let program = server();
     let (outcome, bug) = overflow(&program, b'r');
     assert_eq!((outcome.reportable.len(), outcome.unreported_read(|_| false)), (0, Some(bug)));
+}
+
+/// What becomes of an overflow of `request` on the build with these edits and this benign request.
+fn after_upgrade(request: &[u8], edits: &[(&str, &str)], benign: &[u8]) -> Elsewhere {
+    static OLD: LazyLock<common::Loaded> = LazyLock::new(server);
+    let edit = |source: String, (old, new): &(&str, &str)| source.replace(old, new);
+    let source = edits.iter().fold(include_str!("cases/tiny_server.c").into(), edit);
+    let (new, outcome) =
+        (common::load_server_with_sample(&source, benign).0, OLD.detect_request(request).unwrap());
+    let evidence = outcome.evidence(request).unwrap().into();
+    let (found, evidence) = OLD.follow_closely(outcome.bugs[0], &evidence, &new).unwrap();
+    if let Elsewhere::Named(bug) = found {
+        assert!(new.proves(&evidence, bug).unwrap());
+    }
+    found
+}
+
+const RENAME: (&str, &str) = ("store", "keep");
+
+#[test]
+fn a_bug_is_not_fixed_by_a_benign_request_that_trips_it_under_a_new_name() {
+    let fix = ("block[at]", "block[at % 20]");
+    assert_eq!(after_upgrade(b"a\x14", &[RENAME, fix], b"d\x14"), Elsewhere::Gone, "the control");
+    assert_eq!(after_upgrade(b"a\x14", &[RENAME], b"a\x15"), Elsewhere::Tolerated);
+}
+
+#[test]
+fn a_bug_is_not_fixed_by_a_block_that_its_write_now_lands_in() {
+    let smaller =
+        ("second = calloc(1, 20);", "for (int n = 0; n < 16; n++) second = calloc(1, 24);");
+    let found =
+        [&[smaller][..], &[smaller, RENAME]].map(|it| after_upgrade(b"a\xc4", it, b"a\x01"));
+    assert_eq!(found, [true, false].map(|at_same_site| Elsewhere::Jumps { at_same_site }));
+}
+
+#[test]
+fn a_bug_is_followed_to_another_listener_and_another_kind_of_object() {
+    let metrics = "struct sockaddr_in other = {.sin_family = AF_INET, .sin_port = htons(9100)};
+        int metrics = socket(AF_INET, SOCK_STREAM, 0);
+        if (bind(metrics, (struct sockaddr *)&other, sizeof other) || listen(metrics, 1)) return 1;
+        int listener =";
+    for edit in [
+        ("int listener =", metrics),
+        ("first = calloc(1, 20);", "static char fixed[20]; first = fixed;"),
+    ] {
+        let found = after_upgrade(b"a\x14", &[RENAME, edit], b"a\x01");
+        assert!(matches!(found, Elsewhere::Named(_)), "{found:?}");
+    }
 }

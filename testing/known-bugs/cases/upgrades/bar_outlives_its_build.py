@@ -5,6 +5,9 @@ Control: the import bars the bug.
 Before the fix: the bug can be signed again, the upgrade fails, and in the first fleet an upgrade undoes `allow`.
 """
 
+import os
+from pathlib import Path
+
 from rig.fleet import FoundedFleet
 from rig.program import WORK, each
 from rig.verdict import expect, fixed_bug
@@ -32,8 +35,9 @@ def case():
     fleet = FoundedFleet(hosts=7, service=old)
     give(fleet, ["import", WORK / "export"], ["upgrade", same], ["retire", "app", "--older"])
     assert revoked(fleet) == 1
-    for copy in list(fleet.folder.rglob(next(old.glob("build/*.module")).name)):
-        copy.unlink()
+    module = next(old.glob("build/*.module")).name
+    for folder, _, _ in os.walk(fleet.folder):
+        Path(folder, module).unlink(missing_ok=True)
     expect(fleet.attempt("upgrade", same).returncode == 0, "an upgrade needs no build that has only a bar")
     give(fleet, ["retire", "app"], ["enrol", same])
     expect(revoked(fleet) == 1, "a bar outlasts a retirement")

@@ -181,3 +181,16 @@ impl Sandbox {
         }
     }
 }
+
+impl Sandbox {
+    /// The position in a transcript of each address at which the server takes clients.
+    pub fn positions(&self) -> Result<Vec<u16>, crate::Error> {
+        let position = |it: &Entrance| match *it {
+            Entrance::Listener { position, .. } | Entrance::Datagrams { position } => position,
+        };
+        if self.0.entrances.get().is_none() {
+            _ = self.0.entrances.set(self.0.with_snapshot(entrances)?);
+        }
+        Ok(self.0.entrances.get().into_iter().flatten().map(position).collect())
+    }
+}

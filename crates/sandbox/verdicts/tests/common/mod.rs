@@ -74,10 +74,14 @@ pub fn load(service: &Path) -> Loaded {
 
 /// Builds and loads a whole server. Also returns the build's warnings.
 pub fn load_server(source: &str) -> (Loaded, String) {
+    load_server_with_sample(source, b"a\x01")
+}
+
+pub fn load_server_with_sample(source: &str, benign: &[u8]) -> (Loaded, String) {
     let dir = tempfile::tempdir().unwrap();
     let folder = dir.path().join("service");
     fs::create_dir_all(folder.join("benign")).unwrap();
-    fs::write(folder.join("benign/store"), b"a\x01").unwrap();
+    fs::write(folder.join("benign/store"), benign).unwrap();
     fs::write(folder.join("server.c"), source).unwrap();
     let config = "name = 'tiny'\ncommand = ['./server']\nmax_request_bytes = 100\n";
     fs::write(folder.join("service.toml"), config).unwrap();

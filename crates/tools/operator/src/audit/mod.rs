@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use cordon_ledger::{
     BackedCandidate, Block, BuildId, Candidate, Chain, Entry, LogIndex, Roster, Signature,
 };
-use cordon_sandbox::Program;
+use cordon_sandbox::{Error, Program};
 use serde::Serialize;
 
 use crate::audit::export::Export;
@@ -50,6 +50,8 @@ struct Auditor {
     /// committee and host keys were current at that entry. A signature has several entries only if
     /// it was revoked and confirmed again, and then hosts keep only its newest candidate.
     unproved: BTreeMap<Signature, Vec<(LogIndex, Rc<Chain>)>>,
+    /// Why this machine could not replay some evidence that has its reports.
+    unreplayed: BTreeMap<Signature, String>,
     signatures: Vec<Signature>,
     programs: BTreeMap<BuildId, Program>,
     problems: Vec<String>,
@@ -85,7 +87,14 @@ impl Auditor {
         }
         let signatures =
             unproved.iter().flat_map(|(&it, entries)| vec![it; entries.len()]).collect();
-        Self { history, unproved, signatures, programs: BTreeMap::new(), problems }
+        Self {
+            history,
+            unproved,
+            unreplayed: BTreeMap::new(),
+            signatures,
+            programs: BTreeMap::new(),
+            problems,
+        }
     }
 
     fn builds(&self) -> BTreeSet<BuildId> {
@@ -95,14 +104,23 @@ impl Auditor {
     /// Returns whether `candidate` proves a signature that lacked evidence. It makes the two checks
     /// that each signer had to make: f+1 reports, and a replay that trips the bug.
     fn accept(&mut self, candidate: &Candidate) -> bool {
-        let proves = || {
+        let mut proves = || {
             let mut entries = self.unproved.get(&candidate.signature)?.iter();
             // Evidence that a later detection has restored may have reporters that joined since.
             let is_backed = self.history.is_backed_by(candidate)
                 || entries
                     .any(|(_, then)| BackedCandidate::verify(candidate.clone(), then).is_ok());
             let Signature { build, bug } = candidate.signature;
-            Some(is_backed && may_prove(self.programs.get(&build)?, &candidate.input, bug))
+            match self.programs.get(&build).filter(|_| is_backed)?.confirms(&candidate.input, bug) {
+                Ok(trips) => Some(trips),
+                // On a build of the retired engine, only the reports can be checked.
+                Err(Error::Retired) => Some(true),
+                Err(Error::TooLarge { .. }) => None,
+                Err(why) => {
+                    self.unreplayed.insert(candidate.signature, why.to_string());
+                    None
+                }
+            }
         };
         proves() == Some(true) && self.unproved.remove(&candidate.signature).is_some()
     }
@@ -125,11 +143,16 @@ impl Auditor {
     }
 
     fn finish(mut self) -> Audit {
-        let mut unproved: Vec<_> = self.unproved.values().flatten().map(|entry| entry.0).collect();
-        unproved.sort();
-        self.problems.extend(unproved.iter().map(|index| {
-            format!("entry {index}: found no evidence that has f+1 reports and trips the bug")
-        }));
+        let unproved = self
+            .unproved
+            .iter()
+            .flat_map(|(it, entries)| entries.iter().map(move |entry| (entry.0, it)));
+        for (index, signature) in BTreeMap::from_iter(unproved) {
+            self.problems.push(match self.unreplayed.get(signature) {
+                Some(why) => format!("entry {index}: its evidence has f+1 reports, but this machine could not replay it: {why}"),
+                None => format!("entry {index}: found no evidence that has f+1 reports and trips the bug"),
+            });
+        }
         let chain = &self.history.chain;
         let programs = self.signatures.iter().filter_map(|it| self.programs.get(&it.build));
         Audit {

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use cordon_ledger::{HostId, LogIndex, Signature};
-use cordon_sandbox::Fault;
+use cordon_ledger::{HostId, LogIndex};
+use cordon_sandbox::{BugId, Fault, Program};
 use serde::Serialize;
 
 use crate::client::evidence::{fetch_candidates, load_program};
@@ -15,6 +16,7 @@ use crate::client::names::HostNames;
 use crate::client::session::Session;
 use crate::client::unordered::{Unordered, list_unordered, unordered_candidates};
 use crate::monitoring::attacks::{Attack, AttackId};
+use crate::monitoring::decided::Decided;
 use crate::monitoring::log::{EntryRow, entry_row};
 
 #[derive(Default, Serialize)]
@@ -71,8 +73,7 @@ fn explained_unordered(session: &mut Session, row: Unordered) -> Result<Explaine
         unordered_candidates(session, std::slice::from_ref(&row))?.remove(&signature)
     {
         faults =
-            load_program(session, signature.build)?.explain(&candidate.input).unwrap_or_default();
-        faults.retain(|fault| fault.bug == signature.bug);
+            faults_of(&load_program(session, signature.build)?, &candidate.input, signature.bug)?;
         reporters = candidate.reporters().collect();
     }
     let names = HostNames::of(session.history(), reporters.iter().chain(&row.signers));
@@ -91,16 +92,30 @@ pub(crate) fn explain_request(
     let services = session.chain().shared_services();
     let rulings = services.rulings(service.active);
     let entry = |bug| rulings.get(&bug).map(|it| it.entry);
-    let is_in_force = |bug: &_| rulings.get(bug).is_some_and(|it| !it.is_revoked);
+    let is_shared =
+        |it: &Unordered| services.sharing(service.active).any(|own| own.0 == it.signature.build);
+    let confirmed = Vec::from_iter(list_unordered(session).into_iter().filter(is_shared));
+    let decided = Arc::new(Decided::new(
+        &services,
+        service.active,
+        confirmed.iter().map(|it| it.signature.bug),
+    ));
+    let (known, is_in_force) = (|| decided.bugs(), |bug: &_| decided.blocks(*bug));
+    decided.arm(&program);
     let mut outcome = program.screen(request)?;
-    let known = || Vec::from_iter(rulings.keys().copied());
     outcome.match_signatures(known, |bug| is_in_force(&bug));
-    let mut faults = program.explain(outcome.evidence(request).as_deref().unwrap_or(request))?;
+    let evidence = outcome.evidence(request).unwrap_or_else(|| request.into());
+    let mut faults = program.explain(&evidence)?;
     for (bug, signature) in outcome.covered() {
         faults.iter_mut().filter(|it| it.bug == bug).for_each(|it| it.bug = signature);
     }
     let mut entries = Vec::new();
-    let names: BTreeSet<_> = outcome.names(|bug| entry(*bug).is_some()).collect();
+    let names: BTreeSet<_> = outcome.names(|bug| decided.has(*bug)).collect();
+    // An access that lands in another object is a fault only for a signature that names its site.
+    for &bug in names.iter().filter(|&&it| decided.has(it)) {
+        let is_listed = faults.iter().any(|it| it.bug == bug);
+        faults.extend((!is_listed).then(|| program.fault(&evidence, bug)).flatten());
+    }
     for index in names.iter().copied().filter_map(entry) {
         // Show where this request trips the bug, which may differ from where the captured input
         // did.
@@ -108,14 +123,15 @@ pub(crate) fn explain_request(
         entries.push(Explained { faults, ..explained_entry(session, index)? });
     }
     let mut unordered = Vec::new();
-    for row in list_unordered(session) {
-        let Signature { build, bug } = row.signature;
-        if services.sharing(service.active).any(|it| it.0 == build) && names.contains(&bug) {
+    for row in confirmed {
+        let bug = row.signature.bug;
+        if names.contains(&bug) {
             let faults = faults.extract_if(.., |fault| fault.bug == bug).collect();
             unordered.push(Explained { faults, ..explained_unordered(session, row)? });
         }
     }
-    let enforces = rulings.keys().any(is_in_force) && !service.observe_only;
+    let enforces = known().iter().any(|it| rulings.get(it).is_none_or(|it| !it.is_revoked))
+        && !service.observe_only;
     let suspects = match enforces && outcome.has_faults() {
         true => program.suspects(request, &known())?,
         false => Some(Vec::new()),
@@ -125,11 +141,10 @@ pub(crate) fn explain_request(
             || outcome.depends_on_guess
             || outcome.possible_bugs().any(is_in_force)
             || suspects.iter().flatten().any(is_in_force)
-            || outcome.unreported_read(|bug| entry(*bug).is_some()).is_some());
-    let blocks = entries.iter().any(|entry| entry.row.state == Some("in_force"))
-        || (!unordered.is_empty() && !service.observe_only)
+            || outcome.unreported_read(|bug| decided.has(*bug)).is_some());
+    let blocks = (names.iter().any(is_in_force) && !service.observe_only)
         || (unchecked && program.blocks_unchecked());
-    let holds = outcome.reportable.iter().any(|bug| entry(*bug).is_none()) && enforces;
+    let holds = outcome.reportable.iter().any(|bug| !decided.has(*bug)) && enforces;
     let verdict = Some(match (blocks, holds) {
         (true, _) => "block",
         (false, true) => "hold",
@@ -155,19 +170,35 @@ fn explained_entry(session: &mut Session, index: LogIndex) -> Result<Explained<E
         // If the signature was revoked and confirmed again, hosts have only the later candidate.
         let latest = chain.services().ordered_at(signature).unwrap_or(index);
         let outgoing = session.history().outgoing_for(signature);
+        let mut failure = None;
         fetch_candidates(session, [(signature, latest)], |candidate| {
             if !candidate.backs_the_log_after(&chain, outgoing.as_deref()) {
                 return false;
             }
-            faults = program.explain(&candidate.input).unwrap_or_default();
-            faults.retain(|fault| fault.bug == signature.bug);
+            faults = faults_of(&program, &candidate.input, signature.bug).unwrap_or_else(|error| {
+                failure = Some(error);
+                Vec::new()
+            });
             let is_evidence = program.is_retired() || !faults.is_empty();
             reporters = candidate.reporters().filter(|_| is_evidence).collect();
             is_evidence
         });
+        failure.filter(|_| reporters.is_empty()).map_or(Ok(()), Err)?;
     }
     let names = HostNames::of(session.history(), reporters.iter().chain(&row.signers));
     Ok(Explained { row, faults, reporters, names })
+}
+
+fn faults_of(program: &Program, evidence: &[u8], bug: BugId) -> Result<Vec<Fault>> {
+    if program.is_retired() {
+        return Ok(Vec::new());
+    }
+    let mut faults =
+        program.explain(evidence).context("this machine could not replay the evidence")?;
+    faults.retain(|fault| fault.bug == bug);
+    // The bug may lie behind a write that is revoked.
+    faults.extend(faults.is_empty().then(|| program.fault(evidence, bug)).flatten());
+    Ok(faults)
 }
 
 impl fmt::Display for Explanation {

@@ -7,6 +7,7 @@ pub mod activity;
 pub mod archivists;
 pub mod attacks;
 pub mod dashboard;
+mod decided;
 pub mod draft;
 pub mod events;
 pub mod explain;

@@ -229,7 +229,7 @@ impl Findings {
         let follow = |bug, input: &Bytes| {
             let (outcome, evidence) = match &retired {
                 Some(sites) => sites.follow_via(bug, input, first_native.as_ref(), &self.new)?,
-                None => old.follow(bug, input, &self.new)?,
+                None => old.follow_closely(bug, input, &self.new)?,
             };
             Ok((
                 if is_left && outcome == Elsewhere::Unmapped { Elsewhere::Gone } else { outcome },
@@ -364,8 +364,14 @@ fn compare(
             Elsewhere::Tolerated => {
                 Err("its exploit trips a fault that the new benign requests make tolerated")
             }
+            Elsewhere::Jumps { at_same_site: true } => Err(STILL_STOPPED),
+            Elsewhere::Jumps { .. } => {
+                Err("its exploit now lands in another object, where no replay can prove it")
+            }
             Elsewhere::TooLarge => Err("its exploit is over the new max_request_bytes"),
-            Elsewhere::Unfinished => Err("its exploit now runs out of budget"),
+            Elsewhere::Unfinished => Err(
+                "its exploit now runs out of budget, ends the program, or needs what the sandbox lacks",
+            ),
             Elsewhere::Unmapped => {
                 Err("its exploit trips nothing on a build of this other kind, which proves no fix")
             }
@@ -375,7 +381,9 @@ fn compare(
             Ok((name, is_same)) => {
                 finding.names.entry(name).or_insert(Name { evidence, is_same }).is_same |= is_same
             }
-            Err(why) => finding.doubt = Some(why),
+            Err(why) => {
+                finding.doubt = finding.doubt.filter(|_| why == STILL_STOPPED).or(Some(why))
+            }
         }
     }
     // A traitor's copy could otherwise put any bug in doubt.
@@ -390,6 +398,10 @@ const NO_EVIDENCE: &str = "fewer than f+1 members that answer have its evidence"
 const OTHER_OBSERVERS: &str = "its observation named hosts or datacenters that this fleet lacks; give `cordon observe` for it again";
 
 const HEARSAY: &str = "every copy of its evidence may be a liar's, since too few of the hosts that ordered it have one";
+
+/// This is no doubt on a build that shares the signature.
+pub(super) const STILL_STOPPED: &str =
+    "its exploit now lands in another object, so it cannot be confirmed again";
 
 pub(super) const OTHER_FAULT: &str =
     "its exploit trips a fault that it did not, which may or may not be the same bug";

@@ -57,6 +57,9 @@ impl NativeBuild {
         let path = module_path(cache, module.digest);
         file::replace(&path, &bytes)?;
         let findings = Findings::on(Program::load(&path, &cache.join("code"))?);
+        // Otherwise every signature would seem to be in doubt.
+        let started = findings.new.native().map(|it| it.start()).transpose();
+        started.with_context(|| format!("this machine cannot replay {}", module.name))?;
         Ok(Self { module, bytes, findings, is_spreading: false })
     }
 

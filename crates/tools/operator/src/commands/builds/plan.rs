@@ -9,7 +9,7 @@ use cordon_ledger::{
 use cordon_native::BugName;
 
 use super::decisions::{Decision, Origin, last_words, observers_in};
-use super::findings::{Finding, Name, OTHER_FAULT};
+use super::findings::{Finding, Name, OTHER_FAULT, STILL_STOPPED};
 use crate::client::history::History;
 use crate::commands::exploits::Exploits;
 use crate::commands::report::{Fate, Report};
@@ -247,6 +247,8 @@ impl Planner<'_> {
                 || service.observe_only
         };
         Some(match (decision.origin, doubt) {
+            (Origin::Shared, Some(STILL_STOPPED)) if is_revoked => Fate::StillRevoked,
+            (Origin::Shared, Some(STILL_STOPPED)) => Fate::Carried,
             (Origin::Shared, Some(why)) if names.is_empty() && !is_revoked => Fate::Endangered(why),
             (_, Some(why)) => Fate::Doubtful(why),
             (Origin::Earlier, _) if names.is_empty() || !(holds || decision.is_pending) => {

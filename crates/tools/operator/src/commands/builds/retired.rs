@@ -50,7 +50,7 @@ impl RetiredSites {
         if let Some(via) = via
             && let (Elsewhere::Named(bug), evidence) = self.follow(bug, evidence, via)?
         {
-            return Ok(via.follow(bug, &evidence, new)?);
+            return Ok(via.follow_closely(bug, &evidence, new)?);
         }
         self.follow(bug, evidence, new)
     }
