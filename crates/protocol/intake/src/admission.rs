@@ -26,7 +26,7 @@ impl Intake {
     /// Whether `from` must wait until the committee has confirmed its earlier candidates. A signature that
     /// f+1 hosts vouch for never waits.
     pub(crate) fn is_held_back(&self, cx: Context, from: HostId, signature: Signature) -> bool {
-        self.unconfirmed.holds_back(from) && !self.claims.vouch_for(cx, signature)
+        self.unconfirmed.holds_back(from, signature) && !self.claims.vouch_for(cx, signature)
     }
 
     pub(crate) fn forget_confirmed(&mut self, cx: Context) {

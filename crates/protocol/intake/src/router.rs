@@ -33,6 +33,7 @@ impl Intake {
             }
             _ => return,
         }
+        self.unconfirmed.follow_pool(cx.now, |it| seated.has_pooled(it));
         let is_member = cx.chain.committee().has(cx.me);
         match message {
             Handoff { .. } if from.as_operator().is_some() && self.submits(signature) => {}

@@ -5,6 +5,7 @@ mod crowds_of_liars;
 mod junk;
 mod late_reports;
 mod lying_aggregators;
+mod one_way_cuts;
 mod overload;
 pub mod silence;
 mod starvation;

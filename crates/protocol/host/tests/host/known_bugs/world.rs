@@ -85,6 +85,8 @@ pub struct World {
     pub liars: Option<Liars>,
     /// These hosts reach each other, and no one else.
     pub cut_off: BTreeSet<HostId>,
+    /// These hosts hear nothing, and are still heard.
+    pub deaf: BTreeSet<HostId>,
     /// The size of all the inputs that have been sent to members in candidates.
     pub candidate_bytes: usize,
     /// How many requests for blocks or a certificate ordinary hosts have sent to the first committee.
@@ -150,6 +152,7 @@ impl World {
             hosts,
             liars: None,
             cut_off,
+            deaf: BTreeSet::new(),
             candidate_bytes,
             pulls_from_members: 0,
             relay_takes: Time::ZERO,
@@ -294,6 +297,7 @@ impl World {
             let ((at, _), (to, input)) = next.remove_entry();
             self.now = at;
             match input {
+                Input::Message { .. } if self.deaf.contains(&to) => {}
                 Input::Message { from, .. }
                     if self.cut_off.contains(&from) != self.cut_off.contains(&to) => {}
                 Input::Message {
