@@ -4,7 +4,7 @@ Hosts talk in UDP datagrams that are each encrypted with the two hosts' keys fro
 A message that needs several datagrams carries Reed-Solomon parity, so a lost datagram seldom costs a round trip.
 The price is that the link has no forward secrecy and no congestion control.
 
-**Superseded in part.** The design and the format stand, but the two libraries named below [have been replaced](dependencies.md), and [datagrams are smaller](datagram-size.md).
+**Superseded in part.** The design and the format stand, but the two libraries named below [have been replaced](dependencies.md), [datagrams are smaller](datagram-size.md), and [lost shards are fetched](fetching-lost-shards.md).
 
 **The problem.** A detector must get up to 64 KB to 16 witnesses and then 31 members whom it may
 never have spoken to, encrypted, at 1% loss. Idle hosts must cost almost nothing.

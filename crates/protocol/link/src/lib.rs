@@ -2,8 +2,8 @@
 //!
 //! The roster gives every host the key of every other, so even the first datagram between two hosts
 //! can carry an exploit. A handshake and TCP's slow start would add about four round trips to the
-//! time to protect the fleet. The link acknowledges nothing; the protocols above it resend what
-//! they need. Like those protocols, this crate does no I/O and reads no clock.
+//! time to protect the fleet. The link fetches only the lost parts of a long message; the protocols above it
+//! resend whatever else they need. Like those protocols, this crate does no I/O and reads no clock.
 //!
 //! | Module | What it holds |
 //! |---|---|
@@ -14,7 +14,9 @@
 //! | `replay_window` | refusing a datagram that was recorded and sent again |
 //! | `fast_clocks` | doing so after a restart, if the sender's clock is ahead |
 //! | `own_clock` | doing so if the receiver's clock has been set back |
-//! | `fragmented_message` | splitting a large message into erasure-coded shards, and reassembly |
+//! | `fragmented_message` | splitting a large message into erasure-coded shards |
+//! | `reassembler` | putting a message together again |
+//! | `repair`, `sent_messages` | fetching the shards of a long message that were lost |
 //! | [`discovery`], `bootstrap` | finding hosts whose keys the caller does not have |
 //! | `limits` | every size and limit, with its reason |
 
@@ -27,9 +29,12 @@ mod fragmented_message;
 mod limits;
 mod own_clock;
 mod packet;
+mod reassembler;
+mod repair;
 mod replay_window;
+mod sent_messages;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cordon_ledger::{HostId, LinkKey, Time};
@@ -41,12 +46,15 @@ pub use datagram::{Dropped, LinkSecret, WIRE_VERSION};
 use datagram::{Encrypted, Header, SharedKey};
 pub use derived_keys::{DerivedKeys, EncryptedKeys};
 pub use fast_clocks::{Ahead, FastClocks, NotesVersion};
-pub use fragmented_message::Frame;
-use fragmented_message::{CLOCK_NOTICE, Reassembler};
+use fragmented_message::{CLOCK_NOTICE, WANT_SHARDS};
+pub use fragmented_message::{Frame, WantShards};
 pub use limits::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, OVERHEAD_BYTES};
 pub use own_clock::Boot;
 pub use packet::Packet;
+use reassembler::Reassembler;
+use repair::Repairs;
 use replay_window::{Freshness, ReplayWindow, Timestamp};
+pub use sent_messages::SentMessages;
 
 struct Peer {
     key: LinkKey,
@@ -61,7 +69,7 @@ struct Peer {
 
 /// One host's or operator's end of its links with all its peers.
 ///
-/// Every time that a link is given is by the system's clock, counted from 1970.
+/// Every time that a link is given is by the system's clock, counted from 1970. Only those of repairs are not.
 pub struct Link {
     me: HostId,
     secret: LinkSecret,
@@ -84,6 +92,10 @@ pub struct Link {
     evicted_corrections: BTreeMap<(HostId, KeyPrefix), Timestamp>,
     clock_notice: Option<(HostId, Packet)>,
     reassembler: Reassembler,
+    repairs: Repairs,
+    wanted: Option<WantShards>,
+    /// The peers whose replay windows have grown since the last sweep.
+    wide: BTreeSet<HostId>,
 }
 
 /// Enough of a key that nobody can find the secret of another key with the same prefix. A stranger
@@ -114,6 +126,9 @@ impl Link {
             evicted_corrections: BTreeMap::new(),
             clock_notice: None,
             reassembler: Reassembler::default(),
+            repairs: Repairs::default(),
+            wanted: None,
+            wide: BTreeSet::new(),
         }
     }
 
@@ -167,7 +182,7 @@ impl Link {
         key_of: impl FnOnce(HostId) -> Option<LinkKey>,
     ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
         let (from, frame) = self.decrypt(datagram, true, key_of)?;
-        Ok((from, self.reassembler.accept(from, frame)?))
+        Ok((from, self.accept(from, frame)?))
     }
 
     /// Like [`Link::open`], for a peer that was found by discovery. The sender is given as the
@@ -179,7 +194,36 @@ impl Link {
     ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
         let (_, frame) =
             self.decrypt(datagram, false, |id| (id == peer.id).then_some(peer.link))?;
-        Ok((peer.provisional_id, self.reassembler.accept(peer.provisional_id, frame)?))
+        Ok((peer.provisional_id, self.accept(peer.provisional_id, frame)?))
+    }
+
+    fn accept(&mut self, from: HostId, frame: &[u8]) -> Result<Option<Vec<u8>>, Dropped> {
+        if frame.first() != Some(&WANT_SHARDS) {
+            return self.reassembler.accept(from, frame);
+        }
+        self.wanted = Some(WantShards::read_from_bytes(frame).map_err(|_| Dropped::Malformed)?);
+        Ok(None)
+    }
+
+    /// What the sender of the datagram that was just opened asks for, if anything. See [`SentMessages::answer`].
+    pub fn take_wanted(&mut self) -> Option<WantShards> {
+        self.wanted.take()
+    }
+
+    /// The requests to send for the lost parts of long messages. Call this after opening some datagrams, and at
+    /// [`Link::next_repair`]. `now` is by any steady clock, and `is_behind` says whether datagrams wait to be read.
+    pub fn repair(&mut self, now: Time, round_trip: Time, is_behind: bool) -> Vec<(HostId, Frame)> {
+        self.repairs.advance(now, round_trip, is_behind, &self.reassembler)
+    }
+
+    pub fn next_repair(&self, now: Time) -> Option<Time> {
+        let mut senders = self.long_senders(now, limits::REPAIR_GIVEN_UP_AFTER);
+        senders.next().map(|_| now + limits::REPAIR_AFTER)
+    }
+
+    /// The senders of the incomplete long messages that [`Link::repair`] has seen grow `within` this long.
+    pub fn long_senders(&self, now: Time, within: Time) -> impl Iterator<Item = HostId> {
+        self.repairs.senders(now.checked_sub(within))
     }
 
     /// The clock notice to send back, if [`Link::open`] has just refused a datagram as too old.
@@ -188,9 +232,12 @@ impl Link {
         self.clock_notice.take()
     }
 
-    /// Drops each incomplete message that has received no shard since the previous call.
-    pub fn drop_stalled_messages(&mut self) {
+    /// Drops each incomplete message that has received no shard since the previous call, and narrows the replay windows.
+    pub fn sweep(&mut self) {
         self.reassembler.drop_stalled();
+        for id in std::mem::take(&mut self.wide) {
+            self.peers.peek_mut(&id).into_iter().for_each(|peer| peer.received.narrow());
+        }
     }
 
     fn decrypt<'a>(
@@ -228,6 +275,7 @@ impl Link {
         if freshness != Freshness::Fresh {
             return Err(Dropped::Replayed);
         }
+        self.wide.extend(peer.received.is_wide().then_some(from));
         if let Some(peer) = uncached {
             self.cache(from, peer);
         }

@@ -1,7 +1,9 @@
 //! Every size and limit of the link, each with its reason.
 //!
-//! The link has no timers. Its caller decides how many peers' keys are cached, and how often
-//! [`crate::Link::drop_stalled_messages`] runs.
+//! Its caller decides how many peers' keys are cached, and how often
+//! [`crate::Link::sweep`] runs.
+
+use cordon_ledger::Time;
 
 // Sizes on the wire. Changing one of these changes the format in `docs/protocol.md`.
 
@@ -40,7 +42,7 @@ pub(crate) const QUERY_BYTES: usize = 640;
 /// 320 bytes, which leaves half of the answer for its other fields.
 pub const ADDRESSES_MAX: usize = 16;
 
-// Reassembly. When one of these limits is reached, the oldest incomplete message is dropped.
+// Reassembly. When one of these limits is reached, the incomplete message that is arriving most slowly is dropped.
 
 /// The memory for all incomplete messages, 12 MiB, which is nearly three of the largest size.
 pub(crate) const SHARDS_HELD_MAX: usize = (12 << 20) / SHARD_BYTES_MAX;
@@ -48,18 +50,49 @@ pub(crate) const SHARDS_HELD_MAX: usize = (12 << 20) / SHARD_BYTES_MAX;
 /// Bounds the list of incomplete messages, which is searched for every shard that arrives.
 pub(crate) const INCOMPLETE_MESSAGES_MAX: usize = 256;
 
-/// A sender that starts more messages than this loses its own oldest one. A single sender therefore
-/// cannot take all of the [`INCOMPLETE_MESSAGES_MAX`] places.
-pub(crate) const INCOMPLETE_MESSAGES_PER_SENDER_MAX: usize = 4;
+/// A sender that starts more messages than this loses its own slowest one. A single sender therefore cannot
+/// take all of the [`INCOMPLETE_MESSAGES_MAX`] places, and a window of a module's chunks can still arrive in any order.
+pub(crate) const INCOMPLETE_MESSAGES_PER_SENDER_MAX: usize = 40;
 
-/// How many delivered messages are remembered. Parity shards usually arrive just after their
-/// message is complete, and must not start that message again.
+/// How many delivered messages are remembered, of short ones and of long ones. Parity shards usually arrive just
+/// after their message is complete, and must not start that message again.
 pub(crate) const DELIVERED_MESSAGES_MAX: usize = 64;
+
+// Fetching the lost groups of a long message.
+
+/// The receiver begins once no shard of the message has come for this long.
+pub(crate) const REPAIR_AFTER: Time = Time::from_millis(25);
+/// One that has datagrams still to read waits longer, since the rest may be among those.
+pub(crate) const REPAIR_AFTER_IF_BEHIND: Time = Time::from_millis(500);
+/// It stops once none has come for this long. The protocol that wants the message then asks for it again.
+pub(crate) const REPAIR_GIVEN_UP_AFTER: Time = Time::from_secs(5);
+
+/// A group has 40 KB, so one sender 80 ms away gives 8 MB/s, and all of them have 1.3 MB in flight. Senders
+/// that never answer, such as liars and hosts of 0.2.0, draw 100 requests a second in all.
+pub(crate) const REPAIR_FETCH: cordon_fetch::Limits = cordon_fetch::Limits {
+    first_window: 4,
+    window_max: 16,
+    requests_max: 32,
+    margin: Time::from_millis(50),
+    timeouts_burst: 32,
+    timeout_cost: Time::from_millis(10),
+};
+
+/// A sender keeps a long message for this long after its last use, and keeps 32 MiB of them.
+pub(crate) const SENT_KEPT_FOR: Time = REPAIR_GIVEN_UP_AFTER;
+pub(crate) const SENT_FRAMES_MAX: usize = (32 << 20) / FRAME_BYTES_MAX;
+/// A receiver may fetch this many times the message's frames, which bounds what a liar can add to a sender's work.
+pub(crate) const RESENT_COPIES_MAX: usize = 3;
+/// For this long after a receiver's last request, the same message is not sent to it afresh.
+pub(crate) const FETCHING_FOR: Time = Time::from_secs(1);
 
 // Replay protection.
 
-/// A datagram is refused once this many later ones from its sender have been accepted. The window
-/// lets the shards of a 64 KiB message arrive in any order, and costs at most 1 KiB for each peer.
+/// A datagram is refused once this many later ones from its sender have been accepted. The window lets the shards
+/// of the largest message arrive in any order.
+pub(crate) const REPLAY_WINDOW_MAX: usize = 8192;
+/// Each sweep narrows the window to this, which costs 1 KiB for each peer. The rest of the memory is therefore
+/// bounded by the datagrams that a host can read between two sweeps.
 pub(crate) const REPLAY_WINDOW: usize = 128;
 
 /// A peer whose clock is ahead at all is noted as this many nanoseconds ahead at least, about 1 ms.

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use crate::limits::REPLAY_WINDOW;
+use crate::limits::{REPLAY_WINDOW, REPLAY_WINDOW_MAX};
 
 /// Nanoseconds since 1970.
 pub(crate) type Timestamp = u64;
@@ -50,9 +50,19 @@ impl ReplayWindow {
         };
         let Err(place) = found else { return Freshness::Duplicate };
         self.recent.insert(place, timestamp);
-        if self.recent.len() == REPLAY_WINDOW {
+        if self.recent.len() == REPLAY_WINDOW_MAX {
             self.floor = self.recent.pop_front().unwrap_or(self.floor);
         }
         Freshness::Fresh
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.recent.len() > REPLAY_WINDOW
+    }
+
+    pub fn narrow(&mut self) {
+        let excess = self.recent.len().saturating_sub(REPLAY_WINDOW);
+        self.floor = self.recent.drain(..excess).next_back().unwrap_or(self.floor);
+        self.recent.shrink_to_fit();
     }
 }

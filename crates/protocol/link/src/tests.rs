@@ -423,14 +423,14 @@ fn a_stalled_message_is_dropped_by_the_second_call_and_not_the_first() {
     for calls in [1, 2] {
         let (mut datagrams, mut receiver) = (send(&mut link(0), 1, &[7; 2000]), link(1));
         assert_eq!(receiver.open(&mut datagrams[0], key), Ok((HostId(0), None)));
-        (0..calls).for_each(|_| receiver.drop_stalled_messages());
+        (0..calls).for_each(|_| receiver.sweep());
         assert_eq!(receiver.open(&mut datagrams[1], key).unwrap().1.is_some(), calls == 1);
     }
 }
 
 #[test]
 fn more_large_messages_at_once_than_fit_in_memory_do_not_all_fail() {
-    let mut reassembler = fragmented_message::Reassembler::default();
+    let mut reassembler = Reassembler::default();
     let frames = Frame::split_without_parity(&vec![7; 4 << 20]);
     let interleaved =
         frames.iter().flat_map(|frame| (0..11).map(move |from| (HostId(from), frame)));

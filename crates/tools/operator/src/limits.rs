@@ -124,6 +124,12 @@ pub const RETRY_FETCH: cordon_fetch::Limits = cordon_fetch::Limits {
 /// Retries end when no candidate has arrived for this long. It outlasts a pause of some seconds.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A long reply is on its way until none of it has come for this long.
+pub const LONG_REPLY_GAP: Duration = Duration::from_secs(2);
+
+/// A survey waits this long in all for such replies, which is enough for 31 of the largest at 20 Mbit/s.
+pub const LONG_REPLIES_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// How many signatures' inputs are requested from every member at once. With 31 members and inputs of
 /// 64 KiB, the replies about fill the socket's buffer.
 pub const COPIES_AT_ONCE: usize = 4;

@@ -5,7 +5,7 @@
 //! log. So each datagram is sent under every identity, and any of them may open one that arrives.
 
 use cordon_ledger::{HostId, LinkKey, Time};
-use cordon_link::{Dropped, Frame, Link, Packet};
+use cordon_link::{Dropped, Frame, Link, Packet, WantShards};
 
 /// Oldest first, and never empty.
 pub(crate) struct Links(pub Vec<Link>);
@@ -41,7 +41,19 @@ impl Links {
         self.0.iter_mut().for_each(|link| link.set_peers_max(peers_max));
     }
 
-    pub fn drop_stalled_messages(&mut self) {
-        self.0.iter_mut().for_each(Link::drop_stalled_messages);
+    pub fn take_wanted(&mut self) -> Option<WantShards> {
+        self.0.iter_mut().find_map(Link::take_wanted)
+    }
+
+    pub fn repair(&mut self, now: Time, round_trip: Time, is_behind: bool) -> Vec<(HostId, Frame)> {
+        self.0.iter_mut().flat_map(|link| link.repair(now, round_trip, is_behind)).collect()
+    }
+
+    pub fn next_repair(&self, now: Time) -> Option<Time> {
+        self.0.iter().filter_map(|link| link.next_repair(now)).min()
+    }
+
+    pub fn sweep(&mut self) {
+        self.0.iter_mut().for_each(Link::sweep);
     }
 }

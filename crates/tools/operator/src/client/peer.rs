@@ -17,7 +17,7 @@ use cordon_ledger::{Digest, Fleet, HostId, LinkKey, Time, encode};
 use cordon_link::discovery::{Answer, EnrolmentState, Question, is_discovery};
 use cordon_link::{
     Bootstrap, BootstrapPeer, DATAGRAM_BYTES_MAX, DerivedKeys, Dropped, Frame, Link, LinkSecret,
-    Packet, WIRE_VERSION,
+    Packet, SentMessages, WIRE_VERSION,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -84,6 +84,9 @@ pub(crate) struct Peer {
     reported_numbers: BTreeMap<HostId, Option<u8>>,
     /// A link for each id that this peer has used. There are at most 256 operators' ids.
     links: BTreeMap<HostId, Link>,
+    sent: SentMessages,
+    /// Repairs of long messages go by the time since this.
+    began: Instant,
     /// The keys that each new link starts with.
     pub derived: Arc<DerivedKeys>,
     pub bootstrap: Bootstrap,
@@ -101,6 +104,8 @@ impl Peer {
             me: None,
             reported_numbers: BTreeMap::new(),
             links: BTreeMap::new(),
+            sent: SentMessages::default(),
+            began: Instant::now(),
             derived: Arc::default(),
             bootstrap,
             attempts: Attempts::default(),
@@ -190,22 +195,52 @@ impl Peer {
         to: impl IntoIterator<Item = HostId>,
         message: &Message,
     ) {
-        let frames = Frame::split(&encode(message));
+        let (bytes, now) = (encode(message), self.began.elapsed());
+        let frames = Arc::from(Frame::split(&bytes));
         for to in to {
-            let Some((id, key, address)) = self.route(fleet, to) else { continue };
-            for frame in &frames {
-                let Some(link) = self.link_with(to) else { break };
-                let datagram = link.encrypt(wall_clock(), id, key, frame);
-                self.socket.send(address, &datagram);
+            if !self.sent.is_being_fetched(now, to, &bytes) {
+                self.sent.keep(now, to, &frames);
+                self.send_frames(fleet, to, &frames);
             }
         }
+    }
+
+    fn send_frames(&mut self, fleet: Option<&Fleet>, to: HostId, frames: &[Frame]) {
+        let Some((id, key, address)) = self.route(fleet, to) else { return };
+        for frame in frames {
+            let Some(link) = self.link_with(to) else { break };
+            let datagram = link.encrypt(wall_clock(), id, key, frame);
+            self.socket.send(address, &datagram);
+        }
+    }
+
+    /// Returns when to call this again, if no datagram comes first.
+    fn ask_for_lost_shards(&mut self, fleet: Option<&Fleet>) -> Option<Instant> {
+        let (now, round_trip) = (self.began.elapsed(), fleet?.genesis().round_trip);
+        let requests = self.links.values_mut().flat_map(|link| link.repair(now, round_trip, false));
+        for (to, frame) in Vec::from_iter(requests) {
+            self.send_frames(fleet, to, &[frame]);
+        }
+        self.links.values().find_map(|link| Some(self.began + link.next_repair(now)?))
+    }
+
+    /// The hosts from which a long message is on its way.
+    pub fn long_senders(&self) -> impl Iterator<Item = HostId> {
+        let now = self.began.elapsed();
+        self.links.values().flat_map(move |link| link.long_senders(now, limits::LONG_REPLY_GAP))
     }
 
     /// Returns the next message or discovery answer, or `None` at `until`. It also answers the
     /// challenge with which a host checks this peer's address before it sends a large reply.
     pub fn receive(&mut self, fleet: Option<&Fleet>, until: Instant) -> Option<Received> {
         loop {
-            let (mut datagram, source) = self.socket.receive(until)?;
+            let wake = self.ask_for_lost_shards(fleet).map_or(until, |due| due.min(until));
+            let Some((mut datagram, source)) = self.socket.receive(wake) else {
+                if wake == until {
+                    return None;
+                }
+                continue;
+            };
             if is_discovery(&datagram) {
                 if let Some(version) = self.bootstrap.other_version(source, &datagram)
                     && self.other_versions.len() < limits::OTHER_VERSIONS_MAX
@@ -246,6 +281,10 @@ impl Peer {
             }
             opened => opened.ok()?,
         };
+        if let Some(want) = self.links.values_mut().find_map(Link::take_wanted) {
+            let frames = self.sent.answer(self.began.elapsed(), from, want);
+            self.send_frames(fleet, from, &frames);
+        }
         Some((from, Message::decode(&bytes?)?))
     }
 

@@ -23,11 +23,15 @@ struct Survey<'a, T> {
     read: &'a (dyn Fn(HostId, Message) -> Option<(usize, T)> + Sync),
     passes: u32,
     timeout: Duration,
+    /// Whether a reply may hold an input. No other survey waits for a long message, with which a liar could hold it up.
+    has_long_replies: bool,
 }
 
 impl<T> Survey<'_, T> {
     fn run(&self, peer: &mut Peer, mut silent: BTreeSet<Ask>) -> Vec<(HostId, T)> {
         let mut answers = Vec::with_capacity(silent.len());
+        let long_until =
+            self.has_long_replies.then(|| Instant::now() + limits::LONG_REPLIES_TIMEOUT);
         for pass in 1..=self.passes {
             // Each pass asks in the same order, so no host is asked again much sooner than this.
             let next_pass = Instant::now() + self.timeout.min(limits::SURVEY_PASS_GAP);
@@ -43,8 +47,11 @@ impl<T> Survey<'_, T> {
                     None if pass < self.passes => gap.max(next_pass),
                     None => Instant::now() + self.timeout,
                 };
+                let is_last = bursts.peek().is_none();
                 while !silent.is_empty()
-                    && let Some(received) = peer.receive(Some(self.fleet), until)
+                    && let Some(received) = peer.receive(Some(self.fleet), until).or_else(|| {
+                        self.receive_long_reply(peer, &silent, long_until.filter(|_| is_last)?)
+                    })
                 {
                     if let Received::Message(from, message) = received
                         && let Some((number, answer)) = (self.read)(from, message)
@@ -57,6 +64,22 @@ impl<T> Survey<'_, T> {
             }
         }
         answers
+    }
+
+    /// Goes on receiving while a long message is on its way from one of the `silent` hosts.
+    fn receive_long_reply(
+        &self,
+        peer: &mut Peer,
+        silent: &BTreeSet<Ask>,
+        until: Instant,
+    ) -> Option<Received> {
+        while Instant::now() < until && peer.long_senders().any(|it| silent.contains(&(it, 0))) {
+            let received = peer.receive(Some(self.fleet), Instant::now() + self.timeout);
+            if received.is_some() {
+                return received;
+            }
+        }
+        None
     }
 }
 
@@ -107,7 +130,10 @@ impl Session {
         read: impl Fn(HostId, Message) -> Option<(usize, T)> + Sync,
     ) -> Vec<(HostId, T)> {
         let (fleet, lanes) = self.lanes(asks.len() >= limits::SURVEY_LANES_FROM);
-        let survey = &Survey { fleet, question: &question, read: &read, passes, timeout };
+        let has_long_replies =
+            asks.first().is_some_and(|&ask| matches!(question(ask), Message::WantEvidence(_)));
+        let survey =
+            &Survey { fleet, question: &question, read: &read, passes, timeout, has_long_replies };
         let width = lanes.len();
         let share =
             |lane| asks.iter().copied().filter(|ask| ask.0.0 as usize % width == lane).collect();
