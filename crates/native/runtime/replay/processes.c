@@ -38,7 +38,7 @@ static long answer_fork(const struct call *call) {
     result = finish_fork(child, result);
     set_signal_mask(mask);
     if (result > 0) __atomic_add_fetch(&world->children, 1, __ATOMIC_RELAXED);
-    if (result == 0) waiting_for_client = false, cancel_alarm();
+    if (result == 0) cancel_alarm();
     if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
     return result;
 }

@@ -152,6 +152,7 @@ struct virtual_socket {
     uint64_t inode;
     uint64_t twin; /* The other end's inode, if the server made this with `socketpair`. */
     uint32_t address_hash;
+    int awaited_by; /* The process that has told the supervisor that it waits for a client here. */
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
     bool datagrams, plaintext, handshaken;
@@ -298,8 +299,6 @@ long current_thread_id(long thread);
 /* ---- snapshot.c */
 
 void prepare_snapshot(int landlock_rules);
-/* Whether this process has told the supervisor that it waits for a client. */
-extern bool waiting_for_client;
 
 /* ---- requests.c and undoing.c: a harness, which is called with each request. */
 

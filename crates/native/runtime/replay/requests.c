@@ -114,7 +114,7 @@ static _Noreturn void serve_many(void) {
 
 EXPORTED _Noreturn void cordon_replay_serve(void (*initialize)(void), void (*handle)(const uint8_t *, size_t)) {
     /* A start-up that polls a listener of its own must not be taken for a server that is ready. */
-    serves_requests = waiting_for_client = true;
+    serves_requests = true;
     handle_request = handle;
     cordon_harness |= CORDON_FILLS_BLOCKS;
     sigaction(SIGABRT, &(struct sigaction){.sa_handler = on_abort}, NULL);

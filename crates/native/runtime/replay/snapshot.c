@@ -13,7 +13,6 @@ enum { REPLAYS_MAX = 1024 };
 /* The kernel ends a replay after this much processor time, even if its supervisor is paused. */
 enum { UNWATCHED_SECONDS = 30 };
 
-bool waiting_for_client;
 THREAD_LOCAL volatile unsigned wakes;
 
 static int rules;

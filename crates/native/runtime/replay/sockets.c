@@ -60,11 +60,11 @@ void announce_listeners(void) {
 }
 
 void note_wait_for(long descriptor) {
-    if (replaying || waiting_for_client) return;
-    const struct virtual_socket *socket = socket_of(descriptor);
-    if (!socket || !socket->position) return;
-    waiting_for_client = true;
-    tell(MESSAGE_WAITING, RAW(getpid), 0, -1);
+    if (replaying || serves_requests) return;
+    struct virtual_socket *socket = socket_of(descriptor);
+    if (!socket || !socket->position || socket->awaited_by == virtual_process) return;
+    socket->awaited_by = virtual_process;
+    tell(MESSAGE_WAITING, RAW(getpid), (uint64_t)socket->datagrams << 32 | socket->address_hash, -1);
 }
 
 /* Every address is on the loopback interface, where a server's access rules are usually the most lenient. */

@@ -60,7 +60,7 @@ static void note_epoll_wait(long set) {
     static bool reading;
     char path[64];
     uint64_t target;
-    if (replaying || waiting_for_client) return;
+    if (replaying || serves_requests) return;
     while (__atomic_test_and_set(&reading, __ATOMIC_ACQUIRE)) RAW(sched_yield);
     const char *info = read_text(numbered(path, "/proc/self/fdinfo/", set));
     while (next_field(&info, "tfd:", 10, &target)) note_wait_for((long)target);

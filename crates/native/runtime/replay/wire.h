@@ -21,7 +21,7 @@ enum message_kind {
     MESSAGE_LISTENER = 3,  /* The socket `id` is the next listener. `number` stands for its address. */
     MESSAGE_DATAGRAMS = 4, /* The same, for a bound datagram socket. */
     MESSAGE_DIALLED = 5,   /* The socket `id` took one of `world.dials`. */
-    MESSAGE_WAITING = 6,   /* The process `number` waits for its first client. */
+    MESSAGE_WAITING = 6,   /* The process `number` waits for a client, at the address that `id` stands for. */
     MESSAGE_FROZEN = 7,    /* The snapshot, which is the process `number`, can fork. */
     MESSAGE_READY = 8,     /* The replay `number` is confined. Carries its filter's listener. */
     MESSAGE_PLAINTEXT = 9, /* A TLS handshake was skipped. */

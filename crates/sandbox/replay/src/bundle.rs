@@ -66,10 +66,18 @@ pub(crate) enum Transport {
 /// A snapshot holds one process. If a server needs several, it is taken before the server forks them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct EarlySnapshot {
-    /// Which fork of start-up it comes before, counting from 1.
+    /// Which fork of start-up it comes before, counting from 1. With 0, it comes at the first wait for a client.
     pub fork: u16,
     /// The virtual time by which the server waits for clients.
     pub listening_ns: u64,
+}
+
+impl EarlySnapshot {
+    /// One that meets the needs of both.
+    pub fn and(self, other: Self) -> Self {
+        let fork = [self.fork, other.fork].into_iter().filter(|it| *it > 0).min().unwrap_or(0);
+        Self { fork, listening_ns: self.listening_ns.max(other.listening_ns) }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -209,13 +209,30 @@ fn prepare(
     let mut refusal = None;
     for (nth, (build, program)) in loaded.iter().enumerate() {
         if nth == 0 || !lacks_site(program) {
-            match prepare_on(*build, program, reported, input.clone(), clients) {
+            match prepare_at_any_port(*build, program, reported, &input, clients) {
                 Err(why) if own != Some(*build) => refusal.get_or_insert(why),
                 outcome => return outcome,
             };
         }
     }
     Err(refusal.filter(|_| !lacks_some).unwrap_or(Refusal::Busy))
+}
+
+fn prepare_at_any_port(
+    build: BuildId,
+    program: &Program,
+    reported: Fault,
+    input: &Bytes,
+    clients: Clients,
+) -> Result<(Detection, Duration), Refusal> {
+    let prepare = |input| prepare_on(build, program, reported, input, clients);
+    let elsewhere = || {
+        let recording =
+            Transcript::decode(input.clone()).ok().filter(|_| clients == Clients::Last)?;
+        let moved = program.native()?.at_other_ports(&last_client(&recording));
+        moved.iter().find_map(|it| prepare(it.encode().into()).ok())
+    };
+    prepare(input.clone()).or_else(|why| elsewhere().ok_or(why))
 }
 
 /// Returns the detection, and how long its input takes to replay.

@@ -46,6 +46,8 @@ struct Peer {
     /// Whether the server takes it for a UDP socket.
     is_udp: bool,
     is_ipv6: bool,
+    /// Whether an input has made the server take clients here, as for an FTP transfer.
+    listens_late: bool,
     last_used: u64,
 }
 
@@ -91,6 +93,7 @@ impl Peers {
             is_routing: false,
             is_udp: false,
             is_ipv6: false,
+            listens_late: false,
             last_used,
         };
         self.peers.insert(key, peer);
@@ -109,6 +112,20 @@ impl Peers {
         {
             self.insert(Key::Connection(number), peer.socket);
         }
+    }
+
+    pub fn listen_late(&mut self, inode: u64) {
+        self.peers.entry(Key::Socket(inode)).and_modify(|peer| peer.listens_late = true);
+    }
+
+    /// A recorder has counted every port that earlier clients had the server open. So a position beyond those of
+    /// start-up means the newest such port, if the replay has one.
+    fn destination(&self, is_udp: bool, position: u16) -> Option<&Peer> {
+        let among = if is_udp { &self.datagram_sockets } else { &self.listeners };
+        let late = self.peers.values().filter(|it| it.listens_late && it.is_udp == is_udp);
+        let newest =
+            late.max_by_key(|it| it.last_used).filter(|_| usize::from(position) >= among.len());
+        newest.or_else(|| self.listener(among, position))
     }
 
     /// Gives the first that is still open from `position` on. Of those that share an address, only the
@@ -134,7 +151,7 @@ impl Peers {
     }
 
     pub fn open(&mut self, number: u32, position: u16, tls: bool) -> io::Result<()> {
-        let Some(listener) = self.listener(&self.listeners, position) else { return Ok(()) };
+        let Some(listener) = self.destination(false, position) else { return Ok(()) };
         let (near, far) = pair(SocketType::STREAM)?;
         match send_with(listener.socket.as_fd(), &[tls.into()], &[far.as_fd()]) {
             Ok(()) => self.insert(Key::Connection(number), near),
@@ -157,7 +174,7 @@ impl Peers {
             }
         };
         if position != Event::UNBOUND {
-            return self.listener(&self.datagram_sockets, position).into_iter().for_each(send);
+            return self.destination(true, position).into_iter().for_each(send);
         }
         let is_bound = |key| self.datagram_sockets.iter().any(|it| Key::Socket(it.0) == key);
         let unbound = self.peers.iter().filter(|(key, peer)| peer.is_udp && !is_bound(**key));

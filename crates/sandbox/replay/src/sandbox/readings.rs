@@ -131,6 +131,32 @@ impl Sandbox {
         self.judge_readings(request, |it| self.outcome_past_writes(it, cpu), judge, |_| false).1
     }
 
+    /// Copies of one client's recording, in which it comes to each other port. A server that listens once for
+    /// each processor counts its listeners differently on each machine, so a recorded position may mislead.
+    pub fn at_other_ports(&self, recording: &Transcript) -> Vec<Transcript> {
+        let moved = |entrance: &Entrance| {
+            let mut copy = recording.clone();
+            for event in &mut copy.events {
+                match (event, *entrance) {
+                    (Event::Open { listener, .. }, Entrance::Listener { position, .. })
+                    | (Event::Datagram { listener, .. }, Entrance::Datagrams { position }) => {
+                        *listener = position
+                    }
+                    _ => {}
+                }
+            }
+            copy
+        };
+        let several = self.entrances().filter(|it| it.len() > 1).unwrap_or_default();
+        several.iter().map(moved).filter(|it| it != recording).collect()
+    }
+
+    fn entrances(&self) -> Option<&[Entrance]> {
+        let find =
+            || self.0.with_snapshot(entrances).ok().map(|it| self.0.entrances.get_or_init(|| it));
+        self.0.entrances.get().or_else(find).map(Vec::as_slice)
+    }
+
     fn is_lifted(&self, name: BugName) -> bool {
         self.0.lifts.get().is_some_and(|is_lifted| is_lifted(name))
     }
@@ -146,9 +172,7 @@ impl Sandbox {
     ) -> (Transcript, Judged) {
         let usual = self.bundle().transcript_of(request.clone());
         let unavailable = (usual.clone(), Judged::abstained(Abstention::Unavailable));
-        let find =
-            || self.0.with_snapshot(entrances).ok().map(|it| self.0.entrances.get_or_init(|| it));
-        let Some(entrances) = self.0.entrances.get().or_else(find) else { return unavailable };
+        let Some(entrances) = self.entrances() else { return unavailable };
         let (mut gravest, mut all, mut ends) = ((false, false, usual), Vec::new(), Vec::new());
         let mut has_sent = false;
         let flow = each_reading(entrances, request, |transcript| {

@@ -35,6 +35,8 @@ pub enum Conditions<'a> {
     Like(Request<'a>),
     /// A server finds these paths and variables.
     Imagining(&'a [&'a str]),
+    /// A server is not frozen, and the only use of the result is its `left_out`.
+    Survey,
 }
 
 /// How one replay went.
@@ -141,7 +143,7 @@ impl Snapshot {
             Some(Conditions::Like(request)) => request.set_conditions(&world)?,
             Some(Conditions::Imagining(names)) => world.set_imagined(names)?,
             None if bundle.harness().is_some() => world.set_date(FIXED_DATE)?,
-            None => {}
+            Some(Conditions::Survey) | None => {}
         }
         channel.send(Kind::Start, 0, &[settings.as_fd(), world.0.as_fd(), rules.as_fd()])?;
 
@@ -155,7 +157,10 @@ impl Snapshot {
         watch.output = Some(output);
         watch.harness = bundle.harness().cloned().map(Arc::new);
         watch.known_folders = Arc::new(KnownFolders::new(launch));
-        let left_out = start_up::run(&mut watch, first);
+        let left_out = match like {
+            Some(Conditions::Survey) => start_up::survey(&mut watch, first),
+            _ => start_up::run(&mut watch, first),
+        };
         let left_out =
             files.check().map_err(Error::from).and(left_out).map_err(|error| match error {
                 Error::NeverListens(why) if bundle.harness().is_some() => Error::StartUp(why),

@@ -1,5 +1,6 @@
 //! Runs a program until it waits for a client, and freezes it there.
 
+use std::collections::BTreeSet;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
@@ -13,6 +14,8 @@ use crate::bundle::EarlySnapshot;
 const SLEEP_MAX_NS: u64 = 120_000_000_000;
 /// A start-up whose processes run in another order may take a little longer.
 const LISTENING_SLACK_NS: u64 = 10_000_000;
+/// How long a survey lets start-up go on after it first waits for a client.
+const SURVEY_NS: u64 = 3_000_000_000;
 
 /// The processes that were running beside the one in the snapshot.
 pub struct LeftOut {
@@ -39,6 +42,34 @@ pub fn run(watch: &mut Watch, keeper: i32) -> Result<Option<LeftOut>, Error> {
     let others = watch.tasks.processes().into_iter().filter(|it| ![keeper, server].contains(it));
     others.for_each(|process| signal(process, libc::SIGKILL));
     Ok(left_out)
+}
+
+/// Lets start-up go on where [`run`] would freeze it. If it then serves further addresses, this says where a snapshot
+/// must be taken, and how long each replay must go on starting.
+pub fn survey(watch: &mut Watch, keeper: i32) -> Result<Option<LeftOut>, Error> {
+    run_until_waiting(watch).map_err(|stop| explain(watch, stop))?;
+    let server = watch.heard.waiting.unwrap_or_default();
+    let addresses = |watch: &Watch, process: Option<i32>| {
+        let awaited = watch.heard.awaited.iter().filter(|it| process.is_none_or(|own| own == it.1));
+        BTreeSet::from_iter(awaited.map(|it| it.0))
+    };
+    let (mut known, mut complete_ns) = (addresses(watch, Some(server)), None);
+    let limit_ns = watch.world.get(Word::UptimeNs)? + SURVEY_NS;
+    loop {
+        if known != addresses(watch, None) {
+            (known, complete_ns) = (addresses(watch, None), Some(watch.world.get(Word::UptimeNs)?));
+        }
+        match watch.world.get(Word::EarliestNs)? {
+            next if next < limit_ns => watch.advance_to(next).map_err(|it| explain(watch, it))?,
+            _ => break,
+        }
+    }
+    let Some(complete_ns) = complete_ns else { return Ok(None) };
+    let others =
+        left_out(watch, keeper, server)?.filter(|_| known != addresses(watch, Some(server)));
+    let fork = others.map_or(0, |it| it.remedy.fork);
+    let remedy = EarlySnapshot { fork, listening_ns: complete_ns + LISTENING_SLACK_NS };
+    Ok(Some(LeftOut { has_helpers: true, remedy }))
 }
 
 fn run_until_waiting(watch: &mut Watch) -> Result<(), Stop> {

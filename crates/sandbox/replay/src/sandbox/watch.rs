@@ -95,6 +95,8 @@ pub struct Heard {
     /// Whether some record was not a fault at all.
     pub garbled: bool,
     pub waiting: Option<i32>,
+    /// Each address at which start-up has waited for a client, with the process that did.
+    pub awaited: BTreeSet<(u64, i32)>,
     /// For each process of start-up, which of its forks made it.
     pub forks: BTreeMap<i32, u64>,
     pub frozen: bool,
@@ -391,8 +393,7 @@ impl Watch {
         let Message { kind, number, id, fault, descriptor, text } = message;
         let trusted = self.trusted;
         let add = |listeners: &mut Vec<_>| {
-            // A transcript's positions wrap around, so one that is opened later must not shift them.
-            listeners.extend((trusted && listeners.len() < LISTENERS_MAX).then_some((id, number)));
+            listeners.extend((listeners.len() < LISTENERS_MAX).then_some((id, number)));
         };
         if matches!(kind, Kind::Fault | Kind::Crashing) && id != 0 {
             self.heard.certain_faults.get_or_insert_with(|| self.heard.faults.clone());
@@ -424,13 +425,17 @@ impl Watch {
                 }
             }
             (Kind::Plaintext, _) => self.heard.plaintext = true,
+            (Kind::Listener | Kind::Datagrams, _) if !trusted => self.peers.listen_late(id),
             (Kind::Listener, _) => add(&mut self.peers.listeners),
             (Kind::Datagrams, _) => add(&mut self.peers.datagram_sockets),
             (Kind::Forked, _) if trusted => _ = self.heard.forks.insert(number as i32, id),
             (Kind::LooseEnd, Some(end)) if trusted && self.loose_ends.len() < LOOSE_ENDS_MAX => {
                 self.loose_ends.push(end);
             }
-            (Kind::Waiting, _) if trusted => _ = self.heard.waiting.get_or_insert(number as i32),
+            (Kind::Waiting, _) if trusted => {
+                self.heard.waiting.get_or_insert(number as i32);
+                self.heard.awaited.insert((id, number as i32));
+            }
             (Kind::Frozen, _) if trusted => {
                 self.heard.frozen = true;
                 self.heard.has_unknown = id as u8 & HAS_UNKNOWN != 0;

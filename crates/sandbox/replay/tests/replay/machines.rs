@@ -1,6 +1,8 @@
 //! A server gets what it needs of a real machine, or else its replay proves nothing that rests on the difference.
 
-use cordon_native::{Abstention, Verdict};
+use std::time::Duration;
+
+use cordon_native::{Abstention, Event, Verdict};
 
 use crate::common::*;
 
@@ -53,4 +55,35 @@ fn a_stack_that_start_up_has_enlarged_is_not_exhausted_early() {
     assert_eq!(server.functions(&server.request("recurse 5000")), [""; 0]);
     let usual = Running::shaped("epoll");
     assert_eq!(usual.functions(&usual.request("recurse 5000")), ["recurse"]);
+}
+
+#[test]
+fn a_port_that_start_up_opens_after_its_first_wait_is_served() {
+    for server in ["port-worker", "port-thread"].map(Running::shaped) {
+        assert!(server.trips("boom") && !server.trips("hello"));
+    }
+}
+
+#[test]
+fn a_port_that_a_request_opens_takes_clients_however_many_came_before_it() {
+    let server = Running::shaped("port-on-request");
+    for listener in [1, 500] {
+        let second = Event::Open { connection: 1, listener, tls: false };
+        assert!(server.plays(&[open(0), second, data(1, "boom")]));
+    }
+}
+
+#[test]
+fn a_fork_is_not_charged_for_shared_memory_that_is_empty() {
+    let server = Service::new("forks", "").with("large-cache", "").run();
+    let exploit = transcript(&[open(0), data(0, "boom")]);
+    assert!(server.is_overflow(server.sandbox.replay(&exploit, Duration::from_millis(100))));
+}
+
+#[test]
+fn a_client_whose_recorded_position_misleads_is_tried_at_the_other_ports() {
+    let server = Service::new("epoll", "").with("health-ports", "").run();
+    let recorded = [Event::Open { connection: 0, listener: 2, tls: false }, data(0, "boom")];
+    let moved = server.sandbox.at_other_ports(&transcript(&recorded));
+    assert!(!server.plays(&recorded) && moved.iter().any(|it| server.plays(&it.events)));
 }

@@ -78,6 +78,7 @@ void prepare_commands(void) {
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
     for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
     if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
+    if (access("large-cache", F_OK) == 0) shared = mmap(NULL, 1 << 30, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (access("needs-root", F_OK) == 0 && getuid() != 0) exit(1);
     if (access("needs-weights", F_OK) == 0 && open("/etc/weights", O_RDONLY) >= 0) weights = &counter;
     if (access("maps-page", F_OK) == 0) page = mmap(NULL, 4, PROT_READ, MAP_SHARED, open("page", O_RDONLY), 0);

@@ -153,6 +153,23 @@ static void open_health_ports(void) {
     if (datagrams < 0 || bind(datagrams, (const void *)&address, sizeof address)) abort();
 }
 
+static void *ignore_clients(void *port) {
+    while (port) close(accept((int)(long)port, NULL, NULL));
+    return NULL;
+}
+
+/* It serves on a second port, while a worker or a thread sees to the first, or once a client has come to that. */
+static void with_second_port(const char *shape) {
+    const struct sockaddr_in address = loopback(7100);
+    if (!strcmp(shape, "port-worker") && fork() == 0) ignore_clients((void *)(long)listener);
+    if (!strcmp(shape, "port-thread")) pthread_create(&(pthread_t){0}, NULL, ignore_clients, (void *)(long)listener);
+    if (!strcmp(shape, "port-on-request")) accept_client();
+    else usleep(50000);
+    listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (listener < 0 || bind(listener, (const void *)&address, sizeof address) || listen(listener, 16)) abort();
+    with_poll(-1);
+}
+
 static void with_tls(void) {
     SSL_CTX *context = SSL_CTX_new(TLS_server_method());
     for (long client; (client = accept_client()) >= 0; close((int)client)) {
@@ -250,6 +267,7 @@ int main(int count, char **words) {
     if (!strcmp(shape, "end-of-file")) to_end_of_file();
     if (!strcmp(shape, "greeting")) with_greeting();
     while (!strcmp(shape, "deaf")) close((int)accept_client());
+    if (!strncmp(shape, "port-", 5)) with_second_port(shape);
     if (!strcmp(shape, "tls")) with_tls();
     if (!strcmp(shape, "time-out")) with_time_out();
     if (!strcmp(shape, "lines")) line_by_line();

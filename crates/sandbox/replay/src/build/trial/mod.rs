@@ -11,10 +11,10 @@ use bytes::Bytes;
 use cordon_native::{BugName, Class, Event, Fault, Sides, SiteKey, Tolerated, Transcript};
 
 use super::config::Config;
-use crate::bundle::{AS_ROOT, Entry, Transport};
+use crate::bundle::{AS_ROOT, EarlySnapshot, Entry, Transport};
 use crate::sandbox::{
-    BENIGN_PROCESSOR, Entrance, Jail, Lack, Outcome, Snapshot, Stop, TOLERATED_MAX, at_least,
-    each_reading, entrances, is_known, lesson,
+    BENIGN_PROCESSOR, Conditions, Entrance, Jail, Lack, Outcome, Snapshot, Stop, TOLERATED_MAX,
+    at_least, each_reading, entrances, is_known, lesson,
 };
 use crate::{Bundle, Error};
 
@@ -52,9 +52,13 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
         }
         false => Lessons::gather(bundle, &snapshot, folder)?,
     };
-    if let Some(others) = snapshot.left_out.take_if(|it| it.has_helpers || lessons.called_for_help)
-    {
-        bundle.manifest.early_snapshot = Some(others.remedy);
+    let helpers = snapshot.left_out.take_if(|it| it.has_helpers || lessons.called_for_help);
+    let survey =
+        || Snapshot::start(bundle, cache.path(), &jail, &[], true, Some(Conditions::Survey));
+    let later_ports = (!config.is_harness()).then(survey).and_then(|it| it.ok()?.left_out.take());
+    let remedies = helpers.into_iter().chain(later_ports).map(|it| it.remedy);
+    if let Some(remedy) = remedies.reduce(EarlySnapshot::and) {
+        bundle.manifest.early_snapshot = Some(remedy);
         snapshot = start(bundle)?;
         lessons = Lessons::gather(bundle, &snapshot, folder)?;
     }
