@@ -45,9 +45,10 @@ EXPORTED char *getenv(const char *name) {
     for (char **it = environ; length && it && *it; it++)
         if (strncmp(*it, name, length) == 0 && (*it)[length] == '=') return *it + length + 1;
     if (!world || serves_requests || !is_in_program(__builtin_return_address(0))) return NULL;
-    char text[NAME_BYTES] = "$";
-    strncat(text, name, sizeof text - 2);
-    if (is_imagined(text)) return "1";
-    note_missing(text, false);
+    char wild[NAME_BYTES] = "!$";
+    strncat(wild, name, sizeof wild - 3);
+    if (is_imagined(wild)) return (char *)1;
+    if (is_imagined(wild + 1)) return "1";
+    note_missing(wild + 1, false);
     return NULL;
 }

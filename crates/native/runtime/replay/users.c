@@ -12,8 +12,8 @@ enum { ROOT = 0, ORDINARY_USER = 1000, GROUPS_MAX = 1024, REAL = 0, EFFECTIVE, S
 
 uid_t first_user;
 static id_t users[KINDS], groups[KINDS];
-/* Whether the first user still counts as root does. */
-static bool may_change = true;
+/* A bit for each of the user's ids that the server has never set. It would still be root's on a real machine. */
+static unsigned untouched = (1 << KINDS) - 1;
 static gid_t other_groups[GROUPS_MAX];
 static unsigned other_group_count;
 static struct __user_cap_data_struct capabilities[2];
@@ -31,7 +31,7 @@ void choose_user(void) {
 }
 
 static bool is_privileged(int capability) {
-    return users[EFFECTIVE] == ROOT || (may_change && users[EFFECTIVE] == first_user) ||
+    return users[EFFECTIVE] == ROOT || (untouched && users[EFFECTIVE] == first_user) ||
            capabilities[0].effective >> capability & 1;
 }
 
@@ -48,10 +48,9 @@ static long change(id_t ids[KINDS], const id_t wanted[KINDS]) {
     const bool may = is_privileged(ids == users ? CAP_SETUID : CAP_SETGID);
     const bool was_root = users[EFFECTIVE] == ROOT, had_root = has(users, ROOT);
     for (int kind = 0; kind < KINDS; kind++)
-        if (wanted[kind] != UNCHANGED && !has(ids, wanted[kind]) && !may) return -EPERM;
+        if (wanted[kind] != UNCHANGED && !has(ids, wanted[kind]) && !may && !(wanted[kind] == ROOT && untouched)) return -EPERM;
     for (int kind = 0; kind < KINDS; kind++)
-        if (wanted[kind] != UNCHANGED) ids[kind] = wanted[kind];
-    if (ids == users && wanted[REAL] != UNCHANGED) may_change = false;
+        if (wanted[kind] != UNCHANGED) ids[kind] = wanted[kind], untouched &= ~((ids == users) << kind);
     for (size_t half = 0; half < COUNT(capabilities); half++) {
         if (had_root && !has(users, ROOT) && !keeps_capabilities()) capabilities[half].permitted = 0;
         if (was_root != (users[EFFECTIVE] == ROOT)) capabilities[half].effective = was_root ? 0 : capabilities[half].permitted;

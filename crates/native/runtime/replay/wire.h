@@ -104,7 +104,8 @@ struct world {
     uint8_t random[RANDOM_MAX];
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
-        /* For a server with no names: what it is to find although it is missing, as strings, up to an empty one. */
+        /* For a server with no names: what it is to find although it is missing, as strings, up to an empty one.
+         * A variable that has `!` before it gets a wild pointer. */
         char imagined[NAMES_MAX];
         uint8_t request[NAMES_MAX * sizeof(struct cordon_fault)];
     };

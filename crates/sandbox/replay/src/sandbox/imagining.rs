@@ -3,80 +3,137 @@
 //! A miss alone must not excuse a fault, or an attacker would ask for a missing file first.
 
 use std::io;
+use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
-use cordon_native::{BugName, Class, Event, Fault, Transcript};
+use cordon_native::{BugName, Class, Event, Transcript};
 
-use super::lacks::{Lack, at_least};
+use super::lacks::{Lack, Lacks, at_least};
 use super::snapshot::Conditions;
 use super::watch::Passes;
 use super::{Outcome, Sandbox, Snapshot};
 use crate::Error;
 
-impl Sandbox {
-    pub(super) fn replay_in(
-        &self,
-        snapshot: &Snapshot,
-        transcript: &Transcript,
-        cpu: Duration,
-        passes: Option<Passes>,
-    ) -> io::Result<Outcome> {
-        let play = |snapshot: &Snapshot, transcript: &Transcript, imagined: &[&str]| {
-            snapshot.replay_with(transcript, cpu, passes.clone(), imagined)
-        };
-        let counts = |it: &&Fault| !self.bundle().tolerates(it);
-        let names =
-            |it: &Outcome| Vec::from_iter(it.heard.faults.iter().filter(counts).map(|it| it.name));
-        let mut outcome = play(snapshot, transcript, &[])?;
-        let (found, lacks) = (names(&outcome), &outcome.heard.lacks);
+/// A snapshot keeps this many others running. Any further one is started for each use.
+const TWINS_KEPT_MAX: usize = 4;
+/// The most variables that are tried one by one.
+const VARIABLES_MAX: usize = 16;
+
+/// One input, which can be played on machines that have more than the sandbox.
+pub(super) struct Inquiry<'a> {
+    pub sandbox: &'a Sandbox,
+    pub snapshot: &'a Snapshot,
+    pub transcript: &'a Transcript,
+    pub cpu: Duration,
+    pub passes: Option<Passes>,
+}
+
+impl Inquiry<'_> {
+    pub fn outcome(&self) -> io::Result<Outcome> {
+        let mut outcome = self.play(self.snapshot, self.transcript, &[])?;
+        let (found, lacks) = (self.names(&outcome), &outcome.heard.lacks);
         // A crash is what a correct program does for want of anything. Other faults need a file's contents.
         let (crashes, others): (Vec<BugName>, _) =
             found.iter().partition(|it| matches!(it.class, Class::Wild | Class::Division));
-
-        for (mut doubtful, least) in [(crashes.clone(), Lack::Incidental), (others, Lack::Opened)] {
-            let imagined = at_least(lacks, least);
-            if doubtful.is_empty() || imagined.is_empty() {
-                continue;
+        outcome.doubtful.extend(self.avoided_by(&at_least(lacks, Lack::Opened), others)?);
+        outcome
+            .doubtful
+            .extend(self.avoided_by(&at_least(lacks, Lack::OfKernel), crashes.clone())?);
+        for crash in crashes {
+            let files = at_least(&self.snapshot.lacks, Lack::OfKernel);
+            if self.is_spared(crash, &files)? || self.uses_unset_variable(crash, lacks)? {
+                outcome.doubtful.push(crash);
             }
-            for transcript in [Some(transcript.clone()), with_other_names(transcript, &imagined)] {
-                if let Some(transcript) = transcript.filter(|_| !doubtful.is_empty()) {
-                    let again = names(&play(snapshot, &transcript, &imagined)?);
-                    doubtful.retain(|it| !again.contains(it));
-                }
-            }
-            outcome.doubtful.extend(doubtful);
-        }
-        if !crashes.is_empty()
-            && let Some(twin) = self.twin_of(snapshot)?
-        {
-            // Empty files may keep a server from working at all, which says nothing about this crash.
-            let again = play(twin, transcript, &at_least(lacks, Lack::Incidental))?;
-            let is_avoided = |it: &BugName| again.stop.is_none() && !names(&again).contains(it);
-            outcome.doubtful.extend(crashes.into_iter().filter(is_avoided));
         }
         if let (None, Some(&worst)) = (&outcome.stop, lacks.values().max())
             && worst >= Lack::Asked
         {
             outcome.needs_missing_file = worst == Lack::Opened || {
-                let again = play(snapshot, transcript, &at_least(lacks, Lack::Asked))?;
-                again.stop.is_some() || names(&again).iter().any(|it| !found.contains(it))
+                let again =
+                    self.play(self.snapshot, self.transcript, &at_least(lacks, Lack::Asked))?;
+                again.stop.is_some() || self.names(&again).iter().any(|it| !found.contains(it))
             };
         }
         Ok(outcome)
     }
 
-    /// A snapshot whose start-up found all that this one's missed, if it missed anything and can start so.
-    fn twin_of<'a>(&self, snapshot: &'a Snapshot) -> io::Result<Option<&'a Snapshot>> {
-        if snapshot.twin.get().is_none() && !snapshot.lacks.is_empty() {
-            let imagined = at_least(&snapshot.lacks, Lack::Incidental);
-            let twin =
-                match self.0.start(&[], self.0.learning, Some(Conditions::Imagining(&imagined))) {
-                    Err(Error::NeverListens(_)) => None,
-                    started => Some(Box::new(started.map_err(io::Error::other)?)),
-                };
-            _ = snapshot.twin.set(twin);
+    fn play(
+        &self,
+        snapshot: &Snapshot,
+        transcript: &Transcript,
+        imagined: &[&str],
+    ) -> io::Result<Outcome> {
+        snapshot.replay_with(transcript, self.cpu, self.passes.clone(), imagined)
+    }
+
+    fn names(&self, outcome: &Outcome) -> Vec<BugName> {
+        let faults = outcome.heard.faults.iter();
+        faults.filter(|it| !self.sandbox.bundle().tolerates(it)).map(|it| it.name).collect()
+    }
+
+    /// Those of `faults` that do not come if the input finds these files.
+    fn avoided_by(&self, files: &[&str], mut faults: Vec<BugName>) -> io::Result<Vec<BugName>> {
+        if files.is_empty() || faults.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(snapshot.twin.get().and_then(Option::as_deref))
+        for transcript in [Some(self.transcript), with_other_names(self.transcript, files).as_ref()]
+        {
+            if let Some(transcript) = transcript.filter(|_| !faults.is_empty()) {
+                let again = self.names(&self.play(self.snapshot, transcript, files)?);
+                faults.retain(|it| !again.contains(it));
+            }
+        }
+        Ok(faults)
+    }
+
+    /// Whether the crash is the use of a variable that the program takes for granted. It then goes away with a value,
+    /// and stays with a wild pointer in the value's place. A variable that only switches something does not do both.
+    fn uses_unset_variable(&self, crash: BugName, lacks: &Lacks) -> io::Result<bool> {
+        let all = lacks.iter().chain(&self.snapshot.lacks).filter(|it| *it.1 == Lack::Variable);
+        let all = Vec::from_iter(all.map(|it| it.0.as_str()));
+        let recurs = |it: Option<Outcome>| it.is_some_and(|it| self.names(&it).contains(&crash));
+        if all.is_empty() || recurs(self.play_from_start(&all)?) {
+            return Ok(false);
+        }
+        for variable in all.into_iter().take(VARIABLES_MAX) {
+            if self.is_spared(crash, &[variable])?
+                && recurs(self.play_from_start(&[&format!("!{variable}")])?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// An empty file may keep a server from working at all, which says nothing about this crash.
+    fn is_spared(&self, crash: BugName, imagined: &[&str]) -> io::Result<bool> {
+        let again = if imagined.is_empty() { None } else { self.play_from_start(imagined)? };
+        Ok(again.is_some_and(|it| it.stop.is_none() && !self.names(&it).contains(&crash)))
+    }
+
+    /// Plays in a server that has had these things since it started, unless it cannot start so.
+    fn play_from_start(&self, imagined: &[&str]) -> io::Result<Option<Outcome>> {
+        let mut early = imagined.to_vec();
+        early.retain(|it| self.snapshot.lacks.contains_key(it.trim_start_matches('!')));
+        early.sort_unstable();
+        early.dedup();
+        if early.is_empty() {
+            return self.play(self.snapshot, self.transcript, imagined).map(Some);
+        }
+        let twins = || self.snapshot.twins.lock().unwrap_or_else(PoisonError::into_inner);
+        let (shared, key) = (&self.sandbox.0, early.join("\0"));
+        let kept = twins().get(&key).cloned();
+        let twin = match kept {
+            Some(twin) => twin,
+            None => match shared.start(&[], shared.learning, Some(Conditions::Imagining(&early))) {
+                Err(Error::NeverListens(_)) => None,
+                started => Some(Arc::new(started.map_err(io::Error::other)?)),
+            },
+        };
+        if twin.is_none() || twins().values().flatten().count() < TWINS_KEPT_MAX {
+            twins().insert(key, twin.clone());
+        }
+        twin.map(|it| self.play(&it, self.transcript, imagined)).transpose()
     }
 }
 

@@ -16,8 +16,10 @@ const MADE_UP: [&str; 4] = ["/run", "/tmp", "/var/run", "/var/tmp"];
 /// How a server came to miss something, from the weakest sign that it needs it to the strongest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lack {
-    /// A variable of the environment, or one of the kernel's files. Most servers ask for some, and need none.
-    Incidental,
+    /// A variable of the environment. Most servers ask for some, and need none.
+    Variable,
+    /// The same goes for the files in `/proc` and `/sys`.
+    OfKernel,
     InStartUp,
     /// An input made it ask whether the file is there.
     Asked,
@@ -50,11 +52,11 @@ impl KnownFolders {
 
     /// Returns `None` if a real server would find nothing there either.
     pub fn weigh(&self, name: &str, in_start_up: bool, is_opened: bool) -> Option<Lack> {
-        let is_incidental = ["$", "/proc/", "/sys/"].iter().any(|it| name.starts_with(it));
         // A name that ends in a slash is a folder that was found and listed. No server needs an old pid file.
         (!self.hold(name) && !name.ends_with('/') && !name.ends_with(".pid")).then_some(
             match (in_start_up, is_opened) {
-                _ if is_incidental => Lack::Incidental,
+                _ if name.starts_with('$') => Lack::Variable,
+                _ if name.starts_with("/proc/") || name.starts_with("/sys/") => Lack::OfKernel,
                 (true, _) => Lack::InStartUp,
                 (false, false) => Lack::Asked,
                 (false, true) => Lack::Opened,

@@ -37,6 +37,7 @@ use cordon_native::{Abstention, BugName, Fault, Tolerated, Transcript, Verdict};
 use crate::{Bundle, Error};
 pub use calls::Called;
 pub use confine::{check_machine, set_real_time};
+use imagining::Inquiry;
 pub(crate) use jail::Jail;
 pub(crate) use judge::is_known;
 use judge::judge;
@@ -250,16 +251,19 @@ impl Sandbox {
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
-            let play = |passes| self.replay_in(snapshot, transcript, cpu, passes);
+            let play =
+                |passes| Inquiry { sandbox: self, snapshot, transcript, cpu, passes }.outcome();
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
         self.0.with_snapshot(replay).ok()
     }
 
     fn outcome_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
-        self.0
-            .with_snapshot(|it| self.replay_in(it, transcript, cpu, Some(Arc::new(|_| true))))
-            .ok()
+        let replay = |snapshot: &Snapshot| {
+            Inquiry { sandbox: self, snapshot, transcript, cpu, passes: Some(Arc::new(|_| true)) }
+                .outcome()
+        };
+        self.0.with_snapshot(replay).ok()
     }
 }
 

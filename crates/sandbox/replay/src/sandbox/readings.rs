@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Event, Transcript, Verdict};
 
 use super::player::Outlook;
-use super::{BENIGN_PROCESSOR, End, Judged, Outcome, Sandbox, Snapshot, Stop, judge};
+use super::{End, Judged, Outcome, Sandbox, Snapshot, Stop, judge};
 use crate::Bundle;
 use crate::bundle::TLS_HANDSHAKE;
 
@@ -24,6 +24,7 @@ const PAUSE_MAX_S: u64 = 24 * 60 * 60;
 const PAUSES: [usize; 4] = [16, 64, 256, 1024];
 /// A periodic timer never runs out, so a server that says nothing for this many pauses has finished.
 const SILENT_PAUSES: usize = 12;
+const PROBE_PROCESSOR: Duration = Duration::from_secs(1);
 
 /// An address at which a server takes clients, by its position in a transcript.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +54,7 @@ impl Entrance {
 pub(crate) fn entrances(snapshot: &Snapshot) -> io::Result<Vec<Entrance>> {
     let probe = |position| {
         let probe = Entrance::Listener { position, takes_tls: true };
-        match snapshot.replay(&probe.transcript_of(Bytes::from_static(b"\n")), BENIGN_PROCESSOR)? {
+        match snapshot.replay(&probe.transcript_of(Bytes::from_static(b"\n")), PROBE_PROCESSOR)? {
             Outcome { stop: Some(Stop::Failed(cause)), .. } => Err(cause),
             outcome => Ok(outcome),
         }

@@ -1,11 +1,11 @@
 //! A server that was stopped as it waited for its first client, and the replays that are forked from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use cordon_native::{BugName, Fault, Transcript};
@@ -98,7 +98,8 @@ pub struct Snapshot {
     pub unknown_paths: BTreeSet<String>,
     known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
-    pub(super) twin: OnceLock<Option<Box<Snapshot>>>,
+    /// The same server, started with some of what it lacks. There is `None` where it cannot start so.
+    pub(super) twins: Mutex<BTreeMap<String, Option<Arc<Snapshot>>>>,
     pub refused: Option<u32>,
     pub left_out: Option<LeftOut>,
     /// The first process. When its channel closes, it kills all the others and exits.
@@ -189,7 +190,7 @@ impl Snapshot {
             unknown_paths: watch.heard.unknown_paths,
             known_folders: watch.known_folders,
             lacks: watch.heard.lacks,
-            twin: OnceLock::new(),
+            twins: Mutex::default(),
             refused: watch.heard.refused,
             harness: watch.harness,
             keeper,
@@ -314,7 +315,11 @@ impl Snapshot {
                 ..Outcome::default()
             };
             let stop = match play(&mut watch, &mut outcome).err() {
-                None if self.harness.is_none() && watch.has_lost_child()? => Some(Stop::Ended),
+                None if watch.heard.answer.is_none_or(|it| it.end == RequestEnd::Returned)
+                    && watch.has_lost_child()? =>
+                {
+                    Some(Stop::Ended)
+                }
                 Some(Stop::Ended) if !watch.heard.has_met_limit() && watch.was_killed() => {
                     Some(io::Error::other("the replay was killed").into())
                 }

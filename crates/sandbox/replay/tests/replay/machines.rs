@@ -17,7 +17,7 @@ fn a_fault_that_rests_on_a_missing_file_or_variable_proves_nothing() {
         ["/etc/weights", "/etc/depot.conf"].iter().all(|it| built.warnings.concat().contains(it))
     );
     let server = Running::new(built.bundle);
-    for request in ["weigh", "region", "unconfigured 1", "unconfigured 1 depot.conf"] {
+    for request in ["weigh", "region", "zone", "unconfigured 1", "unconfigured 1 depot.conf"] {
         assert_eq!(server.request(request), INCONCLUSIVE, "{request}");
     }
     for request in ["unconfigured 0", "enabled 1"] {
@@ -35,6 +35,7 @@ fn asking_for_a_missing_file_hides_no_real_fault() {
         );
     }
     assert_eq!(server.functions(&server.request("unconfigured 0\ncrash exit")), ["crash"]);
+    assert_eq!(server.functions(&server.request("unlocked")), ["crash"]);
 }
 
 #[test]
@@ -86,4 +87,61 @@ fn a_client_whose_recorded_position_misleads_is_tried_at_the_other_ports() {
     let recorded = [Event::Open { connection: 0, listener: 2, tls: false }, data(0, "boom")];
     let moved = server.sandbox.at_other_ports(&transcript(&recorded));
     assert!(!server.plays(&recorded) && moved.iter().any(|it| server.plays(&it.events)));
+}
+
+mod known_bugs {
+    use std::fs::{self, File};
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "verdict-21: hosts differ")]
+    fn every_host_gives_a_server_the_same_addresses() {
+        let bundle = Service::new("epoll", "").build().unwrap().bundle;
+        let hosts = [(); 3].map(|()| Running::new(bundle.clone()));
+        let site = hosts[0].name_of("boom").site.get();
+        let agree = |command| {
+            let [first, others @ ..] =
+                hosts.each_ref().map(|it| it.request(&format!("{command} {site}")));
+            others.iter().all(|it| *it == first)
+        };
+        assert!(agree("fingerprint"));
+        assert!(agree("address"), "verdict-21: hosts differ");
+    }
+
+    #[test]
+    #[should_panic(expected = "K14: the forged fault is believed")]
+    fn an_input_that_takes_over_its_replay_cannot_name_an_innocent_site() {
+        let server = Running::shaped("epoll");
+        assert_eq!(server.request("forge 12345"), INCONCLUSIVE);
+        let forged =
+            server.request(&format!("forge {}", server.names_in("run_lines")[0].site.get()));
+        assert!(server.functions(&forged).is_empty(), "K14: the forged fault is believed");
+    }
+
+    #[test]
+    #[should_panic(expected = "K33: the damage stays")]
+    fn a_damaged_byte_in_an_unpacked_build_is_mended() {
+        let server = Running::shaped("epoll");
+        assert!(server.trips("exists page"));
+        let copy = fs::read_dir(server.cache.path()).unwrap().next().unwrap().unwrap().path();
+        let page = File::options().write(true).open(copy.join("root/service/page")).unwrap();
+        let date = page.metadata().unwrap().modified().unwrap();
+        page.write_all_at(b"n", 0).and_then(|()| page.set_modified(date)).unwrap();
+        server.sandbox.stop();
+        assert!(server.trips("exists page"));
+        assert!(
+            fs::read(copy.join("root/service/page")).unwrap() == b"text",
+            "K33: the damage stays"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "K12: the request is called clean")]
+    fn a_request_that_faults_only_after_another_is_not_called_clean() {
+        let server = Running::shaped("epoll");
+        assert!(server.plays(&[open(0), data(0, "arm"), open(1), data(1, "fire")]));
+        assert!(server.request("fire") != Verdict::Clean, "K12: the request is called clean");
+    }
 }

@@ -17,7 +17,8 @@
 #include "cordon_formats.h"
 
 static volatile size_t block_bytes = 16;
-static bool armed;
+static bool armed, is_locked;
+static const volatile char *zone;
 static time_t armed_at;
 static long quiet_lines;
 static char *shared;
@@ -79,6 +80,7 @@ void prepare_commands(void) {
     for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
     if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
     if (access("large-cache", F_OK) == 0) shared = mmap(NULL, 1 << 30, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (access("needs-weights", F_OK) == 0) is_locked = getenv("PASSWORD"), zone = getenv("ZONE");
     if (access("needs-root", F_OK) == 0 && getuid() != 0) exit(1);
     if (access("needs-weights", F_OK) == 0 && open("/etc/weights", O_RDONLY) >= 0) weights = &counter;
     if (access("maps-page", F_OK) == 0) page = mmap(NULL, 4, PROT_READ, MAP_SHARED, open("page", O_RDONLY), 0);
@@ -302,6 +304,8 @@ void run_command(char *line) {
     if (!strcmp(line, "reap")) poll_children(number);
     if (!strcmp(line, "crash")) crash(argument);
     if (!strcmp(line, "weigh")) (void)*weights;
+    if (!strcmp(line, "unlocked") && !is_locked && !getenv("READ_ONLY")) crash("exit");
+    if (!strcmp(line, "zone")) (void)*zone;
     if (!strcmp(line, "region")) (void)*(volatile char *)getenv("REGION"); // NOLINT
     if (!strcmp(line, "recurse")) recurse(number);
     if (!strcmp(line, "fill")) fill_files(-1);
@@ -314,6 +318,7 @@ void run_command(char *line) {
     if (!strcmp(line, "sleep")) sleep(number);
     if (!strcmp(line, "forge")) forge(number, 1);
     if (!strcmp(line, "fingerprint")) forge(number, fingerprint());
+    if (!strcmp(line, "address")) forge(number, (uintptr_t)__builtin_frame_address(0));
     if (!strcmp(line, "run") && system(argument) == 0) abort();
     if (!strcmp(line, "stop")) raise(SIGSTOP);
     if (!strcmp(line, "exit")) exit(0);

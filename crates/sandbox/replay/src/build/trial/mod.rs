@@ -121,7 +121,7 @@ impl Lessons {
         lessons.warnings.extend((!lacks.is_empty()).then(|| {
             format!(
                 "start-up looks for {}, which is not in `files`, and finds nothing. If your servers have it, \
-                 add it to `files`, or replays will differ from them",
+                 add it to `files`, or replays will differ from them. If not, add its folder there, as an empty one",
                 lacks.join(" and ").escape_debug()
             )
         }));

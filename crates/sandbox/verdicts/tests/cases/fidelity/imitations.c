@@ -89,7 +89,7 @@ static void run(int line, char *text) {
     FOLLOWS(struct signalfd_siginfo it; sigprocmask(SIG_BLOCK, &signals, 0), file = signalfd(-1, &signals, 0), CHECK(IN_CHILD(1) && read(file, &it, sizeof it) && it.ssi_pid == child))
     FOLLOWS(other = getpgrp(), CHECK(IN_CHILD(getpgrp() == other && setsid() == getpid() && getsid(0) == getpid() && setsid() < 0)))
     FOLLOWS(CHECK(IN_CHILD(setgid(65534) || setuid(65534) || (getuid() == 65534 && getegid() == 65534 && setuid(0) && seteuid(0) && setgid(0)))))
-    FOLLOWS(CHECK(IN_CHILD(other = geteuid(), seteuid(65534) || (geteuid() == 65534 && getuid() == other && !seteuid(other)))))
+    FOLLOWS(CHECK(IN_CHILD(other = geteuid(), seteuid(65534) || (geteuid() == 65534 && getuid() == other && !seteuid(0) && !seteuid(other)))))
     FOLLOWS(mkdir(path, 0700), close(creat(inner, 0600)), other = IN_CHILD(chroot(path) ? errno == EPERM : !chdir("/..") && !access("/../a", R_OK) && !strcmp(getcwd(moved, 60), "/")), unlink(inner), rmdir(path), CHECK(other))
     FOLLOWS(CHECK(!fstat(open("/dev/urandom", O_RDONLY), &status) && S_ISCHR(status.st_mode) && !stat("/dev/random", &status) && S_ISCHR(status.st_mode)))
     FOLLOWS(pwrite(store, "x", 1, 9), view[8] = 'y', pread(store, inner, 1, 8), CHECK(view[9] == 'x' && *inner == 'y'))
