@@ -50,12 +50,12 @@ For 60 s after a fault or a new signature, a thread may wait up to 50 ms for a l
 ## The sandbox
 
 Witnesses and members replay a transcript in the same binary, fully armed, forked from a snapshot. Members and the hosts of its detectors keep that running. Other hosts stop it after 10 idle seconds, or 300 for a small harness, unless the server takes over 200 ms of processor time to start.
-`cordon service replay`, `detections`, `check` and `explain` use the same sandbox, and take a request as one connection, one datagram, or each in turn if the server takes both. While the server has a timer, they also try a client that stays for days. That client leaves after 12 pauses in which the server neither replies nor sleeps for it, since a chain of an event loop's timers looks like a periodic one. A detector's transcript has no such limit.
+`cordon service replay`, `detections`, `check` and `explain` use the same sandbox, and take a request as one connection or one datagram to each of the server's addresses in turn. While the server has a timer, they also try a client that stays for days. That client leaves after 12 pauses in which the server neither replies nor sleeps for it, since a chain of an event loop's timers looks like a periodic one. A detector's transcript has no such limit.
 
 | | |
 |---|---|
 | The server sees | User 1000, two processors, 1,024 descriptors, a clock that starts on 2026-01-01, fixed random bytes, and clients on the loopback address. Files that it writes last for one replay. Back ends refuse connections unless the transcript has them |
-| A real machine might refuse | To make a file in a folder that the bundle lacks, to lock a file twice, or to open one against its mode. A fault counts only if it comes whether such calls succeed or fail |
+| A real machine might refuse | To make a file in a folder that the bundle lacks, or to open one against its mode. A fault counts only if it comes whether such calls succeed or fail |
 | After the last event | 1.7 s pass, the clients close, and 1.2 s more pass |
 | A replay may use | 100 ms of processor time, and 1 µs more for each byte up to `max_request_bytes`. A member allows 2.5 times that. 512 MiB, 256 threads and processes, and 1,024 changed files |
 

@@ -26,6 +26,8 @@ pub enum Error {
     Transcript { path: PathBuf, problem: cordon_native::TranscriptError },
     #[error("the replay proves nothing, because {0}")]
     Abstained(&'static str),
+    #[error("the input trips that bug only after a faulting write whose signature is not lifted")]
+    BehindWrite,
     #[error("the sandbox failed on this machine: {0}")]
     Engine(String),
 }

@@ -21,8 +21,6 @@ const WITNESS_BUDGET: Duration = Duration::from_millis(100);
 const WITNESS_BUDGET_PER_BYTE: Duration = Duration::from_micros(1);
 /// A member allows this many times as long, so that it finishes what f+1 witnesses have finished.
 const MEMBER_BUDGET_FACTOR: f64 = 2.5;
-const BEHIND_A_WRITE: &str = "the fault comes after a faulting write that is not lifted";
-
 /// Whose budget a replay has. A detector has a witness's, so that it reports only what they can check.
 #[derive(Clone, Copy)]
 pub(crate) enum Role {
@@ -188,7 +186,7 @@ impl Server {
             End::AtFault => {
                 let further = available(past_writes()?)?;
                 match faults(&further.verdict, false).any(|fault| fault.name.id() == bug) {
-                    true if self.sandbox.follows_lifts() => Err(Error::Abstained(BEHIND_A_WRITE)),
+                    true if self.sandbox.follows_lifts() => Err(Error::BehindWrite),
                     is_found => Ok(is_found),
                 }
             }

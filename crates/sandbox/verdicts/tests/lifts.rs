@@ -31,7 +31,7 @@ fn looks_behind_lifted_writes_only(program: &Program) {
     let lifted = Arc::new(Mutex::new(Vec::new()));
     let log = lifted.clone();
     program.native().unwrap().follow_lifts(move |name| log.lock().unwrap().contains(&name.id()));
-    assert!(matches!(program.proves(&evidence, y), Err(Error::Abstained(_))));
+    assert!(matches!(program.proves(&evidence, y), Err(Error::BehindWrite)));
     assert!(!program.proves(&evidence, bug(b"w")).unwrap(), "a false claim is still blamed");
 
     lifted.lock().unwrap().push(x);

@@ -1,0 +1,13 @@
+# `check` vouches for a request that depends on a server's state
+
+Ids: K12. Open.
+
+**Who found it.** A review of the bugs that had been closed as limits.
+
+**How it showed.** `check` gives a plain `allow` to an exploit that needs [an earlier request](exploit-behind-server-state.md), chance, or [many silent ticks](silent-waits.md). It [blocks](blocked-for-want-of-state.md) a request that the server's state makes harmless.
+
+**Cause.** Every replay starts from the state that start-up left.
+
+**Why it is open.** Those three files work through the designs, and each fails: the same bytes are harmless on one server and an attack on another. A server under `cordon run` is not affected.
+
+**Test.** `a_request_that_faults_only_after_another_is_not_called_clean` is an expected failure.
