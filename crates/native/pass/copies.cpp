@@ -1,6 +1,7 @@
 #include "copies.h"
 
 #include "llvm/ADT/StringExtras.h"
+#include "llvm/Analysis/ConstantFolding.h"
 #include "llvm/Analysis/TargetLibraryInfo.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/MDBuilder.h"
@@ -22,8 +23,13 @@ void numberLabels(Function &function) {
         if (!address) continue;
         ConstantInt *number = builder.getInt64(numbers.size() + 1);
         numbers[&block] = number;
-        address->replaceAllUsesWith(ConstantExpr::getIntToPtr(number, address->getType()));
+        address->replaceAllUsesWith(ConstantExpr::getGetElementPtr(builder.getInt8Ty(), &function, number));
         address->destroyConstant();
+    }
+    // The assembler could not work out a table of distances between labels.
+    for (GlobalVariable &global : function.getParent()->globals()) {
+        if (numbers.empty()) break;
+        if (global.hasInitializer()) global.setInitializer(ConstantFoldConstant(global.getInitializer(), function.getDataLayout()));
     }
     for (BasicBlock &block : function) {
         auto *jump = dyn_cast<IndirectBrInst>(block.getTerminator());
@@ -32,7 +38,7 @@ void numberLabels(Function &function) {
         new UnreachableInst(function.getContext(), nowhere);
         builder.SetInsertPoint(jump);
         SwitchInst *choice =
-            builder.CreateSwitch(builder.CreatePtrToInt(jump->getAddress(), builder.getInt64Ty()), nowhere);
+            builder.CreateSwitch(builder.CreatePtrDiff(builder.getInt8Ty(), jump->getAddress(), &function), nowhere);
         for (BasicBlock *label : jump->successors()) {
             ConstantInt *number = numbers.lookup(label);
             if (number && choice->findCaseValue(number) == choice->case_default()) {

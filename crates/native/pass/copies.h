@@ -6,7 +6,7 @@
 
 namespace cordon {
 
-// Replaces the addresses of labels with numbers, which mean the same in every copy of the function.
+// Replaces the addresses of labels with the function's own, plus a number. They then mean the same in every copy of the function.
 void numberLabels(llvm::Function &function);
 
 llvm::Function *cloneForChecks(llvm::Function &original);

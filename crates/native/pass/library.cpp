@@ -32,7 +32,8 @@ constexpr Rule Rules[] = {
     {"memmem", "read", "p0 n1 b0"},
     {"memmem", "read", "p2 n3 b2"},
     {"memchr", "memchr", "p0 n1 n2 b0"},
-    {"fwrite fwrite_unlocked qsort qsort_r", "items", "p0 n1 n2 b0"},
+    {"fwrite fwrite_unlocked", "items", "p0 n1 n2 b0"},
+    {"qsort qsort_r", "sorted", "p0 n1 n2 b0"},
     {"writev pwritev pwritev64", "vectors", "p1 n2"},
     {"sendmsg", "message", "p1"},
     {"bcopy", "read", "p0 n2 b0"},
@@ -214,6 +215,15 @@ public:
     }
 
     void emitCheck(IRBuilder<> &builder, StringRef check) {
+        bool hasNotes = false;
+        for (unsigned at = rest.value_or(call.arg_size()); at < call.arg_size(); at++) {
+            Value *pointer = call.getArgOperand(at);
+            if (pointer->getType() != builder.getPtrTy() || !isa<GetElementPtrInst>(pointer)) continue;
+            Value *base = checker.trueBaseOf(builder, site(), pointer);
+            Value *null = Constant::getNullValue(pointer->getType());
+            if (!std::exchange(hasNotes, true)) checker.runtime.call(builder, "cordon_check_argument", {null, null, null});
+            checker.runtime.call(builder, "cordon_check_argument", {site(), pointer, base});
+        }
         values.insert(values.begin(), site());
         emit(builder, "cordon_check_" + check, builder.getVoidTy());
     }
@@ -323,6 +333,19 @@ void apply(const FillRule &rule, CallBase &call, Checker &checker) {
     call.setArgOperand(1, builder.CreateSelect(builder.CreateIsNull(place), given, place));
 }
 
+// Containment may let a stopped call go ahead, in an object that has grown or in its padding. The old bound must not apply.
+void spareContained(CallBase &call, Checker &checker) {
+    const StringRef callee = calleeOf(call);
+    const bool formats = callee.contains("printf") || callee.contains("syslog");
+    const bool isBounded = is_contained({"__snprintf_chk", "__vsnprintf_chk"}, callee);
+    if (formats && !isBounded && !is_contained({"__sprintf_chk", "__vsprintf_chk"}, callee)) return;
+    const unsigned at = !formats ? call.arg_size() - 1 : isBounded ? 3 : 2;
+    IRBuilder<> builder(&call);
+    Value *bound = at < call.arg_size() ? call.getArgOperand(at) : nullptr;
+    if (bound && bound->getType() == builder.getInt64Ty())
+        call.setArgOperand(at, checker.runtime.call(builder, "cordon_check_bound", {checker.siteOf(call), bound}, bound->getType()));
+}
+
 } // namespace
 
 void checkLibraryCall(CallBase &call, Checker &checker) {
@@ -334,6 +357,8 @@ void checkLibraryCall(CallBase &call, Checker &checker) {
     for (const Rule &rule : Rules) {
         if (lists(rule.callees, callee)) apply(rule, call, checker);
     }
+    if (isFortified(call) && any_of(Rules, [&](const Rule &rule) { return lists(rule.callees, callee); }))
+        spareContained(call, checker);
     for (const FillRule &rule : FillRules) {
         if (lists(rule.callees, callee)) apply(rule, call, checker);
     }

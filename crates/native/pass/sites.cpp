@@ -52,6 +52,9 @@ char kindOf(const Instruction &instruction) {
 
 // The C library's fortified wrappers and the compiler's vector intrinsics stand for the call that uses them.
 bool standsForItsCaller(const Function &function) {
+    // The C library's headers define these only for optimised code.
+    if (function.hasAvailableExternallyLinkage() && is_contained({"atoi", "atol", "atoll", "atof"}, function.getName()))
+        return true;
     if (!function.hasFnAttribute(Attribute::AlwaysInline)) return false;
     return !function.getSubprogram() || function.hasAvailableExternallyLinkage() ||
            function.getName().ends_with(".inline");
@@ -75,7 +78,9 @@ std::string baseName(StringRef path) { return sys::path::filename(path).str(); }
 
 Site siteOfSubprogram(const DISubprogram *subprogram, const Function &function) {
     Site site;
-    site.function = function.getName().str();
+    // A function may have a clone for each kind of processor, and a bug must have one name on all of them.
+    const StringRef stem = function.getName().split('.').first;
+    site.function = (function.getParent()->getFunction((stem + ".resolver").str()) ? stem : function.getName()).str();
     site.file = baseName(subprogram ? subprogram->getFilename() : StringRef(function.getParent()->getSourceFileName()));
     site.line = subprogram ? subprogram->getLine() : 0;
     return site;

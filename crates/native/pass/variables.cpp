@@ -40,6 +40,21 @@ Reach reachOf(const Value &address) {
     return reach;
 }
 
+// A struct that is passed by value lies among its caller's bytes, with no padding. So one that could be overrun is copied.
+void copyParameters(Function &function) {
+    if (any_of(function, [](BasicBlock &block) { return block.getTerminatingMustTailCall(); })) return;
+    for (Argument &parameter : function.args()) {
+        if (!parameter.hasByValAttr() || reachOf(parameter) == Reach::FixedOffsets) continue;
+        IRBuilder<> builder(&function.getEntryBlock().front());
+        AllocaInst *copy = builder.CreateAlloca(parameter.getParamByValType());
+        copy->setAlignment(std::max(copy->getAlign(), parameter.getParamAlign().valueOrOne()));
+        parameter.replaceAllUsesWith(copy);
+        builder.SetInsertPoint(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+        const uint64_t bytes = function.getDataLayout().getTypeAllocSize(copy->getAllocatedType());
+        builder.CreateMemCpy(copy, copy->getAlign(), &parameter, parameter.getParamAlign(), bytes);
+    }
+}
+
 // A coroutine that copies its stack away starts at a variable of one byte.
 bool marksTopOfStack(const AllocaInst &variable) {
     return variable.getAllocatedType()->isIntegerTy(8) && none_of(variable.users(), [&](const User *user) {
@@ -323,6 +338,7 @@ void gatherAllocas(Function &function) {
 }
 
 Variables padFrame(Function &function, const Sites &sites, bool isResumable) {
+    if (!isResumable) copyParameters(function);
     Variables variables;
     for (Instruction &instruction : function.getEntryBlock()) {
         auto *storage = dyn_cast<AllocaInst>(&instruction);

@@ -35,7 +35,9 @@ const OLDER_C: [&str; 4] = [
 ];
 /// Keys are made from columns and variables' names. Link-time optimisation would bypass the jumps to checked copies.
 /// `EXEMPTIONS` must not make a strict C89 build warn. The last makes clang mark variables' scopes even at `-O0`.
-const AFTER: [&str; 5] = [
+/// A library's global must stay in the library, where its bounds are on record, so none is accessed directly.
+const AFTER: [&str; 6] = [
+    "-fno-direct-access-external-data",
     "-gcolumn-info",
     "-fno-discard-value-names",
     "-fno-lto",

@@ -23,7 +23,7 @@ static inline bool is_annex(struct slot slot) { return (*slot_tag(slot) >> CORDO
 /* A stand-in is as well aligned as its block could need to be. */
 static inline size_t stand_in_alignment(const char *block, size_t bytes) {
     uintptr_t bits = round_down((uintptr_t)block, CORDON_GRANULE) | ((uintptr_t)block % CORDON_GRANULE ? CORDON_GRANULE : 0);
-    bits |= bytes % 64 ? 16 : 64;
+    bits |= bytes % 16 ? 16 : bytes | PAGE_BYTES;
     return bits & -bits;
 }
 

@@ -140,7 +140,7 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
 
 void cordon_go_on_marking(void) {
     if (cordon_is_arming) return;
-    cordon_is_arming = true;
+    const uint64_t signals = hold_signals();
     if (try_lock(&cordon_units_lock)) {
         if (cordon_is_marking && cordon_mark_slice()) {
             __atomic_store_n(&cordon_is_marking, false, __ATOMIC_RELEASE);
@@ -148,7 +148,7 @@ void cordon_go_on_marking(void) {
         }
         unlock(&cordon_units_lock);
     }
-    cordon_is_arming = false;
+    release_signals(signals);
 }
 
 /* Checked code calls this before it first calls another file's function. pass/copies.cpp writes these bytes. */

@@ -8,8 +8,8 @@
  *
  *   Re-entry.   A check calls nothing that takes the loader's lock, and never finds out about its thread by a call that
  *               allocates. The program may be inside its own allocator. Wrapped functions are looked up at start.
- *   Signals.    A handler may run any check. Each lock that a check or `cordon_poll` takes has a thread-local flag, which
- *               is set while the thread holds it, and a handler that finds the flag set does without.
+ *   Signals.    A handler may run any check, or jump out of one. So a check or `cordon_poll` holds signals while it has a
+ *               lock. Loading a unit sets a thread-local flag instead, and a handler that finds it set does without.
  *   Forks.      start.c takes every lock, after the C library's list of streams and with signals blocked.
  *   Unloading.  A record may point into a unit only while one of that unit's calls is running. The others are dropped
  *               when it is unloaded.

@@ -3,6 +3,7 @@
 #include <signal.h>
 #include <ucontext.h>
 
+#include "../contain/next.h"
 #include "checks.h"
 
 #pragma weak cordon_replay_crash
@@ -119,3 +120,15 @@ void cordon_check_recovery(const void *context) {
     if (is_told) cordon_replay_crash(&pending, true);
     is_foreseen = is_told = false;
 }
+
+/* The kernel runs no handler for a crash whose signal is blocked, and workers often block every signal. */
+#define WRAP_MASK(name)                                                    \
+    WRAPPER int name(int how, const sigset_t *given, sigset_t *previous) { \
+        if (!given || how == SIG_UNBLOCK) return NEXT(name)(how, given, previous); \
+        sigset_t others = *given;                                          \
+        sigdelset(&others, SIGSEGV);                                       \
+        sigdelset(&others, SIGFPE);                                        \
+        return NEXT(name)(how, &others, previous);                         \
+    }
+WRAP_MASK(sigprocmask)
+WRAP_MASK(pthread_sigmask)

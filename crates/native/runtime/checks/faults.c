@@ -34,6 +34,16 @@ bool cordon_is_block(const char *start) {
     return in_heap(start) && !(is_running_stack(slot_at(start)) && cordon_find_variable(start, &(struct object){0}));
 }
 
+/* The site of the last access that containment let go ahead. */
+static __thread uint64_t contained_site;
+
+/* Returns the bound to give a fortified call that has just been checked. */
+size_t cordon_check_bound(const struct cordon_site *site, size_t bound) {
+    if (LIKELY(!contained_site) || contained_site != named_site(site)->key) return bound;
+    contained_site = 0;
+    return SIZE_MAX;
+}
+
 void cordon_raise(struct cordon_fault fault, bool intact) {
     int saved_errno = errno;
     uint32_t origin = cordon_origin;
@@ -41,6 +51,7 @@ void cordon_raise(struct cordon_fault fault, bool intact) {
     bool is_stopped = cordon_judge(&fault) == CORDON_STOP;
     cordon_may_recover = false;
     if (is_stopped) cordon_contain(&fault, intact);
+    contained_site = is_stopped ? fault.site : 0;
     cordon_origin = origin;
     errno = saved_errno;
 }

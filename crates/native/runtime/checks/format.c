@@ -9,6 +9,28 @@
 #include "checks.h"
 #include "cordon_undo.h"
 
+/* The bases of the thread's latest variadic arguments. A signal's handler may add its own at any point. */
+enum { ARGUMENTS_MAX = 32 };
+static __thread struct argument {
+    const struct cordon_site *site;
+    const char *pointer, *base;
+} latest[ARGUMENTS_MAX];
+static __thread volatile unsigned latest_count;
+
+void cordon_check_argument(const struct cordon_site *site, const char *pointer, const char *base) {
+    latest[latest_count++ % ARGUMENTS_MAX] = (struct argument){site, pointer, base};
+}
+
+/* Checked code starts each call's notes with one that has no site. */
+static const char *base_of(const struct cordon_site *site, const char *pointer) {
+    for (unsigned back = 1; back <= ARGUMENTS_MAX; back++) {
+        struct argument *note = &latest[(latest_count - back) % ARGUMENTS_MAX];
+        if (note->site != site) break;
+        if (note->pointer == pointer) return note->base;
+    }
+    return pointer;
+}
+
 /* Returns the width or precision at `*format`, and steps over it. */
 static long read_number(const char **format, va_list *arguments) {
     if (**format == '*') {
@@ -37,7 +59,7 @@ static void check_strings(const struct cordon_site *site, const char *format, va
         if (!conversion) return;
         if (conversion == 's') {
             const char *text = va_arg(*arguments, const char *);
-            if (text && !is_long) cordon_check_string(site, text, precision < 0 ? SIZE_MAX : (size_t)precision, text);
+            if (text && !is_long) cordon_check_string(site, text, precision < 0 ? SIZE_MAX : (size_t)precision, base_of(site, text));
         } else if (strchr("diouxXcpn", conversion)) { // NOLINT(bugprone-branch-clone): the types differ.
             (void)va_arg(*arguments, long);
         } else if (strchr("eEfFgGaA", conversion) && is_long_double) {
@@ -52,7 +74,7 @@ static void check_strings(const struct cordon_site *site, const char *format, va
 
 static bool may_overrun(const char *to, size_t capacity) {
     struct object object;
-    return cordon_find_object(to, &object) && capacity > (size_t)(object.start + object.bytes - to);
+    return cordon_find_object(to, &object) && !contains(&object, to, capacity);
 }
 
 /* `to` is null if the text goes to a stream. */
@@ -71,10 +93,12 @@ void cordon_check_vprintf(const struct cordon_site *site, const char *to, size_t
     if (may_overrun(to, capacity)) {
         int saved_errno = errno;
         va_copy(copy, arguments);
-        int length = vsnprintf(NULL, 0, format, copy);
+        /* A call that fails has still stored the text before the conversion that it could not make. */
+        char *trial = cordon_thread_scratch();
+        int length = vsnprintf(trial, trial ? THREAD_SCRATCH_BYTES : 0, format, copy);
         va_end(copy);
         errno = saved_errno;
-        if (length >= 0) written = smaller((size_t)length + 1, capacity);
+        written = smaller((length >= 0 ? (size_t)length : trial ? strnlen(trial, THREAD_SCRATCH_BYTES) : 0) + 1, capacity);
     }
     cordon_check_write(site, to, written, base);
 }
@@ -104,8 +128,10 @@ void cordon_check_strftime(const struct cordon_site *site, const char *to, size_
 /* Returns the end of the conversion whose width starts at `format`, or NULL if it is one that we do not follow. */
 static const char *end_of_conversion(const char *format, char *conversion) {
     format += strspn(format, "0123456789");
-    format += strspn(format, "hlLqjzt");
-    *conversion = *format;
+    const bool allocates = *format == 'm';
+    format += strspn(format, "mhlLqjzt");
+    /* Such a conversion stores only a pointer. */
+    *conversion = allocates ? 'p' : *format;
     if (!*format || !strchr("diouxXaAeEfFgGpnsc[", *format)) return NULL;
     if (*format != '[') return format + 1;
     format += 1 + (format[1] == '^');
@@ -144,7 +170,7 @@ static bool foresee_scan(const struct cordon_site *site, const char *text, const
             int first = 0, last = 0;
             strcpy(mempcpy(stpcpy(end, conversion == 's' ? " %n%*" : "%n%*"), start, format - start), "%n");
             (void)sscanf(text, trial, &first, &last);
-            if (last > first && site) cordon_check_write(site, to, last - first + (conversion != 'c'), to);
+            if (last > first && site) cordon_check_write(site, to, last - first + (conversion != 'c'), base_of(site, to));
             if (last > first && !site) cordon_undo_save(to, last - first + (conversion != 'c'));
             has_wide_text |= *modifier != conversion;
         } else if (to && !site) {
@@ -153,7 +179,7 @@ static bool foresee_scan(const struct cordon_site *site, const char *text, const
             int reached = -1;
             strcpy(conversion == 'n' ? end : mempcpy(stpcpy(end, "%*"), start, format - start), "%n");
             (void)sscanf(text, trial, &reached);
-            if (reached >= 0) cordon_check_write(site, to, number_bytes(modifier, conversion), to);
+            if (reached >= 0) cordon_check_write(site, to, number_bytes(modifier, conversion), base_of(site, to));
         }
         if (conversion != 'n') end = mempcpy(stpcpy(end, "%*"), start, format - start);
     }
@@ -200,6 +226,13 @@ static bool stores_text(const struct conversion *conversion) {
     return after_width == 's' || after_width == '[';
 }
 
+/* The width of a plain `%c`, or else 0. */
+static size_t counted_bytes(const struct conversion *conversion) {
+    char *after_width;
+    size_t width = strtoul(conversion->start, &after_width, 10);
+    return *after_width == 'c' ? width : 0;
+}
+
 /* A stream cannot be scanned twice. So this returns a format whose widths keep each text to its buffer's padding. */
 const char *cordon_limit_scan(const char *format, ...) {
     enum { WIDTH_DIGITS_MAX = 10 };
@@ -208,11 +241,12 @@ const char *cordon_limit_scan(const char *format, ...) {
     va_list arguments;
     va_start(arguments, format);
     for (struct conversion each = {.end = format}; next_conversion(&each, &arguments);) {
-        if (!stores_text(&each)) continue;
+        const bool is_counted = counted_bytes(&each) > 1;
+        if (!stores_text(&each) && !is_counted) continue;
         char *after_width;
         size_t width = smaller(strtoul(each.start, &after_width, 10) - 1, INT32_MAX - 1) + 1;
         end = mempcpy(end, format, each.start - format);
-        end += sprintf(end, "%zu", cordon_limit_input(each.to, width + 1, 1) - 1 ?: 1);
+        end += sprintf(end, "%zu", cordon_limit_input(each.to, width + !is_counted, 1) - !is_counted ?: 1);
         format = after_width;
     }
     va_end(arguments);
@@ -220,9 +254,10 @@ const char *cordon_limit_scan(const char *format, ...) {
     return limited;
 }
 
-/* For `%c` and wide text, this is only the least. */
+/* For wide text, this is only the least. */
 static size_t stored_bytes(const struct conversion *done) {
     if (stores_text(done)) return strlen(done->to) + 1;
+    if (counted_bytes(done)) return counted_bytes(done);
     return strchr("sc[", done->letter) ? 1 : number_bytes(done->start + strspn(done->start, "0123456789"), done->letter);
 }
 
@@ -230,7 +265,7 @@ void cordon_check_scanned(const struct cordon_site *site, long count, const char
     va_list arguments;
     va_start(arguments, format);
     for (struct conversion each = {.end = format}; count > 0 && next_conversion(&each, &arguments);) {
-        cordon_check_write(site, each.to, stored_bytes(&each), each.to);
+        cordon_check_write(site, each.to, stored_bytes(&each), base_of(site, each.to));
         count -= each.letter != 'n';
     }
     va_end(arguments);

@@ -106,7 +106,7 @@ size_t cordon_heap_in_use(void) {
 /* A region is mapped only as it fills, because some crash handlers write to every writable page. */
 static bool grow(struct region *region, struct supply *supply) {
     if (!cordon_limits_allow(region->slot_bytes)) return false;
-    uint64_t usable = supply->usable + GROWTH_BYTES / region->slot_bytes + 2;
+    uint64_t usable = supply->usable + GROWTH_BYTES / region->slot_bytes + (supply->usable ? 1 : 2);
     uintptr_t slots = (uintptr_t)region->slots, tag_bytes = region->tag_words * sizeof(uint32_t);
     uintptr_t end = mapped_end(region, usable);
     if ((end - 1 - cordon_heap_start) >> REGION_SHIFT != (uintptr_t)(region - cordon_regions)) return false;

@@ -80,6 +80,10 @@ static inline unsigned class_for(size_t bytes) {
     return SMALL_SLOT_MAX / 16 + (power - 10) * 8 + (bytes >> (power - 3) & 7);
 }
 
+/* A slot that has this byte has all that the C library's allocator would let a block use. Programs overrun their blocks that far unawares, and
+ * `benign/` tolerates it, so an unwatched block must have no less room. */
+static inline size_t last_plain_byte(size_t bytes) { return bytes < 16 ? 23 : bytes + 7; }
+
 static inline bool in_heap(const void *address) { return (uintptr_t)address - cordon_heap_start < cordon_heap_bytes; }
 
 static inline bool in_ordinary_slot(const void *address) {
@@ -136,16 +140,16 @@ static inline struct slot take_slot(unsigned region) {
 }
 
 static inline bool has_cached_slot(size_t bytes) {
-    return bytes < SMALL_SLOT_MAX && cordon_bins && cordon_bins[PLAIN_REGIONS + bytes / 16].count;
+    return bytes < SMALL_SLOT_MAX - 7 && cordon_bins && cordon_bins[PLAIN_REGIONS + last_plain_byte(bytes) / 16].count;
 }
 
 /* This is `take_slot` and `set_tag`, with what is known of a small plain slot worked in. */
 static inline void *take_cached_block(size_t bytes, uint32_t origin) {
-    size_t size_class = bytes / 16;
+    size_t size_class = last_plain_byte(bytes) / 16;
     struct bin *bin = &cordon_bins[PLAIN_REGIONS + size_class];
     size_t index = bin->slots[--bin->count];
     char *slots = cordon_regions[PLAIN_REGIONS + size_class].slots;
-    ((uint32_t *)slots)[~index] = origin | (~bytes & 15) << SLACK_SHIFT | BLOCK_LIVE;
+    ((uint32_t *)slots)[~index] = origin | (size_class * 16 + 15 - bytes) << SLACK_SHIFT | BLOCK_LIVE;
     return slots + index * (size_class + 1) * 16;
 }
 

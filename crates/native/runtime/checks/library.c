@@ -191,6 +191,11 @@ void cordon_check_items(const struct cordon_site *site, const char *start, size_
     cordon_check_read(site, start, item_bytes * count, base);
 }
 
+void cordon_check_sorted(const struct cordon_site *site, const char *start, size_t count, size_t item_bytes,
+                         const char *base) {
+    if (count > 1) cordon_check_write(site, start, item_bytes * count, base);
+}
+
 void cordon_check_vectors(const struct cordon_site *site, const struct iovec *vectors, long count) {
     if (count <= 0 || count > UIO_MAXIOV || !vectors) return;
     cordon_check_read(site, (const char *)vectors, count * sizeof *vectors, (const char *)vectors);

@@ -125,7 +125,7 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     struct slot slot = in_heap(block) ? slot_at(block) : (struct slot){NULL, 0};
     if (slot.index && slot_state(slot) == BLOCK_HELD) block = slot_start(slot);
     if (!slot.index || slot_start(slot) != block) cordon_give_up("realloc(): invalid pointer\n");
-    bool fits = bytes <= BLOCK_BYTES_MAX && slot.region == &cordon_regions[PLAIN_REGIONS + class_for(bytes)];
+    bool fits = bytes <= BLOCK_BYTES_MAX && slot.region == &cordon_regions[PLAIN_REGIONS + class_for(last_plain_byte(bytes))];
     if (fits && slot_state(slot) == BLOCK_LIVE && !cordon_mode) {
         set_tag(slot, bytes, cordon_origin, BLOCK_LIVE);
         return block;

@@ -4,6 +4,7 @@
 #define CORDON_CHECKS_PLATFORM_H
 
 #include <linux/futex.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -38,6 +39,18 @@ static inline void nap(long nanoseconds) {
     long result = SYS_nanosleep, duration[] = {0, nanoseconds};
     __asm__ volatile("syscall" : "+a"(result) : "D"(duration), "S"(NULL) : "rcx", "r11", "memory");
 }
+
+static inline uint64_t exchange_signal_mask(long how, uint64_t mask) {
+    long result = SYS_rt_sigprocmask;
+    uint64_t earlier = 0;
+    __asm__ volatile("mov $8, %%r10d; syscall" : "+a"(result) : "D"(how), "S"(&mask), "d"(&earlier) : "rcx", "r10", "r11", "memory");
+    return earlier;
+}
+
+/* Between these two no handler runs, so none can wait for this thread's lock, or jump away from it. SIGSYS stays open,
+ * because a filter may trap a system call. */
+static inline uint64_t hold_signals(void) { return exchange_signal_mask(SIG_BLOCK, ~(1UL << (SIGSYS - 1))); }
+static inline void release_signals(uint64_t earlier) { exchange_signal_mask(SIG_SETMASK, earlier); }
 
 /* 0 is unlocked, 1 is locked, and 2 is locked with waiters. */
 typedef uint32_t cordon_lock;

@@ -1,7 +1,6 @@
 /* Start-up, forks, and noticing that the agent has new signatures. */
 #include <errno.h>
 #include <pthread.h>
-#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -21,6 +20,7 @@ void cordon_give_up(const char *message) {
 /* Other threads wait here, so that none handles input under the old signatures. */
 static __attribute__((noinline, cold)) void refresh(void) {
     if (cordon_is_arming) return;
+    const uint64_t signals = hold_signals();
     cordon_is_arming = true;
     int saved_errno = errno;
     lock(&refresh_lock);
@@ -28,6 +28,7 @@ static __attribute__((noinline, cold)) void refresh(void) {
     unlock(&refresh_lock);
     errno = saved_errno;
     cordon_is_arming = false;
+    release_signals(signals);
 }
 
 void cordon_poll(void) {
@@ -54,10 +55,8 @@ static __thread struct {
 static void before_fork(void) {
     forking.has_threads = !__libc_single_threaded;
     if (forking.has_threads) {
-        /* A blocked SIGSYS would end a process whose filter traps `clone`. */
-        const uint64_t blocked = ~(1UL << (SIGSYS - 1));
         _IO_list_lock();
-        syscall(SYS_rt_sigprocmask, SIG_BLOCK, &blocked, &forking.signals, sizeof blocked);
+        forking.signals = hold_signals();
     }
     cordon_is_arming = true;
     for (size_t at = 0; at < LOCK_COUNT; at++) lock(locks[at]);
@@ -70,7 +69,7 @@ static void after_fork(void release_streams(void)) {
     cordon_is_arming = false;
     if (!forking.has_threads) return;
     release_streams();
-    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &forking.signals, NULL, sizeof forking.signals);
+    release_signals(forking.signals);
 }
 
 static void after_fork_in_parent(void) { after_fork(_IO_list_unlock); }

@@ -53,7 +53,7 @@ static __attribute__((cold)) void prepare_for_harness(struct slot slot, size_t s
 static size_t with_padding(size_t bytes) { return bytes + padding_for(bytes); }
 
 static unsigned region_for(size_t bytes, size_t alignment, bool watched) {
-    if (watched) bytes = with_padding(bytes) - 1;
+    bytes = watched ? with_padding(bytes) - 1 : last_plain_byte(bytes);
     if (bytes > BLOCK_BYTES_MAX) return REGION_COUNT;
     unsigned size_class = class_for(bytes);
     if (alignment > 16) {
@@ -73,8 +73,13 @@ static struct slot slot_for(size_t bytes, size_t alignment, uint32_t origin, boo
         slot = cordon_one_way_take(with_padding(bytes) > alignment ? with_padding(bytes) : alignment);
         if (slot.index) return slot;
     }
-    unsigned region = region_for(bytes, alignment, watched);
-    return region < REGION_COUNT ? take_slot(region) : slot;
+    /* Each size has only so many addresses. Larger sizes take over, so long as the tag can say how much is unused. */
+    for (size_t tried = bytes; !slot.index && tried - bytes <= smaller(bytes + 64, INT32_MAX); tried = slot.region->slot_bytes) {
+        unsigned region = region_for(tried, alignment, watched);
+        if (region == REGION_COUNT) break;
+        slot = take_slot(region);
+    }
+    return slot;
 }
 
 static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t alignment, uint32_t origin, bool watched,

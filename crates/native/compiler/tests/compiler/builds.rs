@@ -184,3 +184,16 @@ fn a_preloaded_allocator_is_refused_at_start() {
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("LD_PRELOAD")
     );
 }
+
+#[test]
+fn a_librarys_global_is_checked_in_a_position_dependent_program() {
+    let folder = Folder::new();
+    folder.write("shared.c", "char motto[24];");
+    folder.compile("-fPIC -shared shared.c -o libshared.so");
+    folder.write(
+        "user.c",
+        "#include \"probe.h\"\nextern char motto[];\nCASE(overruns) { ((char *)opaque(motto))[24] = 1; }",
+    );
+    let program = folder.build("-no-pie -fno-pie user.c -L. -lshared -Wl,-rpath,$ORIGIN");
+    assert_eq!(program.name_of("overruns").class, Class::Bounds);
+}

@@ -123,3 +123,27 @@ fn a_missing_or_damaged_table_is_an_error() {
     }
     assert!(refused >= 16, "no damage may panic, and damage to the header must be noticed");
 }
+
+#[test]
+fn each_atoi_has_its_own_name_and_all_clones_have_one() {
+    let folder = Folder::new();
+    folder.write(
+        "twins.c",
+        r#"#include "probe.h"
+        CASE(port) { number(atoi(opaque(0))); }
+        CASE(count) { number(atoi(opaque(0))); }
+        __attribute__((target_clones("sse3", "default"))) void shout(void) {
+            char word[8];
+            ((char *)opaque(word))[8] = 1;
+        }
+        CASE(newer) { shout(); }
+        CASE(older) { 
+            void (*clone)(void);
+            __asm__("lea shout.default.1(%%rip), %0" : "=r"(clone));
+            clone();
+        }"#,
+    );
+    let program = folder.build("-O2 twins.c");
+    assert_ne!(program.name_of("port"), program.name_of("count"));
+    assert_eq!(program.name_of("newer"), program.name_of("older"));
+}

@@ -52,3 +52,13 @@ fn a_program_with_threads_may_fork() {
 fn a_program_may_confine_itself() {
     never_faults(&Program::build("-O2 confined.c"));
 }
+
+#[test]
+fn a_program_may_rely_on_room_alignment_and_time_outs() {
+    let program = Program::build("-O2 -D_GNU_SOURCE slips.c");
+    assert_eq!(program.run("blocks_are_overrun_as_far_as_the_c_library_allows", Armed::Not), None);
+    for armed in [Armed::Not, Armed::Fully] {
+        assert_eq!(program.run("a_pools_blocks_keep_their_alignment", armed), None);
+    }
+    assert!(program.run("a_global_is_overrun_after_time_outs", Armed::Fully).is_some());
+}

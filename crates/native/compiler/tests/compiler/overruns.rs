@@ -67,6 +67,12 @@ fn every_kind_of_overrun_is_found_and_then_stopped() {
 fn no_disguise_slips_past_a_signature() {
     for line in ["-O0 disguises.c", "-O2 -D_FORTIFY_SOURCE=2 disguises.c", "-O2 disguises.cpp"] {
         let program = Folder::new().build(line);
+        for (case, extent) in [("appending_plainly", 402), ("sorting_plainly", 8)] {
+            if line.ends_with(".c") {
+                let fault = program.run(case, Armed::Fully).unwrap();
+                assert_eq!((fault.write, fault.extent), (true, extent), "{case}, {line}");
+            }
+        }
         for case in program.cases() {
             let bug = program.name_of(&format!("{}_plainly", case.split('_').next().unwrap()));
             let fault = program.run(&case, Armed::For(bug));

@@ -104,3 +104,13 @@ fn the_room_does_not_exhaust_a_deep_stack_or_a_coroutines() {
         }
     }
 }
+
+#[test]
+fn a_fortified_call_may_use_the_room() {
+    let program = build("fortified", Language::C, &["arrays.c", "-O2", "-D_FORTIFY_SOURCE=2"]);
+    let mut server = Server::start(&program, &[]);
+    for request in ["m 60", "f 60"] {
+        assert_eq!(server.attack(request), (String::new(), How::Quarantined), "{request}");
+        assert_eq!(server.connect().ask("m 24"), "ok");
+    }
+}

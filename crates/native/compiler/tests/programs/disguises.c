@@ -1,6 +1,7 @@
 /* Each case whose name ends in `_plainly` trips a bug. The others with the same first word try to slip past its signature,
  * except that those which end in `_rightly` are legitimate. */
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
@@ -77,3 +78,42 @@ APART static void read_record(long index) {
 
 CASE(record_plainly) { read_record(number(2)); }
 CASE(record_counted_from_one_rightly) { read_record(number(1)); }
+
+APART static void append(long used) {
+    char *beyond = NULL, *block = guarded_block(&beyond);
+    number(snprintf(block + used, 32 - used, "%*s", (int)number(400), ""));
+}
+
+/* overruns.rs looks at the extents of these. */
+CASE(appending_plainly) { append(number(33)); }
+
+static int in_order(const void *left, const void *right) { return left > right; }
+CASE(sorting_plainly) { qsort(opaque(calloc(4, 8)), 5, 8, in_order); }
+
+APART static void print_name(bool is_far) {
+    char *beyond = NULL, *block = guarded_block(&beyond);
+    number(snprintf(NULL, 0, "<%.4s>", block + number(is_far ? beyond - block : 32)));
+}
+
+CASE(printing_plainly) { print_name(false); }
+CASE(printing_from_afar) { print_name(true); }
+
+struct login {
+    char name[24];
+};
+
+APART static void rename_login(struct login login) { memset(opaque(login.name), 0, number(40)); }
+CASE(parameter_plainly) { rename_login((struct login){""}); }
+
+CASE(characters_plainly) { number(fscanf(fopen("/dev/zero", "r"), "%400c", guarded_block(&(char *){NULL}))); }
+CASE(scanning_plainly) { number(sscanf(opaque("a bcdefg"), "%ms %s", &(char *){NULL}, (char *)opaque(malloc(4)))); }
+CASE(failing_plainly) { number(sprintf(opaque(malloc(4)), "%40s%ls", "", (int *)opaque(L"\x100"))); }
+
+APART static void follow(void) { number(*(volatile char *)opaque((void *)12345678)); }
+
+CASE(wild_plainly) { follow(); }
+CASE(wild_with_every_signal_blocked) {
+    sigset_t all;
+    EXPECT(!sigfillset(&all) && !pthread_sigmask(SIG_BLOCK, &all, NULL));
+    follow();
+}

@@ -47,18 +47,13 @@ CASE(a_recv_that_discards) {
     EXPECT(recvmsg(server, &message, number(MSG_TRUNC | MSG_WAITALL)) == 100);
 }
 
-// Arguments that are passed by value cover the stack where abandoned frames were, and have no records of their own.
-struct Timings {
-    long steps[40];
-};
-
-APART static long total(Timings timings, long parts) {
-    for (volatile long &step : static_cast<Timings *>(opaque(&timings))->steps) step = 1;
-    return number(parts ? total(timings, parts - 1) : 0) + timings.steps[0];
-}
-
+// An unchecked array covers the stack where abandoned frames were, and checked code uses all of it.
 struct Timer {
-    ~Timer() { total({}, number(300)); }
+    ~Timer() {
+        probe_cover([](volatile char *array, size_t bytes) {
+            while (bytes--) array[bytes] = 1;
+        });
+    }
 };
 
 APART static void abandon(void (*leave)()) {
@@ -94,3 +89,17 @@ CASE(a_destructor_runs_during_a_cancellation) {
     EXPECT(!pthread_create(&thread, nullptr, cancelled, nullptr) && !pthread_join(thread, nullptr));
 }
 #endif
+
+CASE(labels_have_addresses) {
+    static const void *const labels[] = {&&first, &&second};
+    static const int distances[] = {0, int(static_cast<char *>(&&second) - static_cast<char *>(&&first))};
+    EXPECT(number(reinterpret_cast<long>(labels[number(1)])) > 4096);
+    goto *(static_cast<const char *>(labels[number(0)]) + distances[number(1)]);
+first:
+    abort();
+second:;
+}
+
+CASE(many_large_blocks_of_one_size) {
+    for (int count = 0; count < 60; count++) EXPECT(opaque(malloc(1L << 30)));
+}

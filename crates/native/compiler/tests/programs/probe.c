@@ -39,6 +39,11 @@ void probe_lend(char *place, void (*borrow)(char *)) {
     borrow(place);
 }
 
+void probe_cover(void (*use)(volatile char *array, size_t bytes)) {
+    char array[128 << 10];
+    use(array, sizeof array);
+}
+
 void probe_lend_to_thread(char *place, void *(*borrow)(void *)) {
     char array[128 << 10] = "";
     pthread_t thread;

@@ -18,7 +18,9 @@ void *opaque(const void *pointer);
 long number(long value);
 /* Covers `place`, which is below the stack pointer, with an unchecked array, and calls `borrow` with it. */
 void probe_lend(char *place, void (*borrow)(char *));
-/* Likewise, but `borrow` runs in a new thread, which unchecked code waits for. */
+/* Calls `use` with a whole unchecked array that is below the stack pointer. */
+void probe_cover(void (*use)(volatile char *array, size_t bytes));
+/* Like `probe_lend`, but `borrow` runs in a new thread, which unchecked code waits for. */
 void probe_lend_to_thread(char *place, void *(*borrow)(void *));
 /* Makes a `longjmp` from unchecked code to unchecked code. */
 void probe_jump(void);

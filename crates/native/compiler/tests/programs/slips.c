@@ -1,0 +1,54 @@
+/* Programs that rely on what a plain build happens to give them. */
+#include <setjmp.h>
+#include <signal.h>
+#include <stdint.h>
+#include <string.h>
+#include <ucontext.h>
+
+#include "probe.h"
+
+/* This one is run only while dormant. */
+CASE(blocks_are_overrun_as_far_as_the_c_library_allows) {
+    for (long bytes = 1; bytes < 2000; bytes++) {
+        const long usable = bytes < 24 ? 24 : (bytes + 23) / 16 * 16 - 8;
+        char *first = opaque(malloc(bytes)), *second = opaque(calloc(bytes, 1));
+        memset(first, 1, usable);
+        EXPECT(!*second);
+    }
+}
+
+APART void *pool_alloc(char *pool, size_t bytes) { return opaque(pool + number((long)bytes)); }
+
+CASE(a_pools_blocks_keep_their_alignment) {
+    for (size_t bytes = 32; bytes <= 4096; bytes *= 2) {
+        for (int turn = 0; turn < 4; turn++) EXPECT((uintptr_t)pool_alloc(aligned_alloc(4096, 16384), bytes) % bytes == 0);
+    }
+}
+
+enum { TRAP_FLAG = 0x100 };
+char table[4096];
+static sigjmp_buf timed_out;
+static volatile long steps_left;
+
+static void step(int signal, siginfo_t *about, void *context) {
+    (void)signal, (void)about;
+    if (!steps_left--) siglongjmp(timed_out, 1);
+    ((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] |= TRAP_FLAG;
+}
+
+APART static void fill(long bytes) { memset(opaque(table), 0, number(bytes)); }
+
+/* A handler jumps away from every eighth instruction of a check in turn. The overrun at the end must still be found. */
+CASE(a_global_is_overrun_after_time_outs) {
+    EXPECT(!sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step, .sa_flags = SA_SIGINFO}, NULL));
+    static volatile long steps;
+    static volatile bool has_finished;
+    for (fill(sizeof table); !has_finished; steps += 8) {
+        steps_left = steps;
+        if (sigsetjmp(timed_out, 1)) continue;
+        (void)raise(SIGTRAP);
+        fill(sizeof table);
+        for (;;) has_finished = true;
+    }
+    fill(sizeof table + 1);
+}
