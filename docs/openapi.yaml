@@ -298,4 +298,4 @@ components:
         round: { type: integer, description: The member's current round }
         pending: { type: integer, description: The number of entries that the member has checked and that are not in the log yet }
         paused: { type: boolean, description: Whether the member is unable to confirm signatures }
-        paused_because: { enum: [recovery_query, log_lost, survey, vote_lost, no_module, no_key, no_quorum, disk_failing] }
+        paused_because: { enum: [recovery_query, log_lost, survey, vote_lost, no_module, no_key, no_quorum, disk_failing, no_sandbox] }

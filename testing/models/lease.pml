@@ -6,6 +6,9 @@
  *
  * Checked: the host's lease ends at most LEASE after that time.
  *
+ * Two members that are in doubt about a certificate count as having it, since their later beats vouch for nothing.
+ * UNREACHED_BEAT_COUNTS and UNREACHED_PULSE_COUNTS therefore also stand for counting such beats.
+ *
  * The fleet's clock is the true time, which the host cannot know, so its offset should be at least 0.
  * Clocks that differ or drift are left out: the code adds a fixed allowance for each.
  */
@@ -58,6 +61,9 @@ active proctype Host() {
 #endif
     :: d_step { asked = time_now; reading = NONE }
     :: d_step { asked != NONE && reading == NONE; reading = time_now }
+#ifdef ANSWER_FROM_BEATS    /* A member that has restarted takes a late beat for the present, and answers with that. */
+    :: atomic { asked != NONE && reading == NONE; select(reading : 0 .. time_now) }
+#endif
 #ifdef OFFSET_FROM_ANSWER
     :: d_step { reading != NONE; correct = reading - time_now }
 #else

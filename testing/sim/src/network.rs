@@ -33,6 +33,8 @@ pub(crate) struct Network {
     pub network_conditions: NetworkConditions,
     /// The links that lose everything, each from any of some machines to any of others.
     pub cuts: Vec<[FxHashSet<usize>; 2]>,
+    /// The links that delay everything by this much more.
+    pub slow: Vec<([FxHashSet<usize>; 2], Time)>,
     pub round_trip: Time,
     pub datacenters: u8,
     /// Whether the datacenters stand in a ring, with a whole round trip between opposite ones.
@@ -89,7 +91,9 @@ impl Network {
         {
             return [None; 2];
         }
-        let way = self.way(from.1, to.1);
+        let slow =
+            self.slow.iter().filter(|(it, _)| it[0].contains(&from.0) && it[1].contains(&to.0));
+        let way = self.way(from.1, to.1) + slow.map(|it| it.1).sum();
         let twice = duplication > 0.0 && rng.random_bool(duplication);
         let mut delay = || {
             let late = !lag.is_zero() && rng.random_ratio(1, 4);

@@ -58,6 +58,13 @@ pub const FREED_BYTES_KEPT: i32 = 2 << 20;
 /// again, and by then the outbreak, which has a deadline of 1 s, is over.
 pub const FLUSH_DELAY: Duration = Duration::from_secs(2);
 
+/// The pause between two trials of sandboxes that may not start. It doubles while they fail.
+pub const SANDBOX_TRIAL_PAUSE: Duration = Duration::from_secs(1);
+pub const SANDBOX_TRIAL_PAUSE_MAX: Duration = Duration::from_secs(16);
+
+/// How many workers may write to the key folder at once. A disk that hangs must leave the others for replays.
+pub const KEY_WRITERS_MAX: usize = WORKERS_MAX / 2;
+
 /// A write to the key folder that has failed is tried again after this long.
 pub const KEY_WRITE_RETRY: Duration = Duration::from_secs(1);
 

@@ -67,6 +67,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     if let Err(error) = cordon_replay::check_machine(&config.code_folder()) {
         tracing::error!(%error, "this host cannot replay, so it cannot detect, check or vote");
         agent.metrics.sandbox_unavailable.set(1);
+        lock_mutex(&agent.sandboxes).is_unsupported = true;
     }
     let mut watchdog = systemd::announce_start(engine.workers.clone());
     let outcome = engine.run(|_| {
@@ -182,6 +183,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         config: config.clone(),
         guard,
         programs,
+        sandboxes: Mutex::default(),
+        failed_replays: Mutex::default(),
         servers,
         held_requests: Semaphore::new(HELD_REQUESTS_MAX),
         small_checks: Lane::at(

@@ -71,7 +71,7 @@ mod suspects;
 mod vouching;
 mod wal;
 
-pub use config::{Limits, SMALL_INPUT_BYTES_MAX, timeout};
+pub use config::{DISK_STUCK_AFTER, Limits, SMALL_INPUT_BYTES_MAX, timeout};
 pub use custody::{Custody, Recall, most_at_once};
 pub use leaders::{Ticket, leaders};
 pub use member::{Member, TermSetup};

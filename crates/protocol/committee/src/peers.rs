@@ -8,6 +8,8 @@ use crate::config::{ABSENT_AFTER, reconfiguration_votes_max};
 struct Peer {
     /// When its last heartbeat arrived.
     heard: Time,
+    /// Since when its heartbeats have voted for its own replacement.
+    resigns_since: Option<Time>,
     /// When it was first found lying, which is a reason to replace it.
     first_lied: Option<Time>,
     /// Whether it has been found lying at this height, which is a reason not to wait for it. This mark
@@ -50,6 +52,18 @@ impl Peers {
 
     pub fn first_lied(&self, seat: Seat) -> Option<Time> {
         self.0[seat.index()].first_lied
+    }
+
+    /// Notes whether the latest heartbeat of `seat` votes for its own replacement.
+    pub fn set_resigns(&mut self, now: Time, seat: Seat, resigns: bool) {
+        let since = &mut self.0[seat.index()].resigns_since;
+        *since = resigns.then(|| since.unwrap_or(now));
+    }
+
+    /// Whether several heartbeats in a row have. The first after a pause or a partition may be out of date.
+    pub fn has_resigned(&self, seat: Seat) -> bool {
+        let peer = &self.0[seat.index()];
+        peer.resigns_since.is_some_and(|since| peer.heard >= since + ABSENT_AFTER)
     }
 
     pub fn last_heard(&self, seat: Seat) -> Time {

@@ -29,6 +29,11 @@ pub(crate) struct ReconfigurationVotes {
     /// When this member was last cut off or paused. Others' silence counts only from then. A sealed
     /// vote stays valid, so traitors could otherwise cut members off in turn and collect a quorum.
     cut_off: Time,
+    /// Since when this member has been unable to confirm, if it is. It then votes for its own replacement, and the
+    /// others follow that vote. To fall silent would not do, since with over f silent nobody can be replaced.
+    pub unfit_since: Option<Time>,
+    /// The members to replace so that no datacenter has over f seats.
+    pub surplus: Vec<HostId>,
     /// The current votes, which are kept so that each heartbeat need not seal them again.
     sealed: Vec<(Entry, Seal)>,
 }
@@ -82,7 +87,7 @@ impl ReconfigurationVotes {
         &self.sealed
     }
 
-    /// The members that are dead or have lied, and the nominees that have not accepted in time.
+    /// The members that are dead, have lied, have resigned or are surplus, and the nominees that have not accepted in time.
     fn failed_hosts(&self, cx: Context, peers: &Peers, pool: &Pool) -> BTreeSet<HostId> {
         let (genesis, committee) = (cx.chain.fleet().genesis(), cx.chain.committee());
         let mut failed = BTreeSet::new();
@@ -90,17 +95,23 @@ impl ReconfigurationVotes {
         if cx.now >= self.seated + genesis.replace_after / 3 {
             // Nominees refuse the seats if too few witnesses would be left. Asking them in vain would use up
             // this term's substitutes and draws, so the dead keep their seats if the fleet's size shows that.
-            let absent = committee.seats().filter(|&seat| !peers.is_present(cx.now, seat)).count();
+            failed.extend(self.resigns(cx, peers).then_some(cx.me));
+            let is_absent = |&seat: &_| !peers.is_present(cx.now, seat) || peers.has_resigned(seat);
+            let absent = committee.seats().filter(is_absent).count();
             let has_room =
                 cx.chain.fleet().count() >= committee.size() + absent + committee.weak_quorum();
             let is_dead = |seat| {
+                let silent_since = peers.last_heard(seat).max(self.cut_off);
                 has_room
-                    && cx.now >= peers.last_heard(seat).max(self.cut_off) + genesis.replace_after
+                    && (cx.now >= silent_since + genesis.replace_after || peers.has_resigned(seat))
             };
             let has_lied =
                 |seat| peers.first_lied(seat).is_some_and(|at| cx.now >= at + EVICT_AFTER);
             let seats = committee.seats().filter(|&seat| is_dead(seat) || has_lied(seat));
-            failed.extend(seats.map(|seat| committee.host_of(seat)));
+            let hosts =
+                seats.map(|seat| committee.host_of(seat)).chain(self.surplus.iter().copied());
+            // Any vote for its own replacement is taken for a resignation, which needs no other opinion.
+            failed.extend(hosts.filter(|&host| host != cx.me));
         }
         if cx.now >= self.nominated.max(self.cut_off) + ACCEPT_WITHIN + 2 * genesis.round_trip {
             failed.extend(unaccepted_nominees(cx, pool.entries()));
@@ -111,6 +122,15 @@ impl ReconfigurationVotes {
             failed.extend(committee.hosts().find(is_leaving).filter(|_| self.is_repeat_due(cx)));
         }
         failed
+    }
+
+    /// Whether this member has been of no use for as long as a silent one keeps its seat: it is unfit, or hears nobody.
+    fn resigns(&self, cx: Context, peers: &Peers) -> bool {
+        let committee = cx.chain.committee();
+        let others = committee.seats().filter(|&seat| committee.host_of(seat) != cx.me);
+        let deaf_since = others.map(|seat| peers.last_heard(seat)).max();
+        let period = cx.chain.fleet().genesis().replace_after;
+        self.unfit_since.into_iter().chain(deaf_since).any(|since| cx.now >= since + period)
     }
 
     /// Whether to try again to fill the seat of a member that is leaving. Each try starts the term

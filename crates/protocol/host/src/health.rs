@@ -1,7 +1,9 @@
-//! The signs of trouble that a host reports to operators: a stalled log and forgeries.
+//! The signs of trouble that a host reports to operators: a stalled log, forgeries, and its disk and sandboxes.
 
+use cordon_committee::DISK_STUCK_AFTER;
 use cordon_ledger::{Context, Time};
 
+use crate::interface::Sandboxes;
 use crate::limits::STALLED_AFTER;
 
 #[derive(Default)]
@@ -15,12 +17,23 @@ pub(crate) struct Health {
     pub overridden: bool,
     /// Whether the shell's last write of the store failed.
     pub disk_failing: bool,
+    /// Since when a sync has been awaited, without any being answered.
+    syncing_since: Option<Time>,
+    pub sandboxes: Sandboxes,
 }
 
 impl Health {
     /// Notes whether the host has anything that it expects the log to order.
     pub fn set_has_work(&mut self, now: Time, has_work: bool) {
         self.waiting_since = has_work.then(|| self.waiting_since.unwrap_or(now));
+    }
+
+    pub fn set_awaits_sync(&mut self, now: Time, awaits_sync: bool) {
+        self.syncing_since = awaits_sync.then(|| self.syncing_since.unwrap_or(now));
+    }
+
+    pub fn is_disk_failing(&self, now: Time) -> bool {
+        self.disk_failing || self.syncing_since.is_some_and(|since| now > since + DISK_STUCK_AFTER)
     }
 
     pub fn on_log_moved(&mut self) {

@@ -68,6 +68,9 @@ pub const FRESHNESS_WAIT_MAX: Time = Time::from_millis(600);
 pub const ASK_COST: Time = Time::from_micros(300);
 /// It grows no further than this, so that four calls fit in the 5 s of a catch-up.
 pub const CROWDED_WAIT_MAX: Time = Time::from_millis(1200);
+/// While a datacenter has over f seats, members call the hosts of the next draw this often. An answer counts for this long.
+pub const BALANCE_CALL_EVERY: Time = Time::from_secs(1);
+pub const BALANCE_ANSWER_LASTS: Time = Time::from_millis(2500);
 /// A ready host waits this long for a block that it has obeyed and lost, before it asks whether that is gone.
 pub const NEXT_BLOCK_WAIT: Time = Time::from_secs(1);
 /// After a handover the next call goes out within this time, since the new committee must be asked.

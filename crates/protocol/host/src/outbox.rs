@@ -21,6 +21,8 @@ pub(crate) enum AfterSync {
     Recovered,
     /// Note that this host holds every block up to this height, for hosts that want to prune.
     Archived(Height),
+    /// Let this nominee accept its seat, since its log is durable up to this height.
+    Nominated(Height),
     /// Erase these keys, whose terms are over.
     Erase(Vec<PublicKey>),
     /// Nothing waits for the sync, or the member that asked for it is gone.
@@ -51,6 +53,10 @@ impl Outbox {
     pub fn sync(&mut self, then: AfterSync) {
         self.syncs.push_back(then);
         self.actions.push(Action::Sync);
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        !self.syncs.is_empty()
     }
 
     pub fn is_disk_stuck(&self) -> bool {

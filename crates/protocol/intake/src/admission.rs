@@ -127,7 +127,8 @@ impl Intake {
                 out.push(Output::Send(to, Message::Adopted(*signature)));
                 out.push(Output::Admitted { from, replayed });
             }
-            // The sender lied, and so did every reporter that sealed this very input. Nothing is held against
+            // The sender and every reporter that sealed this very input probably lied, so their next replays wait. Since
+            // an input can trip its bug by chance, that is no proof, and costs no member its seat. Nothing is held against
             // the signature, or liars could keep a real bug out by submitting a harmless input for it.
             Err(backed) => {
                 let candidate = backed.candidate();
@@ -137,7 +138,6 @@ impl Intake {
                 for liar in accomplices.chain([from]) {
                     self.scheduler.charge_lie(cx.now, liar, lane);
                 }
-                out.extend((origin == Origin::Proof).then_some(Output::FalseProof { from }));
             }
         }
     }

@@ -22,10 +22,6 @@ pub enum Output {
         from: HostId,
         replayed: ReplayedCandidate,
     },
-    /// The member `from` gave a false candidate as the proof of something that it had proposed.
-    FalseProof {
-        from: HostId,
-    },
     /// The host must send this report to the peer that asked for it with [`crate::Intake::on_restoration`].
     Restored {
         to: HostId,

@@ -1,10 +1,11 @@
 //! Traitors keep an input staged that only some members can reproduce, so that those seem to need no other.
 
 use cordon_host::{Input, Message, intake};
-use cordon_ledger::{Height, Time};
+use cordon_ledger::{Candidate, Digest, Height, Report, Statement, Time};
 use rayon::prelude::*;
 
 use crate::adversary::padded_leaders::show_candidate;
+use crate::seals::{KeyName, key};
 use crate::{Broken, Plan, Tactics, World, ms, sandbox};
 
 /// A fleet with two silent traitors.
@@ -83,4 +84,27 @@ fn an_input_that_no_witness_reproduces_gives_way_to_a_later_one_of_the_same_host
     assert_eq!(world.confirmed_at(1), None);
     world.hand_in(host, 1, |_| sound.clone());
     world.expect("confirmed", ms(1000), |world| world.confirmed_at(1).is_some())
+}
+
+/// The others hear its seal, fetch the input from it, and replay that without a fault.
+#[test]
+fn the_one_member_on_which_an_input_faults_keeps_its_seat() -> crate::Verdict {
+    let mut world = World::new(Plan { is_native: true, ..Plan::new(4, 0) });
+    world.start_all()?;
+    world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
+    let (members, liars) = (world.members(), world.ordinary());
+    let (signature, input) = (sandbox::signature(1), sandbox::input(1, 0));
+    for home in Vec::from_iter(members[1..].iter().map(|&it| world.home(it))) {
+        world.machines[home].programs.clean_inputs.insert(input.clone());
+    }
+    let statement = Statement::Report { signature, input: Digest::of_bytes(&input) };
+    let seal = |host| key(KeyName::Identity(host, 0)).seal(world.chain().fleet().id(), &statement);
+    let reports = liars[..2].iter().map(|&host| Report { host, seal: seal(host) }).collect();
+    let message =
+        Message::Intake(intake::Message::Candidate(Candidate { signature, input, reports }));
+    world.post(world.home(members[0]), Time::ZERO, Input::Message { from: liars[0], message });
+    world.run_for(ms(30_000))?;
+    assert!(members.iter().all(|&it| world.host(it).unwrap().status().counts.replays > 0));
+    assert_eq!(world.members(), members);
+    Ok(())
 }

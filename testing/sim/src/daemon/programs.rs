@@ -42,6 +42,8 @@ pub(crate) struct Programs {
     pub unseen_bugs: BTreeSet<u32>,
     /// The inputs that trip nothing on it, although others for the same bug do.
     pub unseen_inputs: BTreeSet<Bytes>,
+    /// The same, but their replays end cleanly, and do not abstain.
+    pub clean_inputs: BTreeSet<Bytes>,
 }
 
 impl World {
@@ -92,9 +94,13 @@ impl World {
             note!(self, "h{} cannot replay on build {}", self.machines[at].host, build.0);
             return (takes, None);
         }
-        let Programs { unseen_bugs, unseen_inputs, .. } = &self.machines[at].programs;
+        let Programs { unseen_bugs, unseen_inputs, clean_inputs, .. } = &self.machines[at].programs;
         let is_unseen = |&bug| unseen_bugs.contains(&sandbox::number(Signature { build, bug }));
-        let bugs = sandbox::replay_on(build, input);
+        let bugs = if clean_inputs.contains(input) {
+            Vec::new()
+        } else {
+            sandbox::replay_on(build, input)
+        };
         if bugs.iter().any(is_unseen) || unseen_inputs.contains(input) {
             return (takes, None);
         }

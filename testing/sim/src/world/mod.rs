@@ -77,6 +77,7 @@ impl World {
             network: Network {
                 network_conditions: NetworkConditions::default(),
                 cuts: Default::default(),
+                slow: Vec::new(),
                 round_trip: plan.round_trip,
                 datacenters: plan.datacenters,
                 is_ring: false,

@@ -35,11 +35,18 @@ pub(crate) fn run_on_a_thread(
     runtime: Runtime,
     work: impl Future<Output = ()> + Send + 'static,
 ) -> io::Result<()> {
+    // The runtime is handed over only once the thread runs. To drop it in the usual way would panic on an API thread.
+    let (sender, receiver) = std::sync::mpsc::channel::<Runtime>();
     let serve = move || {
         stay_alert();
-        runtime.block_on(work)
+        receiver.recv().map(|runtime| runtime.block_on(work))
     };
-    std::thread::Builder::new().name("api".into()).spawn(serve).map(drop)
+    if let Err(error) = std::thread::Builder::new().name("api".into()).spawn(serve) {
+        runtime.shutdown_background();
+        return Err(error);
+    }
+    sender.send(runtime).expect("the thread waits for it");
+    Ok(())
 }
 
 /// How many threads serve connections, and how many replay small checks, unless `api_threads` is set.

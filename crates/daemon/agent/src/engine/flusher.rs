@@ -1,5 +1,6 @@
 //! Decides when the store's buffer is written, and when it is synced. It does no I/O itself.
 
+use cordon_host::committee::DISK_STUCK_AFTER;
 use cordon_ledger::Time;
 
 use crate::limits::{
@@ -13,6 +14,8 @@ use crate::limits::{
 pub(crate) struct Flusher {
     /// While a flush is running, the number of requests to sync that it will complete.
     running: Option<usize>,
+    /// When the last flush began.
+    began: Time,
     /// The number of requests to sync that wait for the next flush.
     waiting: usize,
     /// When the next flush should start.
@@ -80,7 +83,7 @@ impl Flusher {
     /// Starts a flush if one is due, and returns whether that flush must sync.
     pub fn start(&mut self, now: Time) -> Option<bool> {
         self.next_tick().filter(|&due| due <= now + FLUSH_EARLY && self.retry_at <= now)?;
-        self.due = None;
+        (self.due, self.began) = (None, now);
         let is_asked = *self.running.insert(std::mem::take(&mut self.waiting)) > 0;
         let syncs = is_asked || self.sync_due.is_some_and(|due| due <= now + FLUSH_EARLY);
         if syncs {
@@ -101,6 +104,10 @@ impl Flusher {
             FLUSH_RETRY + Time::from_millis((unflushed_bytes / FLUSH_RETRY_BYTES_PER_MS) as u64);
         (self.due, self.retry_at) = (Some(now), now + wait);
         0
+    }
+
+    pub fn is_hung(&self, now: Time) -> bool {
+        self.is_running() && now > self.began + DISK_STUCK_AFTER
     }
 
     pub fn is_running(&self) -> bool {

@@ -211,7 +211,7 @@ impl KeyFolder {
         HeightMark::at(self.path.join(signature.map_or(LAST_LIFT.into(), name)))
     }
 
-    pub(crate) fn note_lift_unsynced(&self, lift: Lift) -> io::Result<File> {
+    fn note_lift_unsynced(&self, lift: Lift) -> io::Result<File> {
         let _noting = lock_mutex(&self.noting);
         self.lift_mark(lift.signature).raise_unsynced(lift.height)
     }

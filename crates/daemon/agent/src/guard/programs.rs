@@ -151,9 +151,14 @@ impl Programs {
 
     /// Tries again to save the modules that are only in memory. Call this after a successful write.
     pub fn retry_unsaved(&self) {
-        let mut unsaved = std::mem::take(&mut *lock_mutex(&self.unsaved));
-        unsaved.retain(|&digest, bytes| self.save(digest, bytes).is_err());
-        lock_mutex(&self.unsaved).append(&mut unsaved);
+        let unsaved = lock_mutex(&self.unsaved).clone();
+        for (digest, _) in unsaved.iter().filter(|it| self.save(*it.0, it.1).is_ok()) {
+            lock_mutex(&self.unsaved).remove(digest);
+        }
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        !lock_mutex(&self.unsaved).is_empty()
     }
 
     /// The bugs to submit on the `new` module for an input that was reported as `bug` on the `old` one.

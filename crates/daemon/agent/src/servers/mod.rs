@@ -244,5 +244,5 @@ pub(crate) fn views(agent: &Agent) -> Vec<ServerView> {
 /// Whether a fault that a detector finds on this host can become a signature.
 pub(crate) fn can_get_signatures(agent: &Agent) -> bool {
     let standing = agent.standing();
-    standing.has_log() && !standing.is_isolated() && agent.metrics.sandbox_unavailable.get() == 0
+    standing.has_log() && !standing.is_isolated() && !lock_mutex(&agent.sandboxes).is_unsupported
 }

@@ -10,15 +10,15 @@ mod detections;
 pub mod event_lines;
 mod holding;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cordon_host::{CheckedPage, Detection, Input, Lease, Protocol, Reply, Standing};
-use cordon_ledger::TRIMMED_BYTES;
+use cordon_host::{CheckedPage, Detection, Input, Lease, Protocol, Reply, Sandboxes, Standing};
+use cordon_ledger::{Digest, TRIMMED_BYTES};
 use cordon_sandbox::Program;
 use cordon_store::{Flushed, Store};
 use tokio::sync::{Semaphore, oneshot};
@@ -54,6 +54,9 @@ pub(crate) enum EngineEvent {
     KeyWriteFailed(KeyWrite, io::Error),
     /// A write of the notes on fast clocks has ended. This is `None` if it failed.
     FastClocksSaved(Option<cordon_link::NotesVersion>),
+    SandboxesTried {
+        has_failed: bool,
+    },
     Stop,
 }
 
@@ -76,6 +79,10 @@ pub(crate) struct Agent {
     pub stalled_clients: Semaphore,
     pub detections: DetectionQueue,
     pub programs: Programs,
+    /// What the latest trials of the sandboxes have shown.
+    pub sandboxes: Mutex<Sandboxes>,
+    /// The modules on which a replay has failed since, perhaps because of its input.
+    pub failed_replays: Mutex<BTreeSet<Digest>>,
     pub servers: Servers,
     pub stage_times: Mutex<StageTimes>,
     pub metrics: Metrics,
@@ -126,6 +133,11 @@ impl Agent {
     /// What the host's lease says at this moment. Every answer of the API goes by this.
     pub fn standing(&self) -> Standing {
         read_lock(&self.lease).at(self.started.elapsed())
+    }
+
+    /// Whether the sandbox of `module` starts on this host, as far as is known.
+    pub fn can_start(&self, module: Digest) -> bool {
+        lock_mutex(&self.sandboxes).can_start(module)
     }
 
     /// The active build of `service`, if this host has it.

@@ -1,7 +1,7 @@
 //! How members watch each other: heartbeats show who is alive, and accusations show who has lied.
 //!
-//! To *convict* a member is to record that it has provably lied, by voting twice in one step or by
-//! sending a false candidate. Rounds stop waiting for that member, and the others vote to replace it.
+//! To *convict* a member is to record that it has provably lied, by voting twice in one step.
+//! Rounds stop waiting for that member, and the others vote to replace it.
 
 use cordon_ledger::{Committee, Context, Entry, HostId, Seal, Seat};
 
@@ -41,6 +41,10 @@ impl Member {
             .take(reconfiguration_votes_max(cx.chain.committee().size()))
             .map(|(entry, _)| entry.clone())
             .collect();
+        let sender = cx.chain.committee().host_of(seat);
+        let resigns =
+            entries.iter().any(|it| matches!(*it, Entry::Replace { host, .. } if host == sender));
+        self.peers.set_resigns(cx.now, seat, resigns);
         self.peers.on_heartbeat(cx.now, seat, votes);
         for entry in entries {
             if !self.pool.has(&entry)
@@ -75,7 +79,7 @@ impl Member {
         self.peers.on_new_height();
     }
 
-    pub fn convict(&mut self, cx: Context, host: HostId) {
+    fn convict(&mut self, cx: Context, host: HostId) {
         if let Some(seat) = cx.chain.committee().seat_of(host).filter(|&seat| seat != self.seat) {
             self.peers.convict(cx.now, seat);
         }

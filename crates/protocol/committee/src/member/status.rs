@@ -3,6 +3,7 @@
 use cordon_ledger::{Candidate, Context, HostId, Round, Signature};
 
 use super::Member;
+use crate::config::DOUBT_AFTER;
 
 impl Member {
     /// Whether the pool has room for a candidate with an input of this size, or has its signature already.
@@ -73,6 +74,14 @@ impl Member {
     /// have been certified without this member hearing of it, and the next committee may be at work.
     pub fn may_have_handed_over(&self, cx: Context) -> bool {
         self.agreement.locked().is_some_and(|batch| self.crossing.hands_over(cx, batch))
+    }
+
+    /// Whether a member that has gone silent may have completed a certificate with this one's seal. A member that is
+    /// still heard would have passed it on, so a committee that is only slow raises no doubt.
+    pub fn may_lack_a_certificate(&self, cx: Context) -> bool {
+        let wait = DOUBT_AFTER + self.lag;
+        self.confirmer.is_overdue(cx, wait)
+            && cx.chain.committee().seats().any(|seat| self.peers.last_heard(seat) + wait <= cx.now)
     }
 
     /// Whether 2f+1 members, this one included, have been heard from lately.

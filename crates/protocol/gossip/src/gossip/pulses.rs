@@ -24,18 +24,24 @@ impl Gossip {
         self.pulses.firm_at()
     }
 
+    /// The greatest height that those members had, if a pulse has brought their word.
+    pub fn firm_height(&self) -> Option<Height> {
+        self.pulses.firm_height
+    }
+
     /// Gives the host's date. It is only a first guess at the fleet's clock, for a member.
     pub fn set_date(&mut self, now: Time, date: Time) {
         self.pulses.clock.set_date(now, date);
     }
 
     /// Call this after every step, once the log has caught up. `attested_at` is when the host asked for the
-    /// freshness certificate that showed so. `key` gives a member's term key, if it may speak for its committee.
+    /// freshness certificate that showed so. `key` gives a member's term key if it may speak for its committee,
+    /// and whether it is in doubt, as [`crate::Beat::lag`] explains.
     pub fn keep_current(
         &mut self,
         cx: Context,
         attested_at: Option<Time>,
-        key: impl FnOnce() -> Option<SecretKey>,
+        key: impl FnOnce() -> Option<(SecretKey, bool)>,
         out: &mut Vec<Output>,
     ) {
         if !self.pulses.has_caught_up() {
@@ -48,7 +54,7 @@ impl Gossip {
     /// This host's reading of the fleet's clock. Only a member that has caught up tells it.
     pub fn clock(&self, cx: Context) -> Option<u64> {
         let has_clock = self.pulses.has_caught_up() && cx.chain.committee().has(cx.me);
-        has_clock.then(|| self.pulses.clock.read(cx.now))
+        has_clock.then(|| self.pulses.clock.tell(cx.now))
     }
 
     /// Takes such readings, which members made after this host had `asked` for them.

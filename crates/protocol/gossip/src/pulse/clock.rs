@@ -31,6 +31,8 @@ pub(crate) struct FleetClock {
     pub is_settled: bool,
     /// The upper bound as it was at time zero. It rises from there, to allow for drift.
     upper: Option<i128>,
+    /// The offset that the latest f+1 answers gave, with no allowance for drift since.
+    answered: Option<i128>,
     hint: Option<i128>,
     /// The clock of the pulse that has put the upper bound in doubt.
     doubt: Option<u64>,
@@ -50,10 +52,9 @@ impl FleetClock {
         self.lower.is_some()
     }
 
-    /// What a member tells others. Each new committee would lag the last by the time that a pulse takes,
+    /// The time of a member's beats. Each new committee would lag the last by the time that a pulse takes,
     /// so the date may move the reading a little forward. That keeps a fleet with good clocks on the date.
-    /// Hosts take this reading as an upper bound, so it may fall far behind the date only on the word of
-    /// 2f+1 beats, or of f+1 answers to this host's own polls.
+    /// It may fall far behind the date only on the word of 2f+1 beats, or of f+1 answers to this host's own polls.
     pub fn read(&self, now: Time) -> u64 {
         let is_near = |lower: &i128| (0..CLOCK_TOLERANCE_MS).contains(&(self.date - lower));
         let offset = match self.lower {
@@ -64,6 +65,17 @@ impl FleetClock {
             }
         };
         (millis(now) + offset).clamp(0, u64::MAX.into()) as u64
+    }
+
+    /// What a member answers, which hosts take as an upper bound. Beats may have been on their way for any time,
+    /// so only answers to the member's own nonces can bring this behind the date. If they show the date to be wrong,
+    /// they count for a little less, or members would push each other forward by the time that each poll takes.
+    pub fn tell(&self, now: Time) -> u64 {
+        let at_least = match self.answered {
+            Some(it) if it + CLOCK_TOLERANCE_MS < self.date => it - CLOCK_TOLERANCE_MS,
+            answered => answered.map_or(self.date, |it| it.min(self.date)),
+        };
+        self.read(now).max(time(millis(now) + at_least).as_millis() as u64)
     }
 
     /// Notes that a correct member's clock has shown at least `clock` by now. That time is rounded up, because
@@ -129,6 +141,7 @@ impl FleetClock {
         bounds.sort_unstable();
         // Of f+1 answers one is correct, so traitors can neither lower the bound nor have it raised.
         let Some(&least) = bounds.get(committee.weak_quorum() - 1) else { return };
+        self.answered = Some(least + drift(asked));
         let greatest = bounds[bounds.len() - committee.weak_quorum()];
         let holds = |&upper: &i128| upper < least && greatest < upper + CLOCK_TOLERANCE_MS / 2;
         let doubt = self.doubt.take();

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{FIRM_SLOTS, SLOT_MS};
 
+pub(super) const IN_DOUBT: u8 = 254;
+
 /// A member's sealed statement of how far it had come at some time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {
@@ -16,6 +18,8 @@ pub struct Beat {
     /// The number of its newest certificate of confirmation.
     pub number: u64,
     /// The member has all that 2f+1 members had this many slots before. It grows while the member is cut off.
+    /// The value 254 says that the member is *in doubt*: it has sealed a list that may have become a certificate
+    /// elsewhere. Such a beat shows that the member runs, and counts towards no quorum.
     pub lag: u8,
     pub seal: Seal,
 }
@@ -40,6 +44,10 @@ impl Beat {
 
     pub(crate) fn is_firm(&self) -> bool {
         self.lag <= FIRM_SLOTS
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.lag == IN_DOUBT
     }
 
     /// Whether this host has all that the member had. The beat must be of the sitting committee.
@@ -108,6 +116,7 @@ impl Pulse {
     pub(crate) fn is_well_formed(&self, cx: Context) -> bool {
         let committee = cx.chain.committee();
         self.beats.len() == beats_needed(cx, self.is_full)
+            && !(self.is_full && self.beats.iter().any(|(_, beat)| beat.is_in_doubt()))
             && self.beats.is_sorted_by(|(one, _), (next, _)| one < next)
             && self.beats.iter().all(|&(seat, _)| usize::from(seat) < committee.size())
     }

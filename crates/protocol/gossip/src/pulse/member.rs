@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cordon_ledger::{Context, Epoch, HostId, Seat, SecretKey, Time};
 
 use super::clock::FleetClock;
-use super::format::{Beat, Pulse, beats_needed, millis, rank};
+use super::format::{Beat, IN_DOUBT, Pulse, beats_needed, millis, rank};
 use crate::config::{BEATS_KEPT_FOR, SHUN_FOR, SLOT, SLOT_MS};
 use crate::message::Message;
 use crate::output::Output;
@@ -15,6 +15,13 @@ struct Heard {
     at: Time,
     /// Whether the seal is true. It is checked only when the beat is needed for a pulse.
     is_checked: bool,
+}
+
+impl Heard {
+    /// Whether the beat says that its member knew of nothing which this one lacks.
+    fn vouches(&self, cx: Context) -> bool {
+        self.beat.is_reached(cx) && !self.beat.is_in_doubt()
+    }
 }
 
 /// The beats of which a pulse is made.
@@ -47,7 +54,7 @@ impl Beats {
         &mut self,
         cx: Context,
         clock: &FleetClock,
-        key: impl FnOnce() -> Option<SecretKey>,
+        key: impl FnOnce() -> Option<(SecretKey, bool)>,
         out: &mut Vec<Output>,
     ) {
         let committee = cx.chain.committee();
@@ -58,10 +65,11 @@ impl Beats {
         let listens_for = SLOT + cx.chain.fleet().genesis().round_trip;
         let first = if clock.is_set() { cx.now } else { cx.now + listens_for };
         if *self.due.get_or_insert(first) <= cx.now
-            && let Some(key) = key()
+            && let Some((key, is_in_doubt)) = key()
         {
             let now = clock.read(cx.now);
-            let beat = Beat::new(cx, &key, now, self.lag(cx, now / SLOT_MS));
+            let lag = if is_in_doubt { IN_DOUBT } else { self.lag(cx, now / SLOT_MS) };
+            let beat = Beat::new(cx, &key, now, lag);
             self.due = Some(cx.now + Time::from_millis(SLOT_MS - beat.clock % SLOT_MS));
             let message = Message::Beat(committee.epoch(), beat);
             out.push(Output::Send(committee.hosts().collect(), message));
@@ -72,12 +80,13 @@ impl Beats {
     fn lag(&mut self, cx: Context, slot: u64) -> u8 {
         let committee = cx.chain.committee();
         self.follow_committee(cx);
-        let reached = self.heard.iter().filter(|(_, it)| it.beat.is_reached(cx));
+        let reached = self.heard.iter().filter(|(_, it)| it.vouches(cx));
         self.matched.extend(reached.map(|(&seat, it)| (seat, it.beat.slot())));
         self.matched.extend(committee.seat_of(cx.me).map(|seat| (seat, slot)));
         let mut lags = Vec::from_iter(self.matched.values().map(|&it| slot.saturating_sub(it)));
         lags.sort_unstable();
-        lags.get(committee.quorum() - 1).and_then(|&it| it.try_into().ok()).unwrap_or(u8::MAX)
+        let lag = lags.get(committee.quorum() - 1).and_then(|&it| it.try_into().ok());
+        lag.filter(|&it| it < IN_DOUBT).unwrap_or(u8::MAX)
     }
 
     fn follow_committee(&mut self, cx: Context) {
@@ -98,7 +107,7 @@ impl Beats {
         self.heard.retain(|_, heard| cx.now < heard.at + BEATS_KEPT_FOR);
         let earlier =
             self.heard.insert(seat, Heard { beat, at: cx.now, is_checked: from == cx.me });
-        let reached = earlier.filter(|it| it.beat.is_reached(cx));
+        let reached = earlier.filter(|it| it.vouches(cx));
         self.matched.extend(reached.map(|it| (seat, it.beat.slot())));
         let mut heard = Vec::from_iter(self.heard.values());
         heard.sort_by_key(|it| millis(it.at) - i128::from(it.beat.clock));
@@ -119,7 +128,7 @@ impl Beats {
         clock: &FleetClock,
     ) -> Option<(Time, Pulse)> {
         // A weak pulse would cost the fleet a second check in its slot, or hide the firm one of the slot before.
-        let is_of_use = |it: &&Heard| cx.now < it.at + BEATS_KEPT_FOR && it.beat.is_reached(cx);
+        let is_of_use = |it: &&Heard| cx.now < it.at + BEATS_KEPT_FOR && it.vouches(cx);
         let expects_firm = cx.now < firm_at + 2 * SLOT
             || self.heard.values().filter(is_of_use).count() >= cx.chain.committee().quorum();
         let kinds = [Kind::Firm, Kind::Full].into_iter();
@@ -139,6 +148,7 @@ impl Beats {
         let is_usable = |(_, it): &(&Seat, &mut Heard)| {
             rank(it.beat.slot(), kind != Kind::Weak) >= first
                 && (it.beat.is_firm() || kind != Kind::Firm)
+                && (!it.beat.is_in_doubt() || kind == Kind::Weak)
                 && it.beat.is_reached(cx)
                 && !clock.is_in_future(it.at, it.beat.clock)
         };

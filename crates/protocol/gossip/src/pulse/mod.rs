@@ -13,7 +13,7 @@ mod member;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use cordon_ledger::{Context, HostId, Time};
+use cordon_ledger::{Context, Height, HostId, Time};
 
 use crate::config::{LEASE, POLL_COST, PULSE_GRACE, SLOT, SLOT_MS};
 use crate::progress::NeighbourProgress;
@@ -39,6 +39,8 @@ pub(crate) struct Pulses {
     heard_at: Option<Time>,
     /// The slot of the newest firm pulse, and when that arrived or else when the host caught up.
     firm: (Option<u64>, Time),
+    /// The greatest height in the newest firm pulse.
+    pub firm_height: Option<Height>,
     /// The peers that have been given the newest pulse in an answer. The fleet's size bounds them.
     served: BTreeSet<HostId>,
     /// Whether the newest pulse arrived two slots ago. The host then gives it to nobody, since to a peer
@@ -153,6 +155,7 @@ impl Pulses {
         self.clock.has_passed(arrived, pulse.clock());
         if pulse.is_firm() {
             self.firm = (Some(pulse.slot()), arrived);
+            self.firm_height = Some(pulse.highest().0);
         }
         self.served.clear();
         self.is_stale = false;

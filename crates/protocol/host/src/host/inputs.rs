@@ -8,7 +8,7 @@ use cordon_ledger::{Entry, HostId, Signature};
 use super::Host;
 use crate::health::is_removed;
 use crate::interface::{
-    Action, Copies, Finding, Input, Job, Message, Presence, Query, Reply, Stage, freshness,
+    Action, Copies, Finding, Input, Job, Message, Presence, Query, Reply, Role, Stage, freshness,
     restoration, transfer,
 };
 use crate::outbox::AfterSync;
@@ -40,6 +40,7 @@ impl Host {
                 self.intake.set_lag(lag);
             }
             Input::DiskFailing(failing) => self.health.disk_failing = failing,
+            Input::Sandboxes(sandboxes) => self.health.sandboxes = sandboxes,
             Input::Date(date) => {
                 self.membership.set_date(cx.now, date);
                 self.gossip.set_date(cx.now, date);
@@ -100,6 +101,7 @@ impl Host {
 
     fn on_synced(&mut self) {
         let (cx, out) = (cx!(self), &mut self.out);
+        self.health.set_awaits_sync(cx.now, false);
         match out.on_synced() {
             AfterSync::Member(epoch) => {
                 if epoch == cx.chain.committee().epoch()
@@ -120,6 +122,7 @@ impl Host {
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
             AfterSync::Recovered => self.startup.on_recovery_synced(),
             AfterSync::Archived(height) => self.storage.on_archived(height),
+            AfterSync::Nominated(height) => self.membership.on_log_synced(height),
             AfterSync::Erase(keys) => {
                 out.actions.extend(keys.into_iter().map(Action::EraseTermKey))
             }
@@ -128,6 +131,9 @@ impl Host {
     }
 
     pub(super) fn on_message(&mut self, from: HostId, message: Message) {
+        if self.cannot_help_with(&message) {
+            return;
+        }
         let (cx, out) = (cx!(self), &mut self.out);
         let operator = from.as_operator().is_some();
         match message {
@@ -243,6 +249,14 @@ impl Host {
         }
     }
 
+    /// Whether `message` asks this host to volunteer for a replay that it cannot make. It then stays silent, so
+    /// that it costs the submitter no more than a dead host does.
+    fn cannot_help_with(&self, message: &Message) -> bool {
+        use intake::Message::{Ask, Offer};
+        matches!(*message, Message::Intake(Ask(it) | Offer(it))
+            if self.chain.takes_reports(it) && self.unfit_for(Role::Replayer(it.build)).is_some())
+    }
+
     /// A host answers even before its own recovery query has ended, so that a committee that
     /// restarts all at once can resume.
     fn answer_recovery_query(&mut self, to: HostId, nonce: u64) {
@@ -268,7 +282,8 @@ impl Host {
         unordered: Vec<Signature>,
     ) {
         let cx = cx!(self);
-        self.membership.on_present(cx, from);
+        self.membership.on_present(cx, from, &presence);
+        self.other_log.on_present(cx, from, &presence, &mut self.rng);
         self.next_block.iter_mut().for_each(|it| it.on_present(cx, from, nonce, presence));
         self.storage.on_extent(cx, from, presence.archived_through, &mut self.out.actions);
         if from.as_operator().is_none()

@@ -1,11 +1,11 @@
 //! Gathers what a host says of itself from all its parts.
 
 use cordon_committee::Member;
-use cordon_ledger::Time;
+use cordon_ledger::{Height, Time};
 
 use super::Host;
 use crate::health::is_removed;
-use crate::interface::{Lease, NotReady, Presence, Standing, Status, Waiting};
+use crate::interface::{Lease, NotReady, Presence, Role, Standing, Status, Waiting};
 
 impl Host {
     pub fn status(&self) -> Status {
@@ -18,7 +18,7 @@ impl Host {
             ready: self.startup.is_ready(),
             lost: self.startup.is_lost(),
             voting: self.startup.has_earlier_vote(cx) || member.is_some_and(Member::has_voted),
-            paused: waiting.is_some(),
+            paused: waiting.is_some() || self.lacks_a_sandbox(),
             overridden: self.health.overridden,
             fetching: !self.storage.modules.has_all(cx),
             isolated: self.standing().is_isolated(),
@@ -65,6 +65,7 @@ impl Host {
             entries: chain.last().0,
             epoch: chain.committee().epoch(),
             isolated: standing.is_isolated(),
+            paused: status.waiting.is_some(),
             ..status.presence
         };
         let unordered = self.confirmed.iter(chain).count();
@@ -78,11 +79,12 @@ impl Host {
     fn why_not_voting(&self) -> Option<Waiting> {
         let cx = cx!(self);
         let lacks = if self.startup.may_take_seat() { Waiting::NoKey } else { Waiting::NoModule };
+        let unfit = self.unfit_for(Role::Member);
         match self.membership.member() {
             _ if !cx.chain.committee().has(cx.me) => None,
-            _ if self.health.disk_failing => Some(Waiting::DiskFailing),
-            Some(member) => (!member.sees_quorum(cx)).then_some(Waiting::NoQuorum),
-            None => self.startup.query.waiting(cx).or(Some(lacks)),
+            _ if self.health.disk_failing => unfit,
+            Some(member) => unfit.or((!member.sees_quorum(cx)).then_some(Waiting::NoQuorum)),
+            None => self.startup.query.waiting(cx).or(unfit).or(Some(lacks)),
         }
     }
 
@@ -118,14 +120,24 @@ impl Host {
         } else {
             None
         };
-        // The committee's word may be about blocks that the shell has not been given.
-        let holds_back = !self.startup.is_ready() && self.storage.is_below_anchor(&self.chain);
-        let unless_held_back = |until| if holds_back { Time::ZERO } else { until };
+        let if_it_applies = |until| if self.does_word_apply() { until } else { Time::ZERO };
         Lease {
             lack,
             may_block: !self.lifts.suspends_all(),
-            current_until: unless_held_back(self.gossip.current_until()),
-            in_touch_until: unless_held_back(self.gossip.in_touch_until()),
+            current_until: if_it_applies(self.gossip.current_until()),
+            in_touch_until: if_it_applies(self.gossip.in_touch_until()),
         }
+    }
+
+    /// The committee's word may be about blocks that the shell has not been given, or about another log.
+    pub(super) fn does_word_apply(&self) -> bool {
+        let holds_back = !self.startup.is_ready() && self.storage.is_below_anchor(&self.chain);
+        !holds_back && !self.other_log.is_suspected(cx!(self), self.shown_height())
+    }
+
+    /// The greatest height in a quorum's latest word, unless that has run out.
+    pub(super) fn shown_height(&self) -> Option<Height> {
+        let height = self.gossip.firm_height().unwrap_or(self.startup.query.attested_height);
+        (self.now < self.gossip.current_until()).then_some(height)
     }
 }

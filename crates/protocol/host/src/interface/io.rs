@@ -15,6 +15,7 @@ use super::lifts::Lift;
 use super::message::{Message, Presence, Stage};
 use super::page::{CheckedPage, Page};
 use super::record::{Detection, Finding, Record};
+use super::status::Sandboxes;
 
 /// The shell's name for a detection that awaits its [`Reply`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,8 +95,10 @@ pub enum Input {
     },
     /// Whether the shell's guard has a local override, which operators should see.
     Overridden(bool),
-    /// Writes of the store have begun to fail, or work again. This changes only what the host reports.
+    /// Writes of the store have begun to fail or to hang, or work again.
     DiskFailing(bool),
+    /// Every sandbox is taken to work until this says otherwise.
+    Sandboxes(Sandboxes),
     /// How long inputs have lately waited for the shell, for want of processor time. It is zero until this says otherwise.
     Lag(Time),
     /// The time since 1970, by the wall clock. Tokens and commands expire by it, and nothing else depends on it.
@@ -164,7 +167,7 @@ pub enum Action {
     EraseTermKey(PublicKey),
     /// Note beside the host's identity that its log was once this long.
     HighWater(Height),
-    /// Write this beside the host's identity before the guard gets the step's log, and then sync it.
+    /// Write this beside the host's identity, and sync it. See [`crate::Lifts`] for what must wait until then.
     NoteLift(Lift),
     /// Load this module from `fetched`, and keep those bytes. Without `fetched`, load the copy that
     /// the host already has. With `vet`, also check the module's tolerated faults against its

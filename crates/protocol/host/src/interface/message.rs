@@ -259,7 +259,7 @@ pub struct Presence {
     pub lost: bool,
     /// The host has voted on the block after `height`.
     pub voting: bool,
-    /// The host is a member, and cannot confirm anything now.
+    /// The host is a member and cannot confirm, or is no member and cannot replay as a witness.
     pub paused: bool,
     /// The host's guard is set to allow something that the log blocks.
     pub overridden: bool,

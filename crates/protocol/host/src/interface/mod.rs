@@ -38,4 +38,4 @@ pub use page::{CheckedPage, Page};
 pub(crate) use record::SavedDetection;
 pub use record::{Detection, Finding, LoggedBlock, Record};
 pub use servers::{Census, CensusRow, Containment, Stop, StopDetail};
-pub use status::{Status, Waiting};
+pub use status::{Role, Sandboxes, Status, Waiting};

@@ -1,7 +1,9 @@
 //! What a host says of itself to its operators.
 
+use std::collections::BTreeSet;
+
 use cordon_intake as intake;
-use cordon_ledger::Round;
+use cordon_ledger::{BuildId, Digest, Round};
 use serde::Serialize;
 
 use super::lease::NotReady;
@@ -56,4 +58,34 @@ pub enum Waiting {
     NoQuorum,
     /// It cannot write its store, and a vote must be saved before it is cast.
     DiskFailing,
+    /// It cannot start the sandbox of some live build, and so can confirm nothing there.
+    NoSandbox,
+}
+
+/// A job for which [`crate::Host::unfit_for`] judges the host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Taking a seat.
+    Nominee,
+    /// Keeping one.
+    Member,
+    /// Being a witness, an aggregator or the host of a detector, for this build.
+    Replayer(BuildId),
+}
+
+/// What the shell knows of its sandboxes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sandboxes {
+    /// The machine lacks something that every sandbox needs.
+    pub is_unsupported: bool,
+    /// The modules whose sandboxes failed to start when they were last tried.
+    pub broken: BTreeSet<Digest>,
+    /// Whether a module could not be saved, and runs from memory.
+    pub has_unsaved_module: bool,
+}
+
+impl Sandboxes {
+    pub fn can_start(&self, module: Digest) -> bool {
+        !self.is_unsupported && !self.broken.contains(&module)
+    }
 }

@@ -5,6 +5,7 @@
 //! the keys ([`term_keys`]), the age of the term ([`term_clock`]), the unordered signatures
 //! ([`Custody`]), and what a restart found on the disk for a member that does not exist yet.
 
+mod balance;
 mod term_clock;
 mod term_keys;
 mod witness_count;
@@ -18,9 +19,10 @@ use cordon_ledger::{
     Signature, Time,
 };
 
-use crate::interface::{Action, TermAge};
+use crate::interface::{Action, Presence, TermAge};
 use crate::limits::{JOIN_COST, JOINS_BURST};
 use crate::outbox::{AfterSync, Outbox};
+use balance::Balance;
 use term_clock::TermClock;
 pub(crate) use term_keys::{Succession, TermKeys};
 use witness_count::WitnessCount;
@@ -41,6 +43,9 @@ pub(crate) struct Membership {
     begun: Option<Epoch>,
     keys: TermKeys,
     witnesses: WitnessCount,
+    /// The height at which this nominee has asked for a sync of its log, and whether that is done.
+    log_sync: Option<(Height, bool)>,
+    balance: Balance,
     clock: TermClock,
     limits: Limits,
     /// See [`SavedWork::wal_records`].
@@ -69,6 +74,8 @@ impl Membership {
             begun: None,
             keys,
             witnesses: WitnessCount::default(),
+            log_sync: None,
+            balance: Balance::default(),
             clock: TermClock::new(cx, term_age),
             limits,
             wal_records: saved.wal_records,
@@ -119,6 +126,11 @@ impl Membership {
         (still_in_office && !self.custody.awaits_confirmation(cx))
             .then(|| self.keys.seat(cx))?
             .map(|(_, key)| key)
+    }
+
+    /// See [`Member::may_lack_a_certificate`]. Such a member attests no height, and its beats say so.
+    pub fn is_in_doubt(&self, cx: Context) -> bool {
+        self.member().is_some_and(|member| member.may_lack_a_certificate(cx))
     }
 
     /// The signatures that this host may have sealed from its present seat, and that its log lacks.
@@ -182,19 +194,36 @@ impl Membership {
         }
     }
 
-    /// If this host is a nominee and `is_fit` for a seat, it accepts, unless the fleet needs it as a witness.
-    pub fn answer_nomination(&mut self, cx: Context, is_fit: bool, out: &mut Vec<Action>) {
-        if !is_fit || !cx.chain.awaits(cx.me) {
-            self.witnesses = WitnessCount::default();
-        } else if self.witnesses.is_enough(cx, out) {
-            return self.keys.accept_nomination(cx, out);
+    /// If this host is a nominee that `may_accept`, it does, unless the fleet needs it as a witness. It first
+    /// syncs its log, which also shows that its disk is neither full nor hung.
+    pub fn answer_nomination(&mut self, cx: Context, may_accept: bool, out: &mut Outbox) {
+        if !may_accept {
+            (self.witnesses, self.log_sync) = Default::default();
+            return self.keys.put_off_acceptance();
         }
-        self.keys.put_off_acceptance();
+        let &mut (_, is_synced) = self.log_sync.get_or_insert_with(|| {
+            out.sync(AfterSync::Nominated(cx.chain.height()));
+            (cx.chain.height(), false)
+        });
+        if self.witnesses.is_enough(cx, &mut out.actions) {
+            self.keys.accept_nomination(cx, is_synced, &mut out.actions);
+        } else {
+            self.keys.put_off_acceptance();
+        }
+    }
+
+    pub fn on_log_synced(&mut self, height: Height) {
+        self.log_sync.iter_mut().for_each(|(asked_at, is_done)| *is_done |= *asked_at == height);
     }
 
     /// `from` has answered a recovery query, and so is running.
-    pub fn on_present(&mut self, cx: Context, from: HostId) {
-        self.witnesses.on_answer(cx, from);
+    pub fn on_present(&mut self, cx: Context, from: HostId, presence: &Presence) {
+        if !presence.paused || cx.chain.committee().has(from) {
+            self.witnesses.on_answer(cx, from);
+        }
+        if presence.ready && !presence.paused {
+            self.balance.on_answer(cx.now, from);
+        }
     }
 
     pub fn has_begun_term(&self, cx: Context) -> bool {
@@ -278,6 +307,7 @@ impl Membership {
         if let Some(member) = &mut self.member {
             member.set_clocks(self.clock.age(cx.now), self.date_at_zero + cx.now);
             member.lag = self.lag;
+            member.set_surplus(self.balance.surplus(cx, &mut out.actions));
             member.set_has_all_evidence(has_all_evidence);
             member.advance(cx, &mut out.committee);
         }

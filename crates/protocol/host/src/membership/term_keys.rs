@@ -5,6 +5,7 @@ use cordon_ledger::{
     Accept, Committee, Context, Entry, Epoch, PublicKey, Seat, SecretKey, Statement, Time,
 };
 
+use crate::health::is_removed;
 use crate::interface::{Action, Message};
 use crate::limits::ACCEPT_EVERY;
 
@@ -100,20 +101,22 @@ impl TermKeys {
 
     /// Takes out the keys of terms that are over. A key for a later epoch is never touched, so a
     /// host that is reading the log again after losing its disk does not erase the one it needs.
+    /// A host that has been removed will hear of no handover, so all its terms are over.
     pub fn take_expired(&mut self, cx: Context) -> Vec<PublicKey> {
         let committee = cx.chain.committee();
         // Only this host's own seat keeps a key in use. A liar may accept its nomination with this
         // host's old public key, and must not thereby stop its erasure.
         let mine = key_in(committee, cx);
         let in_use = |key: &SecretKey| mine == Some(key.public());
-        let expired =
-            self.keys.extract_if(.., |(epoch, key)| *epoch <= committee.epoch() && !in_use(key));
+        let expired = self.keys.extract_if(.., |(epoch, key)| {
+            is_removed(cx) || (*epoch <= committee.epoch() && !in_use(key))
+        });
         expired.map(|(_, key)| key.public()).collect()
     }
 
     /// Makes this nominee's key, and sends its acceptance. Call this only once the host is ready, and
     /// until the log has the acceptance.
-    pub fn accept_nomination(&mut self, cx: Context, out: &mut Vec<Action>) {
+    pub fn accept_nomination(&mut self, cx: Context, is_log_synced: bool, out: &mut Vec<Action>) {
         let epoch = cx.chain.committee().epoch().next();
         if self.unsaved.contains(&epoch) {
             self.accept_at = None;
@@ -126,7 +129,9 @@ impl TermKeys {
             }
             return;
         };
-        if self.accept_at.is_none_or(|at| at <= cx.now) {
+        if !is_log_synced {
+            self.accept_at = None;
+        } else if self.accept_at.is_none_or(|at| at <= cx.now) {
             let key = key.public();
             let seal = self.identity.seal(cx.chain.fleet().id(), &Statement::Accept { epoch, key });
             let entry = Entry::Accept(Box::new(Accept { host: cx.me, epoch, key, seal }));

@@ -59,6 +59,7 @@ mod disk;
 mod freshness;
 mod next_block;
 mod old_disk;
+mod other_log;
 mod query;
 mod query_schedule;
 mod search;
@@ -76,6 +77,7 @@ use crate::storage::Modules;
 pub use disk::Recovery;
 use freshness::AttestationCollector;
 pub(crate) use next_block::NextBlockQuery;
+pub(crate) use other_log::OtherLog;
 pub(crate) use query::EarlierRuns;
 use query::RecoveryQuery;
 use stored_blocks::StoredBlocks;
@@ -178,6 +180,7 @@ impl Startup {
                 // Being ready is not enough: a retired committee may have made this host ready.
                 if self.query.is_sure()
                     && cx.chain.committee().has(from)
+                    && !membership.is_in_doubt(cx)
                     && let Some(key) = membership.attestation_key(cx)
                 {
                     out.push(freshness::attest_height(cx, &key, from, callers, clock));

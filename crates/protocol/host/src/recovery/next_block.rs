@@ -48,7 +48,7 @@ impl NextBlockQuery {
 }
 
 /// Every host may have lost the same block, so they spread their calls.
-fn next_call(cx: Context, rng: &mut StdRng) -> Time {
+pub(super) fn next_call(cx: Context, rng: &mut StdRng) -> Time {
     let spread = 2 * ASK_COST * cx.chain.fleet().count() as u32;
     cx.now + NEXT_BLOCK_WAIT + spread.mul_f32(rng.random())
 }

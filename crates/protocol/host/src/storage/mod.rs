@@ -120,9 +120,9 @@ impl Storage {
         self.backfill.missing_through() == Height(0)
     }
 
-    /// Whether the disk holds all that a committee must be able to rely on its members for.
-    pub fn is_fit_for_seat(&self, cx: Context) -> bool {
-        self.backfill.is_durable(cx) && self.modules.has_all(cx)
+    /// Whether the disk has the whole log, and has synced the blocks that had to be copied.
+    pub fn has_durable_log(&self, cx: Context) -> bool {
+        self.backfill.is_durable(cx)
     }
 
     /// Whether the block at `height` is too old to be served to other hosts.

@@ -63,3 +63,21 @@ fn a_later_anchor_keeps_a_whole_retired_committee_from_making_a_host_ready() {
     };
     assert_eq!([genesis_chain().anchor(), later].map(is_deceived), [true, false]);
 }
+
+#[test]
+fn a_member_that_is_expelled_erases_its_key_once_that_is_synced() {
+    let (mut chain, [expelled, other]) = (genesis_chain(), members());
+    let entry = command(&chain, Command::Expel(expelled), Time::MAX);
+    let block = certify(&mut chain, &[entry]);
+    let erases = |all: &[Action]| all.iter().any(|it| matches!(it, Action::EraseTermKey(_)));
+    for member in [other, expelled] {
+        let (mut host, now) = seated(genesis_chain(), member);
+        assert!(!erases(&step(
+            &mut host,
+            now,
+            first_blocks(members::<3>()[2], vec![block.clone()])
+        )));
+        let synced = Vec::from_iter((0..4).flat_map(|_| step(&mut host, now, Input::Synced)));
+        assert_eq!(erases(&synced), member == expelled);
+    }
+}

@@ -41,7 +41,7 @@ pub(crate) struct Rotation {
     /// The unused substitutes of the nominees, if the nominees come from a new draw.
     drawn_substitutes: Option<Vec<HostId>>,
     /// Whether this term has had its second draw.
-    redrawn: bool,
+    pub redrawn: bool,
     /// How often the last draw has been repeated.
     pub repeats: u32,
 }
@@ -79,8 +79,16 @@ impl Rotation {
     /// Nominates a whole new committee.
     pub fn draw(&mut self, fleet: &Fleet) {
         (self.redrawn, self.repeats) = (false, 0);
-        self.seed = Digest::of("cordon draw", &(self.seed, Digest::default()));
+        self.seed = self.next_seed();
         self.nominate(fleet);
+    }
+
+    fn next_seed(&self) -> Digest {
+        Digest::of("cordon draw", &(self.seed, Digest::default()))
+    }
+
+    pub fn next_draw(&self, fleet: &Fleet) -> Vec<HostId> {
+        drawn_hosts(fleet, self.next_seed())
     }
 
     /// Counts as a draw even if the seed is the same, which voids the votes against earlier nominees.

@@ -1,7 +1,7 @@
 //! Says in plain words why a host is not protected.
 
 use cordon_host::Presence;
-use cordon_ledger::{Height, HostId, Sequence};
+use cordon_ledger::{Digest, Height, HostId, Sequence};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -12,6 +12,7 @@ pub struct Unprotected {
 }
 
 pub(crate) const LAGGING: &str = "lagging";
+const OTHER_LOG: &str = "other log";
 pub(crate) const OTHER_VERSION: &str = "other version";
 pub(crate) const OVERRIDDEN: &str = "overridden";
 
@@ -20,11 +21,13 @@ pub(crate) const OVERRIDDEN: &str = "overridden";
 /// log does not.
 pub(crate) fn why_not_current(
     answer: Option<&Presence>,
-    height: Height,
+    (height, head): (Height, Digest),
     certificate: Option<Sequence>,
 ) -> Option<&'static str> {
     match answer {
         None => Some("unreachable"),
+        Some(answer) if answer.height == height && answer.head != head => Some(OTHER_LOG),
+        Some(answer) if answer.isolated && answer.height > height => Some(OTHER_LOG),
         Some(answer) if answer.isolated => Some("isolated"),
         Some(answer) if !answer.ready => Some("catching up"),
         Some(answer) if answer.fetching => Some("no module"),

@@ -6,6 +6,7 @@
 pub mod activity;
 pub mod archivists;
 pub mod attacks;
+pub mod crowding;
 pub mod dashboard;
 mod decided;
 pub mod draft;

@@ -19,6 +19,7 @@ use crate::commands::observe;
 use crate::founding::room::hosts_lacking;
 use crate::limits;
 use crate::monitoring::archivists::{Archive, survey_archivists};
+use crate::monitoring::crowding::{Crowded, find_crowded};
 use crate::monitoring::health::{LAGGING, OTHER_VERSION, OVERRIDDEN, Unprotected, why_not_current};
 use crate::monitoring::lost_evidence::find_lost_evidence;
 use crate::monitoring::servers::{BuildServers, FleetCensus, Servers, gaps};
@@ -56,6 +57,8 @@ pub struct Status {
     pub too_few_witnesses: bool,
     /// How many hosts must join before the fleet survives the failure of any f.
     pub hosts_lacking: usize,
+    /// A datacenter that has over f seats, although a draw would give it fewer.
+    pub crowded: Option<Crowded>,
     /// Fewer than 2f+1 members are able to vote.
     pub paused: bool,
     /// At least f+1 members have had entries to order for some seconds, and the log has not grown.
@@ -95,6 +98,8 @@ pub struct MemberRow {
     pub state: &'static str,
     /// The member has yet to copy some evidence or old blocks, even if it is current and voting.
     pub copying: bool,
+    #[serde(skip)]
+    pub evidence_missing: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -134,13 +139,14 @@ pub fn fleet_status(session: &mut Session) -> Status {
 
 fn survey_fleet(session: &mut Session) -> Status {
     let hosts = session.hosts();
-    let (height, unordered) = (session.chain().height(), list_unordered(session));
+    let end = (session.chain().height(), session.chain().last().1);
+    let unordered = list_unordered(session);
     let certificate = (!unordered.is_empty()).then(|| session.sequence());
     let (mut census, mut answers) = (FleetCensus::default(), ByHost::default());
     census.add_with_presence(session, &hosts, limits::STATUS_PASSES, &mut answers);
     // A block may still have been on its way to a host, so hosts that seem to lag are asked again.
     let lags =
-        |host: &HostId| why_not_current(answers.get(host), height, certificate) == Some(LAGGING);
+        |host: &HostId| why_not_current(answers.get(host), end, certificate) == Some(LAGGING);
     let lagging: Vec<HostId> = hosts.iter().copied().filter(lags).collect();
     if !lagging.is_empty() {
         std::thread::sleep(2 * session.reply_timeout());
@@ -154,10 +160,10 @@ fn survey_fleet(session: &mut Session) -> Status {
     let counted = answers.iter().filter(|&(host, _)| census.version(host).is_some()).count();
     let counts = (counted, answers.iter().count() - counted);
     let (chain, fleet) = (session.chain(), session.chain().fleet());
-    let is_current = |host| why_not_current(answers.get(&host), height, certificate).is_none();
+    let is_current = |host| why_not_current(answers.get(&host), end, certificate).is_none();
     let unprotected = |&host: &HostId| {
         let answer = answers.get(&host);
-        let why = why_not_current(answer, height, certificate)
+        let why = why_not_current(answer, end, certificate)
             .or_else(|| answer?.overridden.then_some(OVERRIDDEN))?;
         Some(Unprotected { host, name: session.history().name(host), why })
     };
@@ -175,7 +181,7 @@ fn survey_fleet(session: &mut Session) -> Status {
     let nominees = chain.nominees().iter();
     let is_stalled = |host: &HostId| answers.get(host).is_some_and(|answer| answer.stalled);
     let stalled = chain.committee().hosts().filter(is_stalled).count();
-    let witnesses = answers.iter().filter(|&(host, _)| !chain.committee().has(host));
+    let witnesses = answers.iter().filter(|&(host, it)| !chain.committee().has(host) && !it.paused);
     let mut status = Status {
         height: chain.last().0,
         head: chain.last().1.to_string(),
@@ -188,6 +194,9 @@ fn survey_fleet(session: &mut Session) -> Status {
         stale: session.ensure_current().is_err(),
         too_few_witnesses: witnesses.count() < chain.committee().weak_quorum(),
         hosts_lacking: hosts_lacking(chain),
+        crowded: find_crowded(chain, |host| {
+            answers.get(&host).is_some_and(|it| it.ready && !it.paused)
+        }),
         paused: voting < chain.committee().quorum(),
         stalled: stalled >= chain.committee().weak_quorum(),
         epoch: chain.committee().epoch(),
@@ -232,16 +241,18 @@ fn survey_fleet(session: &mut Session) -> Status {
 }
 
 /// Waits until every host is current, no member is recovering from a loss of data, no change is under
-/// way, and the log has `entries` entries. Returns the last status, and whether that happened in time.
+/// way, the committee has copied the evidence, and the log has `entries` entries. Returns the last status, and whether that happened in time.
 pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status, bool) {
     let deadline = Instant::now() + limits::STATUS_WAIT_TIMEOUT;
+    let mut copying = Copying::default();
     loop {
         let status = fleet_status(session);
         let steady = !status.stale
             && !status.paused
             && status.behind.is_empty()
-            && status.awaited.is_empty();
-        let whole = !status.has_recovering_member();
+            && status.awaited.is_empty()
+            && !status.crowded.as_ref().is_some_and(|it| it.mends_itself);
+        let whole = copying.is_over(&status) && !status.has_recovering_member();
         let settled = steady && whole && status.unordered.is_empty() && status.height >= entries;
         // An override does not end by itself, so it is not waited for.
         let settled = settled && status.problems_beyond(status.overridden.len()).is_empty();
@@ -249,6 +260,25 @@ pub(crate) fn await_settled(session: &mut Session, entries: LogIndex) -> (Status
             return (status, settled);
         }
         std::thread::sleep(session.reply_timeout());
+    }
+}
+
+/// By each member of this epoch, the least evidence that it has said it lacks, and when it first said so.
+#[derive(Default)]
+struct Copying(BTreeMap<(Epoch, HostId), (u64, Instant)>);
+
+impl Copying {
+    /// Whether 2f+1 members have all the evidence that they can get. Some may be lost for good, so a member that has
+    /// long made no progress counts too.
+    fn is_over(&mut self, status: &Status) -> bool {
+        let is_done = |member: &&MemberRow| {
+            let now = (member.evidence_missing, Instant::now());
+            let least = self.0.entry((status.epoch, member.host)).or_insert(now);
+            *least = now.min(*least);
+            least.0 == 0 || least.1.elapsed() > limits::COPYING_STALLED_AFTER
+        };
+        let voting = status.members.iter().filter(|member| member.state == "voting");
+        3 * voting.filter(is_done).count() > 2 * status.members.len()
     }
 }
 
@@ -269,6 +299,7 @@ fn member_rows(session: &Session, answers: &ByHost<Presence>) -> Vec<MemberRow> 
             datacenter: fleet.datacenter_name_of(host).unwrap_or_default().to_owned(),
             state,
             copying: answers.get(&host).is_some_and(|answer| answer.copying),
+            evidence_missing: answers.get(&host).map_or(0, |answer| answer.candidates_missing),
         }
     };
     session.members().into_iter().map(member).collect()
@@ -493,11 +524,12 @@ impl fmt::Display for Status {
         let copying: Vec<HostId> = copying.map(|member| member.host).collect();
         if !copying.is_empty() {
             let names = self.names.all(&copying);
-            writeln!(f, "  copying     {names}: do not empty another member's disk yet")?;
+            writeln!(f, "  copying     {names}: do not empty any host's disk yet")?;
         }
         if !self.leaving.is_empty() {
             writeln!(f, "  leaving     {}", self.names.all(&self.leaving))?;
         }
+        self.crowded.iter().try_for_each(|it| writeln!(f, "  CROWDED     {it}"))?;
         writeln!(f, "  substitutes {} left", self.substitutes)?;
         if self.rotation_stalled {
             writeln!(

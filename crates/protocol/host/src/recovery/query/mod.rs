@@ -91,7 +91,9 @@ pub(crate) struct RecoveryQuery {
     attested: BTreeMap<HostId, FreshnessCertificate>,
     /// When the host asked for the newest of those that it has reached, if that was recently.
     attested_at: Option<Time>,
-    /// The members' clocks in that one, until gossip has taken them.
+    /// The greatest height in any of those that it has reached.
+    pub attested_height: Height,
+    /// The members' clocks in the newest, until gossip has taken them.
     pub attested_clocks: Vec<(HostId, u64)>,
 
     knowledge: Knowledge,
@@ -122,6 +124,7 @@ impl RecoveryQuery {
             asked: BTreeSet::new(),
             attested: BTreeMap::new(),
             attested_at: None,
+            attested_height: Height(0),
             attested_clocks: Vec::new(),
             knowledge: Knowledge::Unsure,
             progress: RecoveryProgress::Started,
@@ -362,6 +365,8 @@ impl RecoveryQuery {
             let is_first_time = !self.has_needed_log();
             self.progress = RecoveryProgress::HasNeededLog;
             let reached = self.attested.values().filter(|it| it.is_reached(cx));
+            self.attested_height =
+                reached.clone().map(|it| it.highest().0).max().unwrap_or_default();
             let dated = reached.filter_map(|it| Some((self.schedule.asked_at(&it.nonces)?, it)));
             let newest = dated.max_by_key(|&(asked, _)| asked);
             self.attested_at = newest.map(|it| it.0);

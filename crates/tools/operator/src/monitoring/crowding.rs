@@ -1,0 +1,33 @@
+//! Finds a datacenter that holds so many seats, after an outage of another, that its loss would stop the committee.
+
+use std::fmt;
+
+use cordon_ledger::{Chain, HostId};
+use serde::Serialize;
+
+#[derive(Debug, Serialize)]
+pub struct Crowded {
+    pub datacenter: String,
+    /// Whether the members are about to draw again. Otherwise it lasts until the term ends, or `cordon rotate`.
+    pub mends_itself: bool,
+}
+
+/// A fleet in which no draw can do better, as with three datacenters, has none.
+pub(crate) fn find_crowded(chain: &Chain, is_fit: impl Fn(HostId) -> bool) -> Option<Crowded> {
+    let number = chain.crowded_datacenter(chain.committee().hosts())?;
+    let drawn = chain.next_draw().into_iter();
+    chain.would_be_even(drawn.clone()).then_some(Crowded {
+        datacenter: chain.fleet().datacenter_names().nth(number.into())?.to_owned(),
+        mends_itself: chain.may_draw_again() && chain.would_be_even(drawn.filter(|&it| is_fit(it))),
+    })
+}
+
+impl fmt::Display for Crowded {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let remedy = match self.mends_itself {
+            true => "the members are about to draw again",
+            false => "run `cordon rotate` once every datacenter is up",
+        };
+        write!(f, "the loss of {} would stop the committee; {remedy}", self.datacenter)
+    }
+}

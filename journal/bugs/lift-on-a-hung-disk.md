@@ -1,0 +1,14 @@
+# On a hung disk, a revocation stopped the agent's engine
+
+Ids: core-7. Fixed.
+
+An independent test of the core found it.
+
+**How it showed.** The revoked bug stayed blocked, new signatures did not arrive, and `/v1/status` hung.
+
+**Cause.** The engine wrote the note of a lift on its own thread, before it told the guard.
+
+**Fix.** Only a worker writes it. Answers that rest on the lift waited for its sync already. Writes to `keys` now share half of the workers, so that a hung disk leaves some for replays.
+The engine still reads the store for peers, renames a pruned store and deletes a retired build's cached files on its own thread. No test has shown a stall there.
+
+**Test.** The case `disks/lift_on_a_hung_disk.py`.
