@@ -25,7 +25,7 @@ pub struct Unit {
     folder: PathBuf,
     flags: Vec<String>,
     source: String,
-    /// The files that it was compiled from, apart from those that are installed.
+    /// The files that it was compiled from, apart from Cordon's own.
     pub inputs: Vec<PathBuf>,
 }
 
@@ -62,7 +62,7 @@ impl Unit {
             run(&mut clang(&["-c".as_ref(), "-o".as_ref(), object.as_ref()])?, language, source)
                 .map(drop)
         })?;
-        let installed = ["/usr".into(), parts::headers()?, own];
+        let installed = [parts::headers()?, own];
         inputs.retain(|path| !installed.iter().any(|folder| path.starts_with(folder)));
         let flags = flags.iter().map(|&flag| flag.into()).collect();
         Ok(Self { language, object, inputs, folder: folder.into(), flags, source: source.into() })

@@ -1,5 +1,6 @@
 //! Keeps a service's module in its `build/` folder, and builds it again when that is out of date.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -24,7 +25,8 @@ pub struct Built {
 /// A record of what the current module was built from, by which a later build can be skipped.
 #[derive(Serialize, Deserialize)]
 struct Stamp {
-    inputs: Vec<PathBuf>,
+    /// The hash of each file, unless it was absent.
+    inputs: BTreeMap<PathBuf, Option<String>>,
     fingerprint: String,
     module: String,
     warnings: Vec<String>,
@@ -70,7 +72,9 @@ fn pack_harness(service_dir: &Path, name: &str, progress: Progress) -> Result<Bu
     progress("compiling the harness, and replaying its benign requests");
     let cordon_replay::Built { name, bundle, warnings, inputs } =
         cordon_replay::build(service_dir)?;
-    let fingerprint = fingerprint(service_dir, &inputs, &benign)?;
+    let fingerprint = fingerprint(&benign);
+    let inputs =
+        inputs.into_iter().map(|it| (it.clone(), state_of(&service_dir.join(it)))).collect();
     let (digest, path) = save_module(&folder, &bundle)?;
     let stamp = Stamp { inputs, fingerprint, module: digest.to_string(), warnings };
     stamp.save(service_dir)?;
@@ -121,7 +125,13 @@ fn up_to_date(service: &Path, name: &str, benign: &[Vec<u8>]) -> Option<Built> {
     let stamp: Stamp = serde_json::from_slice(&fs::read(service.join(STAMP)).ok()?).ok()?;
     let digest = blake3::Hash::from_hex(&stamp.module).ok()?;
     let path = service.join(format!("build/{digest}.module"));
-    let current = fingerprint(service, &stamp.inputs, benign).ok()? == stamp.fingerprint
+    // A machine that only runs the module need not have the system's headers.
+    let is_unchanged = |(input, then): (&PathBuf, &Option<String>)| {
+        let now = state_of(&service.join(input));
+        now == *then || (now.is_none() && input.starts_with("/usr"))
+    };
+    let current = fingerprint(benign) == stamp.fingerprint
+        && stamp.inputs.iter().all(is_unchanged)
         && blake3::hash(&fs::read(&path).ok()?) == digest;
     current.then(|| Built {
         name: name.into(),
@@ -131,20 +141,20 @@ fn up_to_date(service: &Path, name: &str, benign: &[Vec<u8>]) -> Option<Built> {
     })
 }
 
-fn fingerprint(service: &Path, inputs: &[PathBuf], benign: &[Vec<u8>]) -> Result<String, Error> {
+fn state_of(input: &Path) -> Option<String> {
+    input.exists().then(|| blake3::hash(&fs::read(input).unwrap_or_default()).to_string())
+}
+
+fn fingerprint(benign: &[Vec<u8>]) -> String {
     let mut hasher = blake3::Hasher::new();
     let mut add = |bytes: &[u8]| _ = hasher.update(blake3::hash(bytes).as_bytes());
     add(&cordon_replay::sources_digest());
     benign.iter().for_each(|request| add(request));
-    for input in inputs.iter().map(|input| service.join(input)) {
-        add(&fs::read(&input).map_err(Error::file(&input))?);
-    }
-    Ok(hasher.finalize().to_string())
+    hasher.finalize().to_string()
 }
 
 fn read_benign(service: &Path) -> Result<Vec<Vec<u8>>, Error> {
-    let folder = service.join("benign");
-    let paths = if folder.exists() { files_in(&folder)? } else { Vec::new() };
+    let paths = cordon_replay::benign_files(service)?;
     paths.iter().map(|path| fs::read(path).map_err(Error::file(path))).collect()
 }
 

@@ -53,6 +53,19 @@ fn a_changed_header_or_benign_request_replaces_the_module() {
 }
 
 #[test]
+fn a_header_that_hides_another_or_a_sample_in_a_subfolder_replaces_the_module() {
+    let source =
+        format!("#include \"sysexits.h\"\n{HARNESS} {{ return size > 99 ? data[EX_USAGE] : 0; }}");
+    let dir = common::folder(&source, &[]);
+    fs::create_dir(dir.path().join("benign/more")).unwrap();
+    let mut digests = std::collections::BTreeSet::from([build(dir.path()).unwrap().digest]);
+    for (file, text) in [("sysexits.h", "#define EX_USAGE 1"), ("benign/more/new", "ab")] {
+        fs::write(dir.path().join(file), text).unwrap();
+        assert!(digests.insert(build(dir.path()).unwrap().digest), "{file}");
+    }
+}
+
+#[test]
 fn each_refusal_says_what_to_do() {
     assert!(refusal("int broken(", &[]).contains("harness.c:1:"));
     assert!(refusal("int other;", &[]).contains("LLVMFuzzerTestOneInput"));

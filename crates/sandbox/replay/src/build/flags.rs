@@ -33,6 +33,20 @@ pub struct Flags {
     pub is_cpp: bool,
 }
 
+impl Flags {
+    /// The folders that these flags add to the search for headers.
+    pub fn folders(&self) -> impl Iterator<Item = &str> {
+        self.words.iter().enumerate().filter_map(|(at, word)| {
+            let joined = FOLDER_FLAGS.iter().find_map(|flag| word.strip_prefix(flag))?;
+            if joined.is_empty() {
+                self.words.get(at + 1).map(String::as_str)
+            } else {
+                Some(joined)
+            }
+        })
+    }
+}
+
 /// Returns the flags for each of the service's sources, in order. Paths are given for a compiler
 /// that runs in the service's folder.
 pub fn for_sources(

@@ -29,10 +29,12 @@ const STEP_NS: u64 = 20;
 const STEPS_MIN: u64 = 1_000_000;
 const DEFAULT_BUDGET: Budget = Budget { steps: 5_000_000, steps_per_byte: 256 };
 
-/// Writes the program to `output`, and returns the service's files that the compiler read.
+/// Writes the program to `output`, and returns the files that the compiler read, and their rivals.
 pub fn compile(folder: &Path, config: &Config, output: &Path) -> Result<BTreeSet<PathBuf>, Error> {
     let Config { sources, include, defines, compile_commands, .. } = config;
     let flags = flags::for_sources(folder, sources, compile_commands.as_deref(), include, defines)?;
+    let mut searched = BTreeSet::from(["".into(), "/usr/local/include".into()]);
+    searched.extend(flags.iter().flat_map(flags::Flags::folders).map(PathBuf::from));
     let compile = |(source, flags): (&String, flags::Flags)| {
         let is_cpp = flags.is_cpp || CPP_ENDINGS.iter().any(|ending| source.ends_with(ending));
         let language = if is_cpp { Language::Cxx } else { Language::C };
@@ -42,7 +44,29 @@ pub fn compile(folder: &Path, config: &Config, output: &Path) -> Result<BTreeSet
     };
     let units = sources.par_iter().zip(flags).map(compile).collect::<Result<Vec<_>, _>>()?;
     cordon_compiler::link_harness(&units, output).map_err(Error::Compile)?;
-    Ok(units.into_iter().flat_map(|unit| unit.inputs).collect())
+    let mut inputs = BTreeSet::from_iter(units.into_iter().flat_map(|unit| unit.inputs));
+    let is_system = |it: &&PathBuf| it.starts_with("/usr/include") || it.starts_with("/usr/lib");
+    searched.extend(
+        inputs.iter().filter(|it| !is_system(it)).filter_map(|it| Some(it.parent()?.into())),
+    );
+    inputs.extend(rivals(folder, &searched, &inputs));
+    Ok(inputs)
+}
+
+/// The absent paths at which a new header, or a new folder of headers, could hide one of `inputs`.
+fn rivals(folder: &Path, searched: &BTreeSet<PathBuf>, inputs: &BTreeSet<PathBuf>) -> Vec<PathBuf> {
+    let mut names = BTreeSet::new();
+    for input in inputs {
+        let is_searched = |it: &&Path| searched.contains(*it) || it.ends_with("include");
+        names.extend(
+            input.ancestors().filter(is_searched).filter_map(|it| input.strip_prefix(it).ok()),
+        );
+    }
+    let first_absent = |path: PathBuf| {
+        path.ancestors().take_while(|it| !folder.join(it).exists()).last().map(PathBuf::from)
+    };
+    let paths = searched.iter().flat_map(|place| names.iter().map(|name| place.join(name)));
+    paths.filter_map(first_absent).collect()
 }
 
 pub fn settings(config: &Config) -> Result<Harness, Error> {

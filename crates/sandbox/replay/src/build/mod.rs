@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use crate::Error;
 use crate::bundle::BUNDLE_BYTES_MAX;
 pub use config::{Config, REQUEST_BYTES_MAX};
+pub use trial::benign_files;
 pub(crate) use trial::{describe, every_site};
 
 #[derive(Clone, Debug)]
@@ -21,7 +22,7 @@ pub struct Built {
     pub name: String,
     pub bundle: Vec<u8>,
     pub warnings: Vec<String>,
-    /// For a harness, the files that it was built from, apart from `benign/` and those that are installed.
+    /// For a harness, the files that it was built from, apart from `benign/`, and absent ones that would count.
     pub inputs: Vec<PathBuf>,
 }
 

@@ -62,12 +62,12 @@ fn pack(
     let digest = blake3::hash(&program).into();
     let converts_text = elf::imports(&program, "iconv_open");
     tree.add(&path, Packed { source: source.clone(), bytes: Some(program) })?;
-    // A harness has only the files that its owner has listed, one by one, for every host to read.
-    if !config.is_harness() {
-        tree.refuse_secret_keys(config)?;
-    }
     let place = tree.place(config);
     add_libraries(&mut tree, folder, &loader, &source, converts_text)?;
+    // A harness has only the files that its owner has listed, one by one, for every host to read.
+    if !config.is_harness() {
+        tree.refuse_secret_keys()?;
+    }
     for (library, bytes) in tree.files().filter(|(_, bytes)| elf::is_library(bytes)) {
         sites.merge(read_sites(library, bytes)?.unwrap_or_default());
     }

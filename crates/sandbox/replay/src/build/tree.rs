@@ -1,14 +1,16 @@
 //! Chooses the files that go into a bundle, and the paths at which the server sees them.
 //!
 //! A server's folder is packed whole, because a page or a script that start-up never opens can still
-//! decide what a request does. Only what a build leaves behind, and what is hidden, stays out. A harness
-//! gets only its `files`.
+//! decide what a request does. Only what a build or Cordon leaves behind, and what is hidden, stays out.
+//! Data from outside the folder is packed only if its owner has listed it. A harness gets only its `files`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
+use cordon_native::Sites;
 use memchr::memmem;
 
 use super::config::Config;
@@ -24,6 +26,10 @@ const BUILD_INPUTS: [&str; 14] =
 const DEPTH_MAX: usize = 64;
 /// Where the server sees its folder, unless something that is packed names the real place.
 const NEUTRAL_FOLDER: &str = "/service";
+const UNLISTED: &str = "Every host could read it, so it is packed only if `files` lists this path. \
+    If it is secret or live data, give a harmless stand-in there";
+/// Where a distribution installs what anyone can download.
+const PUBLIC_FOLDERS: [&str; 5] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/share"];
 
 pub struct Packed {
     /// Where it came from. It is empty for what the build makes up.
@@ -35,14 +41,15 @@ pub struct Packed {
 pub struct Tree<'a> {
     /// The service's folder, with no symbolic link in its path.
     folder: &'a Path,
+    config: &'a Config,
     /// A relative path starts at the service's folder.
     pub entries: BTreeMap<PathBuf, Packed>,
     bytes: u64,
 }
 
 impl<'a> Tree<'a> {
-    pub fn gather(folder: &'a Path, config: &Config) -> Result<Self, Error> {
-        let mut tree = Self { folder, entries: BTreeMap::new(), bytes: 0 };
+    pub fn gather(folder: &'a Path, config: &'a Config) -> Result<Self, Error> {
+        let mut tree = Self { folder, config, entries: BTreeMap::new(), bytes: 0 };
         if !config.is_harness() {
             tree.add_folder(Path::new(""), folder, false, 0)?;
         }
@@ -52,9 +59,17 @@ impl<'a> Tree<'a> {
         {
             let is_system =
                 ["/dev", "/proc", "/sys"].iter().any(|it| Path::new(word).starts_with(it));
-            if !is_system && folder.join(word).is_file() {
-                tree.add_named(Path::new(word), word)?;
+            let source = folder.join(word);
+            if is_system || !source.is_file() || tree.is_listed(Path::new(word)) {
+                continue;
             }
+            if !tree.is_in_plain_view(&source) {
+                let problem = format!(
+                    "`command` names it, and it is hidden or outside the folder. {UNLISTED}"
+                );
+                return Err(Error::service(&source, problem));
+            }
+            tree.add_named(Path::new(word), word)?;
         }
         for (path, source) in &config.files {
             tree.add_named(Path::new(path), source)?;
@@ -65,6 +80,48 @@ impl<'a> Tree<'a> {
             }
         }
         Ok(tree)
+    }
+
+    /// Whether service.toml says what the server finds at this path.
+    fn is_listed(&self, path: &Path) -> bool {
+        let plain = |path: &Path| absolute(self.folder, path).map(PathBuf::from).ok();
+        let keys = self.config.throwaway_keys.iter().map(|key| (key, key));
+        self.config.files.iter().chain(keys).any(|(listed, source)| {
+            let Some((path, listed)) = plain(path).zip(plain(Path::new(listed))) else {
+                return false;
+            };
+            let is_given = |rest| self.folder.join(source).join(rest).exists();
+            path == listed || path.strip_prefix(listed).is_ok_and(is_given)
+        })
+    }
+
+    /// Whether the owner knows that hosts can read this: it is packed, or is in the folder and not hidden.
+    fn is_in_plain_view(&self, source: &Path) -> bool {
+        let real = source.canonicalize().unwrap_or_default();
+        let is_hidden = |inner: &Path| inner.as_os_str().as_encoded_bytes().starts_with(b".");
+        real.strip_prefix(self.folder).is_ok_and(|inner| !is_hidden(inner))
+            || is_public(source)
+            || self.files().any(|(packed, _)| is_same_file(packed, source))
+    }
+
+    /// Whether to pack what a folder holds at `path`. A link to a place that the owner has not listed is an error.
+    fn may_follow(&self, path: &Path, source: &Path) -> Result<bool, Error> {
+        if !source.is_symlink() || is_public(source) {
+            return Ok(true);
+        }
+        let real = source.canonicalize().map_err(Error::file(source))?;
+        let listed = self.config.files.values().chain(&self.config.throwaway_keys);
+        let mut roots = listed.filter_map(|it| self.folder.join(it).canonicalize().ok());
+        if real.starts_with(self.folder) || roots.any(|root| real.starts_with(root)) {
+            return Ok(true);
+        }
+        let place = absolute(self.folder, path)?;
+        let is_here = |key| absolute(self.folder, Path::new(key)).is_ok_and(|it| it == place);
+        if self.config.files.keys().any(is_here) {
+            return Ok(false);
+        }
+        let problem = format!("it is a link to {}, outside the folder. {UNLISTED}", real.display());
+        Err(Error::service(source, problem))
     }
 
     fn is_forbidden(&self, source: &Path) -> bool {
@@ -115,10 +172,13 @@ impl<'a> Tree<'a> {
                 continue;
             }
             if source.is_dir() {
-                self.add_folder(&path, &source, named, depth + 1)?;
+                if self.may_follow(&path, &source)? {
+                    self.add_folder(&path, &source, named, depth + 1)?;
+                }
             } else if source.is_file() && (named || !is_build_input(&source)) {
                 let bytes = self.read(&source)?;
-                if named || !elf::is_elf(&bytes) || elf::is_library(&bytes) {
+                let is_wanted = (named || !elf::is_elf(&bytes)) && !keys::is_cordons_own(&bytes);
+                if elf::is_library(&bytes) || (is_wanted && self.may_follow(&path, &source)?) {
                     self.add(&path, Packed { source, bytes: Some(bytes) })?;
                 }
             }
@@ -159,21 +219,27 @@ impl<'a> Tree<'a> {
         self.entries.values().filter_map(|it| Some((it.source.as_path(), it.bytes.as_deref()?)))
     }
 
-    pub fn refuse_secret_keys(&self, config: &Config) -> Result<(), Error> {
-        let is_listed = |source: &Path| {
-            config.throwaway_keys.iter().any(|key| is_same_file(source, &self.folder.join(key)))
-        };
-        match self
-            .files()
-            .find(|(source, bytes)| keys::holds_private_key(bytes) && !is_listed(source))
-        {
-            Some((source, _)) => Err(Error::service(
-                source,
+    pub fn refuse_secret_keys(&self) -> Result<(), Error> {
+        for (source, bytes) in self.files() {
+            // A distribution's libraries have published keys for their self-tests, as GnuTLS does.
+            let is_published =
+                || elf::is_library(bytes) && is_public(source) && Sites::read(bytes).is_err();
+            let problem = if keys::is_fleet_secret(source, bytes) {
+                "it looks like a fleet's private key or token, and every host could read it. Move it \
+                 out of the service's folder, and give `cordon init` and `cordon join` a --dir \
+                 elsewhere. If it guards nothing, list the file in `throwaway_keys`"
+            } else if keys::holds_private_key(bytes) && !is_published() {
                 "it holds a private key, and every host could read it. Replace it with a key that \
-                 guards nothing, and list the file in `throwaway_keys`",
-            )),
-            None => Ok(()),
+                 guards nothing, and list the file in `throwaway_keys`"
+            } else {
+                continue;
+            };
+            let is_this = |key| is_same_file(source, &self.folder.join(key));
+            if !self.config.throwaway_keys.iter().any(is_this) {
+                return Err(Error::service(source, problem));
+            }
         }
+        Ok(())
     }
 
     /// Returns where the server sees its folder. Keeping the real place out of the bundle makes two
@@ -188,6 +254,12 @@ impl<'a> Tree<'a> {
         let is_named = texts.any(|text| memmem::find(text, real).is_some());
         if is_named { self.folder.into() } else { NEUTRAL_FOLDER.into() }
     }
+}
+
+fn is_public(source: &Path) -> bool {
+    let is_installed = |real: PathBuf| PUBLIC_FOLDERS.iter().any(|it| real.starts_with(it));
+    source.canonicalize().is_ok_and(is_installed)
+        && source.metadata().is_ok_and(|it| it.mode() & 0o004 != 0)
 }
 
 fn is_build_input(source: &Path) -> bool {

@@ -10,7 +10,7 @@ use cordon_replay::{BUNDLE_FORMAT, Bundle};
 use crate::common::*;
 
 #[track_caller]
-fn assert_refused(service: &Service, words: &str) {
+pub fn assert_refused(service: &Service, words: &str) {
     let error = service.build().map(drop).unwrap_err().to_string();
     assert!(error.contains(words), "{error}");
 }
@@ -37,8 +37,8 @@ fn the_folder_is_packed_without_sources_hidden_files_or_ground_truth() {
     let outside = Service(tempfile::tempdir().unwrap()).with("named", "").with("unnamed", "");
     let [named, unnamed] =
         ["named", "unnamed"].map(|it| outside.path().join(it).display().to_string());
-    let mut service =
-        Service::new(&format!("epoll', '--config={named}"), "[files]\n'/etc/app' = 'src'\n");
+    let files = format!("[files]\n'/etc/app' = 'src'\n'{named}' = '{named}'\n");
+    let mut service = Service::new(&format!("epoll', '--config={named}"), &files);
     for name in [
         "html/deep/a",
         "html/.htpasswd",

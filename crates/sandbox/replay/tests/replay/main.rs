@@ -7,4 +7,5 @@ mod machines;
 mod minimising;
 mod mishaps;
 mod readings;
+mod secrets;
 mod servers;

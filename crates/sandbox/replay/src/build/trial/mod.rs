@@ -138,8 +138,7 @@ impl Lessons {
             _ => Transport::Stream,
         };
 
-        let benign = folder.join("benign");
-        let paths = files_in(&benign).map_err(Error::file(&benign))?;
+        let paths = benign_files(folder)?;
         let entrances = entrances(snapshot)?;
         for path in &paths {
             lessons.replay_benign(bundle, snapshot, &entrances, path)?;
@@ -232,6 +231,12 @@ fn needs(call: u32) -> String {
     let number = call.to_string();
     let name = calls.find(|it| it.1 == number).map_or(&*number, |it| it.0);
     format!("makes a system call that the sandbox refuses ({name})")
+}
+
+/// The samples in a service's `benign/`.
+pub fn benign_files(service: &Path) -> Result<Vec<PathBuf>, Error> {
+    let benign = service.join("benign");
+    files_in(&benign).map_err(Error::file(&benign))
 }
 
 fn teacher(path: &Path) -> String {
