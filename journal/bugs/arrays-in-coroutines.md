@@ -10,4 +10,4 @@ An independent test of the compiler and the checks found it. A confirmed exploit
 
 **What is left.** A switch by hand-written code, by `longjmp`, or inside a library that `cordon cc` did not compile, still drops the records of suspended coroutines. Nothing says when such a stack is abandoned, and a record that outlived its frame would block legitimate requests.
 
-**Test.** `array_after_a_yield` and `array_on_a_stack_from_the_heap` in `crates/native/compiler/tests/programs/disguises.cpp`.
+**Test.** `array_after_a_yield` and `array_on_a_stack_from_the_heap` in `crates/native/compiler/tests/programs/disguises.cpp`. The rest is `an_array_is_checked_after_a_yield_in_a_library` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.

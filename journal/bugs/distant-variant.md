@@ -77,10 +77,11 @@ A distance is seen only within one expression, or one optimised function.
 
 Naming every site made a Lua interpreter take 5.9 s, in one run, where a detector took 0.7 to 1.4 s. So `--no-jumps` records as before.
 
+We tried trusting only a base that is its object's start. The test of checks-21 still failed, because a measured distance usually leads from one start to another, and every far index from a cursor would pass. So we took it out again.
+
 We did not build these:
 
 - Learning from a live server's history. A dormant server sees nothing, and an attacker can teach an armed one.
-- Trusting only a base that is its object's start. That would pass `array - 20`, and also every far index from a cursor.
 - Replaying each jump in another layout, where a guessed distance misses and a measured one does not. Every server would have to record its input, and wait for a replay.
 
 ## An element that is passed to a helper

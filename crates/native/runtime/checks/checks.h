@@ -442,6 +442,10 @@ void cordon_depth_start(void);
 /* UINTPTR_MAX has the thread's stack measured again. */
 extern __thread uintptr_t cordon_stack_limit __attribute__((visibility("default")));
 
+/* ---- malloc.c */
+
+void cordon_malloc_start(void);
+
 /* ---- limits.c */
 
 /* Whether the limits that the program has set itself let its heap grow by this much. */

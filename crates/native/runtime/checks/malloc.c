@@ -1,10 +1,12 @@
 /* The C library's allocator. While the program is dormant, a block only gets its tag. */
+#include <dlfcn.h>
 #include <errno.h>
 #include <link.h>
 #include <malloc.h>
 #include <stdlib.h>
 #include <string.h>
 
+#include "../contain/next.h"
 #include "checks.h"
 #include "cordon_undo.h"
 
@@ -21,6 +23,11 @@ static inline void *allocate(size_t bytes) {
     if (UNLIKELY(cordon_mode || !has_cached_slot(bytes))) return cordon_allocate(bytes, MALLOC_ALIGNMENT, cordon_origin);
     return take_cached_block(bytes, cordon_origin);
 }
+
+/* A program that defines only `malloc` and `free` takes its blocks from the C library, and gives them all back there. */
+static bool has_own_malloc;
+
+void cordon_malloc_start(void) { has_own_malloc = !is_runtimes(dlsym(RTLD_DEFAULT, "malloc")); }
 
 static inline bool is_live_block(struct slot slot, const void *block) {
     return slot.index && slot_start(slot) == block && is_live(slot_state(slot));
@@ -95,6 +102,7 @@ REPLACES_LIBC void free(void *block) {
 }
 
 REPLACES_LIBC void *calloc(size_t count, size_t size) {
+    if (UNLIKELY(has_own_malloc)) return NEXT(calloc)(count, size);
     UNLOGGED_FOR_LOADER;
     size_t bytes;
     if (__builtin_mul_overflow(count, size, &bytes)) bytes = SIZE_MAX;
@@ -118,6 +126,7 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     UNLOGGED_FOR_LOADER;
     if (!block) return allocate(bytes);
     if (is_refused(block)) return NULL;
+    if (UNLIKELY(!in_heap(block)) && has_own_malloc) return NEXT(realloc)(block, bytes);
     if (!bytes) {
         release(block);
         return NULL;
@@ -138,7 +147,18 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     return moved;
 }
 
+REPLACES_LIBC struct mallinfo2 mallinfo2(void) {
+    const size_t bytes = cordon_heap_in_use();
+    return (struct mallinfo2){.arena = bytes, .uordblks = bytes};
+}
+
+REPLACES_LIBC struct mallinfo mallinfo(void) {
+    const int bytes = (int)cordon_heap_in_use();
+    return (struct mallinfo){.arena = bytes, .uordblks = bytes};
+}
+
 REPLACES_LIBC void *memalign(size_t alignment, size_t bytes) {
+    if (UNLIKELY(has_own_malloc)) return NEXT(memalign)(alignment, bytes);
     size_t power = MALLOC_ALIGNMENT;
     while (power < alignment && power <= BLOCK_BYTES_MAX) power *= 2;
     return cordon_allocate(bytes, power, cordon_origin);

@@ -87,6 +87,7 @@ static void start(int argument_count, char **arguments, char **environment) {
     cordon_shadow_start();
     cordon_heap_start_once();
     cordon_wrappers_start();
+    cordon_malloc_start();
     cordon_threads_start();
     cordon_depth_start();
     pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);

@@ -80,7 +80,9 @@ __attribute__((constructor(101))) static void start_log(void) { pthread_key_crea
 
 static bool reserve(void) {
     int saved_errno = errno;
-    char *memory = mmap(NULL, MEMORY_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    /* The log is mapped as a stack is, because `ulimit -d` would count all its untouched pages for each thread. */
+    const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_GROWSDOWN;
+    char *memory = mmap(NULL, MEMORY_BYTES, PROT_READ | PROT_WRITE, flags, -1, 0);
     if (memory != MAP_FAILED) {
         /* With huge pages, every thread would hold megabytes. */
         madvise(memory, MEMORY_BYTES, MADV_NOHUGEPAGE);

@@ -1,6 +1,25 @@
 //! Open bugs. Each test passes only while its bug shows.
 
-use crate::rig::{Armed, Program};
+use std::process::Command;
+
+use crate::rig::{Armed, Folder, Program};
+
+/// The case is correct, and so is its control.
+#[track_caller]
+fn expect_to_pass(case: &str, armed: Armed, failure: &str) {
+    let program = Program::build("-O2 open_bugs.c");
+    assert!(program.passes(&format!("{case}_control"), armed));
+    assert!(program.passes(case, armed), "{failure}");
+}
+
+/// The case is a variant of its control's bug.
+#[track_caller]
+fn expect_to_be_stopped(case: &str, failure: &str) {
+    let (program, control) = (Program::build("-O2 open_bugs.c"), format!("{case}_control"));
+    let armed = Armed::For(program.name_of(&control));
+    assert!(program.run(&control, armed).is_some());
+    assert!(program.run(case, armed).is_some(), "{failure}");
+}
 
 #[test]
 #[should_panic(expected = "checks-6: a use after return is missed under a later frame")]
@@ -50,4 +69,154 @@ fn a_correct_jump_goes_ahead_at_a_named_site() {
     assert_eq!(program.run(case, Armed::Fully), None);
     let fault = program.run(case, Armed::For(program.name_of("overrun")));
     assert!(fault.is_none(), "checks-21: a correct jump is blocked at a named site");
+}
+
+#[test]
+#[should_panic(expected = "cc-13: a huge block is refused")]
+fn a_block_may_have_16_gb() {
+    expect_to_pass("huge_block", Armed::Not, "cc-13: a huge block is refused");
+}
+
+#[test]
+#[should_panic(expected = "cc-45: a shrunk block moves")]
+fn a_block_that_shrinks_stays_where_it_is() {
+    expect_to_pass("shrunk_block", Armed::Not, "cc-45: a shrunk block moves");
+}
+
+#[test]
+#[should_panic(expected = "cc-47: the arena lacks its data")]
+fn a_listed_arena_holds_its_blocks_bytes() {
+    expect_to_pass("saved_arena", Armed::Not, "cc-47: the arena lacks its data");
+}
+
+#[test]
+#[should_panic(expected = "cc-31: it is read by the byte")]
+fn an_unbuffered_connection_is_read_in_one_piece() {
+    let folder = Folder::new();
+    folder.write("upload.c", r#"#include <stdio.h>
+        #include <sys/socket.h>
+        int main(int count, char **words) {
+            struct sockaddr address = {AF_INET, {0, 0, 127, 0, 0, 1}};
+            int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), reads = 0;
+            static char upload[4096];
+            bind(listener, &address, 16), listen(listener, 1), getsockname(listener, &address, &(socklen_t){16});
+            connect(client, &address, 16), send(client, upload, sizeof upload, 0);
+            FILE *stream = fdopen(accept(listener, 0, 0), "r");
+            if (count > 1) setbuf(stream, 0);
+            fread(upload, sizeof upload, 1, stream);
+            return fscanf(fopen("/proc/self/io", "r"), "%*s %*s %*s %*s syscr: %d", &reads) != 1 || reads > 1000;
+        }"#);
+    folder.compile("upload.c -o upload");
+    let is_quick = |words: &[&str]| {
+        Command::new(folder.path("upload")).args(words).status().unwrap().success()
+    };
+    assert!(is_quick(&[]));
+    assert!(is_quick(&["unbuffered"]), "cc-31: it is read by the byte");
+}
+
+#[test]
+#[should_panic(expected = "cc-34: rooms trip the guard")]
+fn a_guard_in_a_library_sees_little_room() {
+    expect_to_pass("guard_in_a_library", Armed::Fully, "cc-34: rooms trip the guard");
+}
+
+#[test]
+#[should_panic(expected = "K15: a harmless overrun is a fault")]
+fn a_harmless_overrun_is_no_fault() {
+    expect_to_pass("harmless_overrun", Armed::Fully, "K15: a harmless overrun is a fault");
+}
+
+#[test]
+#[should_panic(expected = "cc-5: the yield hides the overrun")]
+fn an_array_is_checked_after_a_yield_in_a_library() {
+    expect_to_be_stopped("unseen_yield", "cc-5: the yield hides the overrun");
+}
+
+#[test]
+#[should_panic(expected = "K5: the variant passes")]
+fn a_variant_with_another_site_and_object_is_stopped() {
+    expect_to_be_stopped("other_site_and_object", "K5: the variant passes");
+}
+
+#[test]
+#[should_panic(expected = "K8: the older array is unchecked")]
+fn an_array_in_a_dormant_frame_has_bounds() {
+    expect_to_be_stopped("older_frame", "K8: the older array is unchecked");
+}
+
+#[test]
+#[should_panic(expected = "K20: the variant passes")]
+fn a_variant_that_spoils_half_a_pointer_is_stopped() {
+    expect_to_be_stopped("half_a_pointer", "K20: the variant passes");
+}
+
+#[test]
+#[should_panic(expected = "K22: armed frames overflow it")]
+fn arming_does_not_overflow_a_programs_own_stack() {
+    expect_to_pass("own_stack", Armed::Fully, "K22: armed frames overflow it");
+}
+
+#[test]
+#[should_panic(expected = "public-7: each thread has more mappings")]
+fn arming_adds_no_mappings_to_a_thread() {
+    let program = Program::build("-O2 open_bugs.c");
+    assert!(program.passes("mappings_of_threads", Armed::Not));
+    assert!(
+        program.passes("mappings_of_threads", Armed::Fully),
+        "public-7: each thread has more mappings"
+    );
+}
+
+#[test]
+#[should_panic(expected = "cc-25: the bug is renamed")]
+fn names_survive_separate_preprocessing() {
+    let [direct, staged] = ["", "-save-temps"].map(|flag| {
+        let folder = Folder::new();
+        folder.write("spaced.c", "#include \"probe.h\"\nCASE(wild) {\n*(char *)opaque(0)   = 1; }");
+        folder.build(&format!("{flag} spaced.c")).name_of("wild")
+    });
+    assert!(direct == staged, "cc-25: the bug is renamed");
+}
+
+#[test]
+#[should_panic(expected = "cc-46: two bugs share a site")]
+fn each_copy_into_a_string_is_its_own_site() {
+    let folder = Folder::new();
+    folder.write("strings.cpp", r#"#include <string>
+        #include "probe.h"
+        static char *freed() { void *block = malloc(8), *kept = opaque(block); free(block); return (char *)kept; }
+        CASE(title) { opaque(std::string(freed(), number(8)).data()); }
+        CASE(letter) { opaque(std::string(freed(), number(4)).data()); }"#);
+    let program = folder.build("-O2 strings.cpp");
+    let [title, letter] = ["title", "letter"].map(|case| program.name_of(case).site);
+    assert!(title != letter, "cc-46: two bugs share a site");
+}
+
+#[test]
+#[should_panic(expected = "cc-49: the link fails")]
+fn the_linker_drops_an_unused_function() {
+    let folder = Folder::new();
+    folder.write("main.c", "void absent(void); void unused(void) { absent(); } int main(void) {}");
+    let line = "-ffunction-sections -Wl,--gc-sections main.c";
+    folder.run(&format!("clang-19 {line}"));
+    let linked = folder.compiler(line).unwrap().output().unwrap();
+    assert!(linked.status.success(), "cc-49: the link fails");
+}
+
+#[test]
+#[should_panic(expected = "cc-35: the wrapper is bypassed")]
+fn a_wrapped_read_reaches_its_wrapper() {
+    let folder = Folder::new();
+    folder.write(
+        "main.c",
+        "long read(int, void *, long), __wrap_read(void);
+        int main(void) { char byte; return read(-1, &byte, 1) != 7; }",
+    );
+    folder.write("wrapper.c", "long __wrap_read(void) { return 7; }");
+    let line = "-w main.c wrapper.c -Wl,--wrap=read -o";
+    folder.run(&format!("clang-19 {line} plain"));
+    folder.compile(&format!("{line} checked"));
+    let works = |name| Command::new(folder.path(name)).status().unwrap().success();
+    assert!(works("plain"));
+    assert!(works("checked"), "cc-35: the wrapper is bypassed");
 }

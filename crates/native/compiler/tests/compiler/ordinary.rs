@@ -14,6 +14,16 @@ fn never_faults(program: &Program) {
 #[test]
 fn a_program_may_have_its_own_malloc() {
     never_faults(&Program::build("-O2 -fno-builtin own_malloc.c"));
+    let folder = Folder::new();
+    folder.write(
+        "counting.c",
+        r#"#include "probe.h"
+        void *__libc_malloc(size_t), __libc_free(void *);
+        void *malloc(size_t bytes) { return __libc_malloc(bytes); }
+        void free(void *block) { __libc_free(block); }
+        CASE(grows) { free(realloc(malloc(8), 99)), free(calloc(1, 8)), free(aligned_alloc(64, 64)); }"#,
+    );
+    never_faults(&folder.build("-fno-builtin counting.c"));
 }
 
 #[test]

@@ -102,9 +102,7 @@ impl Program {
         cases
     }
 
-    /// Returns the case's first fault, if it has one.
-    #[track_caller]
-    pub fn run(&self, case: &str, armed: Armed) -> Option<Fault> {
+    fn output(&self, case: &str, armed: Armed) -> Output {
         let mut command = Command::new(self.0.path("program"));
         command.arg(case).current_dir(self.0.path(""));
         match armed {
@@ -115,7 +113,18 @@ impl Program {
                     .map(|word| word.to_string()),
             ),
         };
-        let Output { status, stdout, stderr } = command.output().unwrap();
+        command.output().unwrap()
+    }
+
+    /// Whether the case ends well, with no fault.
+    pub fn passes(&self, case: &str, armed: Armed) -> bool {
+        self.output(case, armed).status.success()
+    }
+
+    /// Returns the case's first fault, if it has one.
+    #[track_caller]
+    pub fn run(&self, case: &str, armed: Armed) -> Option<Fault> {
+        let Output { status, stdout, stderr } = self.output(case, armed);
         match status.code() {
             Some(0) => None,
             Some(FAULTED) => Some(Fault::decode(&stdout.try_into().unwrap()).unwrap()),

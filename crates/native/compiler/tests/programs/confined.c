@@ -1,7 +1,10 @@
 /* Correct programs that limit their own memory and system calls. */
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <malloc.h>
+#include <pthread.h>
 #include <signal.h>
+#include <stdio.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -36,12 +39,9 @@ static void serve_confined(bool uses_prctl) {
     static struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), ALLOW(accept), ALLOW(read), ALLOW(write),
                                          ALLOW(brk), ALLOW(exit_group), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS)};
     const struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
-    struct sockaddr address = {AF_INET, {0, 0, 127, 0, 0, 1}};
-    socklen_t length = sizeof address;
-    int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), status;
-    EXPECT(!bind(listener, &address, length) && !listen(listener, 1) && !getsockname(listener, &address, &length));
+    int listener, client = probe_connect(&listener), status;
     char text[8] = "hello";
-    EXPECT(!connect(client, &address, length) && write(client, text, 5) == 5);
+    EXPECT(write(client, text, 5) == 5);
     if (!fork()) {
         EXPECT(!prctl(PR_SET_DUMPABLE, 0, 0, 0, 0) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
         EXPECT(!(uses_prctl ? prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)
@@ -59,3 +59,33 @@ static void serve_confined(bool uses_prctl) {
 
 LATE_CASE(a_filter_from_prctl) { serve_confined(true); }
 LATE_CASE(a_filter_from_seccomp) { serve_confined(false); }
+
+static long data_kilobytes(void) {
+    FILE *status = fopen("/proc/self/status", "r");
+    long kilobytes = 0;
+    for (char line[256]; !kilobytes && fgets(line, sizeof line, status);) (void)sscanf(line, "VmData: %ld", &kilobytes);
+    return kilobytes;
+}
+
+static void *take_request(void *server) {
+    EXPECT(read(*(int *)server, &(char){0}, 1) == 1);
+    return (void *)data_kilobytes();
+}
+
+CASE(an_operators_limit_on_data_hardly_counts_a_threads_log) {
+    cordon_contain_enable(true);
+    int listener, client = probe_connect(&listener), server = accept(listener, NULL, NULL);
+    EXPECT(write(client, "ab", 2) == 2);
+    void *before = take_request(&server), *after = NULL;
+    pthread_t thread;
+    pthread_attr_t small;
+    EXPECT(!pthread_attr_init(&small) && !pthread_attr_setstacksize(&small, 64 << 10));
+    EXPECT(!pthread_create(&thread, &small, take_request, &server) && !pthread_join(thread, &after));
+    EXPECT((long)after - (long)before < 12 << 10);
+}
+
+CASE(the_heap_is_measured) {
+    const size_t before = mallinfo2().uordblks;
+    opaque(malloc(100000));
+    EXPECT(mallinfo2().uordblks >= before + 100000);
+}

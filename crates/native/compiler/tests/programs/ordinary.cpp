@@ -1,5 +1,4 @@
 // Correct programs that the checks once mistook. This is linked with namesakes.cpp.
-#include <netinet/in.h>
 #include <pthread.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -33,13 +32,9 @@ CASE(a_read_just_after_a_scope) {
 }
 
 CASE(a_recv_that_discards) {
-    sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
-    auto *name = reinterpret_cast<sockaddr *>(&address);
-    socklen_t length = sizeof address;
-    const int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0);
-    EXPECT(!bind(listener, name, length) && !listen(listener, 1) && !getsockname(listener, name, &length));
+    int listener = 0;
     static char body[200], dummy[1];
-    EXPECT(!connect(client, name, length) && write(client, body, 200) == 200);
+    EXPECT(write(probe_connect(&listener), body, 200) == 200);
     const int server = accept(listener, nullptr, nullptr);
     EXPECT(recv(server, dummy, number(100), MSG_TRUNC | MSG_WAITALL) == 100);
     iovec part = {dummy, 100};

@@ -8,6 +8,7 @@
 #include <setjmp.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include "cordon_runtime.h"
@@ -50,6 +51,18 @@ void probe_lend_to_thread(char *place, void *(*borrow)(void *)) {
     EXPECT(place >= array && place < array + sizeof array);
     EXPECT(!pthread_create(&thread, NULL, borrow, place) && !pthread_join(thread, NULL));
 }
+
+int probe_connect(int *listener) {
+    struct sockaddr address = {AF_INET, {0, 0, 127, 0, 0, 1}};
+    socklen_t length = sizeof address;
+    const int client = socket(AF_INET, SOCK_STREAM, 0);
+    *listener = socket(AF_INET, SOCK_STREAM, 0);
+    EXPECT(!bind(*listener, &address, length) && !listen(*listener, 1) && !getsockname(*listener, &address, &length));
+    EXPECT(!connect(client, &address, length));
+    return client;
+}
+
+const char *probe_stack_pointer(void) { return __builtin_frame_address(0); }
 
 void probe_jump(void) {
     jmp_buf landing;

@@ -22,6 +22,9 @@ void probe_lend(char *place, void (*borrow)(char *));
 void probe_cover(void (*use)(volatile char *array, size_t bytes));
 /* Like `probe_lend`, but `borrow` runs in a new thread, which unchecked code waits for. */
 void probe_lend_to_thread(char *place, void *(*borrow)(void *));
+/* Returns a client that has connected to a new listener on the loopback address. */
+int probe_connect(int *listener);
+const char *probe_stack_pointer(void);
 /* Makes a `longjmp` from unchecked code to unchecked code. */
 void probe_jump(void);
 /* Makes the case fail if this byte, which is 1, has changed when a fault is raised. */

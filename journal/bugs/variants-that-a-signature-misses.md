@@ -1,0 +1,11 @@
+# Some variants lie outside what a signature arms
+
+Ids: K5, K8, K9, K10, K20, K21. Open.
+
+A review of the journal and the manual found it. A variant passes if it has both another site and another object (K5), overruns an array in a frame that began while dormant (K8), first flushes the quarantine (K9), spoils only part of a pointer (K20), or reads at most 8 bytes outside an unsigned object (K21). Many unconfirmed faults use up a server's budget for holds, and the next goes ahead at once (K10).
+
+**Cause.** A signature arms only its own site and object, so that an armed server stays fast. The quarantine and the holds are bounded, so that a client cannot exhaust memory or stall the server. Short reads are common in correct programs.
+
+**What to try.** None was attempted. Each bound guards legitimate traffic, and a false block is worse than a missed variant. For K8, every dormant function could keep records, at a cost to every dormant server.
+
+**Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8 and K20. K9, K10 and K21 have no expected failure.
