@@ -1,6 +1,7 @@
 """Speaks for a host, with its keys and the audit's codecs. A case that uses this must follow docs/protocol.md."""
 
 import asyncio
+import os
 import socket
 import time
 
@@ -44,3 +45,13 @@ def candidate(fleet, reporters, signature, data):
     """A candidate in which these hosts report that `data` trips the signature's bug."""
     seals = [number(host.id) + identity(host).seal(fleet.id(), report(signature, data)) for host in reporters]
     return signature + sized(data) + listed(seals)
+
+
+def hang_engine(host, peer):
+    """Has `peer`, which is killed, ask the host for a module whose file is a pipe. Returns whether it was silent."""
+    peer.kill()
+    (folder := host.data / "modules").mkdir(exist_ok=True)
+    if not (pipe := folder / f"{'ab' * 32}.module").exists():
+        os.mkfifo(pipe)
+    ask_as(peer, host, b"\x08" + b"\xab" * 32 + b"\0", b"\x09")
+    return not host.status(timeout=2)
