@@ -122,11 +122,12 @@ impl Agent {
             _ => 0,
         };
         let waiting: usize = lock_mutex(&self.events).iter().map(bytes).sum();
-        let (sender, reply) = oneshot::channel();
-        if waiting < POSTED_DETECTION_BYTES_MAX {
-            alert_engine();
-            self.post(EngineEvent::Detected(detection, trimmed, took, sender));
+        if waiting >= POSTED_DETECTION_BYTES_MAX {
+            return Reply::Busy;
         }
+        let (sender, reply) = oneshot::channel();
+        alert_engine();
+        self.post(EngineEvent::Detected(detection, trimmed, took, sender));
         timeout(DETECTION_TIMEOUT, reply).await.ok().and_then(Result::ok).unwrap_or(Reply::Busy)
     }
 
