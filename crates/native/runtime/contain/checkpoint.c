@@ -96,12 +96,24 @@ static void copy_holdings(struct holdings *to, const struct holdings *from) {
     for (to->listed = 0; to->listed < from->listed; to->listed++) to->locks[to->listed] = from->locks[to->listed];
 }
 
+static void extend_read_checkpoint(void) {
+    struct undo *undo = &cordon_undo;
+    if (undo->checkpoint.kind == AT_READ) undo->read_checkpoint = undo->checkpoint;
+    if (undo->read_checkpoint.stack_end < undo->checkpoint.stack_end) undo->read_checkpoint.stack_end = undo->checkpoint.stack_end;
+}
+
 __attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind kind, struct frame *frame) {
     struct undo *undo = &cordon_undo;
     uint64_t current_arming = __atomic_load_n(&arming, __ATOMIC_ACQUIRE);
     int saved_errno = errno;
     if (!cordon_undo_wanted() || !(current_arming & 1)) return FIRST_TIME;
-    if (!cordon_undo_begin()) return FIRST_TIME;
+    if (kind == AT_REPLY && undo->redo.replied && undo->redo.stage == REDO_IDLE && undo->valid && undo->arming == current_arming) {
+        extend_read_checkpoint();
+        cordon_undo_save(&undo->saved_frame, sizeof undo->saved_frame);
+        cordon_rebase_locks();
+    } else if (!cordon_undo_begin()) {
+        return FIRST_TIME;
+    }
     undo->arming = current_arming;
     undo->repeatable = true;
     undo->resumption = FIRST_TIME;
@@ -171,6 +183,13 @@ bool cordon_prepare_rewind(void) {
     if (!cordon_undo.checkpoint.is_spoiled && prepare(cordon_retake_locks)) return true;
     cordon_undo_abandon();
     return false;
+}
+
+bool cordon_prepare_rewind_to_read(void) {
+    if (!prepare(cordon_keep_locks)) return false;
+    extend_read_checkpoint();
+    cordon_undo.checkpoint = cordon_undo.read_checkpoint;
+    return true;
 }
 
 static _Noreturn void undo_and_resume(void) {

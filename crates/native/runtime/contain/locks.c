@@ -285,6 +285,14 @@ int cordon_logged_pthread_rwlock_unlock(pthread_rwlock_t *lock) { return unlock(
 
 /* ---- Rewinds. */
 
+void cordon_rebase_locks(void) {
+    for (EACH_LOCK(lock)) {
+        cancel_release(lock);
+        lock->depth_at_checkpoint = lock->depth;
+        lock->shows_writers = lock->shows_readers = false;
+    }
+}
+
 /* The thread has the lock, so only a recursive mutex or a read lock is taken here. */
 static void set_depth(struct lock *lock, uint8_t depth) {
     for (; lock->depth > depth; lock->depth--) release(lock->address, lock->kind);
@@ -321,6 +329,21 @@ bool cordon_retake_locks(void) {
     if (shown && used > 1) cordon_start_turns();
     if (!take_back(false)) return false;
     for (EACH_LOCK(lock)) set_depth(lock, lock->depth_at_checkpoint + (lock->release != NULL));
+    return true;
+}
+
+/* A lock that the requests themselves made can be reached only through an older one, and is not kept. */
+bool cordon_keep_locks(void) {
+    struct redo *redo = &cordon_undo.redo;
+    for (EACH_LOCK(lock))
+        if (cordon_undo_is_newer(lock->address) ? lock->depth_at_start : cordon_undo_would_overwrite(lock->address)) return false;
+    if (cordon_undo.has_forgotten_lock || !take_back(true)) return false;
+    for (EACH_LOCK(lock)) {
+        bool is_kept = !cordon_undo_is_newer(lock->address);
+        cancel_release(lock);
+        set_depth(lock, lock->depth_at_start ?: is_kept);
+        if (is_kept) redo->kept[redo->kept_count++] = (struct kept_lock){lock->address, lock->kind, lock->depth_at_start};
+    }
     return true;
 }
 

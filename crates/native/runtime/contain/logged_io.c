@@ -266,11 +266,16 @@ static bool answers_dropped_datagram(int descriptor, const void *to, socklen_t t
            (!to || cordon_is_sender(to, to_bytes));
 }
 
-#define SEND(descriptor, parts, count, call)          \
-    (void)(count);                                    \
-    cordon_note_output(descriptor);                   \
-    if (!cordon_before_write(descriptor)) return -1;  \
-    return after_write(descriptor, (call), CALLER);
+#define SEND(descriptor, parts, count, call)                                                                    \
+    const struct iovec *reply = (parts);                                                                        \
+    cordon_note_output(descriptor);                                                                             \
+    ssize_t sent = cordon_redo_swallow(descriptor, reply, count);                                               \
+    if (sent >= 0) return cordon_redo_is_over() ? after_write(descriptor, sent, CALLER) : sent;                 \
+    bool keeps = cordon_redo_can_keep(descriptor, reply, count);                                                \
+    if (!keeps && !cordon_before_write(descriptor)) return -1;                                                  \
+    sent = (call);                                                                                              \
+    if (keeps && !cordon_redo_keep(reply, count, sent)) cordon_undo_commit();                                   \
+    return after_write(descriptor, sent, CALLER);
 
 ssize_t cordon_logged_write(int descriptor, const void *bytes, size_t length) {
     if (answers_dropped_datagram(descriptor, NULL, 0)) return (ssize_t)length;

@@ -55,5 +55,12 @@ size_t cordon_redo_allowance(size_t index, size_t bytes);
 void cordon_redo_finish(void);
 /* Follows a reply's checkpoint, and returns whether this run tries out its failure. */
 bool cordon_redo_fails_reply(int descriptor);
+/* If the reply is the next of those that were sent before a rewind, returns its length. Otherwise returns -1. */
+ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count);
+/* Whether the last run, on the whole input, has just given its last reply. */
+bool cordon_redo_is_over(void);
+/* Whether the log may stay open across this reply. If so, `cordon_redo_keep` follows it, and has the last word. */
+bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t count);
+bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent);
 
 #endif

@@ -1,8 +1,18 @@
 /* Runs a checkpoint's input again in part, to find the request or the client that caused a fault.
  *
- * Every reply commits, so no answered request ever runs again.
+ * A request may arrive in the same read as others, which have been answered. Failing the last reply is second best,
+ * because a program may ignore that and carry on, or leave undone what it had just acknowledged. So the log stays open
+ * across short replies, and the thread goes back to the read, which then returns only a prefix of its bytes, as any read
+ * from a stream may. The replies are not sent again, but compared. A binary search finds the shortest prefix that gives
+ * them all, and a last run confirms that it has no fault.
  *
- * The work may be another client's than the one that was read last. A search then withholds whole inputs, or
+ * That is sound only if the answered work does the same again, and nobody can look meanwhile. So it must have used no
+ * shared memory, no file and no other thread's atomic variable. The thread keeps every lock that it took, none of
+ * which another may have had since. Clocks and generators repeat their readings, and signals and disarming wait.
+ *
+ * If no prefix will do, a run on the whole input takes an ordinary checkpoint at the last reply.
+ *
+ * Or the work may be another client's than the one that was read last. The same search then withholds whole inputs, or
  * fails a reply, to find what the fault needs. Each such run is undone at the fault or before its first commit, so
  * nobody sees it. */
 #include <ctype.h>
@@ -33,6 +43,15 @@ static bool enter_redo(void) {
 }
 
 static void leave_redo(void) { __atomic_sub_fetch(&redos, 1, __ATOMIC_SEQ_CST); }
+
+static char *replies(void) { return cordon_undo.memory + REPLIES_OFFSET; }
+
+static size_t total_bytes(const struct iovec *parts, size_t count) {
+    size_t bytes = 0;
+    for (size_t index = 0; index < count && bytes <= REPLIES_BYTES_MAX; index++)
+        bytes += parts[index].iov_len <= REPLIES_BYTES_MAX ? parts[index].iov_len : REPLIES_BYTES_MAX + 1;
+    return bytes;
+}
 
 static bool is_blaming(void) { return !cordon_undo.redo.acknowledged && cordon_undo.redo.too_long; }
 
@@ -87,10 +106,25 @@ static _Noreturn void continue_blaming(bool has_fault) {
     run_again();
 }
 
+static _Noreturn void continue_search(bool has_every_reply) {
+    struct redo *redo = &cordon_undo.redo;
+    prepare_next_run();
+    if (has_every_reply) redo->cuts_request = redo->cuts_word;
+    *(has_every_reply ? &redo->too_long : &redo->too_short) = redo->prefix;
+    run_again();
+}
+
+static _Noreturn void run_whole_input(void) {
+    struct redo *redo = &cordon_undo.redo;
+    prepare_next_run();
+    redo->too_short = redo->too_long = redo->input_bytes;
+    run_again();
+}
+
 static void try_searching(const struct cordon_fault *fault) {
     struct redo *redo = &cordon_undo.redo;
     if (!enter_redo()) return;
-    if (!cordon_prepare_rewind()) return leave_redo();
+    if (!(redo->replied ? cordon_prepare_rewind_to_read() : cordon_prepare_rewind())) return leave_redo();
     redo->input_count = 1 + cordon_batch_count();
     redo->acknowledged = redo->replied;
     redo->too_short = redo->stalls = 0;
@@ -110,8 +144,8 @@ static void try_searching(const struct cordon_fault *fault) {
 
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
     const struct redo *redo = &cordon_undo.redo;
-    if (redo->stage == REDO_RUNNING) continue_blaming(fault->site == redo->fault.site);
-    (void)intact;
+    if (redo->stage == REDO_RUNNING) is_blaming() ? continue_blaming(fault->site == redo->fault.site) : run_whole_input();
+    if (!intact && redo->replied) try_searching(fault);
 }
 
 void cordon_redo_forget_read(void) {
@@ -181,13 +215,65 @@ ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
 void cordon_redo_committing(void) {
     struct redo *redo = &cordon_undo.redo;
     if (redo->stage == REDO_REWINDING) return;
-    if (redo->stage == REDO_RUNNING) continue_blaming(false);
+    if (redo->stage == REDO_RUNNING) {
+        if (is_blaming()) continue_blaming(false);
+        if (redo->replied < redo->acknowledged) redo->is_confirming ? run_whole_input() : continue_search(false);
+        if (redo->is_confirming) {
+            cordon_accuse(&redo->fault, cordon_undo.owner);
+            cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
+        }
+    }
     redo->input_bytes = redo->replied = 0;
     redo->clears_inputs = redo->has_drained = false;
     cordon_redo_finish();
 }
 
 bool cordon_redo_is_unseen(void) { return cordon_undo.redo.stage == REDO_RUNNING && is_blaming(); }
+
+ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count) {
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->stage != REDO_RUNNING || cordon_undo.pauses || descriptor != cordon_undo.owner || !count) return -1;
+    size_t left = redo->acknowledged - redo->replied, bytes = total_bytes(parts, count);
+    if (!left) return -1;
+    for (size_t at = 0; at < left && at < bytes; at += parts++->iov_len) {
+        size_t compared = parts->iov_len < left - at ? parts->iov_len : left - at;
+        /* A program that answers the stump of a request would also act on one. */
+        if (memcmp(replies() + redo->replied + at, parts->iov_base, compared) != 0) run_whole_input();
+    }
+    if (bytes >= left && !redo->is_confirming && redo->prefix < redo->input_bytes) continue_search(true);
+    if (bytes > left) run_whole_input();
+    redo->replied += bytes;
+    cordon_undo.owner_awaits_reply = false;
+    return (ssize_t)bytes;
+}
+
+bool cordon_redo_is_over(void) {
+    const struct redo *redo = &cordon_undo.redo;
+    return redo->prefix == redo->input_bytes && redo->replied == redo->acknowledged;
+}
+
+/* Whether anyone who sees or changes what the work has used would have to take one of its locks. */
+static bool is_sealed(void) {
+    const struct undo *undo = &cordon_undo;
+    if (undo->has_looked_outside || undo->has_forgotten_lock || cordon_has_shared_memory()) return false;
+    return __libc_single_threaded || !cordon_undo_log.has_used_atomics;
+}
+
+bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t count) {
+    const struct undo *undo = &cordon_undo;
+    if (!cordon_undo_open() || undo->redo.stage != REDO_IDLE || !undo->redo.input_bytes || !undo->repeatable) return false;
+    if (undo->enlargement.bytes || undo->enlargement.refusal_count || !is_sealed()) return false;
+    return is_owner(descriptor) && is_live_client(descriptor) && count && cordon_undo_is_roomy() &&
+           undo->redo.replied + total_bytes(parts, count) <= REPLIES_BYTES_MAX && cordon_is_stream(descriptor);
+}
+
+bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
+    struct redo *redo = &cordon_undo.redo;
+    if (sent != (ssize_t)total_bytes(parts, count)) return false;
+    for (size_t index = 0; index < count; redo->replied += parts[index++].iov_len)
+        memcpy(replies() + redo->replied, parts[index].iov_base, parts[index].iov_len);
+    return true;
+}
 
 /* The pass calls this after a clock or a generator, whose `result` it replaces. The call has also filled `filled`. */
 uint64_t cordon_undo_reading(uint64_t result, void *filled, size_t bytes) {
