@@ -90,6 +90,8 @@ public:
                 before(isa<ResumeInst>(instruction) ? instruction : instruction->getNextNode());
                 commit();
             }
+            // A crash in a copy is named by its return address, with the log open or closed.
+            if (auto *copy = dyn_cast<MemIntrinsic>(instruction); copy && !copy->isMustTailCall()) copy->setTailCallKind(CallInst::TCK_NoTail);
             if (saved.contains(instruction)) continue;
             if (instruction->hasMetadata(LLVMContext::MD_nosanitize) || !instruction->mayWriteToMemory()) continue;
             before(instruction);
@@ -215,6 +217,8 @@ private:
         uint64_t size = module.getDataLayout().getTypeStoreSize(store.getValueOperand()->getType());
         if (size > 8 || store.getPointerAddressSpace()) return commit();
         Value *bits = builder.CreateBitOrPointerCast(store.getValueOperand(), builder.getIntNTy(8 * size));
+        // A wild address must crash here, where its site is known.
+        builder.CreateLoad(builder.getInt8Ty(), store.getPointerOperand(), /*isVolatile=*/true);
         callRuntime(builder, "store", {store.getPointerOperand(), asSize(bits), builder.getInt64(size)});
     }
 

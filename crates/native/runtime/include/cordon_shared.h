@@ -20,6 +20,7 @@ enum {
     CORDON_PIDS = 64,
     CORDON_TALLIES = 2048,
     CORDON_REPORTS = 32,
+    CORDON_STOPS = 64,
 };
 
 enum cordon_flag { CORDON_DETECTOR = 1, CORDON_OBSERVE = 2, CORDON_RECORDED = 4 };
@@ -64,6 +65,11 @@ struct cordon_tally {
     _Atomic uint32_t has_fault;
 };
 
+struct cordon_stop {
+    _Atomic uint32_t stamp;
+    uint8_t client[24];
+};
+
 enum cordon_report_state { CORDON_FREE = 0, CORDON_WRITING = 1, CORDON_READY = 2 };
 
 struct cordon_report {
@@ -82,7 +88,9 @@ struct cordon_mailbox {
     struct cordon_report reports[CORDON_REPORTS];
     _Atomic uint64_t holds_paid_at_ns;
     _Atomic uint32_t starter;
-    uint8_t unused[2276];
+    uint8_t unused[480];
+    _Atomic uint32_t stop_count;
+    struct cordon_stop stops[CORDON_STOPS];
     struct cordon_tally tallies[CORDON_TALLIES];
     uint8_t transcripts[CORDON_REPORTS][CORDON_TRANSCRIPT_BYTES_MAX];
 };

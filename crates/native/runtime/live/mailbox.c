@@ -55,6 +55,15 @@ static bool may_ring(void) {
     return true;
 }
 
+/* A stop whose place is being written by another thread names nobody. */
+static struct cordon_stop *note_stop(uint32_t stamp, const struct sockaddr_storage *client) {
+    struct cordon_stop *stop = &cordon_mailbox->stops[cordon_mailbox->stop_count++ % CORDON_STOPS];
+    if (atomic_exchange(&stop->stamp, CORDON_WRITING) == CORDON_WRITING) return NULL;
+    memcpy(stop->client, client, sizeof stop->client);
+    stop->stamp = stamp;
+    return stop;
+}
+
 /* The sidecar reads the counts each second. It is woken for the first of each kind, and for each stopped attack
  * short of a flood, which thus gets a record with its own time and client. */
 void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome) {
@@ -62,11 +71,13 @@ void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome)
     if (!tally) return;
     struct sockaddr_storage client = {0};
     bool is_stopped = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
-    if (is_stopped) {
-        cordon_current_client(&client);
-        memcpy(tally->client, &client, sizeof tally->client);
-    }
-    if (tally->counts[outcome]++ == 0 || (is_stopped && may_ring())) ring();
+    bool has_client = is_stopped && cordon_current_client(&client);
+    uint32_t stamp = (uint32_t)(tally - cordon_mailbox->tallies + 1) << 20 | outcome << 16;
+    /* The sidecar may read the count at once, so the client comes first. A thread that loses a race puts its stamp right. */
+    struct cordon_stop *stop = has_client ? note_stop(stamp | (uint16_t)(tally->counts[outcome] + 1), &client) : NULL;
+    uint32_t count = ++tally->counts[outcome];
+    if (stop) stop->stamp = stamp | (uint16_t)count;
+    if (count == 1 || (is_stopped && may_ring())) ring();
 }
 
 static bool is_being_reported(const struct cordon_fault *fault) {

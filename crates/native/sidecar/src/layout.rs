@@ -26,6 +26,7 @@ pub const PIDS: usize = 64;
 pub const TALLIES: usize = 2048;
 /// A slot takes only as much memory as the transcript that it holds.
 pub const REPORTS: usize = 32;
+pub const STOPS: usize = 64;
 pub const OUTCOMES: usize = 9;
 
 pub const DETECTOR: u32 = 1;
@@ -82,11 +83,21 @@ pub struct Tally {
     /// The earliest time for the name's next report.
     pub report_after_ns: AtomicU64,
     pub fault: SharedBytes<FAULT_BYTES>,
-    /// The start of a `struct sockaddr`.
+    /// The latest stop's client, from a server that was compiled by 0.2.0 or earlier, and so has no [`Stop`]s.
     pub client: SharedBytes<32>,
     /// One count for each `Outcome`. They wrap around.
     pub counts: [AtomicU32; OUTCOMES],
     pub has_fault: AtomicU32,
+}
+
+/// Who sent one of the latest stopped attacks.
+#[repr(C)]
+pub struct Stop {
+    /// From the top: the tally's index plus 1 in 12 bits, the outcome in 4, and its count with this stop in 16.
+    /// It is 1 while the server writes `client`.
+    pub stamp: AtomicU32,
+    /// The start of a `struct sockaddr`.
+    pub client: SharedBytes<24>,
 }
 
 #[repr(C)]
@@ -116,7 +127,10 @@ pub struct MailboxFile {
     holds_paid_at_ns: AtomicU64,
     /// The id of `cordon run`, which becomes the server.
     pub starter: AtomicU32,
-    unused: SharedBytes<2276>,
+    unused: SharedBytes<480>,
+    /// How many have been written to `stops`, which is a ring.
+    stop_count: AtomicU32,
+    pub stops: [Stop; STOPS],
     pub tallies: [Tally; TALLIES],
     pub transcripts: [SharedBytes<TRANSCRIPT_BYTES_MAX>; REPORTS],
 }
@@ -204,10 +218,13 @@ mod tests {
             )
             .chain(offsets!("cordon_tally", Tally: key, hold_until_ns, report_after_ns, fault))
             .chain(offsets!("cordon_tally", Tally: client, counts, has_fault))
+            .chain(offsets!("cordon_stop", Stop: stamp, client))
             .chain(offsets!("cordon_report", Report: state, tally, length, fault))
             .chain(offsets!("cordon_mailbox", MailboxFile: doorbell, answers, linked, forks, pids))
             .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns, starter))
-            .chain(offsets!("cordon_mailbox", MailboxFile: tallies, transcripts));
+            .chain(
+                offsets!("cordon_mailbox", MailboxFile: stop_count, stops, tallies, transcripts),
+            );
         let mut source = "#include \"cordon_runtime.h\"\n#include \"cordon_shared.h\"\n".to_owned();
         source
             .extend(equalities.map(|(c, rust)| format!("_Static_assert({c} == {rust}, \"\");\n")));

@@ -7,8 +7,8 @@ use std::io;
 use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, fence};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use rustix::process::{Pid, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, TALLIES, ToldFile};
+use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, STOPS, TALLIES, ToldFile};
 use crate::processes;
 
 pub struct Mailbox {
@@ -109,15 +109,54 @@ impl Mailbox {
     }
 
     fn untold(&self) -> impl Iterator<Item = (Count, &AtomicU32)> {
-        let tallies = self.shared.tallies.iter().zip(&self.told.0);
-        tallies.filter(|(tally, _)| tally.has_fault.load(SeqCst) != 0).flat_map(|(tally, told)| {
-            tally.counts.iter().zip(told).enumerate().filter_map(|(outcome, (count, told))| {
-                let times = count.load(SeqCst).wrapping_sub(told.load(SeqCst));
-                let fault = (times > 0).then(|| Fault::decode(&tally.fault.get()))??;
+        let tallies = self.shared.tallies.iter().zip(&self.told.0).enumerate();
+        let used = tallies.filter(|(_, (tally, _))| tally.has_fault.load(SeqCst) != 0);
+        used.flat_map(move |(index, (tally, told))| {
+            tally.counts.iter().zip(told).enumerate().flat_map(move |(outcome, (count, told))| {
                 let outcome = Outcome::from_repr(outcome).expect("there is a count for each");
-                Some((Count { fault, outcome, times, client: client(tally.client.get()) }, told))
+                let count = count.load(SeqCst);
+                let shares =
+                    self.clients(index, outcome, count, count.wrapping_sub(told.load(SeqCst)));
+                shares.into_iter().filter_map(move |(client, times)| {
+                    let fault = Fault::decode(&tally.fault.get())?;
+                    Some((Count { fault, outcome, times, client }, told))
+                })
             })
         })
+    }
+
+    /// Shares out the last `times` of a tally's `count` among their clients' addresses, the oldest first.
+    fn clients(
+        &self,
+        tally: usize,
+        outcome: Outcome,
+        count: u32,
+        times: u32,
+    ) -> Vec<(Option<SocketAddr>, u32)> {
+        let is_stop = matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector);
+        let mut shares: Vec<(Option<SocketAddr>, u32)> = Vec::new();
+        let mut unnamed = times;
+        for age in (0..if is_stop { times.min(STOPS as u32) } else { 0 }).rev() {
+            let stamp = (tally as u32 + 1) << 20
+                | (outcome as u32) << 16
+                | count.wrapping_sub(age) & 0xffff;
+            let latest = || client(&self.shared.tallies[tally].client.get()).filter(|_| age == 0);
+            let Some(client) = self.client_of_stop(stamp).or_else(latest) else { continue };
+            match shares.iter_mut().find(|it| it.0.is_some_and(|it| it.ip() == client.ip())) {
+                Some(share) => share.1 += 1,
+                None => shares.push((Some(client), 1)),
+            }
+            unnamed -= 1;
+        }
+        shares.extend((unnamed > 0).then_some((None, unnamed)));
+        shares
+    }
+
+    fn client_of_stop(&self, stamp: u32) -> Option<SocketAddr> {
+        let stop = self.shared.stops.iter().find(|it| it.stamp.load(SeqCst) == stamp)?;
+        let bytes = stop.client.get();
+        fence(SeqCst);
+        client(&bytes).filter(|_| stop.stamp.load(SeqCst) == stamp)
     }
 
     /// The slots in which the server has begun a report and not finished it.
@@ -178,7 +217,7 @@ fn wake(word: &AtomicU32) {
 }
 
 /// Reads a `struct sockaddr_in` or a `struct sockaddr_in6`.
-fn client(bytes: [u8; 32]) -> Option<SocketAddr> {
+fn client(bytes: &[u8]) -> Option<SocketAddr> {
     let address: IpAddr = match u16::from_le_bytes([bytes[0], bytes[1]]).into() {
         libc::AF_INET => (*bytes[4..].first_chunk::<4>()?).into(),
         libc::AF_INET6 => (*bytes[8..].first_chunk::<16>()?).into(),

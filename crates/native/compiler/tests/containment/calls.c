@@ -42,6 +42,21 @@ SCENE(a_stopped_crash_leaves_no_signal_blocked) {
 static void add_at_wild_page(void) { __atomic_add_fetch((long *)0x41414140, 1, __ATOMIC_RELAXED); }
 SCENE(an_addition_that_crashed_is_not_subtracted) { undo(add_at_wild_page); }
 
+APART void store_at(long *flag) { __atomic_store_n(flag, 1, __ATOMIC_RELAXED); }
+APART void copy_to(char *slot, size_t bytes) { memcpy(slot, input, bytes); }
+static void *volatile wild = (void *)0x41414140;
+static void write_wildly(void) { file ? copy_to(wild, file) : store_at(wild); }
+static void write_wildly_after_commit(void *unused) { commit(), write_wildly(); }
+
+SCENE(a_wild_write_has_one_site_whether_the_log_is_open_or_not) {
+    for (file = 0; file <= 60; file += 20) {
+        undo(write_wildly);
+        uint64_t site = rig_latest_site;
+        cordon_attempt(write_wildly_after_commit, recover, NULL);
+        EXPECT(rig_latest_site == site);
+    }
+}
+
 static jmp_buf target, before;
 static void set_target(void) { setjmp(target); }
 

@@ -6,12 +6,15 @@
 #include "cordon_runtime.h"
 
 struct cordon_fault rig_first_fault;
+/* No rewind undoes this. */
+uint64_t rig_latest_site;
 /* The client that a record would name. */
 struct sockaddr_storage rig_named;
 
 enum cordon_decision rig_judge(const struct cordon_fault *fault) {
     if (!rig_first_fault.site) rig_first_fault = *fault;
     if (!cordon_continues_attack(fault)) cordon_current_client(&rig_named);
+    __asm__ volatile("mov %0, (%1)" : : "r"(fault->site), "r"(&rig_latest_site));
     return CORDON_STOP;
 }
 

@@ -19,6 +19,7 @@ extern "C" {
 #include "cordon_runtime.h"
 extern struct cordon_fault rig_first_fault;
 extern struct sockaddr_storage rig_named;
+extern uint64_t rig_latest_site;
 #ifdef __cplusplus
 }
 #endif

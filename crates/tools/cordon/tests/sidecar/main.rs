@@ -87,6 +87,31 @@ fn a_fault_is_judged_by_the_first_rule_that_applies() {
 }
 
 #[test]
+fn each_stop_names_its_own_client_and_no_other_outcome_names_any() {
+    let (host, table) = (Host::new(), certified([name(1, 2)]));
+    let (mut server, mut agent) = host.linked("", &table);
+    // So many stops at once use up the allowance of rings, so the sidecar finds several together.
+    for _ in 0..20 {
+        assert!(server.stops(write(1, 2)));
+        server.tell("next client");
+    }
+    agent.publish(&Table { observed: true, ..table }, false);
+    while server.stops(write(1, 3)) {}
+    assert!(!server.stops(write(1, 2)));
+    drop(server);
+
+    let mut counts = Vec::new();
+    while let Some(message) = agent.receive() {
+        if let ToAgent::Counts(more) = message {
+            counts.extend(more.into_iter().filter(|it| it.fault.name == name(1, 2)));
+        }
+    }
+    let named = Vec::from_iter(counts.iter().filter(|it| it.client.is_some()));
+    assert!(named.iter().all(|it| it.outcome == Outcome::Blocked && it.times == 1), "{counts:?}");
+    assert_eq!(BTreeSet::from_iter(named.iter().map(|it| it.client)).len(), 20);
+}
+
+#[test]
 fn a_server_that_only_observes_stops_nothing() {
     for (observed, switched_off) in [(true, false), (false, true)] {
         let (host, table) =

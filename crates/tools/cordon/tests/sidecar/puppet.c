@@ -37,8 +37,9 @@ bool cordon_continues_attack(const struct cordon_fault *fault) {
     return false;
 }
 
+static uint8_t client[] = {AF_INET, 0, 0, 80, 192, 0, 2, 1};
+
 bool cordon_current_client(struct sockaddr_storage *address) {
-    static const uint8_t client[] = {AF_INET, 0, 0, 80, 192, 0, 2, 1};
     memcpy(address, client, sizeof client);
     return true;
 }
@@ -103,6 +104,8 @@ int main(int count, char **arguments) {
         cordon_live_refresh();
         if (strncmp(line, "judge", 5) == 0) {
             puts(judge(line));
+        } else if (strcmp(line, "next client\n") == 0) {
+            client[7]++;
         } else if (strcmp(line, "armed\n") == 0) {
             printf("%zu%s%s\n", armed, armed_everything ? " everything" : "", recording ? " recording" : "");
         } else if (strcmp(line, "worker\n") == 0 || strcmp(line, "daemon\n") == 0) {
