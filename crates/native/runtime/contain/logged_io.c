@@ -83,6 +83,11 @@ static bool gathers_datagrams(int descriptor) {
     return is_owner(descriptor) && cordon_undo.owner_awaits_reply && !cordon_descriptor(descriptor)->is_examined && cordon_has_only_read();
 }
 
+/* A request may run only once its stream has ended. */
+static bool ends_request(int descriptor) {
+    return is_owner(descriptor) && is_live_client(descriptor) && cordon_undo.owner_awaits_reply && cordon_is_owner_certain();
+}
+
 #define ONE_PART(bytes, length) (&(struct iovec){(void *)(bytes), length})
 
 static size_t capacity_of(const struct iovec *parts, size_t count) {
@@ -109,6 +114,7 @@ static size_t stored_bytes(ssize_t length, size_t capacity) { return length < 0 
         size_t stored = stored_bytes(length, stage.iov_len);                                                    \
         if (stage.iov_base) cordon_deliver_input(own, stage.iov_base, stored);                                  \
         bool received = length > 0 && !((flags) & MSG_PEEK && has_role(descriptor, ROLE_BACK_END));             \
+        received |= !length && stage.iov_len && ends_request(descriptor);                                       \
         if ((flags) & MSG_PEEK) note_examined(descriptor);                                                      \
         if (received && is_next_datagram) cordon_undo.is_handler_shared = gathers;                              \
         if (!cordon_input_rewound(descriptor, received, caller))                                                \
@@ -140,7 +146,8 @@ static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int 
             redo->has_drained = result < 0 && errno == EAGAIN && redo->reads++ < READS_MAX;
             cordon_undo.repeatable &= redo->has_drained;
         }
-        if (result <= 0 || !starts_request(descriptor)) return cordon_unstage(buffer, staged, result), result;
+        if (result < 0 || (!result && !ends_request(descriptor)) || !starts_request(descriptor))
+            return cordon_unstage(buffer, staged, result), result;
         cordon_deliver_input(ONE_PART(buffer, capacity), staged, result);
         cordon_undo_commit();
         if (!cordon_input_rewound(descriptor, true, caller)) return cordon_redo_input(ONE_PART(buffer, capacity), result);

@@ -30,8 +30,8 @@ void cordon_unstage(void *buffer, const char *staged, ssize_t length);
 char *cordon_stage_input(int descriptor, size_t capacity, int flags);
 void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length);
 void cordon_take_back_input(const struct iovec *parts, size_t kept, size_t length);
-/* Whether input from this descriptor starts a new request, after a reply. */
-static inline bool starts_request(int descriptor) { return is_owner(descriptor) && !cordon_undo.owner_awaits_reply; }
+/* Whether input from this descriptor needs a checkpoint of its own, because it follows a reply or a signal. */
+static inline bool starts_request(int descriptor) { return is_owner(descriptor) && !(cordon_undo.owner_awaits_reply && cordon_undo.valid); }
 bool cordon_opened_since_checkpoint(int descriptor);
 static inline bool takes_mode(int flags) { return flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE; }
 

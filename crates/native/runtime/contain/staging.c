@@ -6,11 +6,21 @@
 #include "descriptors.h"
 #include "logged_io.h"
 
+enum { PINNED_BYTES_MAX = 256 << 10 };
+
 char *cordon_staging(size_t capacity) {
     if (!cordon_undo_open() || capacity > STAGED_BYTES_MAX || !cordon_undo_is_roomy()) return NULL;
     /* It lies in the log's free part, beyond the entries that `cordon_unstage` will add. A file that was opened with
      * O_DIRECT can be read only into aligned memory. */
     return __builtin_align_up(cordon_undo_log.cursor + capacity + capacity / 1024 + 64, 4096);
+}
+
+/* Freed memory and other threads wait for the commit, and finished work should not wait for the next request. */
+static bool must_not_wait(void) {
+    const struct undo *undo = &cordon_undo;
+    bool has_shown_work = false;
+    for (unsigned index = 0; index < undo->lock_count; index++) has_shown_work |= undo->locks[index].shows_writers;
+    return !undo->owner_awaits_reply || undo->has_claims || has_shown_work || undo->deferred_bytes > PINNED_BYTES_MAX;
 }
 
 static bool may_block(int descriptor, size_t capacity, int flags) {
@@ -26,8 +36,7 @@ char *cordon_staging_for_read(int descriptor, size_t capacity, int flags) {
     if (same_client && (cordon_serving.has_peeked || cordon_undo.is_handler_shared || cordon_batch_count() ||
                         cordon_descriptor(descriptor)->unread))
         return NULL;
-    /* Freed memory and other threads wait for the commit, so that must not wait for a client. */
-    if (same_client ? may_block(descriptor, capacity, flags) : !cordon_opened_since_checkpoint(descriptor)) return NULL;
+    if (same_client ? must_not_wait() && may_block(descriptor, capacity, flags) : !cordon_opened_since_checkpoint(descriptor)) return NULL;
     return cordon_staging(capacity);
 }
 

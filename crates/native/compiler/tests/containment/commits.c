@@ -151,10 +151,21 @@ SCENE(a_stopped_read_gives_back_the_bytes_that_it_overwrote) {
 SCENE(an_idle_client_pins_no_freed_memory) {
     int own = client("fetch");
     setsockopt(own, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 1}, sizeof(struct timeval));
-    read(own, input, sizeof input);
+    read(own, input, sizeof input), write(own, calloc(1, 5000), 5000);
     EXPECT(cordon_undo_open());
     read(own, input, sizeof input);
     EXPECT(!cordon_undo_open());
+}
+
+SCENE(a_request_that_runs_at_the_end_of_its_stream_is_undone) {
+    for (int commits = 0; commits < 2; commits++) {
+        int own = client("!");
+        shutdown(peers[own], SHUT_WR), *input = 0;
+        ssize_t length;
+        while ((length = read(own, input, sizeof input)) > 0)
+            if (commits) commit();
+        if (commits ? length == 0 : *input) crash();
+    }
 }
 
 static int second;
