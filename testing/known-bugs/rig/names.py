@@ -12,13 +12,15 @@ SOURCE = """
 static void do_NAME(char *s) { char name[8]; sink = *strcpy(name, s); }
 static void do_TOWN(char *s) { char *volatile town = malloc(8); strcpy(town, s); }
 """
+# The start of a `main` that has its `listener`.
+LISTENING = MAIN[: MAIN.index("    for (;;) {")]
 # Each overruns by a few bytes, which a server that is not armed survives.
 NAME, TOWN = b"NAME " + b"x" * 8, b"TOWN " + b"x" * 12
 
 
-def names_fleet(main=MAIN, **options):
+def names_fleet(main=MAIN, flags=(), **options):
     """A fleet, and the folder of its server."""
-    folder = command_server("names", SOURCE, main)
+    folder = command_server("names", SOURCE, main, flags)
     return LabFleet(services=[folder], **options), folder
 
 

@@ -30,12 +30,12 @@ int main(int count, char **words) {
 """
 
 
-def command_server(name, source, main=MAIN):
+def command_server(name, source, main=MAIN, flags=()):
     """Builds a server, which by default takes each read for one request, and returns its folder."""
     (folder := WORK / "services" / name).mkdir(parents=True)
     (folder / "server.c").write_text(commands_source(source) + main)
     (folder / "service.toml").write_text(f'name = "{name}"\ncommand = ["./server", "7000"]\n')
-    cordon("cc", "-O2", "-w", "-o", "server", "server.c", cwd=folder)
+    cordon("cc", "-O2", "-w", "-o", "server", "server.c", *flags, cwd=folder)
     cordon("service", "build", folder)
     return folder
 

@@ -4,6 +4,7 @@
 #include <sys/random.h>
 #include <unistd.h>
 
+#include "../live/waits.h"
 #include "next.h"
 #include "recorder.h"
 
@@ -58,7 +59,7 @@ static void note_stream(int descriptor, struct descriptor *entry, const struct i
 }
 
 /* Notes the result of a read into the buffers of `message`, whose name is the sender's, if it has one. */
-static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssize_t result) {
+static ssize_t note_result(int descriptor, const struct msghdr *message, int flags, ssize_t result) {
     if (!cordon_contain_enabled || flags & (MSG_OOB | MSG_ERRQUEUE)) return result;
     if (result < 0 && errno != ECONNRESET) return result;
     struct descriptor *entry = cordon_descriptor_classified(descriptor);
@@ -80,6 +81,11 @@ static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssi
         note_stream(descriptor, entry, message->msg_iov, length);
     }
     return result;
+}
+
+/* The caller may be a library, to which the pass has added no step that takes up a new table. */
+static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssize_t result) {
+    return THEN_POLL(note_result(descriptor, message, flags, result));
 }
 
 #define ONE_BUFFER(buffer, capacity) .msg_iov = &(struct iovec){buffer, capacity}, .msg_iovlen = 1
@@ -135,7 +141,7 @@ WRAPPER ssize_t recvfrom(int descriptor, void *buffer, size_t capacity, int flag
 
 WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
     if (cordon_is_dropped(descriptor)) return message->msg_controllen = 0, refuse(descriptor);
-    if (!cordon_contain_enabled || !message) return NEXT(recvmsg)(descriptor, message, flags);
+    if (!cordon_contain_enabled || !message) return THEN_POLL(NEXT(recvmsg)(descriptor, message, flags));
     socklen_t room = message->msg_namelen;
     ssize_t result = NEXT(recvmsg)(descriptor, message, flags);
     struct msghdr received = *message;
@@ -145,7 +151,8 @@ WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
 
 WRAPPER int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
     if (cordon_is_dropped(descriptor)) return errno = ECONNRESET, -1;
-    if (!cordon_contain_enabled || !messages) return NEXT(recvmmsg)(descriptor, messages, count, flags, timeout);
+    if (!cordon_contain_enabled || !messages)
+        return THEN_POLL(NEXT(recvmmsg)(descriptor, messages, count, flags, timeout));
     socklen_t room = sizeof(struct sockaddr_storage);
     for (unsigned i = 0; i < count; i++) room = written(room, messages[i].msg_hdr.msg_namelen);
     int result = NEXT(recvmmsg)(descriptor, messages, count, flags, timeout);

@@ -79,7 +79,6 @@ static void take_new_files(const int files[2]) {
     if (page) munmap(page, sizeof cordon_generation_page);
 }
 
-/* It also comes before a fork, so that a master which takes no input has a sidecar for its new workers. */
 static void relink(void) {
     /* A child may inherit its parent's id here, from a thread that it lacks. */
     static _Atomic long relinking_process;
@@ -99,6 +98,12 @@ static void relink(void) {
     relinking_process = 0;
 }
 
+/* A master may take no input, and its new worker must start with the newest table and a sidecar. */
+static void before_fork(void) {
+    cordon_poll();
+    cordon_announce_process();
+}
+
 void cordon_live_start(void) {
     if (cordon_replay_arm) {
         cordon_replay_arm();
@@ -116,7 +121,7 @@ void cordon_live_start(void) {
     cordon_mailbox = mailbox;
     cordon_keep_descriptors();
     cordon_note_confinement();
-    pthread_atfork(relink, NULL, after_fork);
+    pthread_atfork(before_fork, NULL, after_fork);
     cordon_announce_process();
     cordon_live_refresh();
 }

@@ -27,6 +27,7 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
     for (size_t i = 0; i < count; i++) torn |= names[i].object != count;
 }
 
+void cordon_poll(void) { cordon_live_refresh(); }
 void cordon_contain_enable(bool enabled) { recording = enabled; }
 bool cordon_contain_wind_down(void) { return true; }
 

@@ -1,0 +1,15 @@
+# Five ordinary ways to execute a worker left it unarmed
+
+Ids: cc-8. Partly fixed.
+
+**Found by** an independent test of the compiler and its runtime.
+
+**How it showed.** A worker served a confirmed exploit if it was started by `execvp` under another name, `system`, `posix_spawn` with `addclosefrom_np`, `execveat`, or `execv` after a bare `close_range`. The status said armed.
+
+**Cause.** The table passed only through a few wrapped calls, and only straight to a program with the runtime.
+
+**Fix.** Every program now inherits the table, which cannot be written and holds no input. The wrappers search the `PATH`, cover `execveat`, and keep a spawn's actions from closing either descriptor. A runtime that lacks one opens the sidecar's through `/proc`. That needs the sidecar's user, so two cases are left after a change of user. A worker behind a shell enforces the table, but does not detect or count. One whose descriptors a bare system call has closed is unarmed, and its server then counts as not armed. Nothing shows a worker behind a wrapper, built without the runtime, that closes the table itself.
+
+**Cost.** Every program that a server starts has one more descriptor.
+
+**Test.** `a_server_that_executes_itself_stays_protected_and_no_other_program_gets_its_mailbox`, and the tests in `crates/tools/cordon/tests/sidecar/workers.rs`, of which one is an expected failure.

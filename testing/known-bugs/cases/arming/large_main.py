@@ -1,0 +1,34 @@
+"""A `main` with over 512 variables is never armed while it runs.
+
+Trigger: the bug is in the loop of such a `main`.
+Control: a server that starts after the signature stops the exploit.
+Expected failure: the running server serves it. Its variables do not fit the buffer that leads to the checked copy.
+"""
+
+from rig.names import LISTENING, names_fleet, signatures
+from rig.program import wait_for
+from rig.servers import Server
+from rig.verdict import expect, open_bug
+
+SETTINGS = range(600)
+LOOP = """
+    %s
+    for (int client;; close(client)) {
+        char request[256] = "", *volatile name = malloc(8);
+        if (read(client = accept(listener, 0, 0), request, sizeof request - 1) <= 0) continue;
+        strcpy(name, request); /* The planted bug. */
+        if (%s) send(client, "ok", 2, MSG_NOSIGNAL);
+    }
+}
+""" % ("".join(f"int s{n} = {n};" for n in SETTINGS), "+".join(f"s{n}" for n in SETTINGS) + f" == {sum(SETTINGS)}")
+EXPLOIT = b"x" * 12
+
+
+@open_bug("cc-37")
+def case():
+    fleet, folder = names_fleet(LISTENING + LOOP, ["-O0"])
+    running = Server(host := fleet.hosts[0], folder)
+    fleet.confirm(EXPLOIT)
+    wait_for(lambda: signatures(host) == [1])
+    assert not Server(host, folder).serves(EXPLOIT) and running.serves(b"ada")
+    expect(not running.serves(EXPLOIT), "the running server stops the exploit")
