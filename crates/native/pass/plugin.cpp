@@ -118,7 +118,7 @@ private:
         const Runtime runtime(module);
         for (Instruction *instruction : to_vector(make_pointer_range(instructions(function)))) {
             auto *call = dyn_cast<CallBase>(instruction);
-            if (!call || !takesInput(*call) || call->isMustTailCall()) continue;
+            if (!call || !mayBringInput(*call) || call->isMustTailCall()) continue;
             IRBuilder<> builder(runtime.ifPresent(afterCall(*call)));
             runtime.call(builder, "cordon_poll", {});
         }

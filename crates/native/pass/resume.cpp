@@ -71,6 +71,15 @@ bool Waits::mayWait(const CallBase &call) const {
     return !call.getCalledFunction() || waiting.contains(call.getCalledFunction());
 }
 
+bool mayBringInput(const CallBase &call) {
+    static constexpr StringRef Others[] = {
+        "epoll_pwait2", "msgrcv", "mq_receive", "mq_timedreceive", "semop", "__io_uring_get_cqe", "io_uring_wait_cqes",
+        "io_uring_wait_cqe_timeout", "io_uring_submit", "io_uring_submit_and_wait", "io_uring_submit_and_wait_timeout",
+        "io_uring_peek_batch_cqe"};
+    const Function *callee = call.getCalledFunction();
+    return takesInput(call) || waits(call) || (callee && is_contained(Others, callee->getName()));
+}
+
 namespace {
 
 using Blocks = SmallPtrSet<const BasicBlock *, 16>;

@@ -23,6 +23,9 @@ private:
     void findLongLived(llvm::Module &module);
 };
 
+// Whether the program must look for a new table after the call. Input may also come from another thread or process.
+bool mayBringInput(const llvm::CallBase &call);
+
 // The calls that may wait, and are followed by an access before the next such call.
 llvm::SmallVector<llvm::CallBase *> findResumePoints(llvm::Function &function, const Waits &waits);
 

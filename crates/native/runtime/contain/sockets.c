@@ -120,6 +120,7 @@ WRAPPER int dup3(int original, int copy, int flags) { return redirected(original
 /* Every command takes at most one argument, which fits a register. */
 #define WRAP_FCNTL(name)                                                                                  \
     WRAPPER int name(int descriptor, int command, ...) {                                                  \
+        if (command == F_SETFD && cordon_live_keeps(descriptor)) return 0;                                \
         va_list rest;                                                                                     \
         va_start(rest, command);                                                                          \
         int result = NEXT(name)(descriptor, command, va_arg(rest, void *));                               \

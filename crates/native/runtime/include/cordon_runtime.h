@@ -118,6 +118,8 @@ void cordon_live_start(void);
 uint64_t cordon_live_refresh(void);
 /* Whether this is the table's or the mailbox's descriptor, which must not be closed. */
 bool cordon_live_keeps(int descriptor);
+/* Is `close_range` for all but those two. */
+int cordon_live_close_range(unsigned first, unsigned last, int flags);
 /* Decides whether the faulting access goes ahead. It may wait briefly for the committee. */
 enum cordon_decision cordon_judge(const struct cordon_fault *fault);
 /* Whether the fault that is being judged is a crash that would reach the program's own handler. */

@@ -1,12 +1,16 @@
-/* Passes the table and the mailbox on to the server's next version, and to no other program.
+/* Passes the table and the mailbox on to the server's workers, and to its next version.
  *
- * Many servers close every descriptor before they execute themselves, so these two stay open whatever the program
- * asks. But the mailbox holds clients' input, so they survive only the execution of a program with this runtime. */
+ * Many servers close every descriptor before they execute a program, so these two stay open whatever the program
+ * asks. The table cannot be written, and every program inherits it, so that a worker behind a shell or a wrapper is
+ * armed too. The mailbox holds clients' input, so it survives only the execution of a program with this runtime. */
 #include <elf.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
+#include <linux/futex.h>
 #include <spawn.h>
 #include <stdarg.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
 #include <sys/stat.h>
@@ -19,31 +23,63 @@ enum { FIRST = CORDON_TABLE_DESCRIPTOR, LAST = FIRST + 1 };
 
 static struct stat files[LAST - FIRST + 1];
 
+static bool is_kept_file(int descriptor, const struct stat *file) {
+    return file->st_dev == files[descriptor - FIRST].st_dev && file->st_ino == files[descriptor - FIRST].st_ino;
+}
+
 /* The program may still have replaced it, with `dup2` or a bare system call. */
 bool cordon_live_keeps(int descriptor) {
     struct stat file = {0};
-    if (descriptor < FIRST || descriptor > LAST || !cordon_table) return false;
-    kernel(SYS_fstat, descriptor, (long)&file, 0, 0);
-    return file.st_dev == files[descriptor - FIRST].st_dev && file.st_ino == files[descriptor - FIRST].st_ino;
+    if (descriptor < FIRST || descriptor > LAST || !files[descriptor - FIRST].st_ino) return false;
+    return kernel(SYS_fstat, descriptor, (long)&file, 0, 0) == 0 && is_kept_file(descriptor, &file);
 }
 
-static void set_flags(int flags) {
-    for (int descriptor = FIRST; descriptor <= LAST; descriptor++)
-        if (cordon_live_keeps(descriptor)) kernel(SYS_fcntl, descriptor, F_SETFD, flags, 0);
+static void set_inherited(int descriptor, bool is_inherited) {
+    if (cordon_live_keeps(descriptor)) kernel(SYS_fcntl, descriptor, F_SETFD, is_inherited ? 0 : FD_CLOEXEC, 0);
 }
 
-void cordon_keep_descriptors(void) {
-    for (int descriptor = FIRST; descriptor <= LAST; descriptor++)
-        kernel(SYS_fstat, descriptor, (long)&files[descriptor - FIRST], 0, 0);
-    set_flags(FD_CLOEXEC);
+void cordon_keep(int descriptor) {
+    kernel(SYS_fstat, descriptor, (long)&files[descriptor - FIRST], 0, 0);
+    set_inherited(descriptor, descriptor == FIRST);
+}
+
+/* Copies `file` to `descriptor`, unless that is in use. */
+static bool copy_if_free(long file, int descriptor) {
+    long copy = kernel(SYS_fcntl, file, F_DUPFD_CLOEXEC, descriptor, 0);
+    if (copy != descriptor) kernel(SYS_close, copy, 0, 0, 0);
+    return copy == descriptor;
 }
 
 void cordon_keep_instead(int descriptor, int file) {
-    kernel(SYS_dup3, file, descriptor, O_CLOEXEC, 0);
-    kernel(SYS_fstat, descriptor, (long)&files[descriptor - FIRST], 0, 0);
+    if (cordon_live_keeps(descriptor)) kernel(SYS_dup3, file, descriptor, O_CLOEXEC, 0);
+    else if (!copy_if_free(file, descriptor)) return;
+    cordon_keep(descriptor);
 }
 
-WRAPPER int close_range(unsigned first, unsigned last, int flags) {
+static char *append_number(char *end, unsigned number) {
+    unsigned unit = 1;
+    while (number / unit >= 10) unit *= 10;
+    for (; unit; unit /= 10) *end++ = (char)('0' + number / unit % 10);
+    *end = 0;
+    return end;
+}
+
+/* The sidecar has both files under the same numbers. Its id may name another process here, which would lack the table. */
+void cordon_reopen(int descriptor, const struct cordon_table *table) {
+    char path[32];
+    char *last = stpcpy(append_number(stpcpy(path, "/proc/"), table->generation >> 32 & FUTEX_TID_MASK), "/fd/");
+    struct stat its_table = {0};
+    append_number(last, FIRST);
+    if (kernel(SYS_fcntl, descriptor, F_GETFD, 0, 0) >= 0) return;
+    if (kernel(SYS_newfstatat, AT_FDCWD, (long)path, (long)&its_table, 0) || !is_kept_file(FIRST, &its_table)) return;
+    append_number(last, descriptor);
+    long file = kernel(SYS_openat, AT_FDCWD, (long)path, O_RDWR | O_CLOEXEC, 0);
+    if (file < 0 || file == descriptor) return;
+    copy_if_free(file, descriptor);
+    kernel(SYS_close, file, 0, 0, 0);
+}
+
+int cordon_live_close_range(unsigned first, unsigned last, int flags) {
     for (unsigned kept = FIRST; kept <= LAST; kept++) {
         if (kept < first || kept > last || !cordon_live_keeps((int)kept)) continue;
         if (first < kept && NEXT(close_range)(first, kept - 1, flags)) return -1;
@@ -53,12 +89,28 @@ WRAPPER int close_range(unsigned first, unsigned last, int flags) {
     return NEXT(close_range)(first, last, flags);
 }
 
+WRAPPER int close_range(unsigned first, unsigned last, int flags) { return cordon_live_close_range(first, last, flags); }
+
 WRAPPER void closefrom(int first) {
     int saved_errno = errno;
     for (first = first < 0 ? 0 : first; cordon_table && first <= LAST; first++)
         if (!cordon_live_keeps(first)) close(first);
     errno = saved_errno;
     NEXT(closefrom)(first);
+}
+
+WRAPPER int posix_spawn_file_actions_addclose(posix_spawn_file_actions_t *actions, int descriptor) {
+    return cordon_live_keeps(descriptor) ? 0 : NEXT(posix_spawn_file_actions_addclose)(actions, descriptor);
+}
+
+WRAPPER int posix_spawn_file_actions_addclosefrom_np(posix_spawn_file_actions_t *actions, int first) {
+    /* The C library refuses any number beyond the limit, which the program may have lowered. */
+    bool spares = first >= 0 && cordon_live_keeps(FIRST) && sysconf(_SC_OPEN_MAX) > LAST + 1;
+    for (; spares && first <= LAST; first++) {
+        int error = posix_spawn_file_actions_addclose(actions, first);
+        if (error) return error;
+    }
+    return NEXT(posix_spawn_file_actions_addclosefrom_np)(actions, first);
 }
 
 static bool read_at(long file, void *to, size_t bytes, uint64_t offset) {
@@ -78,36 +130,54 @@ static bool file_has_runtime(long file) {
     return false;
 }
 
-static bool has_runtime(const char *path) {
-    long file = kernel(SYS_openat, AT_FDCWD, (long)path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY, 0);
+static bool has_runtime(int folder, const char *path) {
+    long file = kernel(SYS_openat, folder, (long)path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY, 0);
     bool has = file >= 0 && file_has_runtime(file);
     if (file >= 0) kernel(SYS_close, file, 0, 0, 0);
     return has;
 }
 
-/* A name that is to be found on the PATH counts if it is this program's own. */
+/* Searches the PATH as `execvp` will. */
 static bool finds_runtime(const char *name) {
-    return strchr(name, '/') ? has_runtime(name) : !strcmp(name, basename((const char *)getauxval(AT_EXECFN)));
+    if (strchr(name, '/')) return has_runtime(AT_FDCWD, name);
+    const char *folders = getenv("PATH");
+    for (const char *folder = folders ? folders : "/bin:/usr/bin", *end;; folder = end + 1) {
+        char path[PATH_MAX];
+        end = strchrnul(folder, ':');
+        if (end - folder + strlen(name) + 1 < sizeof path) {
+            stpcpy(stpcpy(mempcpy(path, folder, end - folder), end == folder ? "" : "/"), name);
+            if (kernel(SYS_faccessat, AT_FDCWD, (long)path, X_OK, 0) == 0) return has_runtime(AT_FDCWD, path);
+        }
+        if (!*end) return false;
+    }
 }
 
-#define START(is_heir, call)                     \
-    if (!cordon_table || !(is_heir)) return call; \
-    set_flags(0);                                \
-    int result = call;                           \
-    set_flags(FD_CLOEXEC);                       \
-    return result;
+/* Comes before this process executes or spawns a program that has the runtime. */
+static void pass_table(void) {
+    cordon_reopen(FIRST, cordon_table);
+    set_inherited(FIRST, true);
+}
 
-#define EXECUTE(is_heir, call)                                     \
-    if (cordon_table && (is_heir)) {                               \
-        START(true, call)                                          \
-    }                                                              \
-    const struct cordon_limits wide = cordon_limits_hand_over();   \
-    int result = call;                                             \
-    cordon_limits_take_back(wide);                                 \
+#define EXECUTE(is_heir, call)                                   \
+    if (cordon_table && (is_heir)) {                             \
+        pass_table();                                            \
+        set_inherited(LAST, true);                               \
+        int result = call;                                       \
+        set_inherited(LAST, false);                              \
+        return result;                                           \
+    }                                                            \
+    const struct cordon_limits wide = cordon_limits_hand_over(); \
+    int result = call;                                           \
+    cordon_limits_take_back(wide);                               \
     return result;
 
 WRAPPER int execve(const char *path, char *const words[], char *const environment[]) {
-    EXECUTE(has_runtime(path), NEXT(execve)(path, words, environment))
+    EXECUTE(has_runtime(AT_FDCWD, path), NEXT(execve)(path, words, environment))
+}
+
+WRAPPER int execveat(int folder, const char *path, char *const words[], char *const environment[], int flags) {
+    EXECUTE(*path ? has_runtime(folder, path) : file_has_runtime(folder),
+            NEXT(execveat)(folder, path, words, environment, flags))
 }
 
 WRAPPER int execvpe(const char *name, char *const words[], char *const environment[]) {
@@ -118,15 +188,37 @@ WRAPPER int fexecve(int file, char *const words[], char *const environment[]) {
     EXECUTE(file_has_runtime(file), NEXT(fexecve)(file, words, environment))
 }
 
-WRAPPER int posix_spawn(pid_t *child, const char *path, const posix_spawn_file_actions_t *actions,
-                        const posix_spawnattr_t *attributes, char *const words[], char *const environment[]) {
-    START(has_runtime(path), NEXT(posix_spawn)(child, path, actions, attributes, words, environment))
+/* Other threads may be starting other programs, so only the child may let the mailbox through. An action that copies a
+ * descriptor onto itself does that. The program's own actions follow it in a private list, for which the C library has
+ * no call. */
+static int spawn_heir(__typeof__(posix_spawn) *spawn, pid_t *child, const char *path,
+                      const posix_spawn_file_actions_t *given, const posix_spawnattr_t *attributes, char *const words[],
+                      char *const environment[]) {
+    struct action {
+        uint64_t opaque[4];
+    };
+    pass_table();
+    posix_spawn_file_actions_t own;
+    posix_spawn_file_actions_init(&own);
+    if (!cordon_live_keeps(LAST) || posix_spawn_file_actions_adddup2(&own, LAST, LAST))
+        return spawn(child, path, given, attributes, words, environment);
+    int count = 1 + (given ? given->__used : 0);
+    struct action list[count];
+    memcpy(list, own.__actions, sizeof *list);
+    if (count > 1) memcpy(list + 1, given->__actions, (count - 1) * sizeof *list);
+    posix_spawn_file_actions_destroy(&own);
+    const posix_spawn_file_actions_t all = {.__allocated = count, .__used = count, .__actions = (void *)list};
+    return spawn(child, path, &all, attributes, words, environment);
 }
 
-WRAPPER int posix_spawnp(pid_t *child, const char *name, const posix_spawn_file_actions_t *actions,
-                         const posix_spawnattr_t *attributes, char *const words[], char *const environment[]) {
-    START(finds_runtime(name), NEXT(posix_spawnp)(child, name, actions, attributes, words, environment))
-}
+#define WRAP_SPAWN(name, is_heir)                                                                               \
+    WRAPPER int name(pid_t *child, const char *path, const posix_spawn_file_actions_t *actions,                 \
+                     const posix_spawnattr_t *attributes, char *const words[], char *const environment[]) {     \
+        if (!cordon_table || !(is_heir)) return NEXT(name)(child, path, actions, attributes, words, environment); \
+        return spawn_heir(NEXT(name), child, path, actions, attributes, words, environment);                    \
+    }
+WRAP_SPAWN(posix_spawn, has_runtime(AT_FDCWD, path))
+WRAP_SPAWN(posix_spawnp, finds_runtime(path))
 
 WRAPPER int execv(const char *path, char *const words[]) { return execve(path, words, environ); }
 WRAPPER int execvp(const char *name, char *const words[]) { return execvpe(name, words, environ); }

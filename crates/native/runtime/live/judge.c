@@ -90,7 +90,7 @@ enum cordon_decision cordon_judge(const struct cordon_fault *fault) {
     while (cordon_table) {
         uint64_t generation = cordon_table->generation;
         const struct cordon_rules *rules = &cordon_table->halves[generation % 2];
-        bool observes = rules->flags & CORDON_OBSERVE, detector = rules->flags & CORDON_DETECTOR;
+        bool observes = rules->flags & CORDON_OBSERVE, detector = cordon_is_detector(rules);
         bool recorded = rules->flags & CORDON_RECORDED;
         enum finding finding = look_up(rules, fault);
         atomic_thread_fence(memory_order_acquire);

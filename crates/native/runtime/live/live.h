@@ -13,6 +13,8 @@
 /* Both are null unless `cordon run` started the program. */
 extern const struct cordon_table *cordon_table;
 extern struct cordon_mailbox *cordon_mailbox;
+/* Whether the rules make this process a detector. One that could not get the sidecar's mailbox can report nothing. */
+bool cordon_is_detector(const struct cordon_rules *rules);
 
 /* Counts an outcome of the fault, for the agent's log and metrics. */
 void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome);
@@ -22,9 +24,11 @@ void cordon_report(const struct cordon_fault *fault);
 bool cordon_hold(const struct cordon_fault *fault, uint64_t generation);
 /* Reports a fault of a recorded test run, and waits a moment. Returns false if the recorder has gone. */
 bool cordon_await_recorder(const struct cordon_fault *fault);
-/* Notes which files the two descriptors are, and has them closed when another program is executed. */
-void cordon_keep_descriptors(void);
+/* Notes which file the table's or the mailbox's descriptor is, and keeps it open from now on. */
+void cordon_keep(int descriptor);
 void cordon_keep_instead(int descriptor, int file);
+/* If that descriptor is closed, opens the sidecar's file there. Only a process of the sidecar's user may do so. */
+void cordon_reopen(int descriptor, const struct cordon_table *table);
 /* The second makes a new table and mailbox, and waits for their sidecar to start. It does not try if the process has
  * been confined further since the first. A file that it has not made is negative. */
 void cordon_note_confinement(void);

@@ -25,6 +25,9 @@ static struct cordon_fault *names;
 static _Atomic uint64_t armed_generation;
 /* The id of the thread that is arming the checks, or 0. */
 static _Atomic long arming_thread;
+static bool has_private_mailbox;
+
+bool cordon_is_detector(const struct cordon_rules *rules) { return rules->flags & CORDON_DETECTOR && !has_private_mailbox; }
 
 /* Returns null unless the descriptor is a file of this size that cannot shrink. */
 static void *map_sealed(int descriptor, size_t bytes, int protection) {
@@ -68,8 +71,8 @@ static void take_new_files(const int files[2]) {
     struct cordon_mailbox *mailbox = map_sealed(files[1], sizeof *mailbox, PROT_READ | PROT_WRITE);
     void *page = map_first_page(files[0]);
     if (mailbox && page && has_own_format(table) && table->generation >> 32) {
-        for (int at = 0; at < 2; at++)
-            if (cordon_live_keeps(CORDON_TABLE_DESCRIPTOR + at)) cordon_keep_instead(CORDON_TABLE_DESCRIPTOR + at, files[at]);
+        for (int at = 0; at < 2; at++) cordon_keep_instead(CORDON_TABLE_DESCRIPTOR + at, files[at]);
+        has_private_mailbox = false;
         move(mailbox, cordon_mailbox, sizeof *mailbox);
         move(table, cordon_table, sizeof *table);
         return move(page, cordon_generation_page, sizeof cordon_generation_page);
@@ -98,6 +101,17 @@ static void relink(void) {
     relinking_process = 0;
 }
 
+/* A process that was started through a shell has inherited only the table. */
+static struct cordon_mailbox *map_mailbox(const struct cordon_table *table) {
+    enum { DESCRIPTOR = CORDON_TABLE_DESCRIPTOR + 1 };
+    cordon_reopen(DESCRIPTOR, table);
+    struct cordon_mailbox *mailbox = map_sealed(DESCRIPTOR, sizeof *mailbox, PROT_READ | PROT_WRITE);
+    if (mailbox) return cordon_keep(DESCRIPTOR), mailbox;
+    has_private_mailbox = true;
+    mailbox = mmap(NULL, sizeof *mailbox, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    return mailbox == MAP_FAILED ? NULL : mailbox;
+}
+
 /* A master may take no input, and its new worker must start with the newest table and a sidecar. */
 static void before_fork(void) {
     cordon_poll();
@@ -111,15 +125,14 @@ void cordon_live_start(void) {
     }
     const struct cordon_table *table = map_sealed(CORDON_TABLE_DESCRIPTOR, sizeof *table, PROT_READ);
     if (!has_own_format(table)) return;
-    struct cordon_mailbox *mailbox =
-        map_sealed(CORDON_TABLE_DESCRIPTOR + 1, sizeof *mailbox, PROT_READ | PROT_WRITE);
+    cordon_keep(CORDON_TABLE_DESCRIPTOR);
+    struct cordon_mailbox *mailbox = map_mailbox(table);
     names = mmap(NULL, sizeof table->halves[0].entries, PROT_READ | PROT_WRITE,
                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     void *page = mailbox && names != MAP_FAILED ? map_first_page(CORDON_TABLE_DESCRIPTOR) : NULL;
     move(page, cordon_generation_page, sizeof cordon_generation_page);
     cordon_table = table;
     cordon_mailbox = mailbox;
-    cordon_keep_descriptors();
     cordon_note_confinement();
     pthread_atfork(before_fork, NULL, after_fork);
     cordon_announce_process();
@@ -132,7 +145,7 @@ static void arm(void) {
     for (uint64_t generation; (generation = cordon_table->generation) != armed_generation;) {
         const struct cordon_rules *rules = &cordon_table->halves[generation % 2];
         size_t first = (size_t)rules->tolerated + rules->lifted, count = (size_t)rules->observed + rules->enforced;
-        bool detector = rules->flags & CORDON_DETECTOR;
+        bool detector = cordon_is_detector(rules);
         if (first + count > CORDON_TABLE_ENTRIES_MAX) continue;
         for (size_t i = 0; i < count; i++) names[i] = rules->entries[first + i];
         atomic_thread_fence(memory_order_acquire);

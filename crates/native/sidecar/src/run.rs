@@ -85,6 +85,7 @@ impl Run {
         );
         ensure!(started.success(), "the sidecar failed, so the program was not started");
 
+        close_inherited_table();
         leave_at(TABLE_DESCRIPTOR, table.into())?;
         leave_at(MAILBOX_DESCRIPTOR, mailbox.into())?;
         let error = execute(Command::new(&program).arg0(name).args(arguments));
@@ -119,8 +120,16 @@ fn execute(program: &mut Command) -> std::io::Error {
     unsafe { program.pre_exec(last_step) }.exec()
 }
 
+/// Every program that a protected server starts inherits its table, and this one is to have its own.
+fn close_inherited_table() {
+    let file = std::fs::read_link(format!("/proc/self/fd/{TABLE_DESCRIPTOR}"));
+    if file.is_ok_and(|it| it == Path::new("/memfd:cordon-table (deleted)")) {
+        nix::unistd::close(TABLE_DESCRIPTOR).ok();
+    }
+}
+
 /// Leaves `file` open for the program, under this number.
-fn leave_at(number: RawFd, file: OwnedFd) -> Result<()> {
+pub(crate) fn leave_at(number: RawFd, file: OwnedFd) -> Result<()> {
     let copy = fcntl_dupfd_cloexec(file, number).ok().filter(|copy| copy.as_raw_fd() == number);
     let copy = copy.with_context(|| {
         format!("descriptor {number} is in use, or beyond `ulimit -n`; the server needs it")

@@ -17,10 +17,10 @@ use nix::unistd::{dup2_stderr, dup2_stdin, dup2_stdout};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 
-use crate::layout::REPORTS;
+use crate::layout::{MAILBOX_DESCRIPTOR, REPORTS, TABLE_DESCRIPTOR};
 use crate::mailbox::Mailbox;
 use crate::processes;
-use crate::run::{Choice, Link};
+use crate::run::{Choice, Link, leave_at};
 use crate::standby::{self, Predecessor, Role};
 use crate::table::TableWriter;
 
@@ -98,7 +98,11 @@ impl Sidecar {
         file.set_len(0)?;
         let writer = TableWriter::new(&file)?;
         let mailbox = File::options().read(true).write(true).open("/proc/self/fd/1");
-        let mailbox = Mailbox::new(mailbox.context("cannot open the mailbox; mount /proc")?)?;
+        let mailbox = mailbox.context("cannot open the mailbox; mount /proc")?;
+        // A worker that has not inherited one of these opens it here.
+        leave_at(TABLE_DESCRIPTOR, file.into()).ok();
+        leave_at(MAILBOX_DESCRIPTOR, mailbox.try_clone()?.into()).ok();
+        let mailbox = Mailbox::new(mailbox)?;
         let table = self.link.saved_table(Table::decode(&last)).unwrap_or_default();
         let running = Some(mailbox.main_process(0)).filter(|&pid| pid != 0);
         let pid = running.unwrap_or(mailbox.starter());

@@ -10,23 +10,23 @@ from rig.program import wait_for
 from rig.servers import Server
 from rig.verdict import expect, open_bug
 
-SETTINGS = range(600)
+SETTINGS = "".join(f"int s{n} = {n};" for n in range(600))
+ARE_INTACT = " && ".join(f"s{n} == {n}" for n in range(600))
 LOOP = """
-    %s
     for (int client;; close(client)) {
         char request[256] = "", *volatile name = malloc(8);
         if (read(client = accept(listener, 0, 0), request, sizeof request - 1) <= 0) continue;
         strcpy(name, request); /* The planted bug. */
-        if (%s) send(client, "ok", 2, MSG_NOSIGNAL);
+        if (ARE_INTACT) send(client, "ok", 2, MSG_NOSIGNAL);
     }
 }
-""" % ("".join(f"int s{n} = {n};" for n in SETTINGS), "+".join(f"s{n}" for n in SETTINGS) + f" == {sum(SETTINGS)}")
+""".replace("ARE_INTACT", ARE_INTACT)
 EXPLOIT = b"x" * 12
 
 
 @open_bug("cc-37")
 def case():
-    fleet, folder = names_fleet(LISTENING + LOOP, ["-O0"])
+    fleet, folder = names_fleet(LISTENING + SETTINGS + LOOP, ["-O0"])
     running = Server(host := fleet.hosts[0], folder)
     fleet.confirm(EXPLOIT)
     wait_for(lambda: signatures(host) == [1])

@@ -1,7 +1,8 @@
 """A server whose sockets a library reads is never armed while it runs.
 
 Trigger: Debian's libevent waits for the clients, and reads their requests.
-Control: a server that starts after the signature stops the exploit.
+Control: the exploit changes a neighbouring block, for which the server says "ok".
+A server that starts after the signature stops the exploit.
 Before the fix: the running server served it, while its status said that it was armed.
 """
 
@@ -15,9 +16,10 @@ CALLBACKS = """
 #include <event2/event.h>
 #include <event2/listener.h>
 static void on_input(struct bufferevent *client, void *unused) {
-    uint8_t request[256];
-    LLVMFuzzerTestOneInput(request, bufferevent_read(client, request, sizeof request));
-    bufferevent_write(client, "ok", 2);
+    char request[256] = "", *volatile name = malloc(24), *volatile role = strcpy(malloc(24), "guest");
+    bufferevent_read(client, request, sizeof request - 1);
+    strcpy(name, request); /* The planted bug. */
+    bufferevent_write(client, strcmp(role, "guest") ? "ok" : "no", 2);
 }
 static void on_end(struct bufferevent *client, short what, void *unused) { bufferevent_free(client); }
 static void on_client(struct evconnlistener *listener, int socket, struct sockaddr *from, int bytes, void *base) {
@@ -33,14 +35,14 @@ LOOP = """
     return event_base_dispatch(base);
 }
 """
-EXPLOIT = b"TOWN " + b"x" * 150
+EXPLOIT = b"x" * 150
 
 
 @fixed_bug("cc-1", needs=["libevent-dev"])
 def case():
     fleet, folder = names_fleet(CALLBACKS + LISTENING + LOOP, ["-levent"])
     running = Server(host := fleet.hosts[0], folder)
-    assert running.serves(b"TOWN Rome")
+    assert running.serves(EXPLOIT) and not running.serves(b"ada")
     fleet.confirm(EXPLOIT)
     wait_for(lambda: signatures(host) == [1])
     assert not Server(host, folder).serves(EXPLOIT)

@@ -2,6 +2,7 @@
 
 mod rig;
 mod surroundings;
+mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

@@ -28,6 +28,8 @@ void cordon_arm(const struct cordon_fault *names, size_t count, bool everything)
 }
 
 void cordon_poll(void) { cordon_live_refresh(); }
+struct cordon_limits cordon_limits_hand_over(void) { return (struct cordon_limits){0}; }
+void cordon_limits_take_back(struct cordon_limits wide) { (void)wide; }
 void cordon_contain_enable(bool enabled) { recording = enabled; }
 bool cordon_contain_wind_down(void) { return true; }
 
@@ -114,6 +116,8 @@ int main(int count, char **arguments) {
             printf("%d\n", getpid());
         } else if (strcmp(line, "exec\n") == 0) {
             execve("/proc/self/exe", arguments, (char *[]){NULL});
+        } else if (strcmp(line, "shell\n") == 0) {
+            execl("/bin/sh", "sh", "-c", "read line; exec \"$0\"", arguments[0], NULL);
         } else if (strcmp(line, "handler\n") == 0) {
             cordon_may_recover = true;
             puts("done");

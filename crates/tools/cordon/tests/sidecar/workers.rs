@@ -1,0 +1,65 @@
+//! What the programs that a server starts inherit of its table and its mailbox.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+fn cordon(host: &Host, line: &str) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cordon"));
+    let output = command.args(line.split(' ')).current_dir(&host.0).output().unwrap();
+    assert!(output.status.success(), "{line}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Returns a function that runs the master with these arguments.
+fn master() -> impl Fn(&str) -> String {
+    let host = Host::new();
+    let folder = host.0.path();
+    fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(folder.join("master.c"), include_str!("master.c")).unwrap();
+    cordon(&host, "cc -D_GNU_SOURCE master.c -o master");
+    fs::hard_link(folder.join("master"), folder.join("other-name")).unwrap();
+    move |arguments| cordon(&host, &format!("run depot --api api.sock -- ./master {arguments}"))
+}
+
+#[test]
+fn a_worker_is_armed_however_it_is_started() {
+    let run = master();
+    for way in ["closefrom", "close_range", "path", "execveat"] {
+        assert_eq!(run(&format!("{way} as-nobody")), "table mailbox\n", "{way}");
+    }
+    assert_eq!(run("shell"), "table mailbox\n");
+    assert!(run("shell as-nobody").starts_with("table"));
+}
+
+#[test]
+fn threads_that_spawn_at_once_pass_the_mailbox_to_every_worker_and_to_nothing_else() {
+    assert_eq!(master()("race as-nobody"), "table mailbox\n".repeat(200));
+}
+
+#[test]
+fn a_server_that_restarts_through_a_shell_stays_armed_and_is_linked_again() {
+    let host = Host::new();
+    let (mut server, _first) = host.linked("", &certified([name(1, 2)]));
+    server.tell("shell");
+    host.wait_for_processes(BTreeMap::is_empty);
+    fs::remove_dir_all(host.0.path().join("run")).unwrap();
+    assert_eq!(server.ask("go on"), server.child.id().to_string());
+    assert!(server.stops(write(1, 2)));
+    let mut agent = Agent::accept(&host.listen());
+    agent.publish(&certified([name(3, 4)]), false);
+    assert_eq!(agent.armed().pid, server.child.id());
+    assert!(server.stops(write(3, 4)));
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "cc-8: the worker has no table")]
+    fn a_worker_is_armed_behind_a_wrapper_that_closes_its_descriptors() {
+        let run = master();
+        assert_eq!(run("shell"), "table mailbox\n");
+        assert!(run("wrapper").starts_with("table"), "cc-8: the worker has no table");
+    }
+}
