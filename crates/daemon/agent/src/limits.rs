@@ -205,6 +205,9 @@ pub const ROAMING_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
 /// A host that has lost the log's address greets this many hosts in each sweep.
 pub const ROAMING_GREETINGS: usize = 16;
 
+/// It asks this many which others are away. If it has a seat, it also asks as many members and former members.
+pub const ROAMING_INFORMANTS: usize = 4;
+
 /// A host with no log repeats its first search after this long, about one round trip. The wait then
 /// doubles each time.
 pub const SEARCH_INTERVAL_MIN: Duration = Duration::from_millis(125);

@@ -164,16 +164,21 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
 
     let poll = Poll::new()?;
     let metrics = Metrics::default();
+    let (peers, height) = (keys.peers(), protocol.host().chain().height());
+    let remembered = match height.0 {
+        0 => peers.address_of(me).or(config.joined_at),
+        _ => peers.address_of(me).filter(|_| height < setup.high_water),
+    };
     let sockets = Sockets::bind(
         hooks.listen,
         config.listen,
         config.joined_at,
+        remembered,
         protocol.host().chain().fleet(),
         me,
         poll.registry(),
     )?;
     let address = sockets.bound;
-    let peers = keys.peers();
     let discovery =
         Discovery::new(protocol.host().chain(), secret.link().public(), &peers, &config.seeds);
     let net = Net::new(sockets, links, fast_clocks, discovery, hooks.wire, metrics.traffic.clone());

@@ -11,7 +11,7 @@ use cordon_ledger::{Digest, Fleet, HostId, LinkKey};
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use crate::discovery::{Answer, Question, answer_heading};
+use crate::discovery::{Answer, EnrolmentState, Question, answer_heading};
 use crate::limits::{
     ADDRESSES_MAX, ASKED_ADDRESSES_MAX, BOOTSTRAP_PEERS_MAX, LEARNED_ADDRESSES_MAX,
 };
@@ -35,6 +35,11 @@ impl BootstrapPeer {
             .get(self.id)
             .is_some_and(|host| (host.link(), host.address()) == (self.link, self.address))
     }
+
+    /// Whether the log has this id and key, so that the peer's datagrams are that host's, wherever it is.
+    pub fn has_enrolled_key(&self, fleet: &Fleet) -> bool {
+        fleet.get(self.id).is_some_and(|host| host.link() == self.link)
+    }
 }
 
 pub struct Bootstrap {
@@ -47,14 +52,24 @@ pub struct Bootstrap {
     learned: Vec<SocketAddr>,
     /// The addresses that were last asked, with their nonces, oldest first.
     asked: VecDeque<(u64, SocketAddr)>,
+    /// The same for `WhoIsAway`, until the answer comes.
+    asked_for_hints: VecDeque<(u64, SocketAddr)>,
     peers: Vec<BootstrapPeer>,
 }
 
 impl Bootstrap {
     pub fn new(fleet: Digest, mut seeds: Vec<SocketAddr>) -> Self {
         seeds.shuffle(&mut rand::rng());
-        let (learned, asked, peers) = Default::default();
-        Self { fleet, secret: rand::random(), seeds: seeds.into(), learned, asked, peers }
+        let (learned, asked, asked_for_hints, peers) = Default::default();
+        Self {
+            fleet,
+            secret: rand::random(),
+            seeds: seeds.into(),
+            learned,
+            asked,
+            asked_for_hints,
+            peers,
+        }
     }
 
     /// Adds an address at which there may be a host.
@@ -79,11 +94,15 @@ impl Bootstrap {
     /// The datagram that puts `question` to whoever is at `address`.
     pub fn query(&mut self, address: SocketAddr, question: &Question) -> Option<Packet> {
         let nonce = self.nonce(address);
-        self.asked.retain(|&(other, _)| other != nonce);
-        if self.asked.len() == ASKED_ADDRESSES_MAX {
-            self.asked.pop_front();
+        let asked = match question {
+            Question::WhoIsAway => &mut self.asked_for_hints,
+            _ => &mut self.asked,
+        };
+        asked.retain(|&(other, _)| other != nonce);
+        if asked.len() == ASKED_ADDRESSES_MAX {
+            asked.pop_front();
         }
-        self.asked.push_back((nonce, address));
+        asked.push_back((nonce, address));
         question.to_datagram(self.fleet, nonce)
     }
 
@@ -127,6 +146,17 @@ impl Bootstrap {
         peer.provisional_id = HostId::provisional(place as u8);
         self.peers.splice(place..self.peers.len().min(place + 1), [peer]);
         Some((peer, answer))
+    }
+
+    /// The hosts that are said to be away, if the datagram answers our `WhoIsAway`. The first is its sender, at the
+    /// address that was asked. A query counts for one answer, so a liar cannot give hints at will.
+    pub fn on_hints(&mut self, datagram: &[u8]) -> Option<Vec<(HostId, SocketAddr)>> {
+        let (nonce, answer) = Answer::from_datagram(datagram)?;
+        let Some(EnrolmentState::Away(hints)) = answer.state else { return None };
+        let place = self.asked_for_hints.iter().position(|asked| asked.0 == nonce);
+        let asked = place.and_then(|place| self.asked_for_hints.remove(place));
+        let Some((_, address)) = asked else { return Some(Vec::new()) };
+        Some([(answer.id, address)].into_iter().chain(hints).take(1 + ADDRESSES_MAX).collect())
     }
 
     pub fn peers(&self) -> &[BootstrapPeer] {

@@ -30,6 +30,8 @@ pub enum Question {
     /// Asks whether a request to join has been granted. With `submit`, the receiver also passes the
     /// request to the committee.
     Join { join: Box<Join>, submit: bool },
+    /// Asks which hosts the receiver has found at other addresses than the log's.
+    WhoIsAway,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub enum EnrolmentState {
         fleet: Digest,
     },
     Refused(String),
+    /// The answer to `WhoIsAway`. The addresses are only hints, and count once the host's key has answered there.
+    Away(Vec<(HostId, SocketAddr)>),
 }
 
 /// Whether this is a query or an answer, and not an encrypted datagram.

@@ -39,6 +39,19 @@ impl PeersFile {
         self.hosts.values().copied()
     }
 
+    pub fn address_of(&self, host: HostId) -> Option<SocketAddr> {
+        self.hosts.get(&host).copied()
+    }
+
+    /// Like [`Self::refresh`], and also lists the host `me`, which must know where to listen if it loses its log.
+    pub fn refresh_with(&mut self, chain: &Chain, me: HostId) -> bool {
+        let (fleet, listed) = (chain.fleet(), self.hosts.remove(&me));
+        let own = fleet.get(me).map(|it| it.address()).filter(|_| fleet.changes() > 0);
+        let is_resampled = self.refresh(chain);
+        self.hosts.extend(own.map(|address| (me, address)));
+        is_resampled || listed != own
+    }
+
     /// Chooses a new sample of hosts if the saved one is stale, and returns whether it did. `chain`
     /// must be up to date.
     ///

@@ -3,26 +3,31 @@
 //! A host answers the queries of joining hosts and operators. While it is catching up or isolated,
 //! it also *searches*: it sends queries of its own to saved addresses, seeds and unknown senders.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::thread::{self, JoinHandle};
 
 use cordon_host::{Host, Input, Message, NotReady, gossip, transfer};
-use cordon_ledger::{Chain, Entry, HostId, Join, LinkKey, RateLimiter, Rejection, Time};
+use cordon_ledger::{Chain, Digest, Entry, HostId, Join, LinkKey, RateLimiter, Rejection, Time};
 use cordon_link::discovery::{ADDRESSES_MAX, Answer, EnrolmentState, Question};
 use cordon_link::{Bootstrap, Packet};
+use rand::seq::IteratorRandom;
 
 use crate::clock::wall_clock;
 use crate::files::peers::{self, PeersFile};
 use crate::limits::{
-    DISCOVERY_QUERY_BURST, DISCOVERY_QUERY_INTERVAL, SEARCH_ADDRESSES, SEARCH_INTERVAL_MAX,
-    SEARCH_INTERVAL_MIN, SEED_LOOKUP_INTERVAL,
+    DISCOVERY_QUERY_BURST, DISCOVERY_QUERY_INTERVAL, ROAMING_INFORMANTS, SEARCH_ADDRESSES,
+    SEARCH_INTERVAL_MAX, SEARCH_INTERVAL_MIN, SEED_LOOKUP_INTERVAL,
 };
+use crate::net::roaming::{Roaming, has_or_awaits_seat};
 
 /// Something that discovery asks the network to do.
 pub(crate) enum DiscoveryAction {
     Datagram(SocketAddr, Packet),
     Send(HostId, Message),
     Input(Input),
+    /// Find out whether the host is at this address.
+    Try(HostId, SocketAddr),
 }
 
 pub(crate) struct Discovery {
@@ -54,15 +59,20 @@ impl Discovery {
     }
 
     /// Handles a query or an answer. Returns `None` if the datagram is dropped.
-    pub fn on_datagram(
+    pub(super) fn on_datagram(
         &mut self,
         now: Time,
         host: &Host,
+        roaming: &Roaming,
         source: SocketAddr,
         datagram: &[u8],
     ) -> Option<Vec<DiscoveryAction>> {
         let chain = host.chain();
         let Some((nonce, question)) = Question::from_datagram(chain.fleet().id(), datagram) else {
+            if let Some(hints) = self.bootstrap.on_hints(datagram) {
+                let others = hints.into_iter().filter(|hint| hint.0 != host.id());
+                return Some(others.map(|(id, at)| DiscoveryAction::Try(id, at)).collect());
+            }
             let (peer, _) = self
                 .search
                 .and_then(|_| self.bootstrap.on_answer(Some(chain.fleet()), source, datagram))?;
@@ -73,6 +83,7 @@ impl Discovery {
             return None;
         }
         let state = match (&question, host.not_ready_because()) {
+            (Question::WhoIsAway, _) => Some(EnrolmentState::Away(roaming.hints(chain))),
             (_, Some(NotReady::CatchingUp | NotReady::Removed)) => None,
             // An operator must be able to read the log while the committee is down.
             (Question::Hello(key), _) => {
@@ -88,7 +99,8 @@ impl Discovery {
         {
             actions.push(DiscoveryAction::Input(Input::Join(join)));
         }
-        let addresses = peers::sample(chain, ADDRESSES_MAX).into_values().collect();
+        let room = if matches!(state, Some(EnrolmentState::Away(_))) { 0 } else { ADDRESSES_MAX };
+        let addresses = peers::sample(chain, room).into_values().collect();
         let answer = Answer { id: host.id(), link: self.link, addresses, state };
         actions.extend(
             answer.to_datagram(nonce).map(|bytes| DiscoveryAction::Datagram(source, bytes)),
@@ -132,6 +144,27 @@ impl Discovery {
             .into_iter()
             .filter_map(|to| Some(DiscoveryAction::Datagram(to, self.bootstrap.query(to, &hello)?)))
             .collect()
+    }
+
+    /// Asks a few hosts which others are away. Two hosts that are both away can meet in no other way.
+    ///
+    /// Members know of the most. Only hosts that have a seat, or are about to, single them out, so their load does
+    /// not grow with the fleet.
+    pub fn ask_who_is_away(&mut self, now: Time, host: &Host) -> Vec<DiscoveryAction> {
+        let (chain, me, mut rng) = (host.chain(), host.id(), rand::rng());
+        let random = chain.fleet().shuffled(Digest(rand::random())).filter(|&it| it != me);
+        let mut hosts = Vec::from_iter(random.take(ROAMING_INFORMANTS));
+        if has_or_awaits_seat(chain, me) {
+            hosts.extend(chain.committee().hosts().sample(&mut rng, ROAMING_INFORMANTS));
+            hosts.extend(chain.outgoing().hosts().sample(&mut rng, ROAMING_INFORMANTS));
+        }
+        self.look_up_seeds(now);
+        let mut addresses = BTreeSet::from_iter(self.bootstrap.next_addresses(1));
+        addresses.extend(hosts.into_iter().filter_map(|it| Some(chain.fleet().get(it)?.address())));
+        let query = |to| {
+            Some(DiscoveryAction::Datagram(to, self.bootstrap.query(to, &Question::WhoIsAway)?))
+        };
+        addresses.into_iter().filter_map(query).collect()
     }
 
     fn look_up_seeds(&mut self, now: Time) {

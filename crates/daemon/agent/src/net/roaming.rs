@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use cordon_ledger::{Digest, Fleet, HostId, Time};
+use cordon_ledger::{Chain, Digest, Fleet, HostId, Time};
+use cordon_link::discovery::ADDRESSES_MAX;
+use rand::seq::IteratorRandom;
 
 use crate::limits::{ROAMING_AFTER, ROAMING_CHALLENGE_INTERVAL, ROAMING_GREETINGS};
 
@@ -47,6 +49,19 @@ impl Roaming {
         self.elsewhere.get(&host).map(|&(other, _)| other)
     }
 
+    /// Some of the hosts that have been found elsewhere. Members and nominees come first.
+    pub fn hints(&self, chain: &Chain) -> Vec<(HostId, SocketAddr)> {
+        let seated = chain.committee().hosts().chain(chain.nominees().iter().map(|it| it.host));
+        let found = seated.filter_map(|host| Some((host, self.other_address(host)?)));
+        let mut hints = found.sample(&mut rand::rng(), ADDRESSES_MAX);
+        let last = self.elsewhere.last_key_value().map_or(0, |(host, _)| host.0);
+        let first = HostId(rand::random_range(0..=last));
+        let all = self.elsewhere.range(first..).chain(self.elsewhere.range(..first));
+        let others = all.filter(|it| !has_or_awaits_seat(chain, *it.0));
+        hints.extend(others.map(|(&host, &(at, _))| (host, at)).take(ADDRESSES_MAX - hints.len()));
+        hints
+    }
+
     fn cookie(&self, host: HostId, address: SocketAddr) -> u64 {
         Digest::of("cordon challenge", &(self.secret, host, address)).word(0)
     }
@@ -69,13 +84,27 @@ impl Roaming {
             // NAT often changes the port of a host that is reachable at the log's.
             self.elsewhere.remove(&host);
             self.challenge_from.insert(host, now + ROAMING_AFTER);
-        } else if self.other_address(host) != Some(source)
-            && *self.challenge_from.get(&host).unwrap_or(&ROAMING_AFTER) <= now
-        {
-            self.challenge_from.insert(host, now + ROAMING_CHALLENGE_INTERVAL);
-            return Some(self.cookie(host, source));
+        } else {
+            return self.challenge(now, fleet, host, source);
         }
         None
+    }
+
+    /// The challenge to send to an address at which `host` may be, if one is due.
+    pub fn challenge(
+        &mut self,
+        now: Time,
+        fleet: &Fleet,
+        host: HostId,
+        address: SocketAddr,
+    ) -> Option<u64> {
+        let is_due = fleet.get(host)?.address().ip() != address.ip()
+            && self.other_address(host) != Some(address)
+            && *self.challenge_from.get(&host).unwrap_or(&ROAMING_AFTER) <= now;
+        is_due.then(|| {
+            self.challenge_from.insert(host, now + ROAMING_CHALLENGE_INTERVAL);
+            self.cookie(host, address)
+        })
     }
 
     pub fn on_echo(&mut self, fleet: &Fleet, host: HostId, source: SocketAddr, cookie: u64) {
@@ -93,6 +122,10 @@ impl Roaming {
     pub fn sweep(&mut self, now: Time) {
         self.challenge_from.retain(|_, from| now < *from);
     }
+}
+
+pub(super) fn has_or_awaits_seat(chain: &Chain, host: HostId) -> bool {
+    chain.committee().has(host) || chain.nominees().iter().any(|it| it.host == host)
 }
 
 /// Whether a host that sends from `source` may be unable to hear at the log's address.

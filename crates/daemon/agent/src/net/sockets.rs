@@ -36,6 +36,8 @@ pub(crate) struct Sockets {
     fixed: Option<SocketAddr>,
     /// `listen` in the configuration.
     configured: Option<SocketAddr>,
+    /// The address that a longer log gave this host, until its present log has caught up with that.
+    remembered: Option<SocketAddr>,
     pub bound: SocketAddr,
     /// The address to listen on. It differs from `bound` while a move has not succeeded.
     wanted: SocketAddr,
@@ -56,6 +58,7 @@ impl Sockets {
         fixed: Option<SocketAddr>,
         configured: Option<SocketAddr>,
         joined_at: Option<SocketAddr>,
+        remembered: Option<SocketAddr>,
         fleet: &Fleet,
         me: HostId,
         registry: &Registry,
@@ -63,7 +66,7 @@ impl Sockets {
         let family = fleet.hosts().find_map(|host| Some(fleet.get(host)?.address()));
         let [fixed, configured] = [fixed, configured].map(|it| Some(in_family_of(family?, it?)));
         let wanted = fixed
-            .or(listen_address(configured, fleet, me))
+            .or(listen_address(configured, remembered, fleet, me))
             .or(joined_at)
             .context("this host is not in the roster; set `joined_at` to its UDP address")?;
         let held = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
@@ -90,11 +93,15 @@ impl Sockets {
             registry,
             fixed,
             configured,
+            remembered,
             bound,
             wanted,
             spare_port: None,
             other_members: Vec::new(),
-            known_as: fleet.get(me).map(|it| it.address()).or(joined_at).map(|it| it.ip()),
+            known_as: remembered
+                .or(fleet.get(me).map(|it| it.address()))
+                .or(joined_at)
+                .map(|it| it.ip()),
             source: None,
             owned: Some(wanted.ip()),
         };
@@ -106,12 +113,23 @@ impl Sockets {
     /// Moves to the address that the log gives this host, and keeps a connected socket for each of
     /// `other_members`.
     pub fn follow(&mut self, fleet: &Fleet, me: HostId, other_members: Vec<SocketAddr>) {
-        self.wanted =
-            self.fixed.or(listen_address(self.configured, fleet, me)).unwrap_or(self.wanted);
-        self.known_as = fleet.get(me).map(|it| it.address().ip()).or(self.known_as);
+        let logged = fleet.get(me).map(|it| it.address());
+        self.remembered = self.remembered.filter(|&it| Some(it) != logged);
+        self.wanted = self
+            .fixed
+            .or(listen_address(self.configured, self.remembered, fleet, me))
+            .unwrap_or(self.wanted);
+        self.known_as = self.remembered.or(logged).map(|it| it.ip()).or(self.known_as);
         self.other_members = other_members;
         self.arrange();
         self.choose_source();
+    }
+
+    /// The host's log is current, so no address that it remembers is newer.
+    pub fn on_caught_up(&mut self, fleet: &Fleet, me: HostId) {
+        if self.remembered.take().is_some() {
+            self.follow(fleet, me, self.other_members.clone());
+        }
     }
 
     /// Follows the addresses that the machine has gained or lost. Call this periodically.
@@ -242,12 +260,18 @@ impl Sockets {
 
 /// The address to listen on: the configured one if there is one, and otherwise the log's. If the
 /// configured address or port is one that the log has since replaced, the log's new one is used.
-fn listen_address(configured: Option<SocketAddr>, fleet: &Fleet, me: HostId) -> Option<SocketAddr> {
-    let logged = fleet.get(me).or(fleet.former(me).last().copied()).map(|it| it.address());
+fn listen_address(
+    configured: Option<SocketAddr>,
+    remembered: Option<SocketAddr>,
+    fleet: &Fleet,
+    me: HostId,
+) -> Option<SocketAddr> {
+    let in_log = fleet.get(me).or(fleet.former(me).last().copied()).map(|it| it.address());
+    let logged = remembered.or(in_log);
     let (Some(configured), Some(logged)) = (configured, logged) else {
         return configured.or(logged);
     };
-    let mut former = fleet.former(me).map(HostRecord::address);
+    let mut former = fleet.former(me).map(HostRecord::address).chain(remembered.and(in_log));
     Some(if configured.ip().is_unspecified() && former.any(|old| old.port() == configured.port()) {
         (configured.ip(), logged.port()).into()
     } else if former.any(|old| old == configured) {

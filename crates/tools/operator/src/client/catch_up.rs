@@ -97,6 +97,9 @@ impl Session {
                 .chain(others)
                 .chain(discovered)
                 .collect();
+            if rounds > 0 {
+                self.ask_who_is_away(to.iter().copied());
+            }
             self.send(to, Message::WantSealedPresence { nonce, padding: [0; 32] });
             let (height, until) = (self.chain().height(), Instant::now() + self.reply_timeout());
             let committee = self.chain().committee().clone();

@@ -7,6 +7,7 @@
 //! `names` translate between ids and what people type and read.
 
 mod attempts;
+mod away;
 pub mod by_host;
 pub mod catch_up;
 pub mod config;

@@ -22,6 +22,7 @@ use cordon_link::{
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::client::attempts::Attempts;
+use crate::client::away::Away;
 use crate::limits;
 
 /// A UDP socket whose reads take a deadline.
@@ -90,6 +91,7 @@ pub(crate) struct Peer {
     /// The keys that each new link starts with.
     pub derived: Arc<DerivedKeys>,
     pub bootstrap: Bootstrap,
+    pub away: Away,
     attempts: Attempts,
     /// The wire version at each address that has answered a query in another version than ours.
     pub other_versions: BTreeMap<SocketAddr, u8>,
@@ -108,6 +110,7 @@ impl Peer {
             began: Instant::now(),
             derived: Arc::default(),
             bootstrap,
+            away: Away::default(),
             attempts: Attempts::default(),
             other_versions: BTreeMap::new(),
         }
@@ -180,6 +183,17 @@ impl Peer {
         self.ask(address, &Question::Hello(self.public));
     }
 
+    /// Asks these hosts where they have found others that are not at the log's addresses.
+    pub fn ask_who_is_away(&mut self, fleet: &Fleet, hosts: impl IntoIterator<Item = HostId>) {
+        for host in hosts {
+            if let Some((_, _, address)) = self.route(Some(fleet), host)
+                && let Some(query) = self.bootstrap.query(address, &Question::WhoIsAway)
+            {
+                self.socket.send(address, &query);
+            }
+        }
+    }
+
     /// The id, the key and the address of a host or a provisional id.
     fn route(&self, fleet: Option<&Fleet>, to: HostId) -> Option<(HostId, LinkKey, SocketAddr)> {
         let logged = || fleet?.get(to).map(|host| (to, host.link(), host.address()));
@@ -210,7 +224,13 @@ impl Peer {
         for frame in frames {
             let Some(link) = self.link_with(to) else { break };
             let datagram = link.encrypt(wall_clock(), id, key, frame);
-            self.socket.send(address, &datagram);
+            self.transmit(to, address, &datagram, frames.len() == 1);
+        }
+    }
+
+    fn transmit(&self, to: HostId, address: SocketAddr, datagram: &Packet, is_whole: bool) {
+        for address in self.away.addresses(to, is_whole).chain([address]) {
+            self.socket.send(address, datagram);
         }
     }
 
@@ -247,7 +267,11 @@ impl Peer {
                 {
                     self.other_versions.insert(source, version);
                 }
-                if let Some((peer, answer)) = self.bootstrap.on_answer(fleet, source, &datagram) {
+                if let Some((fleet, hints)) = fleet.zip(self.bootstrap.on_hints(&datagram)) {
+                    hints.into_iter().for_each(|(host, at)| self.away.on_hint(fleet, host, at));
+                } else if let Some((peer, answer)) =
+                    self.bootstrap.on_answer(fleet, source, &datagram)
+                {
                     self.attempts.on_answer(peer.address);
                     if let (Some(_), Some(EnrolmentState::Operator(number))) =
                         (fleet, &answer.state)
@@ -281,6 +305,7 @@ impl Peer {
             }
             opened => opened.ok()?,
         };
+        self.away.on_datagram(from, source);
         if let Some(want) = self.links.values_mut().find_map(Link::take_wanted) {
             let frames = self.sent.answer(self.began.elapsed(), from, want);
             self.send_frames(fleet, from, &frames);
@@ -295,7 +320,11 @@ impl Peer {
         peer: Option<BootstrapPeer>,
         datagram: &mut [u8],
     ) -> Result<(HostId, Option<Vec<u8>>), Dropped> {
-        let stranger = peer.filter(|peer| !fleet.is_some_and(|fleet| peer.is_enrolled(fleet)));
+        let is_known = |peer: &BootstrapPeer, fleet| {
+            let is_away = self.me.is_some() && self.away.has(peer.id, peer.address);
+            peer.is_enrolled(fleet) || (is_away && peer.has_enrolled_key(fleet))
+        };
+        let stranger = peer.filter(|peer| !fleet.is_some_and(|fleet| is_known(peer, fleet)));
         let sender =
             stranger.map(|it| it.provisional_id).or_else(|| Link::claimed_sender(datagram));
         let link = sender.and_then(|it| self.link_with(it)).ok_or(Dropped::Stranger)?;
@@ -307,7 +336,7 @@ impl Peer {
             && let Some((_, _, address)) =
                 self.route(fleet, peer.map_or(to, |peer| peer.provisional_id))
         {
-            self.socket.send(address, &notice);
+            self.transmit(to, address, &notice, true);
         }
         opened
     }

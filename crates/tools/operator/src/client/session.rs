@@ -105,7 +105,10 @@ impl Session {
         let Some(me) = me.filter(|_| !self.lanes.is_empty()) else {
             return (fleet, std::slice::from_mut(&mut self.peer));
         };
-        self.lanes.iter_mut().for_each(|lane| lane.identify(HostId::of_operator(me)));
+        for lane in &mut self.lanes {
+            lane.identify(HostId::of_operator(me));
+            lane.away.clone_from(&self.peer.away);
+        }
         (fleet, &mut self.lanes)
     }
 
@@ -210,6 +213,10 @@ impl Session {
 
     pub(crate) fn send(&mut self, to: impl IntoIterator<Item = HostId>, message: Message) {
         self.peer.send(Some(self.history.chain.fleet()), to, &message);
+    }
+
+    pub(super) fn ask_who_is_away(&mut self, hosts: impl IntoIterator<Item = HostId>) {
+        self.peer.ask_who_is_away(self.history.chain.fleet(), hosts);
     }
 
     /// Returns the next message, or `None` at `until`. Any blocks or certificate of confirmation in
