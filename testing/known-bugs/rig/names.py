@@ -1,5 +1,6 @@
 """A server with two planted overflows, for the cases about arming and about the choice of detectors."""
 
+import json
 import re
 from contextlib import suppress
 from pathlib import Path
@@ -59,3 +60,10 @@ def helpers():
             name, state = (process / "stat").read_text().split()[1:3]
             found += [int(process.name)] * (name in ("(cordon-sidecar)", "(table-standby)") and state != "Z")
     return found
+
+
+def attack_feed(fleet):
+    """Starts `cordon events`, and returns a function that gives the attacks that it has printed."""
+    events = spawn("events", "--every", "200ms", "--json", "--config", fleet.config)
+    wait_for(lambda: "following" in events.said())
+    return lambda: [json.loads(line) for line in re.findall(r'(?m)^{"event":"attack",.*}$', events.said())]
