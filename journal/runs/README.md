@@ -54,3 +54,4 @@ These entries record measurements, trials, reviews and changes to tests, includi
 - [The changes in detail](changes-in-detail.md): every feature and fix that the changelog sums up, and those before 0.1.0.
 - [An operator's evaluation, repeated](operator-evaluation.md): five real servers, upgrades, systemd, Docker, Kubernetes, NAT and recovery.
 - [A new reader's check of the manual](reading-the-manual.md): what the product contradicted, and the records of attacks.
+- [Twenty untried servers](twenty-servers.md): which of them worked with 0.2.0, and why the rest did not.
