@@ -2,18 +2,12 @@
 
 Ids: replay-11. Partly fixed.
 
-**How it showed.** A proxy sends several clients' requests on one connection. If an attack there needed over eight reads, every read between its first and its last left the host. So did whatever 24 replays had not reached.
+**How it showed.** A proxy sends several clients' requests on one connection. Whatever the minimiser had not tried within 200 ms left the host, and so did a request that shared a read with the attack.
 
-**Fix.** The minimiser then goes on, and tries without each read, and each pair of neighbours, on up to four threads. A read that equals a needed one is not tried, since it gives away nothing more. In an agent this ends 200 ms after the search began, so it adds nothing to a search that is already slow.
+**Cause.** The faulting connection counted as the attacker's, so running out of time there did not stop the report. Reads were kept or dropped whole.
 
-| Option | Result |
-|---|---|
-| Try every read, however long it takes | Reasoned. The attacker chooses the number of reads, and the cost grows with its square |
-| Report nothing unless every read is shown to be needed, as for other connections | Reasoned. Any attack that was sent in small pieces would get no signature |
-| Drop reads in groups | Reasoned. A group that holds one needed read fails, and so says nothing of the others |
-| **Try each, for a limited time** | Chosen. The first 24 replays still have no such limit, so a busy host gives away no more than before |
+**Fix.** Every read must now be shown to be needed, or be overwritten, or nothing is reported. [The decision](../decisions/minimiser.md) has the options and the cost. The minimiser then tries without each line of the reads that remain.
 
-**Still open.** Among n reads of which one is not needed, only a replay that lacks just that one can find it. So any search needs n replays, and one with a deadline must either leak or lose the detection.
-Reads are also kept or dropped whole, since only the server knows where a request ends.
+**Still open.** That last step has 64 replays and 200 ms, and knows only lines. Only the server knows where a request ends, so a binary request that shares a read with the attack still leaves.
 
-**Tests.** `other_requests_among_the_many_reads_of_an_attack_go`, and the expected failure, in `minimising.rs` of `cordon-replay`.
+**Tests.** `other_requests_among_the_many_reads_of_an_attack_go`, `padding_of_many_different_reads_is_overwritten`, `a_request_goes_though_it_shares_a_read_with_the_attack` and the expected failure, in `minimising.rs` of `cordon-replay`.

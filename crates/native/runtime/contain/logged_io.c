@@ -16,6 +16,7 @@
 #include "descriptors.h"
 #include "logged_io.h"
 #include "next.h"
+#include "recorder.h"
 #include "undo.h"
 
 /* Returns true after a rewind, once the peer or its datagram has been dropped. */
@@ -343,6 +344,7 @@ static void before_wait(bool is_loop, struct frame *caller) {
     cordon_undo.redo.has_reached_wait = is_loop;
     cordon_undo_commit();
     cordon_end_request();
+    cordon_record_wait();
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 

@@ -32,7 +32,7 @@ static bool locked;
 static bool broken;
 static __thread bool inside;
 static uint64_t started_ns;
-/* The client that this thread has dropped, until the thread hears from another. */
+/* The client that this thread has dropped, until the thread waits or hears from another. */
 static __thread uint32_t offender;
 
 static uint64_t now_ns(clockid_t clock) {
@@ -217,12 +217,17 @@ void cordon_record_withdraw(int descriptor, uint64_t input_ns) {
     unlock();
 }
 
+void cordon_record_wait(void) { offender = 0; }
+
 /* A fault that follows a contained one seldom recurs without the withdrawn input. Searching other clients' input for
  * it would hold up the next report for seconds, so its transcript has only the offender's. */
 size_t cordon_record_copy(void *buffer, size_t capacity) {
     if (!lock()) return 0;
-    struct cordon_clock offset = {now_ns(CLOCK_REALTIME) - now_ns(CLOCK_MONOTONIC), -started_ns};
-    size_t length = cordon_write_transcript(lists, LISTS, offset, offender, buffer, capacity);
+    struct scene scene = {.time_ns = now_ns(CLOCK_MONOTONIC), .only = offender};
+    scene.clock_offset = (struct cordon_clock){now_ns(CLOCK_REALTIME) - scene.time_ns, -started_ns};
+    scene.serves_datagram = has_role(cordon_serving.descriptor, ROLE_DATAGRAM);
+    scene.served = scene.serves_datagram ? hash_sender() : cordon_serving.connection;
+    size_t length = cordon_write_transcript(lists, LISTS, scene, buffer, capacity);
     unlock();
     return length;
 }

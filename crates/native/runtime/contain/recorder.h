@@ -63,8 +63,20 @@ static inline struct record *record_at(const struct records *records, size_t off
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
 /* See `cordon_drop`. */
 void cordon_record_withdraw(int descriptor, uint64_t input_ns);
+/* Says that this thread has finished with the client that it dropped, so a later fault may be anyone's. */
+void cordon_record_wait(void);
+
+/* What the faulting thread knows of its fault. */
+struct scene {
+    uint64_t time_ns;
+    struct cordon_clock clock_offset;
+    uint32_t only;   /* The one connection or sender to write, or zero for all. */
+    uint32_t served; /* The connection or sender that it heard from last. */
+    bool serves_datagram;
+};
+
 /* Writes the records, which are in order of time, as a transcript. It returns 0 if they do not fit. */
-size_t cordon_write_transcript(const struct records *lists, size_t count, struct cordon_clock clock_offset,
-                               uint32_t only, void *buffer, size_t capacity);
+size_t cordon_write_transcript(const struct records *lists, size_t count, struct scene scene, void *buffer,
+                               size_t capacity);
 
 #endif

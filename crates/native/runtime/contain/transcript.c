@@ -33,6 +33,7 @@ struct writer {
     uint32_t numbers;
     uint32_t only; /* The one connection or sender to write, or zero for all. */
     uint64_t time_ns;
+    const struct name *last;
 };
 
 static struct name *find_name(struct writer *writer, enum named what, uint32_t recorded) {
@@ -68,17 +69,31 @@ static bool is_repeated(struct writer *writer, struct name *name, const struct r
     return record != name->peek && (record->kind == RECORD_PEEKED || (record->kind == CORDON_DATA && name->is_past_peek));
 }
 
+static void pause_until(struct writer *writer, uint64_t time_ns) {
+    uint64_t pause_ns = time_ns - writer->time_ns;
+    if (pause_ns < PAUSE_NS_MIN) return;
+    put_event(writer, (struct cordon_event){.kind = CORDON_PAUSE, .length = sizeof pause_ns}, &pause_ns);
+    writer->time_ns = time_ns;
+}
+
+/* A fault may come from a timer, or after other threads' input. So the transcript ends with the time up to the fault,
+ * and then with an empty read, which a replay skips, from the client that the thread was serving. */
+static void put_ending(struct writer *writer, struct scene scene) {
+    if (!writer->last) return;
+    pause_until(writer, scene.time_ns);
+    const struct name *served = find_name(writer, scene.serves_datagram ? SENDER : CONNECTION, scene.served);
+    if (served->introduced && served != writer->last)
+        put_event(writer, (struct cordon_event){.kind = CORDON_DATA, .connection = served->number}, NULL);
+}
+
 static void put_record(struct writer *writer, const struct record *record) {
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
     uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : record->kind;
     struct cordon_event event = {.kind = kind, .length = record->length};
     struct name *name = record->kind == CORDON_RANDOM ? NULL : name_of(writer, record);
     if (name && (name->superseded || is_repeated(writer, name, record))) return;
-    uint64_t pause_ns = record->time_ns - writer->time_ns;
-    if (pause_ns >= PAUSE_NS_MIN) {
-        put_event(writer, (struct cordon_event){.kind = CORDON_PAUSE, .length = sizeof pause_ns}, &pause_ns);
-        writer->time_ns = record->time_ns;
-    }
+    pause_until(writer, record->time_ns);
+    if (name) writer->last = name;
     if (name && !name->introduced) {
         name->introduced = 1;
         name->number = writer->numbers++;
@@ -120,19 +135,20 @@ static void for_each_record(const struct records *lists, size_t count, struct wr
             visit(writer, record_at(list, offset));
 }
 
-size_t cordon_write_transcript(const struct records *lists, size_t count, struct cordon_clock clock_offset,
-                               uint32_t only, void *buffer, size_t capacity) {
+size_t cordon_write_transcript(const struct records *lists, size_t count, struct scene scene, void *buffer,
+                               size_t capacity) {
     size_t names_bytes = NAMES * sizeof(struct name);
     struct name *names = mmap(NULL, names_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (names == MAP_FAILED) return 0;
-    struct writer writer = {.cursor = buffer, .end = (char *)buffer + capacity, .names = names, .only = only};
+    struct writer writer = {.cursor = buffer, .end = (char *)buffer + capacity, .names = names, .only = scene.only};
     for_each_record(lists, count, &writer, note_record);
-    struct cordon_clock clock = {0};
+    struct cordon_clock clock = {0}, clock_offset = scene.clock_offset;
     if (writer.time_ns)
         clock = (struct cordon_clock){writer.time_ns + clock_offset.date_ns, writer.time_ns + clock_offset.uptime_ns};
     put(&writer, CORDON_TRANSCRIPT_FORMAT, sizeof CORDON_TRANSCRIPT_FORMAT - 1);
     put(&writer, &clock, sizeof clock);
     for_each_record(lists, count, &writer, put_record);
+    put_ending(&writer, scene);
     munmap(names, names_bytes);
     return writer.cursor ? (size_t)(writer.cursor - (char *)buffer) : 0;
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cordon_host::{Detection, NotReady, Reply};
 use cordon_ledger::BuildId;
 use cordon_native::link::ToSidecar;
-use cordon_native::{Abstention, BugName, Class, Fault, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Fault, Transcript, Verdict};
 use cordon_replay::{Clients, Sandbox, last_client, minimise};
 use cordon_sandbox::Program;
 use tokio::sync::{mpsc, oneshot};
@@ -258,15 +258,6 @@ fn prepare_on(
         }
         None => shorten(other_name(sandbox, &transcript, reported)?).ok_or(FLAKY)?,
     };
-    // A read of a few bytes outside gets no signature on a server's word that it was longer. The
-    // minimiser may have made it that short, though.
-    let has_fault = |transcript| match sandbox.replay(transcript, SERVER_REPLAY_BUDGET) {
-        Verdict::Faulted(faults) => faults.iter().any(|it| it.name == name && is_reportable(it)),
-        _ => false,
-    };
-    if name.class == Class::Bounds && !has_fault(&shortest) && !has_fault(&transcript) {
-        return Err(FLAKY);
-    }
     let (input, began) = (Bytes::from(shortest.encode()), Instant::now());
     if input.len() > REPORTABLE_BYTES_MAX {
         return Err(Refusal::Unreproduced("the input that it needs is too large to submit"));

@@ -76,6 +76,19 @@ fn a_forked_worker_records_its_own_client() {
 }
 
 #[test]
+fn a_transcript_ends_with_the_time_until_the_fault_and_with_the_threads_client() {
+    let output =
+        Command::new(build("delayed", Language::C, &["delayed.c", "-O2"])).output().unwrap();
+    assert!(output.status.success());
+    let transcript = Transcript::decode(output.stdout.into()).unwrap();
+    assert_eq!(inputs(&transcript), ["", "other"]);
+    assert!(matches!(
+        &transcript.events[..],
+        [.., Event::Pause { .. }, Event::Data { connection: 0, bytes }] if bytes.is_empty()
+    ));
+}
+
+#[test]
 fn input_that_was_rewound_is_left_out() {
     let mut server = Server::ledger("loop");
     let mut attacker = server.connect();

@@ -163,19 +163,121 @@ fn a_busy_client_is_not_replayed_if_the_fault_needs_only_quiet_ones() {
     assert_eq!(found, Some(transcript(&attack)));
 }
 
+fn minimised_alone(server: &Running, request: &str, events: &[Event]) -> Vec<Event> {
+    let (name, deadline) = (server.name_of(request), Instant::now() + Duration::from_secs(3600));
+    minimise(&server.sandbox, &transcript(events), name, Clients::Any, deadline).unwrap().events
+}
+
+fn has_secret(events: &[Event]) -> bool {
+    transcript(events).encode().windows(6).any(|it| it == b"secret")
+}
+
+#[test]
+fn a_request_goes_though_it_shares_a_read_with_the_attack() {
+    let found = minimised(&Running::shaped("epoll"), &[&[open(1), data(1, "secret\nboom")]]);
+    assert!(!has_secret(&found.unwrap().events));
+}
+
+#[test]
+fn a_client_goes_together_with_its_back_ends_reply() {
+    let server = Running::shaped("threads");
+    let greeting = [Event::Dial { connection: 0, tls: false }, data(0, "ready\n")];
+    // The second attack needs two clients, so it is found only among the others.
+    for attack in ["look-up boom", "look-up a\nfire"] {
+        let mut events = vec![open(50), data(50, "arm")];
+        for client in 1..9 {
+            events.extend([open(client), data(client, &format!("look-up secret {client}"))]);
+            events.extend(greeting.iter().filter(|_| client == 1).cloned());
+            events.extend([data(0, &format!("secret {client}\n")), close(client)]);
+        }
+        events.extend([open(9), data(9, attack), data(0, "boom\n")]);
+        let found = minimised_alone(&server, "boom", &events);
+        assert!(server.plays(&found) && !has_secret(&found), "{found:?}");
+    }
+}
+
+#[test]
+fn a_harmless_short_read_does_not_stand_in_for_the_attack() {
+    let attack = [open(1), data(1, "peek 12")];
+    let events = [&attack[..], &[open(2), data(2, "peek 2 secret")]].concat();
+    assert_eq!(minimised_alone(&Running::shaped("epoll"), "peek 12", &events), attack);
+}
+
+#[test]
+fn the_victim_of_a_stored_attack_keeps_only_what_is_needed() {
+    let others = |from| (from..from + 150).map(|nth| data(2, &format!("secret {nth}")));
+    let needed = [open(1), data(1, "quiet"), open(2), data(2, "arm"), data(2, "heard 1")];
+    let mut events = needed.to_vec();
+    events.splice(4..4, others(0));
+    events.splice(3..3, others(150));
+    assert_eq!(minimised_alone(&Running::shaped("epoll"), "boom", &events), needed);
+}
+
+#[test]
+fn padding_of_many_different_reads_is_overwritten() {
+    let (server, mut attack) = (Running::shaped("epoll"), long_attack(200));
+    attack[2..202]
+        .iter_mut()
+        .zip(1..)
+        .for_each(|(it, nth)| *it = data(1, &format!("piece {nth}secret")));
+    attack[202] = data(1, "piece 1\nheard 190");
+    let found = minimised_alone(&server, "boom", &attack);
+    assert!(server.plays(&found) && !has_secret(&found));
+}
+
+#[test]
+fn only_the_end_of_a_long_connection_is_replayed() {
+    let (server, deadline) = (Running::shaped("epoll"), Instant::now() + Duration::from_secs(3600));
+    let needed = [open(1), data(1, "arm"), data(1, "fire")];
+    let mut events = needed.to_vec();
+    events.splice(2..2, ["a", "exit", "a"].into_iter().flat_map(|it| vec![data(1, it); 100]));
+    let name = server.name_of("boom");
+    let found = minimise(&server.sandbox, &transcript(&events), name, Clients::Last, deadline);
+    assert_eq!(found, Some(transcript(&needed)));
+}
+
+#[test]
+fn an_attack_is_found_behind_clients_that_no_replay_gets_through() {
+    let (server, attack) = (Running::shaped("threads"), [open(0), data(0, "boom")]);
+    let mut events = attack.to_vec();
+    // Beyond 256 open connections, a replay closes the quietest.
+    events.extend((1..300).flat_map(|client| [open(client), data(client, "sleep 1000")]));
+    assert_eq!(minimised_alone(&server, "boom", &events), attack);
+
+    // With the recorder's note of whom the thread was serving, it needs no search.
+    events.push(data(0, ""));
+    let (name, deadline) = (server.name_of("boom"), Instant::now() + Duration::from_secs(3600));
+    let found = minimise(&server.sandbox, &transcript(&events), name, Clients::Last, deadline);
+    assert_eq!(found, Some(transcript(&attack)));
+}
+
+#[test]
+fn reads_that_came_in_one_send_are_sent_as_one() {
+    let server = Running::shaped("epoll");
+    for size in [40_000, 1] {
+        let text = "x".repeat(100_000);
+        let reads = text.as_bytes().chunks(size).map(|it| data(1, str::from_utf8(it).unwrap()));
+        let events = Vec::from_iter([open(1)].into_iter().chain(reads));
+        assert!(minimised_alone(&server, "boom", &events) == [open(1), data(1, &text)]);
+    }
+}
+
+#[test]
+fn a_pause_lets_a_timer_run_out_several_times() {
+    let server = Running::shaped("threads");
+    let events = [open(1), data(1, "naps 6"), pause_seconds(20)];
+    assert!(!server.plays(&events) && server.plays(&minimised_alone(&server, "boom", &events)));
+}
+
 mod known_bugs {
     use super::*;
 
-    fn has_secret(found: Option<Transcript>) -> bool {
-        found.unwrap().encode().windows(6).any(|it| it == b"secret")
-    }
-
     #[test]
     #[should_panic(expected = "replay-11: another request leaves the host")]
-    fn a_request_goes_though_it_shares_a_read_with_the_attack() {
+    fn a_request_that_is_no_line_goes_though_it_shares_a_read_with_the_attack() {
         let server = Running::shaped("epoll");
-        assert!(!has_secret(minimised(&server, &[&[open(1), data(1, "secret"), data(1, "boom")]])));
-        let found = minimised(&server, &[&[open(1), data(1, "secret\nboom")]]);
-        assert!(!has_secret(found), "replay-11: another request leaves the host");
+        let leaks = |text| has_secret(&minimised_alone(&server, "boom", &[open(1), data(1, text)]));
+        assert!(!leaks("boom\nsecret"));
+        assert!(!leaks("boom\0secret"), "replay-11: another request leaves the host");
     }
 }

@@ -135,6 +135,19 @@ static bool back_end_says_boom(int type) {
     return said;
 }
 
+/* Keeps one connection to a back end, which greets it, and then answers each request with a line. */
+static bool database_says(const char *wanted) {
+    static FILE *database;
+    char row[32] = {0};
+    if (!database) {
+        const int link = socket(AF_INET, SOCK_STREAM, 0);
+        const struct sockaddr_in address = loopback(7001);
+        if (link < 0 || connect(link, (const void *)&address, sizeof address)) return false;
+        if (!(database = fdopen(link, "r")) || !fgets(row, sizeof row, database)) return false;
+    }
+    return fgets(row, sizeof row, database) && !strcmp(wanted, "boom") && !strcmp(row, "boom\n");
+}
+
 /* Waits for a third of the time in each of three ways. */
 static void wait_ms(long ms) {
     const struct timespec third = {ms / 3000, ms / 3 % 1000 * 1000000};
@@ -283,6 +296,8 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "after")) return time(NULL) >= number;
     if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
     if (!strcmp(name, "dial")) return back_end_says_boom(SOCK_STREAM);
+    if (!strcmp(name, "look-up")) return database_says(argument);
+    if (!strcmp(name, "naps")) return !sleep(number) && !sleep(number) && !sleep(number);
     if (!strcmp(name, "query")) return back_end_says_boom(SOCK_DGRAM);
     if (!strcmp(name, "alarm")) return signal(SIGALRM, on_alarm), alarm(number), sleep(1000) && rang;
     if (!strcmp(name, "forks")) return count_forks(number + 1) > number;

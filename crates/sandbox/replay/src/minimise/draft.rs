@@ -1,0 +1,237 @@
+//! A recording, with whose each event is, from which any choice of events can be made into a transcript.
+
+use std::collections::BTreeMap;
+
+use cordon_native::{Clock, Event, Transcript};
+
+use crate::sandbox::is_answer;
+
+/// A shorter pause between two reads may be only the time that a busy server took.
+const REQUEST_GAP_NS: u64 = 10_000_000;
+/// How many events before a dial may be the request that caused it. Other threads' can come between.
+pub const CALLERS_MAX: usize = 8;
+/// The steps into which [`Manner::Ticking`] cuts a pause, and the most pauses that it cuts.
+const TICKS: usize = 64;
+const TICKING_PAUSES_MAX: usize = 8;
+
+/// Whose an event is. Time belongs to nobody.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Owner {
+    Nobody,
+    Connection(u32),
+    BackEnd(u32),
+    Peer(u32),
+}
+
+impl Owner {
+    pub fn is_client(self) -> bool {
+        matches!(self, Self::Connection(_) | Self::Peer(_))
+    }
+
+    pub fn is_back_end(self) -> bool {
+        matches!(self, Self::BackEnd(_))
+    }
+}
+
+/// A recording does not say where its server waited, or how often a timer woke it. These are the guesses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    /// The server waited before each read.
+    AsRead,
+    /// A read that is as long as any on its connection filled the buffer, so the next was already there.
+    FullReadsJoined,
+    /// It waited only where there is a pause.
+    Joined,
+    /// Timers woke it many times in each pause.
+    Ticking,
+}
+
+/// Positions in the recording, in order.
+pub type Kept = Vec<usize>;
+
+pub struct Draft {
+    pub events: Vec<Event>,
+    pub owners: Vec<Owner>,
+    pub by_owner: BTreeMap<Owner, Kept>,
+    /// Whom the faulting thread was serving, if the recording says, and who sent the last event.
+    pub suspects: Vec<Owner>,
+    pub clock: Clock,
+    /// Neighbouring reads or pauses that have the same number here are played as one.
+    pub sends: Vec<usize>,
+    is_ticking: bool,
+    /// The time from the first event to each.
+    times_ns: Vec<u64>,
+}
+
+impl Draft {
+    pub fn of_recording(events: &[Event]) -> Self {
+        let (served, events) = match events.split_last() {
+            Some((Event::Data { connection, bytes }, rest)) if bytes.is_empty() => {
+                (Some(*connection), rest)
+            }
+            _ => (None, events),
+        };
+        let mut draft = Self::new(with_prompt_answers(events));
+        draft.set_manner(Manner::AsRead);
+        let kinds = [Owner::Connection, Owner::BackEnd, Owner::Peer];
+        let served = served.into_iter().flat_map(|number| kinds.map(|kind| kind(number)));
+        let last = draft.owners.iter().copied().rfind(|owner| *owner != Owner::Nobody);
+        draft.suspects = served.filter(|it| draft.by_owner.contains_key(it)).chain(last).collect();
+        draft.suspects.dedup();
+        draft
+    }
+
+    pub fn new(events: Vec<Event>) -> Self {
+        let (owners, mut by_owner) = (owners(&events), BTreeMap::<_, Kept>::new());
+        by_owner.entry(Owner::Nobody).or_default();
+        owners.iter().enumerate().for_each(|(at, it)| by_owner.entry(*it).or_default().push(at));
+        let times_ns = events.iter().scan(0u64, |time, event| {
+            *time = time.saturating_add(if let Event::Pause { ns } = event { *ns } else { 0 });
+            Some(*time)
+        });
+        let (times_ns, sends) = (times_ns.collect(), (0..events.len()).collect());
+        let (suspects, clock, is_ticking) = Default::default();
+        Self { events, owners, by_owner, suspects, clock, sends, is_ticking, times_ns }
+    }
+
+    pub fn plain_events_of(&self, owner: Owner) -> Kept {
+        let events = self.by_owner[&owner].iter().copied();
+        events.filter(|at| !matches!(self.events[*at], Event::Random { .. })).collect()
+    }
+
+    pub fn is_pause(&self, at: usize) -> bool {
+        matches!(self.events[at], Event::Pause { .. })
+    }
+
+    pub fn opens(&self, at: usize) -> bool {
+        matches!(self.events[at], Event::Open { .. } | Event::Dial { .. })
+    }
+
+    /// What the server read at this event, if it is a read.
+    pub fn input(&self, at: usize) -> Option<&bytes::Bytes> {
+        match &self.events[at] {
+            Event::Data { bytes, .. } | Event::Datagram { bytes, .. } => Some(bytes),
+            _ => None,
+        }
+    }
+
+    /// Whether these are reads of one connection, with hardly a pause between them.
+    pub fn runs_on(&self, read: usize, next: usize) -> bool {
+        [read, next].iter().all(|at| matches!(self.events[*at], Event::Data { .. }))
+            && self.owners[read] == self.owners[next]
+            && self.times_ns[next] - self.times_ns[read] < REQUEST_GAP_NS
+    }
+
+    pub fn set_manner(&mut self, manner: Manner) {
+        self.is_ticking = manner == Manner::Ticking;
+        for events in self.by_owner.values() {
+            let length = |at: usize| self.input(at).map(bytes::Bytes::len);
+            let longest = events.iter().filter_map(|at| length(*at)).max();
+            let is_joined = |pair: &[usize]| match manner {
+                _ if self.is_pause(pair[0]) && self.is_pause(pair[1]) => true,
+                Manner::AsRead | Manner::Ticking => false,
+                Manner::FullReadsJoined if length(pair[0]) != longest => false,
+                _ => self.runs_on(pair[0], pair[1]),
+            };
+            let joins = Vec::from_iter(events.windows(2).map(is_joined));
+            for (pair, is_joined) in events.windows(2).zip(joins) {
+                self.sends[pair[1]] = if is_joined { self.sends[pair[0]] } else { pair[1] };
+            }
+        }
+    }
+
+    /// Also returns the position in the recording of each event, or of its last part.
+    pub fn transcript(&self, kept: &[usize]) -> (Transcript, Kept) {
+        let (mut events, mut positions) = (Vec::new(), Vec::new());
+        let is_one = |one: &usize, next: &usize| self.sends[*one] == self.sends[*next];
+        let mut cuts = 0..if self.is_ticking { TICKING_PAUSES_MAX } else { 0 };
+        // It goes backwards, so that the pauses nearest to the fault are those that are cut.
+        for parts in self.with_late_greetings(kept).chunk_by(is_one).rev() {
+            let last = parts[parts.len() - 1];
+            match &self.events[last] {
+                Event::Pause { .. } => {
+                    let ns = |at: &usize| {
+                        if let Event::Pause { ns } = self.events[*at] { ns } else { 0 }
+                    };
+                    let ns = parts.iter().map(ns).fold(0, u64::saturating_add);
+                    let steps =
+                        if ns >= REQUEST_GAP_NS && cuts.next().is_some() { TICKS } else { 1 };
+                    events.extend(vec![Event::Pause { ns: ns.div_ceil(steps as u64) }; steps]);
+                }
+                Event::Data { connection, .. } if parts.len() > 1 => {
+                    let reads =
+                        Vec::from_iter(parts.iter().filter_map(|at| Some(&self.input(*at)?[..])));
+                    events.push(Event::Data {
+                        connection: *connection,
+                        bytes: reads.concat().into(),
+                    });
+                }
+                event => events.push(event.clone()),
+            }
+            positions.resize(events.len(), last);
+        }
+        events.reverse();
+        positions.reverse();
+        (Transcript { clock: self.clock, events }, positions)
+    }
+
+    /// Without the request that dialled a back end, a later one dials it. So what the back end said first must wait
+    /// for that one.
+    fn with_late_greetings(&self, kept: &[usize]) -> Kept {
+        let (mut order, mut waiting) = (Vec::new(), BTreeMap::<Owner, Vec<usize>>::new());
+        let (mut last_of_client, mut last_request) = (None, None);
+        for &at in kept {
+            let owner = self.owners[at];
+            order.push((at, at));
+            if owner.is_client() {
+                last_of_client = Some(at);
+                last_request = self.input(at).map(|_| at).or(last_request);
+            } else if self.opens(at) {
+                if last_of_client.is_none_or(|caller| at - caller > CALLERS_MAX) {
+                    waiting.insert(owner, Vec::new());
+                }
+            } else if let Some(greetings) = waiting.get_mut(&owner) {
+                if last_request < self.by_owner[&owner].first().copied() {
+                    greetings.push(order.len() - 1);
+                } else {
+                    greetings.drain(..).for_each(|nth| order[nth].0 = at);
+                }
+            }
+        }
+        order.sort_unstable();
+        order.into_iter().map(|(_, at)| at).collect()
+    }
+}
+
+/// A live server takes time to get from a request to its dial, and a replay takes none. So dials and
+/// random bytes move ahead of the pauses before them.
+fn with_prompt_answers(events: &[Event]) -> Vec<Event> {
+    let is_pause = |event: &Event| matches!(event, Event::Pause { .. });
+    let mut events = events.to_vec();
+    for run in events.chunk_by_mut(|_, next| is_pause(next) || is_answer(next)) {
+        run.sort_by_key(is_pause);
+    }
+    events
+}
+
+/// Random bytes belong to the client whose event made the server ask for them.
+fn owners(events: &[Event]) -> Vec<Owner> {
+    let (mut last, mut dialled) = (Owner::Nobody, BTreeMap::new());
+    let owner = |event: &Event| {
+        last = match *event {
+            Event::Dial { connection, .. } => {
+                *dialled.entry(connection).or_insert(Owner::BackEnd(connection))
+            }
+            Event::Open { connection, .. }
+            | Event::Data { connection, .. }
+            | Event::Close { connection } => {
+                dialled.get(&connection).copied().unwrap_or(Owner::Connection(connection))
+            }
+            Event::Datagram { peer, .. } => Owner::Peer(peer),
+            Event::Pause { .. } => Owner::Nobody,
+            Event::Random { .. } => last,
+        };
+        last
+    };
+    events.iter().map(owner).collect()
+}

@@ -1,0 +1,215 @@
+//! Finds some part of a recording that has the fault. The whole may be too much for one replay, so the likeliest and
+//! cheapest parts come first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cordon_native::Clock;
+
+use super::draft::{CALLERS_MAX, Kept, Manner, Owner};
+use super::{Clients, GaveUp, Search, Trial};
+
+/// A client with more events than this is replayed whole only if the fault does not come otherwise.
+const QUIET_EVENTS_MAX: usize = 32;
+/// How many of a long connection's last events are tried. Most are whole numbers of requests of up to four reads.
+const TAILS: [usize; 7] = [1, 2, 3, 12, 60, 420, 2520];
+/// How many events at either end of a connection are likeliest to matter, as a login and an attack do.
+const END_EVENTS: usize = 12;
+/// How many clients are replayed together while the search goes back through the recording.
+const WINDOW_CLIENTS: usize = 64;
+/// The most clients whose input is tried in every manner.
+const FEW_CLIENTS: usize = 4;
+/// The most reads that a back end's greeting is taken to need.
+const GREETING_READS_MAX: usize = 4;
+/// How many events a set of clients may lose because the budget ran out at them.
+const COSTLY_EVENTS_MAX: usize = 2;
+
+type Found = Result<Option<Kept>, GaveUp>;
+
+/// How much of each client is replayed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Extent {
+    Ends,
+    Whole,
+}
+
+fn ends(events: &[usize], head: usize, tail: usize) -> Kept {
+    let (first, rest) = events.split_at(head.min(events.len()));
+    [first, &rest[rest.len().saturating_sub(tail)..]].concat()
+}
+
+fn first_found<T>(
+    choices: impl IntoIterator<Item = T>,
+    mut try_one: impl FnMut(T) -> Found,
+) -> Found {
+    choices.into_iter().find_map(|it| try_one(it).transpose()).transpose()
+}
+
+impl Search<'_> {
+    pub(super) fn find(&mut self, clock: Clock, clients: Clients) -> Found {
+        // Most attacks are one connection, whatever the time and the random bytes.
+        let found = first_found(self.draft.suspects.clone(), |it| self.find_alone(it))?;
+        if found.is_some() || clients == Clients::Last || self.draft.suspects.is_empty() {
+            return Ok(found);
+        }
+        self.draft.clock = clock;
+        let mut seen = BTreeSet::from([Owner::Nobody]);
+        let owners = self.draft.suspects.iter().chain(self.draft.owners.iter().rev());
+        let recent = Vec::from_iter(owners.copied().filter(|owner| seen.insert(*owner)));
+        let callers = recent.iter().filter(|it| it.is_client()).take(FEW_CLIENTS);
+        match first_found(callers, |it| self.find_with_replies(*it))? {
+            None => self.find_company(&recent),
+            found => Ok(found),
+        }
+    }
+
+    fn find_alone(&mut self, client: Owner) -> Found {
+        if !client.is_client() {
+            return Ok(None);
+        }
+        let events = self.draft.plain_events_of(client);
+        let opening = usize::from(self.draft.opens(events[0]));
+        let is_worth_trying = |tail: &usize| events.len() > QUIET_EVENTS_MAX.max(4 * tail);
+        let tails = TAILS.into_iter().filter(is_worth_trying);
+        let parts =
+            tails.flat_map(|tail| [0, END_EVENTS].map(|it| ends(&events, opening + it, tail)));
+        first_found(parts.chain([events.clone()]), |kept| self.find_manner(kept))
+    }
+
+    /// Tries a client with the replies that it drew from connections that were dialled before it came.
+    fn find_with_replies(&mut self, client: Owner) -> Found {
+        let draft = &self.draft;
+        let own = ends(&draft.by_owner[&client], 1 + END_EVENTS, END_EVENTS);
+        let until_next_client = |at: &usize| {
+            (at + 1..draft.events.len()).take_while(|it| !draft.owners[*it].is_client())
+        };
+        let mut replies = Vec::from_iter(own.iter().flat_map(until_next_client));
+        replies.extend(draft.by_owner[&draft.suspects[0]].last());
+        replies.retain(|at| draft.owners[*at].is_back_end());
+        let back_ends = BTreeSet::from_iter(replies.iter().map(|at| draft.owners[*at]));
+        let older = back_ends.iter().map(|it| &draft.by_owner[it]).filter(|it| it[0] < own[0]);
+        if older.clone().next().is_none() {
+            return Ok(None);
+        }
+        let with_greetings = |reads: usize| {
+            let greetings = older.clone().flat_map(|events| events.iter().take(1 + reads));
+            Vec::from_iter(BTreeSet::from_iter(greetings.chain(&own).chain(&replies).copied()))
+        };
+        let choices = Vec::from_iter((0..=GREETING_READS_MAX).map(with_greetings));
+        first_found(choices, |kept| self.find_manner(kept))
+    }
+
+    /// Tries these events in each manner that makes a difference to them.
+    fn find_manner(&mut self, mut kept: Kept) -> Found {
+        let mut manners =
+            [Manner::AsRead, Manner::FullReadsJoined, Manner::Joined, Manner::Ticking];
+        // A witness's budget grows with the bytes, and may not cover an event for each.
+        if kept.len() > QUIET_EVENTS_MAX {
+            manners.swap(0, 1);
+        }
+        let mut lengths = BTreeSet::new();
+        for manner in manners {
+            self.draft.set_manner(manner);
+            let (transcript, positions) = self.draft.transcript(&kept);
+            if lengths.insert(positions.len())
+                && let Trial::Reproduced(last) = self.play(&transcript, &positions)?
+            {
+                kept.retain(|at| *at <= last);
+                return Ok(Some(kept));
+            }
+        }
+        self.draft.set_manner(Manner::AsRead);
+        Ok(None)
+    }
+
+    fn find_company(&mut self, recent: &[Owner]) -> Found {
+        let (draft, last) = (&self.draft, recent[0]);
+        let dial = if last.is_back_end() { draft.by_owner[&last][0] } else { 0 };
+        let callers = draft.owners[..dial].iter().rev().filter(|owner| **owner != Owner::Nobody);
+        let mut plans =
+            Vec::from_iter(callers.take(CALLERS_MAX).map(|it| (vec![last, *it], 2, Extent::Whole)));
+
+        let (suspects, others) = recent.split_at(draft.suspects.len());
+        let is_quiet = |owner: &Owner| draft.by_owner[owner].len() <= QUIET_EVENTS_MAX;
+        let (quiet, busy): (Vec<_>, Vec<_>) = others.iter().copied().partition(is_quiet);
+        let (near, far) = quiet.split_at(quiet.len().min(WINDOW_CLIENTS - suspects.len()));
+        plans.push(([suspects, near].concat(), 1, Extent::Ends));
+        if !suspects.iter().all(is_quiet) {
+            plans.push(([suspects, near].concat(), 1, Extent::Whole));
+        }
+        let windows = far.chunks(WINDOW_CLIENTS).chain(busy.chunks(WINDOW_CLIENTS));
+        plans.extend(windows.map(|it| ([suspects, it].concat(), usize::MAX, Extent::Ends)));
+        if !far.is_empty() {
+            plans.push(([suspects, &quiet].concat(), 4 * WINDOW_CLIENTS, Extent::Whole));
+        }
+        if !busy.is_empty() {
+            plans.push((recent.to_vec(), FEW_CLIENTS, Extent::Whole));
+        }
+        first_found(plans, |(set, count, extent)| self.widen(&set, count, extent))
+    }
+
+    /// Begins with `count` of these clients, and adds more until the fault comes. The recording may hold earlier
+    /// attacks, which the live server survived, so an event that stops the replay is left out from then on.
+    fn widen(&mut self, clients: &[Owner], count: usize, extent: Extent) -> Found {
+        let mut left_out = BTreeSet::new();
+        let found = self.widen_without(clients, count, extent, &mut left_out)?;
+        if found.is_some() || left_out.is_empty() {
+            return Ok(found);
+        }
+        // Such an attack may have come in pieces, of which the first would garble its client's next request.
+        let (draft, stopped) = (&self.draft, left_out.len());
+        let stops: BTreeMap<_, _> = left_out.iter().map(|at| (draft.owners[*at], *at)).collect();
+        for (owner, stop) in stops {
+            left_out.extend(
+                draft.by_owner[&owner].iter().filter(|at| **at < stop && !draft.opens(**at)),
+            );
+        }
+        if left_out.len() == stopped {
+            return Ok(None);
+        }
+        self.widen_without(clients, count, extent, &mut left_out)
+    }
+
+    fn widen_without(
+        &mut self,
+        clients: &[Owner],
+        mut count: usize,
+        extent: Extent,
+        left_out: &mut BTreeSet<usize>,
+    ) -> Found {
+        let mut costly = 0..COSTLY_EVENTS_MAX;
+        loop {
+            count = count.min(clients.len());
+            let mut kept = self.draft.by_owner[&Owner::Nobody].clone();
+            for events in clients[..count].iter().map(|it| &self.draft.by_owner[it]) {
+                let is_cut = extent == Extent::Ends && events.len() > QUIET_EVENTS_MAX;
+                kept.extend(ends(
+                    events,
+                    if is_cut { 1 + END_EVENTS } else { usize::MAX },
+                    END_EVENTS,
+                ));
+            }
+            kept.retain(|at| !left_out.contains(at));
+            kept.sort_unstable();
+            // Without its last event, the recording cannot be expected to fault.
+            let is_last = |at| Some(&at) == kept.last();
+            match self.trial(&kept)? {
+                Trial::Reproduced(last) => {
+                    kept.retain(|at| *at <= last);
+                    return Ok(Some(kept));
+                }
+                Trial::StoppedBy(at) if !is_last(at) => _ = left_out.insert(at),
+                Trial::ExhaustedAt(at) if !is_last(at) && costly.next().is_some() => {
+                    left_out.insert(at);
+                }
+                Trial::ExhaustedAt(_) if costly.is_empty() => return Ok(None),
+                _ => {
+                    let found = if count <= FEW_CLIENTS { self.find_manner(kept)? } else { None };
+                    if found.is_some() || count == clients.len() {
+                        return Ok(found);
+                    }
+                    count *= 4;
+                }
+            }
+        }
+    }
+}

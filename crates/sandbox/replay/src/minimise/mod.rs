@@ -1,0 +1,134 @@
+//! Cuts a detector's recording down to what its fault needs.
+//!
+//! The recording holds other clients' plaintext, and the result goes to other hosts. Even the faulting connection
+//! may be a victim's or a proxy's. So a read stays only if a replay without it has failed to fault, or if it gives
+//! away nothing more: it equals such a read, or has been overwritten.
+
+mod draft;
+mod find;
+mod mask;
+mod thin;
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use cordon_native::{Abstention, BugName, Clock, Fault, Transcript, Verdict};
+
+use crate::Sandbox;
+use crate::sandbox::Progress;
+use draft::Draft;
+
+/// The most processor time for one replay.
+const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
+
+/// Whose events a search may keep.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Clients {
+    /// It soon gives up, unless the last client's input faults by itself.
+    Last,
+    Any,
+}
+
+/// The time or the replays have run out, or the sandbox cannot run.
+struct GaveUp;
+
+enum Trial {
+    /// The fault came, by the time that the server had been given this event.
+    Reproduced(usize),
+    /// This event stopped the server in some other way.
+    StoppedBy(usize),
+    /// The budget ran out at this event, which may be no costlier than the others.
+    ExhaustedAt(usize),
+    Failed,
+}
+
+struct Search<'a> {
+    sandbox: &'a Sandbox,
+    draft: Draft,
+    is_wanted: &'a dyn Fn(&Fault) -> bool,
+    deadline: Instant,
+    replays_left: usize,
+    /// The positions of the events that the server answered in the latest replay that had the fault.
+    answered: BTreeSet<usize>,
+    /// The positions of the reads that have been overwritten.
+    masked: BTreeSet<usize>,
+    /// The digests of the transcripts that were tried while thinning, and lack the fault.
+    failures: BTreeSet<[u8; 32]>,
+}
+
+/// Returns `None` if the fault does not come again, or if the deadline passes while the transcript may still hold a
+/// read that the fault does not need. A far access or a short read does not count, since harmless requests make those.
+pub fn minimise(
+    sandbox: &Sandbox,
+    recording: &Transcript,
+    name: BugName,
+    clients: Clients,
+    deadline: Instant,
+) -> Option<Transcript> {
+    let is_wanted = |fault: &Fault| fault.name == name && !fault.far && !fault.is_short_read();
+    minimise_for(sandbox, recording, &is_wanted, clients, deadline)
+}
+
+pub(crate) fn minimise_for(
+    sandbox: &Sandbox,
+    recording: &Transcript,
+    is_wanted: &dyn Fn(&Fault) -> bool,
+    clients: Clients,
+    deadline: Instant,
+) -> Option<Transcript> {
+    let (answered, masked, failures) = Default::default();
+    let (draft, replays_left) = (Draft::of_recording(&recording.events), usize::MAX);
+    let mut search =
+        Search { sandbox, draft, is_wanted, deadline, replays_left, answered, masked, failures };
+    let kept = search.find(recording.clock, clients).ok()??;
+    search.thin(kept).ok()
+}
+
+/// The last client's input by itself, with no clock and no random bytes.
+pub fn last_client(recording: &Transcript) -> Transcript {
+    let draft = Draft::of_recording(&recording.events);
+    let kept = draft.suspects.first().map(|last| draft.plain_events_of(*last)).unwrap_or_default();
+    Transcript { clock: Clock::default(), ..draft.transcript(&kept).0 }
+}
+
+impl Search<'_> {
+    fn trial(&mut self, kept: &[usize]) -> Result<Trial, GaveUp> {
+        let (transcript, positions) = self.draft.transcript(kept);
+        self.play(&transcript, &positions)
+    }
+
+    fn reproduces(&mut self, kept: &[usize]) -> Result<bool, GaveUp> {
+        let (transcript, positions) = self.draft.transcript(kept);
+        let digest = blake3::hash(&transcript.encode()).into();
+        if kept.is_empty() || self.failures.contains::<[u8; 32]>(&digest) {
+            return Ok(false);
+        }
+        let reproduces = matches!(self.play(&transcript, &positions)?, Trial::Reproduced(_));
+        self.failures.extend((!reproduces).then_some(digest));
+        Ok(reproduces)
+    }
+
+    fn play(&mut self, transcript: &Transcript, positions: &[usize]) -> Result<Trial, GaveUp> {
+        self.replays_left = self.replays_left.checked_sub(1).ok_or(GaveUp)?;
+        let left = self.deadline.checked_duration_since(Instant::now()).ok_or(GaveUp)?;
+        let cpu = left.min(REPLAY_PROCESSOR_MAX);
+        let (verdict, Progress { played, answered }) =
+            self.sandbox.replay_with_progress(transcript, cpu);
+        let last = positions.iter().take(played).max().copied();
+        Ok(match verdict {
+            Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
+                self.answered = answered.into_iter().map(|nth| positions[nth]).collect();
+                Trial::Reproduced(last.unwrap_or(usize::MAX))
+            }
+            Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),
+            // A replay that was cut short does not show that what it lacked is needed.
+            Verdict::Abstained(Abstention::OverBudget) if cpu < REPLAY_PROCESSOR_MAX => {
+                return Err(GaveUp);
+            }
+            Verdict::Abstained(Abstention::OverBudget) => {
+                last.map_or(Trial::Failed, Trial::ExhaustedAt)
+            }
+            _ => last.map_or(Trial::Failed, Trial::StoppedBy),
+        })
+    }
+}

@@ -1,0 +1,248 @@
+//! Takes out of a transcript that has the fault whatever the fault does not need.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Instant;
+
+use bytes::Bytes;
+use cordon_native::{Event, Transcript};
+
+use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
+use super::mask::stand_ins;
+use super::{GaveUp, Search};
+
+/// With more different reads than this, the search first tries to overwrite them.
+const UNMASKED_READS_MAX: usize = 64;
+/// The replays for a step that the search can do without.
+const OPTIONAL_REPLAYS_MAX: usize = 64;
+/// Once every read is accounted for, the remaining steps get one such share of the time that is left.
+const POLISHING_SHARES: u32 = 50;
+
+/// Goes through `parts`, and offers runs of them to `take`, which says whether it could do without that run. A run
+/// doubles after each success and halves after each failure, so each part that stays has been offered alone.
+///
+/// The exception is a part that would give away nothing, because it has no `secret`, or the same as one that had to
+/// stay. Once such a part has had to stay too, those like it that follow are not offered.
+fn sweep(
+    parts: &[Kept],
+    secrets: &[Vec<Bytes>],
+    mut take: impl FnMut(&[usize]) -> Result<bool, GaveUp>,
+) -> Result<(), GaveUp> {
+    // Most faults need only the last part.
+    let is_done = parts.len() > 2 && take(&parts[..parts.len() - 1].concat())?;
+    let (mut at, mut step) = (if is_done { parts.len() - 1 } else { 0 }, 1);
+    let mut known = HashSet::from([&[][..]]);
+    while at < parts.len() {
+        let run = &parts[at..parts.len().min(at + step)];
+        if take(&run.concat())? {
+            (at, step) = (at + run.len(), 2 * step);
+        } else if run.len() > 1 {
+            step = run.len() / 2;
+        } else if known.insert(&secrets[at]) {
+            at += 1;
+        } else {
+            at += secrets[at..].iter().take_while(|it| known.contains(&it[..])).count();
+        }
+    }
+    Ok(())
+}
+
+impl Search<'_> {
+    pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
+        self.drop_parts(&mut kept, Self::clients)?;
+        let clock = std::mem::take(&mut self.draft.clock);
+        if clock != self.draft.clock && !self.reproduces(&kept)? {
+            self.draft.clock = clock;
+        }
+        self.optionally(|search| search.mask(&mut kept));
+        // A part that had to stay may have been needed only by one that went later.
+        let mut before = usize::MAX;
+        while kept.len() < std::mem::replace(&mut before, kept.len()) {
+            self.drop_parts(&mut kept, Self::requests_with_replies)?;
+            self.drop_requests_with_other_replies(&mut kept)?;
+            self.drop_parts(&mut kept, Self::single_events)?;
+            self.drop_parts(&mut kept, Self::clients)?;
+        }
+
+        let now = Instant::now();
+        self.deadline = now + self.deadline.saturating_duration_since(now) / POLISHING_SHARES;
+        self.optionally(|search| search.drop_parts(&mut kept, Self::pauses));
+        // A server may read a request's length apart from its body.
+        for skipped in 0..2 {
+            self.optionally(|search| {
+                search.drop_parts(&mut kept, |it, kept| it.pairs(kept, skipped))
+            });
+        }
+        Ok(self.without_spare_lines(&kept))
+    }
+
+    /// Runs a step that leaves a transcript with the fault wherever it stops.
+    fn optionally(&mut self, step: impl FnOnce(&mut Self) -> Result<(), GaveUp>) {
+        self.replays_left = OPTIONAL_REPLAYS_MAX;
+        _ = step(self);
+        self.replays_left = usize::MAX;
+    }
+
+    fn drop_parts(
+        &mut self,
+        kept: &mut Kept,
+        divide: impl Fn(&Self, &[usize]) -> Vec<Kept>,
+    ) -> Result<(), GaveUp> {
+        let parts = divide(self, kept);
+        sweep(&parts, &self.secrets(&parts), |run| self.try_without(kept, run))
+    }
+
+    fn secrets(&self, parts: &[Kept]) -> Vec<Vec<Bytes>> {
+        let secret = |at: &usize| match &self.draft.events[*at] {
+            Event::Random { bytes } => Some(bytes.clone()),
+            Event::Pause { ns } => Some(Bytes::copy_from_slice(&ns.to_le_bytes())),
+            _ => self.draft.input(*at).filter(|_| !self.masked.contains(at)).cloned(),
+        };
+        parts.iter().map(|part| part.iter().filter_map(secret).collect()).collect()
+    }
+
+    /// Takes some events out of `kept` if the fault comes without them.
+    fn try_without(&mut self, kept: &mut Kept, events: &[usize]) -> Result<bool, GaveUp> {
+        let gone = BTreeSet::from_iter(events);
+        let rest = Vec::from_iter(kept.iter().copied().filter(|it| !gone.contains(it)));
+        let reproduces = self.reproduces(&rest)?;
+        if reproduces {
+            *kept = rest;
+        }
+        Ok(reproduces)
+    }
+
+    /// What a back end says goes with the client whose event it follows, or the next client would get that reply.
+    fn clients(&self, kept: &[usize]) -> Vec<Kept> {
+        let (mut parts, mut client) = (BTreeMap::<_, Kept>::new(), None);
+        for &at in kept {
+            let owner = self.draft.owners[at];
+            client = Some(owner).filter(|it| it.is_client()).or(client);
+            let is_reply = owner.is_back_end() && !self.draft.opens(at);
+            parts.entry(client.filter(|_| is_reply).unwrap_or(owner)).or_default().push(at);
+        }
+        let time = parts.remove(&Owner::Nobody);
+        let mut parts = Vec::from_iter(parts.into_values());
+        parts.sort_by_key(|events| events.last().copied());
+        time.into_iter().chain(parts).collect()
+    }
+
+    /// A server may take one request in dozens of reads, so those with no answer or pause between them go as one.
+    fn requests_with_replies(&self, kept: &[usize]) -> Vec<Kept> {
+        let goes_on = |at: &usize, next: &usize| {
+            self.draft.owners[*next].is_back_end()
+                || matches!(self.draft.events[*next], Event::Random { .. })
+                || (self.draft.runs_on(*at, *next) && !self.answered.contains(at))
+        };
+        self.single_events(kept).concat().chunk_by(goes_on).map(<[_]>::to_vec).collect()
+    }
+
+    fn single_events(&self, kept: &[usize]) -> Vec<Kept> {
+        let events = kept.iter().filter(|at| !self.draft.opens(**at) && !self.draft.is_pause(**at));
+        events.map(|at| vec![*at]).collect()
+    }
+
+    fn pairs(&self, kept: &[usize], skipped: usize) -> Vec<Kept> {
+        let events = self.single_events(kept).concat();
+        events.windows(2).skip(skipped).step_by(2).map(<[_]>::to_vec).collect()
+    }
+
+    /// Pauses that have become neighbours are played as one, so they go or stay as one.
+    fn pauses(&self, kept: &[usize]) -> Vec<Kept> {
+        let runs = kept.split(|at| !self.draft.is_pause(*at));
+        runs.filter(|run| !run.is_empty()).map(<[_]>::to_vec).collect()
+    }
+
+    /// A request's reply may come after a greeting, or after other threads' requests and replies.
+    fn drop_requests_with_other_replies(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        let mut requests = self.requests_with_replies(kept);
+        requests.iter_mut().for_each(|it| it.retain(|at| self.draft.owners[*at].is_client()));
+        let mut known = HashSet::from([Vec::new()]);
+        'requests: for (request, secret) in requests.iter().zip(self.secrets(&requests)) {
+            if known.contains(&secret) {
+                continue;
+            }
+            let draft = &self.draft;
+            let is_reply = |at: &usize| {
+                *at > request[0] && draft.owners[*at].is_back_end() && !draft.opens(*at)
+            };
+            let replies = Vec::from_iter(kept.iter().copied().filter(is_reply));
+            let is_one_reply = |at: &usize, next: &usize| {
+                !draft.owners[*at..*next].iter().any(|it| it.is_client())
+            };
+            let rests =
+                replies.chunk_by(is_one_reply).flat_map(|it| (0..it.len()).map(|at| &it[at..]));
+            for reply in Vec::from_iter(rests.take(CALLERS_MAX).flat_map(|it| [it, &it[..1]])) {
+                if self.try_without(kept, &[request, reply].concat())? {
+                    continue 'requests;
+                }
+            }
+            known.insert(secret);
+        }
+        Ok(())
+    }
+
+    fn mask(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
+        let mut reads =
+            Vec::from_iter(kept.iter().copied().filter(|at| self.draft.input(*at).is_some()));
+        let different: HashSet<_> = reads.iter().map(|at| self.draft.input(*at)).collect();
+        if different.len() <= UNMASKED_READS_MAX {
+            return Ok(());
+        }
+        // The stand-ins repeat parts of their model, so that must be a read which has to stay.
+        let model = loop {
+            let last = reads.pop().ok_or(GaveUp)?;
+            if !self.try_without(kept, &[last])? {
+                break self.draft.input(last).cloned().unwrap_or_default();
+            }
+        };
+        let made = stand_ins(reads.iter().filter_map(|at| self.draft.input(*at)), &model);
+        let mut others = BTreeMap::from_iter(reads.iter().copied().zip(made));
+        let mut exchange = |draft: &mut Draft, run: &[usize]| {
+            for at in run {
+                if let (Event::Data { bytes, .. } | Event::Datagram { bytes, .. }, Some(other)) =
+                    (&mut draft.events[*at], others.get_mut(at))
+                {
+                    std::mem::swap(bytes, other);
+                }
+            }
+        };
+        // Headers come first, so padding is likelier at the end.
+        let parts = Vec::from_iter(reads.iter().rev().map(|at| vec![*at]));
+        sweep(&parts, &self.secrets(&parts), |run| {
+            exchange(&mut self.draft, run);
+            let reproduces = self.reproduces(kept);
+            match reproduces {
+                Ok(true) => self.masked.extend(run),
+                _ => exchange(&mut self.draft, run),
+            }
+            reproduces
+        })
+    }
+
+    /// One read may hold several requests, or a request with a password that the fault does not need.
+    fn without_spare_lines(mut self, kept: &[usize]) -> Transcript {
+        let Transcript { clock, events } = self.draft.transcript(kept).0;
+        let (mut pieces, mut sends, mut lines) = (Vec::new(), Vec::new(), Vec::new());
+        for (nth, event) in events.into_iter().enumerate() {
+            match event {
+                Event::Data { connection, bytes } => {
+                    let line = |it| Event::Data { connection, bytes: bytes.slice_ref(it) };
+                    let mut cuts = 0..OPTIONAL_REPLAYS_MAX * OPTIONAL_REPLAYS_MAX;
+                    let ends_line = |byte: &u8| *byte == b'\n' && cuts.next().is_some();
+                    pieces.extend(bytes.split_inclusive(ends_line).map(line));
+                }
+                event => pieces.push(event),
+            }
+            if pieces.len() > sends.len() + 1 {
+                lines.extend((sends.len()..pieces.len()).map(|at| vec![at]));
+            }
+            sends.resize(pieces.len(), nth);
+        }
+        let mut kept = Vec::from_iter(0..pieces.len());
+        self.draft = Draft::new(pieces);
+        (self.draft.clock, self.draft.sends) = (clock, sends);
+        self.masked.clear();
+        self.optionally(|search| search.drop_parts(&mut kept, |_, _| lines.clone()));
+        self.draft.transcript(&kept).0
+    }
+}

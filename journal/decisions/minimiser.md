@@ -1,0 +1,20 @@
+# What may leave in a transcript when time is short
+
+A read leaves the host only if a replay without it has lost the fault, if it equals such a read, or if it has been overwritten. That holds for the faulting connection too. A search that cannot show this within its 10 s reports nothing.
+
+## The problem
+
+Among n reads, only a replay that lacks just one can show that this one is needed, and an attacker chooses n. The first design therefore hurried through the faulting connection. But that connection may be [a proxy's](../bugs/requests-on-a-shared-connection.md) or [a victim's](../bugs/victim-of-a-stored-attack.md).
+
+| Option | Result |
+|---|---|
+| Try the faulting connection's reads for 200 ms, and send the rest | Version 0.2.0. It sent out 30 of a victim's 1,500 requests |
+| Report nothing unless each read has been tried | Reasoned. A few megabytes of random padding would keep any attack from being signed |
+| Overwrite every byte that the fault does not need | Reasoned. It takes replays for each needed byte, and leaves evidence that an operator cannot recognise |
+| **Overwrite reads in groups if there are over 64 different ones, and try each that remains** | Chosen. It sent out none of the 1,500. Padding is needed only for its size, so one replay clears all of it |
+
+A stand-in has its read's length. It keeps the words at either end that a needed read has too, and a serial number between them, so a flood of commands with different keys still fills its table.
+
+## The cost
+
+An attack that needs the exact contents of thousands of different reads now runs out of time, and is logged as `unreproduced`. A plain attack of one read takes one replay to show that the read is needed, and a few for its lines.
