@@ -35,7 +35,8 @@ __attribute__((noinline)) static void use_note(void) {
     free(stale->text + 1);
 }
 
-__attribute__((noinline)) void free_with_header(char *text) { free(text - *text); }
+__attribute__((noinline, weak)) void own_free(char *block) { free(block); }
+__attribute__((noinline)) void free_with_header(char *text) { own_free(text - *text); }
 
 static void overrun_two_blocks(void) {
     save();
