@@ -59,17 +59,23 @@ static bool is_queue(const void *queue) {
     return false;
 }
 
-/* A busy worker finds its next job without waiting, but it still takes the queue's lock. */
+/* A busy worker finds its next job without waiting, but it still takes the queue's lock. If requests take that lock too,
+ * it only casts doubt on whose work follows. */
 void cordon_note_lock(const void *queue) {
-    if (!is_queue(queue) || cordon_undo.pauses) return;
-    cordon_end_handler();
+    static __thread const void *lock_of_requests;
+    struct undo *undo = &cordon_undo;
+    if (!is_queue(queue) || undo->pauses) return;
+    if (undo->owned && undo->owner_awaits_reply) lock_of_requests = queue;
+    queue == lock_of_requests ? (void)(undo->owned_by_loop = true) : cordon_end_handler();
     cordon_end_request();
 }
 
 void cordon_note_wait(const void *queue) {
     struct undo *undo = &cordon_undo;
-    if (!(undo->owned && undo->owner_awaits_reply) && !is_queue(queue)) undo->queues[undo->queue_count++ % QUEUES_MAX] = queue;
-    cordon_note_lock(queue);
+    if (undo->pauses || (undo->owned && undo->owner_awaits_reply && !is_queue(queue))) return;
+    if (!is_queue(queue)) undo->queues[undo->queue_count++ % QUEUES_MAX] = queue;
+    cordon_end_handler();
+    cordon_end_request();
 }
 
 WRAPPER int sem_wait(sem_t *semaphore) {

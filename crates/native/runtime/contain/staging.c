@@ -58,7 +58,8 @@ char *cordon_stage_input(int descriptor, size_t capacity, int flags) {
     const struct descriptor *entry = cordon_descriptor_classified(descriptor);
     /* With MSG_TRUNC, TCP counts bytes that it does not store. */
     bool may_be_undone = entry && (entry->role == ROLE_DATAGRAM || (is_connection(entry) && !(flags & MSG_TRUNC)));
-    return may_be_undone && cordon_undo_begin() ? cordon_undo.memory : NULL;
+    /* A program's own `read` may log a few stores meanwhile, so this is at the far end of the log. */
+    return may_be_undone && cordon_undo_begin() ? cordon_undo.memory + LOG_BYTES - STAGED_BYTES_MAX : NULL;
 }
 
 void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t length) {

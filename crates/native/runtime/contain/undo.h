@@ -211,7 +211,7 @@ struct undo {
     bool owned;
     int owner;
     uint32_t owner_connection;
-    /* The event loop read from it directly, so no return marks the end of the handler. */
+    /* No return marks the end of its handler, as when the event loop read from it directly. */
     bool owned_by_loop;
     bool owner_awaits_reply;
     /* The handler has read from another client too, and not answered it, so the work may be that one's. */

@@ -248,7 +248,9 @@ static int run(struct client *client, char *steps) {
 }
 
 static ssize_t receive(struct client *client, char *buffer, size_t capacity) {
-#ifdef TLS
+#ifdef COUNTS
+    return SSL_read_ex(client->session, buffer, capacity, &capacity) ? (ssize_t)capacity : -1;
+#elif defined TLS
     return SSL_read(client->session, buffer, (int)capacity);
 #else
     return read(client->descriptor, buffer, capacity);

@@ -81,6 +81,18 @@ SCENE(a_worker_does_not_blame_the_client_of_an_earlier_job) {
     }
 }
 
+SCENE(a_worker_keeps_its_client_if_requests_take_the_queues_lock) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static pthread_cond_t arrival = PTHREAD_COND_INITIALIZER;
+    pthread_mutex_lock(&mutex), pthread_cond_timedwait(&arrival, &mutex, &(struct timespec){0}), pthread_mutex_unlock(&mutex);
+    int own = client("\n!");
+    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++) {
+        pthread_mutex_lock(&mutex), total++, pthread_mutex_unlock(&mutex);
+        input[at] == '!' ? crash() : (void)write(own, "ok", 2);
+    }
+    EXPECT(is_dropped(own) && is_named(own) && total == 1);
+}
+
 SCENE(an_attack_that_faults_after_a_back_ends_answer_costs_its_own_client) {
     int back_end = peers[client("")], own = client("attack");
     say(back_end, "done");

@@ -68,7 +68,7 @@ fn a_module_may_bring_an_openssl_that_the_program_cannot_see() {
     let host = build("host", Language::C, &["host.c", "-O1"]);
     let module = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-tls-ledger.so");
     let object = &format!("{module}.o");
-    compile(Language::C, &["-c", "ledger.c", "-O1", "-DTLS", "-fPIC", "-o", object]);
+    compile(Language::C, &["-c", "ledger.c", "-O1", "-DTLS", "-DCOUNTS", "-fPIC", "-o", object]);
     for library in [&["-lssl"][..], &["-l:libssl.a", "-l:libcrypto.a", "-Wl,--exclude-libs=ALL"]] {
         compile(Language::C, &[&[object, "-shared", "-o", module], library].concat());
         attack_under_tls(Server::start(&host, &[module, "loop"]));

@@ -49,3 +49,92 @@ fn a_remedy_ends_with_its_request() {
 fn only_the_attacker_is_dropped_or_named() {
     play_all(Language::C, "owners.c");
 }
+
+mod known_bugs {
+    use std::path::PathBuf;
+    use std::sync::LazyLock;
+
+    use super::*;
+
+    static LIMITS: LazyLock<PathBuf> =
+        LazyLock::new(|| build("limits", Language::C, &["limits.c", "-O1", "-w"]));
+
+    fn survives_trigger(scene: &str) -> bool {
+        let status = |variable| {
+            Command::new(&*LIMITS).arg(scene).env(variable, "1").output().unwrap().status
+        };
+        assert!(status("CONTROL").success());
+        let triggered = status("TRIGGER");
+        assert!(matches!(triggered.code(), Some(0 | 2)), "{triggered}");
+        triggered.success()
+    }
+
+    #[test]
+    #[should_panic(expected = "contain-8: acknowledged work is lost")]
+    fn work_that_follows_its_reply_stays() {
+        assert!(
+            survives_trigger("work_that_follows_its_reply_stays"),
+            "contain-8: acknowledged work is lost"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "contain-9: a seen store is undone")]
+    fn a_count_that_another_thread_has_seen_stays() {
+        assert!(
+            survives_trigger("a_count_that_another_thread_has_seen_stays"),
+            "contain-9: a seen store is undone"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "undo-18: a thread waits")]
+    fn nobody_waits_for_a_free_lock() {
+        assert!(survives_trigger("nobody_waits_for_a_free_lock"), "undo-18: a thread waits");
+    }
+
+    #[test]
+    #[should_panic(expected = "contain-10: a freed block steers the request")]
+    fn no_branch_depends_on_a_freed_block() {
+        assert!(
+            survives_trigger("no_branch_depends_on_a_freed_block"),
+            "contain-10: a freed block steers the request"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "contain-11: the attack is served")]
+    fn an_attack_in_a_later_turn_is_dropped() {
+        assert!(
+            survives_trigger("an_attack_in_a_later_turn_is_dropped"),
+            "contain-11: the attack is served"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "contain-12: the reader is dropped")]
+    fn a_stored_attack_costs_its_reader_nothing() {
+        assert!(
+            survives_trigger("a_stored_attack_costs_its_reader_nothing"),
+            "contain-12: the reader is dropped"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "undo-12: the request runs on")]
+    fn a_request_that_a_library_has_read_is_undone() {
+        assert!(
+            survives_trigger("a_request_that_a_library_has_read_is_undone"),
+            "undo-12: the request runs on"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "undo-27: every try is failed")]
+    fn a_back_end_is_not_failed_for_ever() {
+        assert!(
+            survives_trigger("a_back_end_is_not_failed_for_ever"),
+            "undo-27: every try is failed"
+        );
+    }
+}

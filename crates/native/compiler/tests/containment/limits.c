@@ -1,0 +1,102 @@
+/* Scenes that show open bugs. Each passes unless the variable TRIGGER is set, and then ends with status 2. */
+#include "scene.h"
+
+// NOLINTBEGIN: a call that fails shows in the scene's result.
+#define SHOULD(holds) _exit((holds) ? 0 : 2)
+static char input[64];
+static bool is_triggered;
+static long total;
+
+__attribute__((constructor)) static void find_trigger(void) { is_triggered = getenv("TRIGGER"); }
+
+SCENE(work_that_follows_its_reply_stays) {
+    static char reply[5000];
+    int own = client("\n!");
+    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++, total++) {
+        if (input[at] == '!') crash();
+        if (write(own, reply, is_triggered ? sizeof reply : 2) < 0) break;
+    }
+    SHOULD(is_dropped(own) && total == 1);
+}
+
+static int orders[2], receipts[2];
+static long seen, yields;
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+
+int sched_yield(void) { return yields = 1, 0; }
+
+static void *visit(void *unused) {
+    read(orders[0], (char[1]){0}, 1);
+    pthread_mutex_lock(&mutex), seen = __atomic_load_n(&total, __ATOMIC_RELAXED), pthread_mutex_unlock(&mutex);
+    write(receipts[1], "x", 1);
+    return unused;
+}
+
+static void start_visitor(void) { pipe(orders), pipe(receipts), pthread_create(&(pthread_t){0}, NULL, visit, NULL); }
+static void await_visit(void) { unseen(SYS_write, orders[1], "x", 1), unseen(SYS_read, receipts[0], (char[1]){0}, 1); }
+
+static void count_in_sight(void) {
+    is_triggered ? (void)__atomic_add_fetch(&total, 1, __ATOMIC_RELAXED) : (void)__atomic_add_fetch(&total, 1, __ATOMIC_SEQ_CST);
+    await_visit();
+}
+
+SCENE(a_count_that_another_thread_has_seen_stays) {
+    start_visitor();
+    attack(count_in_sight);
+    SHOULD(total == seen);
+}
+
+SCENE(nobody_waits_for_a_free_lock) {
+    start_visitor();
+    read(client("login"), input, sizeof input);
+    pthread_mutex_lock(&mutex), total++, pthread_mutex_unlock(&mutex);
+    if (!is_triggered) commit();
+    await_visit();
+    SHOULD(!yields);
+}
+
+SCENE(no_branch_depends_on_a_freed_block) {
+    char *volatile secret = strdup("secret");
+    free(secret);
+    if (read(client("attack"), input, sizeof input) > 0) {
+        if (is_triggered) commit();
+        if (*secret == 's') fill(input, 1), total++;
+    }
+    SHOULD(total == 0);
+}
+
+SCENE(an_attack_in_a_later_turn_is_dropped) {
+    int own = client("attack");
+    if (read(own, input, sizeof input) > 0) {
+        if (is_triggered) TURN();
+        overrun();
+    }
+    SHOULD(is_dropped(own));
+}
+
+SCENE(a_stored_attack_costs_its_reader_nothing) {
+    char array[8];
+    int attacker = client(is_triggered ? "60" : "8"), reader = client("get");
+    read(attacker, input, sizeof input), total = atol(input), close(attacker);
+    if (read(reader, input, sizeof input) > 0) fill(array, total);
+    SHOULD(!is_dropped(reader));
+}
+
+SCENE(a_request_that_a_library_has_read_is_undone) {
+    static ssize_t (*volatile library)(int, void *, size_t) = read;
+    int own = client("attack");
+    if ((is_triggered ? library(own, input, sizeof input) : recv(own, input, sizeof input, 0)) > 0) total++, overrun();
+    SHOULD(total == 0);
+}
+
+SCENE(a_back_end_is_not_failed_for_ever) {
+    for (int tries = 0; tries < 3 && !total; tries++) {
+        int back_end = peers[client("")];
+        say(back_end, "done");
+        TURN();
+        if (read(back_end, input, 4) == 4) is_triggered ? crash() : overrun(), total++;
+        TURN();
+    }
+    SHOULD(total == 1);
+}
+// NOLINTEND
