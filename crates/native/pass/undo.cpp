@@ -92,6 +92,10 @@ public:
             }
             // A crash in a copy is named by its return address, with the log open or closed.
             if (auto *copy = dyn_cast<MemIntrinsic>(instruction); copy && !copy->isMustTailCall()) copy->setTailCallKind(CallInst::TCK_NoTail);
+            if (mayBeShared(*instruction)) {
+                before(instruction);
+                builder.CreateStore(builder.getInt64(1), field(HasUsedAtomics));
+            }
             if (saved.contains(instruction)) continue;
             if (instruction->hasMetadata(LLVMContext::MD_nosanitize) || !instruction->mayWriteToMemory()) continue;
             before(instruction);
@@ -185,7 +189,7 @@ private:
     void logEffects(Instruction &instruction) {
         const DataLayout &layout = module.getDataLayout();
         if (auto *store = dyn_cast<StoreInst>(&instruction)) {
-            if (isStrongerThanMonotonic(store->getOrdering())) return commit();
+            if (isStrongerThanMonotonic(store->getOrdering())) commit();
             if (store->isAtomic()) return logAtomicStore(*store);
             save(store->getPointerOperand(), builder.getInt64(layout.getTypeStoreSize(store->getValueOperand()->getType())));
         } else if (auto *update = dyn_cast<AtomicRMWInst>(&instruction)) {
@@ -196,13 +200,16 @@ private:
             if (!isHarmless(*intrinsic)) commit();
         } else if (auto *call = dyn_cast<CallBase>(&instruction)) {
             logCall(*call);
-        } else if (auto *loaded = dyn_cast<LoadInst>(&instruction)) {
-            // The guard of a function's static variable changes only once.
-            if (loaded->isAtomic() && !loaded->getPointerOperand()->getName().starts_with("_ZGV"))
-                builder.CreateStore(builder.getInt64(1), field(HasUsedAtomics));
-        } else if (!isa<VAArgInst>(instruction)) {
+        } else if (!isa<LoadInst, VAArgInst>(instruction)) {
             commit();
         }
+    }
+
+    // Threads share such variables with no lock. The guard of a function's static variable changes only once.
+    bool mayBeShared(const Instruction &access) const {
+        const Value *pointer = getLoadStorePointerOperand(&access);
+        if (!pointer || access.hasMetadata(LLVMContext::MD_nosanitize) || pointer->getName().starts_with("_ZGV")) return false;
+        return (access.isAtomic() || access.isVolatile()) && needsEntry(pointer);
     }
 
     static bool isHarmless(const IntrinsicInst &intrinsic) {

@@ -1,6 +1,6 @@
 /* Decides how a stopped fault is contained. The first of these that is possible is taken:
  *
- * 1. Rewind to where the running handler read from its client or replied to it, and fail that call. Or rewind
+ * 1. Rewind to where the running handler read from its client, and fail that call. Or rewind
  *    to the start of the program's hook, and let that recover. If earlier requests in the same read have been
  *    answered, redo.c may run them again. If the work may be another client's, it finds the one to drop.
  * 2. Let an access to a quarantined block go ahead, since nothing else uses that memory. That excludes a read
@@ -9,8 +9,8 @@
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
  *    in its variable's padding.
- * 5. Rewind to a read that cannot be searched, or to a back end's. That peer may be innocent, but it would be lost
- *    anyway in the last step.
+ * 5. Fail the last reply, a read that cannot be searched, or a back end's. That peer may be innocent, but it would be
+ *    lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
  *    Or let a read end in a global's padding, or a write in a heap block's.
  * 7. End the process.
@@ -161,13 +161,20 @@ static void spare_back_end_in_turn(const struct cordon_fault *fault) {
     last_site = last_site == fault->site ? 0 : fault->site;
 }
 
-static void try_failing_input(const struct cordon_fault *fault) {
+static void try_failing_read(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
-    bool has_one_input = is_at_client() && !cordon_batch_count();
-    if (undo->checkpoint.kind == AT_ATTEMPT || (has_one_input && cordon_is_owner_certain())) try_rewinding(fault);
-    if (undo->verdict != UNJUDGED) return;
-    if (undo->checkpoint.kind == AT_READ || (undo->owned && !undo->is_handler_shared)) cordon_try_blaming(fault);
-    if (has_one_input && undo->owned && !undo->is_handler_shared) try_rewinding(fault);
+    if (undo->checkpoint.kind == AT_ATTEMPT) try_rewinding(fault);
+    if (undo->checkpoint.kind != AT_READ || undo->verdict != UNJUDGED) return;
+    if (cordon_batch_count() || !cordon_is_owner_certain()) cordon_try_blaming(fault);
+    if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_rewinding(fault);
+}
+
+/* The reply has arrived, and what followed it may be the rest of the request that it acknowledged. Undoing that is
+ * better than ending the process only if that would lose it too. */
+static void try_failing_reply(const struct cordon_fault *fault) {
+    const struct undo *undo = &cordon_undo;
+    if (undo->checkpoint.kind != AT_REPLY || undo->redo.clears_inputs || cordon_undo_has_stored_to(cordon_is_shared_memory)) return;
+    cordon_is_owner_certain() ? try_rewinding(fault) : cordon_try_blaming(fault);
 }
 
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
@@ -177,14 +184,14 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     if (intact && undo->redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
     cordon_redo_forget_read();
     spare_back_end_in_turn(fault);
-    try_failing_input(fault);
+    try_failing_read(fault);
     if (intact && cordon_cut_dangling()) return let_pass(fault);
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
     if (is_absorbed(fault, false)) return let_pass(fault);
     bool has_one_read = undo->checkpoint.kind == AT_READ && !cordon_batch_count();
-    if (undo->verdict == UNJUDGED) cordon_try_blaming(fault);
+    try_failing_reply(fault);
     if (has_one_read && undo->verdict == UNJUDGED) try_rewinding(fault);
     if (undo->checkpoint.kind == AT_BACK_END && !undo->is_owner_dropped) try_rewinding(fault);
     try_refusing_allocation(fault);

@@ -28,6 +28,7 @@ struct descriptor {
     uint8_t type; /* A socket's, once it has been asked for. */
     bool has_edges; /* It has been registered with EPOLLET. */
     bool is_examined; /* The program looks at a datagram, or asks for its size, before it reads it. */
+    bool is_polled; /* The program has waited for it by `poll` or `select`. */
     bool finished; /* The peer has sent all that it will. */
     bool dropped;  /* Containment has cut the connection. */
     bool has_failed; /* A read has since failed for that reason. */

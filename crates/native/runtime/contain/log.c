@@ -259,6 +259,12 @@ bool cordon_undo_is_private_since(const char *cursor) {
     return true;
 }
 
+bool cordon_undo_has_stored_to(bool matches(const char *)) {
+    for (const char *at = cordon_undo_log.cursor; cordon_undo.valid && at > cordon_undo.checkpoint.cursor; at = entry_before(at).old)
+        if (matches(entry_before(at).address)) return true;
+    return false;
+}
+
 bool cordon_undo_is_short_since(const char *cursor) {
     const char *at = cordon_undo_log.cursor;
     for (int count = 0; at > cursor && count < FEW_ENTRIES; count++) at = entry_before(at).old;

@@ -6,7 +6,15 @@ struct operation {
     size_t size;
     uint64_t operand;
     uint64_t replaced;
+    const void *earlier_storer;
 };
+
+/* The thread that last stored to each variable, since the value cannot show an equal store. */
+static const void **storer_of(const void *variable) {
+    enum { BITS = 16 };
+    static const void *storers[1 << BITS];
+    return &storers[(uintptr_t)variable * 0x9e3779b97f4a7c15 >> (64 - BITS)];
+}
 
 #define BY_SIZE(size, step)                  \
     switch (size) {                          \
@@ -25,6 +33,12 @@ static void note(void (*undo)(void *), struct operation operation) {
     cordon_undo_save(&scratch, sizeof scratch);
 }
 
+static void count(const void *variable) {
+    cordon_undo.atomic_count++;
+    cordon_undo_log.has_used_atomics = true;
+    if (cordon_undo.checkpoint.kind == AT_REPLY && cordon_is_shared_memory(variable)) cordon_undo.checkpoint.is_spoiled = true;
+}
+
 static void subtract(void *noted) {
     const struct operation *it = noted;
 #define SUBTRACT(type) __atomic_sub_fetch((type *)it->variable, (type)it->operand, __ATOMIC_RELAXED)
@@ -37,7 +51,7 @@ static void subtract_packed(void *packed) {
 }
 
 void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
-    cordon_undo.atomic_count++;
+    count(counter);
     if (size != sizeof(uint64_t) || (int64_t)amount != (int16_t)amount)
         return note(subtract, (struct operation){counter, size, amount, 0});
     cordon_undo_note(subtract_packed, (void *)((uintptr_t)counter << 16 | (uint16_t)amount), false);
@@ -45,16 +59,17 @@ void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
 
 static void put_back(void *noted) {
     const struct operation *it = noted;
+    if (!__sync_bool_compare_and_swap(storer_of(it->variable), &cordon_undo, it->earlier_storer)) return;
 #define PUT_BACK(type) __sync_bool_compare_and_swap((type *)it->variable, (type)it->operand, (type)it->replaced)
     BY_SIZE(it->size, PUT_BACK)
 }
 
 void cordon_undo_store(void *variable, uint64_t value, size_t size) {
+    const void *earlier_storer = __atomic_exchange_n(storer_of(variable), &cordon_undo, __ATOMIC_RELAXED);
     if (!cordon_undo_open()) return;
-    cordon_undo.atomic_count++;
-    cordon_undo_log.has_used_atomics = true;
-    struct operation it = {variable, size, value, 0};
+    count(variable);
+    struct operation it = {variable, size, value, 0, earlier_storer};
 #define LOAD(type) it.replaced = __atomic_load_n((type *)variable, __ATOMIC_RELAXED)
     BY_SIZE(size, LOAD)
-    if (it.replaced != value) note(put_back, it);
+    if (it.replaced != value || earlier_storer != &cordon_undo) note(put_back, it);
 }

@@ -26,6 +26,7 @@ static int open_logged(int folder, const char *path, int flags, va_list rest) {
     if (takes_mode(flags) || flags & O_TRUNC) cordon_undo_commit();
     mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0;
     int descriptor = opened(folder == AT_FDCWD ? open(path, flags, mode) : openat(folder, path, flags, mode));
+    cordon_undo.has_looked_outside |= descriptor < 0;
     if (descriptor >= 0) cordon_note_opening(descriptor, (flags & O_ACCMODE) != O_WRONLY);
     return descriptor;
 }
@@ -56,6 +57,12 @@ int cordon_logged_close(int descriptor) {
         cordon_undo_commit();
     if (cordon_undo.owner == descriptor) cordon_undo.owned = cordon_undo.owner_awaits_reply = false;
     return close(descriptor);
+}
+
+int cordon_logged_shutdown(int descriptor, int directions) {
+    if (cordon_redo_is_unseen()) return 0;
+    cordon_undo_commit();
+    return shutdown(descriptor, directions);
 }
 
 ssize_t cordon_logged_pread(int descriptor, void *buffer, size_t capacity, off_t offset) {

@@ -118,7 +118,7 @@ static void close_stream(void *stream) { (void)fclose(stream); }
 FILE *cordon_logged_fopen(const char *path, const char *mode) {
     if (strchr(mode, '+') || (*mode != 'r' && !(path && names_log(path, *mode == 'a')))) cordon_undo_commit();
     FILE *stream = PAUSED(fopen(path, mode));
-    if (!stream) return NULL;
+    if (!stream) return cordon_undo.has_looked_outside = true, NULL;
     cordon_undo_at_rewind(close_stream, stream);
     cordon_note_opening(stream->_fileno, *mode == 'r');
     return stream;

@@ -60,7 +60,7 @@ static bool may_read_again(int descriptor, int flags) {
     if (!has_role(descriptor, ROLE_DATAGRAM)) return true;
     /* What the program has learnt of this datagram would not hold for the next. */
     if (cordon_descriptor(descriptor)->is_examined && !(flags & MSG_PEEK)) return false;
-    bool has_loop = cordon_undo.loop_frame_count || cordon_undo.has_polled || cordon_descriptor(descriptor)->watched;
+    bool has_loop = cordon_undo.loop_frame_count || cordon_descriptor(descriptor)->is_polled || cordon_descriptor(descriptor)->watched;
     return !has_loop || flags & MSG_DONTWAIT || fcntl(descriptor, F_GETFL) & O_NONBLOCK;
 }
 
@@ -91,10 +91,13 @@ static bool ends_request(int descriptor) {
 
 #define ONE_PART(bytes, length) (&(struct iovec){(void *)(bytes), length})
 
+/* A null buffer counts as too large to stage, so that the kernel can refuse it. */
 static size_t capacity_of(const struct iovec *parts, size_t count) {
     size_t capacity = 0;
     for (size_t index = 0; index < count; index++)
-        if (count > IOV_MAX || __builtin_add_overflow(capacity, parts[index].iov_len, &capacity)) return SIZE_MAX;
+        if (count > IOV_MAX || (!parts[index].iov_base && parts[index].iov_len) ||
+            __builtin_add_overflow(capacity, parts[index].iov_len, &capacity))
+            return SIZE_MAX;
     return capacity;
 }
 
@@ -133,14 +136,14 @@ static ssize_t read_or_recv(int descriptor, void *buffer, size_t capacity, const
 static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int *given_flags, struct frame *caller) {
     int flags = given_flags ? *given_flags : 0;
     ssize_t result;
-    if (cordon_batch_read(descriptor, buffer, capacity, flags, &result)) {
+    if (buffer && cordon_batch_read(descriptor, buffer, capacity, flags, &result)) {
         if (cordon_note_input(descriptor, result > 0, caller)) cordon_watch_return(caller);
         return result;
     }
     struct redo *redo = &cordon_undo.redo;
     bool drains_again = redo->stage == REDO_RUNNING && redo->has_drained && !redo->replied && is_owner(descriptor);
     if (drains_again && redo->reads++ < READS_MAX) return errno = EAGAIN, -1;
-    char *staged = flags & MSG_TRUNC ? NULL : cordon_staging_for_read(descriptor, capacity, flags);
+    char *staged = flags & MSG_TRUNC || !buffer ? NULL : cordon_staging_for_read(descriptor, capacity, flags);
     if (staged) {
         result = read_or_recv(descriptor, staged, capacity, given_flags);
         if (is_owner(descriptor)) {
@@ -211,13 +214,20 @@ static void close_passed_descriptors(struct msghdr *message) {
     }
 }
 
+/* The program's own header is never pointed at staged input, since a signal's handler may jump out of the call. */
+static struct msghdr with_parts(struct msghdr header, const struct iovec *parts, size_t count) {
+    header.msg_iov = (struct iovec *)parts;
+    header.msg_iovlen = count;
+    return header;
+}
+
 static ssize_t receive_message(int descriptor, struct msghdr *message, int flags, const struct msghdr *given, bool is_repeated,
                                const struct iovec *into, size_t into_count) {
     if (is_repeated) close_passed_descriptors(message);
     *message = *given;
-    message->msg_iov = (struct iovec *)into, message->msg_iovlen = into_count;
-    ssize_t length = recvmsg(descriptor, message, flags);
-    message->msg_iov = given->msg_iov, message->msg_iovlen = given->msg_iovlen;
+    struct msghdr redirected = with_parts(*given, into, into_count);
+    ssize_t length = recvmsg(descriptor, &redirected, flags);
+    *message = with_parts(redirected, given->msg_iov, given->msg_iovlen);
     return length;
 }
 
@@ -234,7 +244,7 @@ static bool hears_of_leftovers(int descriptor, int flags) {
     if (!entry || entry->has_edges || (entry->duplicated && cordon_any_has_edges)) return false;
     int status = fcntl(descriptor, F_GETFL);
     bool waits_here = !(flags & MSG_DONTWAIT || status & O_NONBLOCK);
-    return !(status & O_ASYNC) && (waits_here || entry->watched || cordon_undo.has_polled);
+    return !(status & O_ASYNC) && (waits_here || entry->watched || entry->is_polled);
 }
 
 /* A fault cannot be traced to one datagram of a batch, so the program gets them one at a time. */
@@ -249,9 +259,9 @@ int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned co
         struct msghdr *header = &messages->msg_hdr;
         struct iovec stage = {NULL, capacity_of(header->msg_iov, header->msg_iovlen)};
         stage.iov_base = cordon_stage_input(descriptor, stage.iov_len, flags);
-        if (stage.iov_base) header->msg_iov = &stage, header->msg_iovlen = 1;
-        int received = recvmmsg(descriptor, messages, 1, flags, timeout);
-        header->msg_iov = given.msg_hdr.msg_iov, header->msg_iovlen = given.msg_hdr.msg_iovlen;
+        struct mmsghdr redirected = {stage.iov_base ? with_parts(*header, &stage, 1) : *header, given.msg_len};
+        int received = recvmmsg(descriptor, &redirected, 1, flags, timeout);
+        *messages = (struct mmsghdr){with_parts(redirected.msg_hdr, header->msg_iov, header->msg_iovlen), redirected.msg_len};
         size_t stored = received > 0 ? stored_bytes(messages->msg_len, stage.iov_len) : 0;
         if (stage.iov_base) cordon_deliver_input(header->msg_iov, stage.iov_base, stored);
         if (!cordon_input_rewound(descriptor, received > 0, CALLER)) return received;
@@ -348,9 +358,20 @@ static void before_wait(bool is_loop, struct frame *caller) {
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 
-static void before_poll(bool is_loop, struct frame *caller) {
-    cordon_undo.has_polled = true;
-    before_wait(is_loop, caller);
+static void note_polled(int descriptor) {
+    struct descriptor *entry = cordon_descriptor_added(descriptor);
+    if (entry && !entry->is_polled) entry->is_polled = true;
+}
+
+static void before_poll(const struct pollfd *descriptors, nfds_t count, struct frame *caller) {
+    before_wait(count > 1, caller);
+    for (nfds_t index = 0; descriptors && index < count; index++) note_polled(descriptors[index].fd);
+}
+
+static void before_select(int count, const fd_set *readable, struct frame *caller) {
+    before_wait(true, caller);
+    for (int descriptor = 0; readable && descriptor < count && descriptor < FD_SETSIZE; descriptor++)
+        if (FD_ISSET(descriptor, readable)) note_polled(descriptor);
 }
 
 int cordon_logged_epoll_wait(int watcher, struct epoll_event *events, int capacity, int timeout_ms) {
@@ -374,23 +395,23 @@ int cordon_logged_epoll_pwait2(int watcher, struct epoll_event *events, int capa
 }
 
 int cordon_logged_poll(struct pollfd *descriptors, nfds_t count, int timeout_ms) {
-    before_poll(count > 1, CALLER);
+    before_poll(descriptors, count, CALLER);
     return poll(descriptors, count, timeout_ms);
 }
 
 int cordon_logged_ppoll(struct pollfd *descriptors, nfds_t count, const struct timespec *timeout,
                         const sigset_t *signals) {
-    before_poll(count > 1, CALLER);
+    before_poll(descriptors, count, CALLER);
     return ppoll(descriptors, count, timeout, signals);
 }
 
 int cordon_logged_select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct timeval *timeout) {
-    before_poll(true, CALLER);
+    before_select(count, readable, CALLER);
     return select(count, readable, writable, failed, timeout);
 }
 
 int cordon_logged_pselect(int count, fd_set *readable, fd_set *writable, fd_set *failed, const struct timespec *timeout,
                           const sigset_t *signals) {
-    before_poll(true, CALLER);
+    before_select(count, readable, CALLER);
     return pselect(count, readable, writable, failed, timeout, signals);
 }

@@ -72,7 +72,7 @@ void cordon_note_lock(const void *queue) {
 
 void cordon_note_wait(const void *queue) {
     struct undo *undo = &cordon_undo;
-    if (undo->pauses || (undo->owned && undo->owner_awaits_reply && !is_queue(queue))) return;
+    if (undo->pauses || (undo->owned && !is_queue(queue))) return;
     if (!is_queue(queue)) undo->queues[undo->queue_count++ % QUEUES_MAX] = queue;
     cordon_end_handler();
     cordon_end_request();
@@ -86,6 +86,20 @@ WRAPPER int sem_wait(sem_t *semaphore) {
 WRAPPER int sem_timedwait(sem_t *semaphore, const struct timespec *until) {
     cordon_note_wait(semaphore);
     return NEXT(sem_timedwait)(semaphore, until);
+}
+
+/* A semaphore that the thread also posts is a lock. */
+WRAPPER int sem_post(sem_t *semaphore) {
+    for (unsigned index = 0; index < QUEUES_MAX; index++)
+        if (cordon_undo.queues[index] == semaphore) cordon_undo.queues[index] = NULL;
+    return NEXT(sem_post)(semaphore);
+}
+
+/* The pass calls this before the thread sleeps, as a worker may between its looks at a queue. */
+void cordon_undo_sleep(void) {
+    static const char any_sleep;
+    cordon_undo_commit();
+    cordon_note_wait(&any_sleep);
 }
 
 /* A library may have closed the connection, and another thread may have given its number to a new client. */
@@ -128,7 +142,9 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
 
 void cordon_note_output(int descriptor) {
     struct undo *undo = &cordon_undo;
-    if (undo->owner != descriptor || undo->pauses) return;
+    if (undo->pauses) return;
+    if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;
+    if (undo->owner != descriptor) return;
     if (undo->owned && undo->verdict == SUSPECTED) {
         /* It had been answered before the fault, so this is the reply to the attack. */
         undo->verdict = UNJUDGED;

@@ -4,7 +4,7 @@
  * because a program may ignore that and carry on, or leave undone what it had just acknowledged. So the log stays open
  * across short replies, and the thread goes back to the read, which then returns only a prefix of its bytes, as any read
  * from a stream may. The replies are not sent again, but compared. A binary search finds the shortest prefix that gives
- * them all, and a last run confirms that it has no fault.
+ * them all. That is extended to the end of any text that it cuts, and a last run confirms that it has no fault.
  *
  * That is sound only if the answered work does the same again, and nobody can look meanwhile. So it must have used no
  * shared memory, no file and no other thread's atomic variable. The thread keeps every lock that it took, none of
@@ -15,7 +15,6 @@
  * Or the work may be another client's than the one that was read last. The same search then withholds whole inputs, or
  * fails a reply, to find what the fault needs. Each such run is undone at the fault or before its first commit, so
  * nobody sees it. */
-#include <ctype.h>
 #include <errno.h>
 #include <pthread.h>
 #include <sched.h>
@@ -63,9 +62,9 @@ static void blame(void) {
     redo->too_long = 0;
     redo->clears_inputs = redo->too_short == 0;
     /* The program may just have ignored the failed reply. */
-    if (redo->clears_inputs) return (void)(undo->verdict = is_reply ? SUSPECTED : CLEARED);
-    /* A fault may need several inputs of a batch, and any handling of an error may have ended a reply's run early. */
-    if (redo->input_count > 1 || (is_reply && !redo->has_reached_wait))
+    if (redo->clears_inputs) return (void)(undo->verdict = is_reply && undo->verdict != CLEARED ? SUSPECTED : CLEARED);
+    /* A fault may need several inputs of a batch, and the handling of a failed reply may skip another client's work. */
+    if (redo->input_count > 1 || is_reply)
         cordon_live_contained(&redo->fault, CORDON_REWOUND);
     else
         cordon_accuse(&redo->fault, redo->source);
@@ -74,18 +73,25 @@ static void blame(void) {
     cordon_batch_drop(redo->too_short - 2);
 }
 
+/* The fault needs none of this client's unanswered input. */
+static void clear_doubtful_owner(void) {
+    if (cordon_undo.owned_by_loop || !cordon_undo.owned) cordon_undo.verdict = CLEARED;
+}
+
 /* The caller has prepared the rewind. */
 static _Noreturn void run_again(void) {
     struct redo *redo = &cordon_undo.redo;
     bool has_middle = redo->too_long - redo->too_short > 1;
-    redo->is_confirming = !has_middle && !redo->cuts_request && redo->too_long < redo->input_bytes;
+    redo->is_confirming = !has_middle && redo->boundary < redo->input_bytes;
     redo->prefix = has_middle            ? redo->too_short + (redo->too_long - redo->too_short) / 2
-                   : redo->is_confirming ? redo->too_long
+                   : redo->is_confirming ? redo->boundary
                                          : redo->input_bytes;
     redo->stage = REDO_REWINDING;
     cordon_serving.is_redone = true;
     if (is_blaming() && !has_middle) blame();
-    redo->has_reached_wait = redo->cuts_word = false;
+    redo->has_reached_wait = false;
+    redo->text_end = redo->prefix;
+    if (redo->acknowledged && !has_middle && redo->too_short + 1 == redo->input_bytes) clear_doubtful_owner();
     cordon_rewind(RESUME_REPEATING);
 }
 
@@ -109,7 +115,7 @@ static _Noreturn void continue_blaming(bool has_fault) {
 static _Noreturn void continue_search(bool has_every_reply) {
     struct redo *redo = &cordon_undo.redo;
     prepare_next_run();
-    if (has_every_reply) redo->cuts_request = redo->cuts_word;
+    if (has_every_reply) redo->boundary = redo->text_end;
     *(has_every_reply ? &redo->too_long : &redo->too_short) = redo->prefix;
     run_again();
 }
@@ -117,7 +123,7 @@ static _Noreturn void continue_search(bool has_every_reply) {
 static _Noreturn void run_whole_input(void) {
     struct redo *redo = &cordon_undo.redo;
     prepare_next_run();
-    redo->too_short = redo->too_long = redo->input_bytes;
+    redo->too_short = redo->too_long = redo->boundary = redo->input_bytes;
     run_again();
 }
 
@@ -129,7 +135,8 @@ static void try_searching(const struct cordon_fault *fault) {
     redo->acknowledged = redo->replied;
     redo->too_short = redo->stalls = 0;
     redo->too_long = redo->replied ? redo->input_bytes : redo->input_count + 1;
-    redo->leaves_a_byte = redo->cuts_request = false;
+    redo->leaves_a_byte = false;
+    redo->boundary = redo->input_bytes;
     redo->readings_known = redo->readings_used;
     redo->fault = *fault;
     redo->signal_mask = cordon_undo.signal_mask;
@@ -144,6 +151,7 @@ static void try_searching(const struct cordon_fault *fault) {
 
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
     const struct redo *redo = &cordon_undo.redo;
+    if (redo->stage == REDO_RUNNING && redo->is_confirming && !is_blaming()) clear_doubtful_owner();
     if (redo->stage == REDO_RUNNING) is_blaming() ? continue_blaming(fault->site == redo->fault.site) : run_whole_input();
     if (!intact && redo->replied) try_searching(fault);
 }
@@ -182,6 +190,8 @@ size_t cordon_redo_allowance(size_t index, size_t bytes) {
     return index + 1 < redo->input_count ? bytes : redo->prefix;
 }
 
+static bool is_text(unsigned char byte) { return byte >= ' ' || byte == '\t' || byte == '\r'; }
+
 /* Follows the checkpoint, and returns whether this is one of a search's runs. */
 static bool starts_run(int descriptor) {
     struct redo *redo = &cordon_undo.redo;
@@ -202,10 +212,9 @@ ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
         return length;
     }
     size_t allowed = cordon_redo_allowance(0, length);
-    if (parts && allowed && allowed < (size_t)length && allowed < parts->iov_len) {
-        const unsigned char *cut = (unsigned char *)parts->iov_base + allowed;
-        redo->cuts_word = isalnum(cut[-1]) && isprint(cut[0]);
-    }
+    /* A program may act on a line that has no end yet. */
+    for (size_t at = allowed; parts && at && at < (size_t)length && at <= parts->iov_len && is_text(((char *)parts->iov_base)[at - 1]);)
+        redo->text_end = ++at;
     /* A program may look for the end of its input, and ignore the length. */
     if (parts) cordon_take_back_input(parts, allowed, length);
     if (!allowed) errno = EAGAIN;

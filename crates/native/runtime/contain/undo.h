@@ -130,7 +130,7 @@ struct checkpoint {
     const char *stack_end; /* The highest `fresh_stack_end` since. */
     struct attempt *attempt;
     struct holdings holdings;
-    bool is_spoiled; /* A library has changed a stream that is older than this, though newer than the log. */
+    bool is_spoiled; /* No rewind may end here, though one may pass on its way to the read. */
 };
 
 /* See redo.c. */
@@ -154,8 +154,8 @@ struct redo {
     bool leaves_a_byte;  /* Of each input that is withheld. */
     bool clears_inputs; /* The fault comes without any of them. */
     bool is_confirming; /* This run has the shortest prefix that gives every reply. */
-    bool cuts_request;  /* That prefix does not end where a request does. */
-    bool cuts_word;     /* This run's prefix ends with a letter or a digit, and text follows. */
+    /* Where the text ends that this run's prefix cuts, and the same for that shortest prefix. */
+    size_t text_end, boundary;
     bool has_reached_wait;
     unsigned stalls;
     /* The bytes of the clocks' and generators' readings: in this run, and in the run that had the fault. */
@@ -229,7 +229,6 @@ struct undo {
     /* What the thread has waited on while it had no client, and so may get its work from. */
     const void *queues[QUEUES_MAX];
     unsigned queue_count;
-    bool has_polled; /* It has waited by `poll` or `select`. */
     int watcher; /* The epoll descriptor that it last waited on. */
 
     struct redo redo;
@@ -262,6 +261,8 @@ bool cordon_undo_is_roomy(void);
 /* Whether every store since the log was at `cursor` went to memory that is newer than the checkpoint. No other
  * thread can know of such memory, unless a store to older memory has told it. */
 bool cordon_undo_is_private_since(const char *cursor);
+/* Whether any store since the checkpoint went to an address that `matches`. */
+bool cordon_undo_has_stored_to(bool matches(const char *));
 /* Whether the thread has made only a few stores since the log was at `cursor`. */
 bool cordon_undo_is_short_since(const char *cursor);
 /* Whether the object at this address is newer than the log, so that a rewind discards it. */
@@ -321,6 +322,7 @@ void cordon_note_lock(const void *queue);
 /* ---- mappings.c */
 
 bool cordon_has_shared_memory(void);
+bool cordon_is_shared_memory(const char *address);
 
 /* ---- signals.c */
 

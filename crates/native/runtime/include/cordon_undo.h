@@ -18,7 +18,7 @@ struct cordon_undo_log {
     /* A function whose return address is stored at or above this address calls `cordon_undo_leave`.
      * It is stored inverted, so that zero means never. */
     uintptr_t inverted_top;
-    /* Compiled code counts its allocations since the checkpoint, and notes that it has loaded an atomic variable. */
+    /* Compiled code counts its allocations since the checkpoint, and notes that it has used an atomic or volatile variable. */
     uintptr_t allocations;
     uintptr_t has_used_atomics;
 };

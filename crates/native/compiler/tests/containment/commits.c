@@ -41,6 +41,29 @@ SCENE(a_message_is_not_cut_short) { pay(client_of(AF_UNIX, SOCK_SEQPACKET, "pay 
 SCENE(a_request_is_not_cut_short_for_a_server_that_answers_stumps) { pay(client("pay order 1234567 !"), true); }
 SCENE(a_request_is_not_cut_short_inside_a_word) { pay(client("pay order 1234567 !"), false); }
 
+SCENE(a_pipelined_request_is_not_cut_short_after_a_space) {
+    int own = client("pay 1234567\n!\n");
+    if (read(own, input, sizeof input) > 0)
+        for (char *line = strtok(input, "\n"); line; line = strtok(NULL, "\n")) {
+            if (*line == '!') crash();
+            if (!strncmp(line, "pay ", 4)) total += atol(line + 4), write(own, "ok", 2);
+        }
+    EXPECT(is_dropped(own) && total == 1234567);
+}
+
+SCENE(a_null_buffer_is_refused_by_the_kernel) { EXPECT(recv(client("x"), nowhere, 1, MSG_PEEK) < 0 && errno == EFAULT); }
+
+static struct msghdr message;
+static void look_at_message(int number) { total = message.msg_iov->iov_base == input; }
+
+SCENE(a_signals_handler_finds_the_programs_own_message_header) {
+    message = (struct msghdr){.msg_iov = &(struct iovec){input, 1}, .msg_iovlen = 1};
+    int own = client("");
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = look_at_message}, NULL), ualarm(1000, 1000);
+    recvmsg(own, &message, 0), signal(SIGALRM, SIG_IGN);
+    EXPECT(total);
+}
+
 static int orders[2], receipts[2];
 static long *volatile visited;
 
@@ -101,6 +124,33 @@ SCENE(a_search_keeps_the_outer_lock_as_well_as_the_inner) {
         pthread_mutex_unlock(&account), write(own, "ok", 2);
     }
     EXPECT(is_dropped(own) && total == 1 && intrusions == 0);
+}
+
+static void *store_one(void *unused) {
+    read(orders[0], (char[1]){0}, 1), __atomic_store_n(&total, 1, __ATOMIC_RELAXED), write(receipts[1], "x", 1);
+    return unused;
+}
+
+SCENE(another_threads_equal_atomic_store_stays) {
+    pipe(orders), pipe(receipts), pthread_create(&(pthread_t){0}, NULL, store_one, NULL);
+    if (read(client("!"), input, 1) > 0) __atomic_store_n(&total, 1, __ATOMIC_RELAXED), await_visit(), crash();
+    EXPECT(total == 1);
+}
+
+SCENE(an_answered_request_that_changed_an_atomic_or_volatile_variable_runs_once) {
+    static volatile long pushed;
+    start_visitor(&total);
+    for (int is_atomic = 0, runs[2]; is_atomic < 2; is_atomic++) {
+        int own = client("\n!");
+        pipe(runs);
+        for (ssize_t length = read(own, input, 2), at = 0; at < length; at++) {
+            if (input[at] == '!') crash();
+            is_atomic ? (void)__atomic_add_fetch(&total, 1, __ATOMIC_RELAXED) : (void)pushed++;
+            unseen(SYS_write, runs[1], "x", 1);
+            if (write(own, "ok", 2) < 0) break;
+        }
+        EXPECT(is_dropped(own) && read(runs[0], input, sizeof input) == 1);
+    }
 }
 
 SCENE(an_answered_request_does_not_run_again_on_a_file) {

@@ -1,6 +1,7 @@
 /* An armed program that queues input for itself, drains it as a loop that waits for edges would, and prints how many
  * bytes it got. It has no bug. */
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/syscall.h>
@@ -20,6 +21,8 @@ static int drain_datagrams(void) {
     getsockname(own, (void *)&address, &(socklen_t){sizeof address});
     if (IS("signalled"))
         fcntl(own, F_SETFL, O_NONBLOCK | O_ASYNC);
+    else if (IS("ticking"))
+        poll(NULL, 0, 0);
     else
         epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, own, &(struct epoll_event){EPOLLIN | EPOLLET, {0}});
     if (IS("copied")) own = dup(own);
@@ -65,6 +68,6 @@ int main(int count, char **arguments) {
     shape = arguments[count - 1];
     cordon_contain_enable(true);
     cordon_arm(NULL, 0, true);
-    int (*volatile drain)(void) = IS("inherited") || IS("copied") || IS("signalled") ? drain_datagrams : drain_second_client;
+    int (*volatile drain)(void) = IS("inherited") || IS("copied") || IS("signalled") || IS("ticking") ? drain_datagrams : drain_second_client;
     printf("%d", drain());
 }

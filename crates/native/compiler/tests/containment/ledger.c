@@ -39,7 +39,9 @@ static struct entry *entries;
 static long total, counter, *on_main_stack;
 static volatile sig_atomic_t signals;
 static char *volatile old_block, *volatile huge, *volatile kept, *journal;
-static volatile size_t past_end = 24, journal_bytes = 1;
+static volatile size_t past_end = 24;
+static size_t journal_bytes = 1;
+static bool counts_plainly;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_rwlock_t rwlock = PTHREAD_RWLOCK_INITIALIZER;
 static int watcher, sink, watched_client = -1, visit;
@@ -74,7 +76,7 @@ static void add(void) {
     journal = realloc(journal, ++journal_bytes); // NOLINT
     strcat(journal, "+");
 #ifdef __OPTIMIZE__
-    __atomic_add_fetch(&counter, 1, __ATOMIC_RELAXED);
+    counts_plainly ? (void)counter++ : (void)__atomic_add_fetch(&counter, 1, __ATOMIC_RELAXED);
 #else
     counter++; /* Unoptimised code keeps the result of an atomic addition, which therefore closes the log. */
 #endif
@@ -209,6 +211,7 @@ static int run(struct client *client, char *steps) {
         else if (IS("allocate")) failed = !(kept = malloc(8));
         else if (IS("allocate-or-abort")) (kept = malloc(8)) ? (void)0 : abort();
         else if (IS("allocate-blindly")) *(kept = malloc(8)) = 1;
+        else if (IS("count-plainly")) counts_plainly = true;
         else if (IS("pop")) pop();
         else if (IS("get")) describe(client, &failed);
         else if (IS("ok")) reply(client, "ok\n", &failed);

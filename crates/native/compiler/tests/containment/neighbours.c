@@ -120,9 +120,9 @@ __attribute__((noinline)) static bool serve_once(int client) {
     long own_visits = 0;
     char steps[PAGE];
     long *volatile shared = &own_visits;
+    session_visits = shared; // NOLINT
     ssize_t length = read(client, steps, PAGE - 1);
     steps[length > 0 ? length : 0] = 0;
-    session_visits = shared; // NOLINT
     run(client, steps);
     if (own_visits) visits += own_visits;
     return length > 0; // NOLINT

@@ -48,6 +48,32 @@ SCENE(a_loop_that_reads_in_another_function_drops_and_names_the_attacker) {
     EXPECT(total == 0 && is_dropped(own) && is_named(own));
 }
 
+SCENE(an_attack_of_one_byte_is_found_though_a_failed_read_shuts_its_client_down) {
+    int own = client("!!");
+    TURN();
+    read(own, input, sizeof input) > 0 ? overrun(), total++ : shutdown(own, SHUT_RDWR);
+    TURN();
+    EXPECT(total == 0 && is_named(own));
+}
+
+SCENE(a_client_whose_requests_surround_anothers_attack_gets_both_replies) {
+    int own = client("\n\n"), attacker = client("");
+    TURN();
+    ssize_t length = receive(own);
+    commit();
+    if (write(own, "ok", 2) < 0) commit();
+    overrun(), write(attacker, "ok", 2);
+    EXPECT(length && write(own, "ok", 2) == 2 && !rig_named.ss_family);
+}
+
+SCENE(a_semaphore_that_serves_as_a_lock_ends_no_request) {
+    sem_t gate;
+    sem_init(&gate, 0, 1), sem_wait(&gate), sem_post(&gate);
+    int own = client("attack");
+    receive(own), sem_wait(&gate), sem_post(&gate), overrun();
+    EXPECT(is_dropped(own));
+}
+
 SCENE(a_client_that_leaves_in_the_same_turn_does_not_shield_an_attack) {
     int attacker = client("attack"), leaver = client("");
     close(peers[leaver]), poll(&(struct pollfd){leaver, POLLIN, 0}, 1, -1);
@@ -65,10 +91,11 @@ SCENE(a_worker_does_not_blame_the_client_of_an_earlier_job) {
     sem_t semaphore;
     int jobs[2];
     sem_init(&semaphore, 0, 2), pipe(jobs), write(jobs[1], "12", 2);
-    for (const char *queue = "cmsp"; *queue; queue++) {
+    for (const char *queue = "cmspu"; *queue; queue++) {
         int own = client("password");
         for (int job = 0; job < 2; job++) {
             if (*queue == 's') sem_wait(&semaphore);
+            else if (*queue == 'u') usleep(1);
             else if (*queue == 'p') read(jobs[0], input, 1);
             else {
                 pthread_mutex_lock(&mutex);

@@ -119,6 +119,10 @@ fn work_that_was_acknowledged_stays_done() {
 fn answered_requests_in_the_same_read_are_done_again_exactly() {
     for mode in ["loop", "threads"] {
         let mut server = Server::ledger(mode);
+        if mode == "threads" {
+            // Another thread could see an atomic counter go back.
+            server.connect().ask("count-plainly ok");
+        }
         let answered = "lock add unlock careless-ok\nadd careless-ok";
         let attack = format!("{answered}\nadd overrun\nadd ok\nadd ok\nadd ok");
         assert_eq!(server.attack(&attack), ("ok\nok\n".into(), How::Rewound), "{mode}");
