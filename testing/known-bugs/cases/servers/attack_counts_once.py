@@ -7,6 +7,7 @@ Before the fix: each use of the block counted, and so did each run.
 """
 
 import re
+import time
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
@@ -29,8 +30,10 @@ REPLIES_FIRST = MAIN.replace(REPLY, "").replace("LLVMFuzzerTestOneInput(", REPLY
 ATTACKS = {"work": b"WORK now", "do_NAME": b"NAME " + b"x" * 60}
 
 
-def counted(host, function):
-    return sum(map(int, re.findall(rf'"event":"block".*"function":"{function}".*"count":(\d+),', host.said())))
+def counted(host, function, since_us):
+    """The rig's own checks of the attacks are blocked and logged too, before the server starts."""
+    lines = re.findall(rf'"event":"block".*"function":"{function}".*"count":(\d+),"at_us":(\d+)', host.said())
+    return sum(int(count) for count, at_us in lines if int(at_us) >= since_us)
 
 
 @fixed_bug("contain-7")
@@ -39,11 +42,12 @@ def case():
     for attack in ATTACKS.values():
         fleet.confirm(attack)
     host = fleet.split()[1][0]
+    started_us = time.time_ns() // 1000
     server = Server(host, service)
     wait_for(lambda: [it["signatures"] for it in host.status().get("servers", [])] == [2])
     assert all(server.serves(attack) for attack in [*ATTACKS.values()] * 3)
-    wait_for(lambda: all(counted(host, function) >= 3 for function in ATTACKS))
+    wait_for(lambda: all(counted(host, function, started_us) >= 3 for function in ATTACKS))
     server.process.kill()
     wait_for(lambda: host.status().get("servers") == [])
     for function in ATTACKS:
-        expect(counted(host, function) == 3, f"each attack on {function} counts once")
+        expect(counted(host, function, started_us) == 3, f"each attack on {function} counts once")
