@@ -186,8 +186,9 @@ impl Agent {
 
     fn frame(&mut self) -> Option<Vec<u8>> {
         let mut length = [0; 4];
-        if self.0.read(&mut length[..1]).unwrap() == 0 {
-            return None;
+        match self.0.read_exact(&mut length[..1]) {
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => return None,
+            outcome => outcome.unwrap(),
         }
         self.0.read_exact(&mut length[1..]).unwrap();
         let mut body = vec![0; u32::from_le_bytes(length) as usize];
