@@ -53,5 +53,5 @@ A freed block is the same: its bytes cannot be kept for ever, and [made-up ones 
 
 `containment/spilling.rs` holds the sizes from both sides, and `leaking.rs` the rule for freed blocks.
 
-**Replies that vary.** If an attack shares a read with requests that were answered, those run again, and the worker ends unless their replies are the same. A reply that follows the opening of a log, or of a file in `/proc`, `/sys` or `/dev`, therefore takes a new checkpoint.
-Doing so after every reading of the clock or `rand` would fail the many servers that ignore a failed reply. Giving the second run the first one's values is not built. `containment/rewinding.rs` has the expected failure.
+**Replies that vary.** If an attack shares a read with requests that were answered, those [may run again](../decisions/when-work-commits.md), and the worker ends unless their replies are the same. The second run therefore gets the first one's readings of clocks and of `rand`.
+`an_attack_is_undone_behind_a_reply_with_a_random_number` holds that. A reply with the processor's own clock, or a new block's address, still ends the worker.

@@ -4,6 +4,8 @@ Once a fault is stopped, the server is rewound to the read that began the reques
 could have seen. Where that leaves nothing to go back to, there are five narrower means, and then the worker ends. A hook is optional. With their recipes,
 nginx and Redis lost none of their other clients' requests on the ten planted bugs. Without its hook, an attacker who adapts [can still end Redis](#redis-without-its-hook).
 
+[A later decision](when-work-commits.md) says when work is committed, and has made failing a reply a last resort.
+
 ## The problem
 
 A check stops the bad access, and leaves the thread in the middle of a request. Two prototypes tried what to do next, with 100 attacks a second for 5 s

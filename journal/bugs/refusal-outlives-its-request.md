@@ -1,0 +1,13 @@
+# A failed allocation reaches other requests
+
+Ids: undo-23, undo-30. Fixed.
+
+**Found by** an independent test of containment.
+
+**How it showed.** Ten acknowledged `SET`s around an attack were lost as out of memory. A worker thread's later `exit(0)` became status 86, with nothing saved.
+
+**Cause.** The allocation's whole site was refused, and only a socket's read forgot the refusal.
+
+**The fix.** One numbered allocation is refused, and that is taken back if the fault recurs or the program gives up. Any wait forgets it, and `exit(0)` always goes ahead.
+
+**Test.** Four scenes of `containment/remedies.c`.
