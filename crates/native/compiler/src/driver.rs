@@ -56,6 +56,8 @@ const EXEMPTIONS: [&str; 6] = [
 ];
 /// Shared libraries find the runtime by these symbols.
 const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";
+/// The runtime's `tls_filters.c` watches the program's own calls of these.
+const WRAPS: &str = "-Wl,--wrap=BIO_ctrl,--wrap=BIO_push";
 
 const STOPS_BEFORE_LINKING: [&str; 6] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"];
 const LINKS_NO_PROGRAM: [&str; 7] =
@@ -154,7 +156,7 @@ pub fn command(
     clang.args(options);
     // The runtime comes after the user's archives, or its weak functions would keep theirs from being linked.
     if let Some(runtime) = runtime {
-        clang.arg("-Xlinker").arg(runtime).arg(EXPORTS);
+        clang.arg("-Xlinker").arg(runtime).args([EXPORTS, WRAPS]);
     }
     clang.arg("--start-no-unused-arguments").args(AFTER);
     clang.arg("--end-no-unused-arguments").args(files);

@@ -55,13 +55,22 @@ pub enum Event {
     Datagram { peer: u32, listener: u16, bytes: Bytes },
     /// This much time passes.
     Pause { ns: u64 },
-    /// The next random bytes that the server asks the system for.
+    /// The next random bytes that the server asks the system for, or [a note](Self::note_kind).
     Random { bytes: Bytes },
 }
 
 impl Event {
     /// As a datagram's `listener`, this means each datagram socket that the server has not bound.
     pub const UNBOUND: u16 = u16::MAX;
+    /// The kind of the note which says that a client is not on the server's own host.
+    pub const ORIGIN_NOTE: u8 = b'o';
+
+    /// A *note* follows a connection's opening, and tells the build's replay library something that the bytes do not,
+    /// such as the protocol that TLS agreed on. `cordon_notes.h` lists the kinds.
+    pub fn note_kind(&self) -> Option<u8> {
+        let Self::Random { bytes } = self else { return None };
+        bytes.strip_prefix(b"cordon note 1")?.first().copied()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

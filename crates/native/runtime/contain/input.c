@@ -1,5 +1,6 @@
 /* Wrappers that record what the program reads, and fail its reads from a connection that was dropped. */
 #include <errno.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/random.h>
 #include <unistd.h>
@@ -29,7 +30,7 @@ static ssize_t refuse(int descriptor) {
 
 /* Random bytes matter to a replay only if a request asked for them. OpenSSL's make keys. */
 static void note_random(const struct iovec *parts, ssize_t length) {
-    if (cordon_contain_enabled && length > 0 && cordon_serving.connection && !inside_tls)
+    if (cordon_contain_enabled && length > 0 && !inside_tls && (cordon_serving.connection || cordon_record_has_newcomer()))
         cordon_record(CORDON_RANDOM, -1, parts, length);
 }
 
@@ -187,6 +188,30 @@ WRAPPER ssize_t getrandom(void *buffer, size_t capacity, unsigned flags) {
     return result;
 }
 
+/* The C library's other sources bypass that wrapper. Only the program's own calls are recorded, because a shared
+ * library such as OpenSSL seeds its keys in this way. */
+extern const char __executable_start[], _etext[];
+#define IS_OWN_CALL ((uintptr_t)__builtin_return_address(0) - (uintptr_t)__executable_start < (uintptr_t)(_etext - __executable_start))
+
+WRAPPER int getentropy(void *buffer, size_t length) {
+    int result = NEXT(getentropy)(buffer, length);
+    if (!result && IS_OWN_CALL) note_random(&(struct iovec){buffer, length}, (ssize_t)length);
+    return result;
+}
+
+#if __GLIBC_PREREQ(2, 36)
+WRAPPER void arc4random_buf(void *buffer, size_t length) {
+    NEXT(arc4random_buf)(buffer, length);
+    if (IS_OWN_CALL) note_random(&(struct iovec){buffer, length}, (ssize_t)length);
+}
+
+WRAPPER uint32_t arc4random(void) {
+    uint32_t number = NEXT(arc4random)();
+    if (IS_OWN_CALL) note_random(&(struct iovec){&number, sizeof number}, sizeof number);
+    return number;
+}
+#endif
+
 /* A connection is recorded as it arrives until OpenSSL first decrypts some of it, so a fault in a handshake
  * has its input. From then on it is a new connection, of plaintext. */
 static void note_plaintext(void *session, void *buffer, size_t length, uint8_t kind) {
@@ -199,6 +224,7 @@ static void note_plaintext(void *session, void *buffer, size_t length, uint8_t k
         entry->connection = cordon_new_connection_number();
         entry->forgotten = false;
         entry->kept_weight = 0;
+        if (entry->role == ROLE_CLIENT) cordon_record_handshake(descriptor, session);
     }
     serve(descriptor, entry);
     cordon_serving.has_peeked = kind == RECORD_PEEKED;
@@ -252,4 +278,11 @@ WRAPPER int SSL_peek_ex(void *session, void *buffer, size_t capacity, size_t *le
     inside_tls = false;
     if (result > 0) note_plaintext(session, buffer, *length, RECORD_PEEKED);
     return result;
+}
+
+void cordon_filter_reads(void) { inside_tls = true; }
+
+void cordon_filter_has_read(void *session, void *buffer, size_t length) {
+    inside_tls = false;
+    if (session && cordon_contain_enabled) note_plaintext(session, buffer, length, CORDON_DATA);
 }

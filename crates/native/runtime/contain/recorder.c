@@ -23,6 +23,7 @@ enum {
      * so a client that has made many requests goes before one that is sending a single long one. */
     READ_WEIGHT = 4096,
 };
+static const uint64_t GREETING_NS_MAX = 100000000;
 static const uint64_t LOCK_WAIT_NS_MAX = 2000000000;
 
 /* `lists` has the kept input, the older half and the newer half, so it is in order of time. */
@@ -32,6 +33,7 @@ static bool locked;
 static bool broken;
 static __thread bool inside;
 static uint64_t started_ns;
+static uint64_t accepted_ns;
 /* The client that this thread has dropped, until the thread waits or hears from another. */
 static __thread uint32_t offender;
 
@@ -180,6 +182,7 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
         header.dialled = entry->role == ROLE_BACK_END;
     }
     if (is_datagram(&header) || (kind != CORDON_RANDOM && header.connection != offender)) offender = 0;
+    bool is_newcomer = kind == CORDON_OPEN && !header.dialled;
     /* A later piece would be taken for another peek. */
     if (kind == RECORD_PEEKED && length > PAYLOAD_BYTES_MAX) length = PAYLOAD_BYTES_MAX;
     int saved_errno = errno;
@@ -187,6 +190,7 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
     if (lists[KEPT].bytes || reserve()) {
         header.time_ns = now_ns(CLOCK_MONOTONIC);
         cordon_serving.recorded_ns = header.time_ns;
+        if (is_newcomer) __atomic_store_n(&accepted_ns, header.time_ns, __ATOMIC_RELAXED);
         size_t done = 0;
         do {
             header.length = length - done < PAYLOAD_BYTES_MAX ? length - done : PAYLOAD_BYTES_MAX;
@@ -198,6 +202,11 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
     }
     unlock();
     errno = saved_errno;
+    if (is_newcomer) cordon_record_origin(descriptor);
+}
+
+bool cordon_record_has_newcomer(void) {
+    return now_ns(CLOCK_MONOTONIC) - __atomic_load_n(&accepted_ns, __ATOMIC_RELAXED) < GREETING_NS_MAX;
 }
 
 void cordon_record_withdraw(int descriptor, uint64_t input_ns) {

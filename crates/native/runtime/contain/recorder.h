@@ -23,6 +23,8 @@ enum {
     /* Input that was looked at and left queued. It counts only until reads have had all of it again. */
     RECORD_PEEKED = 253,
     RECORD_PEEKED_DATAGRAM = 252,
+    /* See `cordon_notes.h`. */
+    RECORD_NOTE = 251,
 };
 
 /* `length` bytes of payload follow. */
@@ -32,7 +34,7 @@ struct record {
     uint32_t length;
     int descriptor;
     uint16_t listener;
-    uint8_t kind; /* An `enum cordon_event_kind`, or one of the four above. */
+    uint8_t kind; /* An `enum cordon_event_kind`, or one of those above. */
     bool tls : 1;
     bool dialled : 1;
 };
@@ -61,6 +63,14 @@ static inline struct record *record_at(const struct records *records, size_t off
 
 /* Records an event on a descriptor, whose payload is the first `length` bytes of `parts`. */
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
+/* These record a client's notes. */
+void cordon_record_origin(int descriptor);
+void cordon_record_handshake(int descriptor, const void *session);
+/* These come before and after a read through OpenSSL's filter for a chain of BIOs. */
+void cordon_filter_reads(void);
+void cordon_filter_has_read(void *session, void *buffer, size_t length);
+/* Whether the process has only just accepted a client, which a thread that has read nothing may be greeting. */
+bool cordon_record_has_newcomer(void);
 /* See `cordon_drop`. */
 void cordon_record_withdraw(int descriptor, uint64_t input_ns);
 /* Says that this thread has finished with the client that it dropped, so a later fault may be anyone's. */

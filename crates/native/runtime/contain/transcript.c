@@ -105,7 +105,8 @@ static void put_record(struct writer *writer, const struct record *record) {
         if (name->what == CONNECTION) put_event(writer, opening, NULL);
     }
     if (record->kind == CORDON_OPEN) return;
-    event.connection = name ? name->number : 0;
+    if (record->kind == RECORD_NOTE) event.kind = CORDON_RANDOM;
+    else event.connection = name ? name->number : 0;
     event.listener = is_datagram(record) ? record->listener : 0;
     put_event(writer, event, record + 1);
 }

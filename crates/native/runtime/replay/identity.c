@@ -104,6 +104,18 @@ EXPORTED ssize_t getrandom(void *bytes, size_t size, unsigned flags) {
     return (ssize_t)size;
 }
 
+ssize_t __read(int descriptor, void *bytes, size_t size);
+
+/* A file stands in for /dev/urandom, except while the transcript has bytes for it. */
+EXPORTED ssize_t read(int descriptor, void *bytes, size_t size) {
+    enum { URANDOM = 0x109 };
+    struct stat status;
+    if (!world || world->random_taken >= world->random_length || fstat(descriptor, &status) || status.st_rdev != URANDOM)
+        return __read(descriptor, bytes, size);
+    fill_random(bytes, size);
+    return (ssize_t)size;
+}
+
 /* This is `std::random_device::_M_getval`, which would ask the processor. */
 EXPORTED unsigned random_device_value(void) __asm__("_ZNSt13random_device9_M_getvalEv");
 

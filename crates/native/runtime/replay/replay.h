@@ -24,6 +24,7 @@
 #include <time.h>
 #include <ucontext.h>
 
+#include "cordon_notes.h"
 #include "wire.h"
 
 #define EXPORTED __attribute__((visibility("default")))
@@ -148,6 +149,11 @@ void cancel_alarm(void);
 
 /* ---- sockets.c */
 
+struct bytes {
+    const uint8_t *start;
+    size_t length;
+};
+
 struct virtual_socket {
     uint64_t inode;
     uint64_t twin; /* The other end's inode, if the server made this with `socketpair`. */
@@ -155,7 +161,14 @@ struct virtual_socket {
     int awaited_by; /* The process that has told the supervisor that it waits for a client here. */
     uint16_t family, port, peer_port;
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
-    bool datagrams, plaintext, handshaken;
+    bool datagrams, dialled, plaintext, handshaken;
+    struct bytes notes;
+    /* What a skipped handshake has led to. */
+    struct {
+        char *name;
+        void *certificate, *session;
+        uint16_t record_left;
+    } tls;
     bool mapped; /* Whether its peer has an IPv4 address, which an IPv6 socket must show as such. */
     struct socket_option {
         int16_t level, name, size;
@@ -164,6 +177,10 @@ struct virtual_socket {
 };
 
 struct virtual_socket *socket_of(long descriptor);
+/* Gives a connection that has just been accepted the notes that came with it. */
+void take_notes(struct virtual_socket *connection);
+/* The result is empty if there is no such note. */
+struct bytes note_of(const struct virtual_socket *connection, enum cordon_note_kind kind);
 /* Gives `socket` a new pair of kernel sockets, and returns the server's end. */
 long open_socket(struct virtual_socket *socket, int flags);
 /* Tells the supervisor of the listeners, in the order of their making. */

@@ -67,12 +67,17 @@ void note_wait_for(long descriptor) {
     tell(MESSAGE_WAITING, RAW(getpid), (uint64_t)socket->datagrams << 32 | socket->address_hash, -1);
 }
 
-/* Every address is on the loopback interface, where a server's access rules are usually the most lenient. */
+/* Unless a note says otherwise, an address is 127.0.0.1 or ::1, for which a server's access rules are usually the most
+ * lenient. The others are long, since a server may have too little room for their text. */
 static long write_address(const struct virtual_socket *socket, uint16_t port, long out, long size_pointer) {
     socklen_t *size = (socklen_t *)size_pointer;
-    const struct sockaddr_in four = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {0}};
+    static const uint32_t made_up[] = {INADDR_LOOPBACK, 0x7f646464, 0x0a646464, 0xc63364c8, 0xc63364c8};
+    const struct bytes note = note_of(socket, CORDON_NOTE_ORIGIN);
+    const uint8_t origin = note.length && *note.start <= CORDON_FROM_IPV6 && port == socket->peer_port ? *note.start : 0;
+    const struct sockaddr_in four = {AF_INET, htons(port), {htonl(made_up[origin])}, {0}};
     struct sockaddr_in6 six = {AF_INET6, htons(port), 0, IN6ADDR_LOOPBACK_INIT, 0};
-    if (socket->mapped) six.sin6_addr.s6_addr32[2] = htonl(0xffff), six.sin6_addr.s6_addr32[3] = four.sin_addr.s_addr;
+    if (socket->mapped || origin) six.sin6_addr.s6_addr32[2] = htonl(0xffff), six.sin6_addr.s6_addr32[3] = four.sin_addr.s_addr;
+    if (origin == CORDON_FROM_IPV6) memset(&six.sin6_addr, 0x11, sizeof six.sin6_addr), six.sin6_addr.s6_addr32[0] = htonl(0x20010db8);
     const struct sockaddr_nl routing = {.nl_family = AF_NETLINK};
     const sa_family_t local = AF_UNIX;
     const void *address = &local;
@@ -147,6 +152,7 @@ static long answer_accept(const struct call *call) {
     struct virtual_socket *connection = remember((struct virtual_socket){
         .inode = inode_of(received[0]), .family = listener->family, .port = listener->port,
         .peer_port = FIRST_CLIENT_PORT + sockets_made % CLIENT_PORTS, .plaintext = plaintext});
+    take_notes(connection);
     memcpy(connection->options, listener->options, sizeof listener->options);
     const long flags = call->number == SYS_accept4 ? call->args[3] : 0;
     if (flags & SOCK_NONBLOCK) RAW(fcntl, received[0], F_SETFL, O_NONBLOCK);
@@ -170,7 +176,7 @@ static long answer_connect(const struct call *call) {
             if (!dials) return is_unknown_back_end((void *)call->args[1]) ? -ENOSYS : -ECONNREFUSED;
         } while (!__atomic_compare_exchange_n(&world->dials, &dials, dials - 1, true, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
         /* Nobody could answer a real handshake with a back end. */
-        socket->plaintext = true;
+        socket->plaintext = socket->dialled = true;
         tell(MESSAGE_DIALLED, 0, socket->inode, -1);
     }
     socket->mapped = ((const struct sockaddr *)call->args[1])->sa_family == AF_INET;

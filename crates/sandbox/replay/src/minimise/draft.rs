@@ -71,7 +71,7 @@ impl Draft {
             }
             _ => (None, events),
         };
-        let mut draft = Self::new(with_prompt_answers(events));
+        let mut draft = Self::new(with_tokens_of_tls_greetings(&with_prompt_answers(events)));
         draft.set_manner(Manner::AsRead);
         let kinds = [Owner::Connection, Owner::BackEnd, Owner::Peer];
         let served = served.into_iter().flat_map(|number| kinds.map(|kind| kind(number)));
@@ -96,7 +96,7 @@ impl Draft {
 
     pub fn plain_events_of(&self, owner: Owner) -> Kept {
         let events = self.by_owner[&owner].iter().copied();
-        events.filter(|at| !matches!(self.events[*at], Event::Random { .. })).collect()
+        events.filter(|at| !is_random(&self.events[*at])).collect()
     }
 
     pub fn is_pause(&self, at: usize) -> bool {
@@ -212,6 +212,26 @@ fn with_prompt_answers(events: &[Event]) -> Vec<Event> {
         run.sort_by_key(is_pause);
     }
     events
+}
+
+/// A TLS connection's opening is recorded at its first read, so the random bytes just before it may have been for its
+/// greeting. They are repeated after its notes.
+fn with_tokens_of_tls_greetings(events: &[Event]) -> Vec<Event> {
+    let (mut all, mut previous) = (Vec::new(), &[][..]);
+    for step in events.chunk_by(|_, next| is_answer(next)) {
+        all.extend_from_slice(step);
+        if matches!(step[0], Event::Open { tls: true, .. }) {
+            all.extend(previous.iter().filter(|it| is_random(it)).cloned());
+        }
+        if !matches!(step[0], Event::Pause { .. }) {
+            previous = step;
+        }
+    }
+    all
+}
+
+fn is_random(event: &Event) -> bool {
+    matches!(event, Event::Random { .. }) && event.note_kind().is_none()
 }
 
 /// Random bytes belong to the client whose event made the server ask for them.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cordon_native::Clock;
 
 use super::draft::{CALLERS_MAX, Kept, Manner, Owner};
-use super::{Clients, GaveUp, Search, Trial};
+use super::{GaveUp, Search, Trial};
 
 /// A client with more events than this is replayed whole only if the fault does not come otherwise.
 const QUIET_EVENTS_MAX: usize = 32;
@@ -24,6 +24,15 @@ const GREETING_READS_MAX: usize = 4;
 const COSTLY_EVENTS_MAX: usize = 2;
 
 type Found = Result<Option<Kept>, GaveUp>;
+
+/// The stages of a search, each of which tries only what the earlier ones have not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    /// Most attacks are one connection, whatever the time and the random bytes.
+    Suspects,
+    Near,
+    All,
+}
 
 /// How much of each client is replayed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,19 +54,20 @@ fn first_found<T>(
 }
 
 impl Search<'_> {
-    pub(super) fn find(&mut self, clock: Clock, clients: Clients) -> Found {
-        // Most attacks are one connection, whatever the time and the random bytes.
-        let found = first_found(self.draft.suspects.clone(), |it| self.find_alone(it))?;
-        if found.is_some() || clients == Clients::Last || self.draft.suspects.is_empty() {
-            return Ok(found);
+    pub(super) fn find(&mut self, clock: Clock, reach: Reach) -> Found {
+        if reach == Reach::Suspects || self.draft.suspects.is_empty() {
+            return first_found(self.draft.suspects.clone(), |it| self.find_alone(it));
         }
         self.draft.clock = clock;
         let mut seen = BTreeSet::from([Owner::Nobody]);
         let owners = self.draft.suspects.iter().chain(self.draft.owners.iter().rev());
         let recent = Vec::from_iter(owners.copied().filter(|owner| seen.insert(*owner)));
+        if reach == Reach::All {
+            return self.find_company(&recent, reach);
+        }
         let callers = recent.iter().filter(|it| it.is_client()).take(FEW_CLIENTS);
         match first_found(callers, |it| self.find_with_replies(*it))? {
-            None => self.find_company(&recent),
+            None => self.find_company(&recent, reach),
             found => Ok(found),
         }
     }
@@ -67,7 +77,9 @@ impl Search<'_> {
             return Ok(None);
         }
         let events = self.draft.plain_events_of(client);
-        let opening = usize::from(self.draft.opens(events[0]));
+        let is_opening =
+            |at: usize| self.draft.opens(at) || self.draft.events[at].note_kind().is_some();
+        let opening = events.iter().take_while(|at| is_opening(**at)).count();
         let is_worth_trying = |tail: &usize| events.len() > QUIET_EVENTS_MAX.max(4 * tail);
         let tails = TAILS.into_iter().filter(is_worth_trying);
         let parts =
@@ -121,7 +133,7 @@ impl Search<'_> {
         Ok(None)
     }
 
-    fn find_company(&mut self, recent: &[Owner]) -> Found {
+    fn find_company(&mut self, recent: &[Owner], reach: Reach) -> Found {
         let (draft, last) = (&self.draft, recent[0]);
         let dial = if last.is_back_end() { draft.by_owner[&last][0] } else { 0 };
         let callers = draft.owners[..dial].iter().rev().filter(|owner| **owner != Owner::Nobody);
@@ -133,6 +145,7 @@ impl Search<'_> {
         let (quiet, busy): (Vec<_>, Vec<_>) = others.iter().copied().partition(is_quiet);
         let (near, far) = quiet.split_at(quiet.len().min(WINDOW_CLIENTS - suspects.len()));
         plans.push(([suspects, near].concat(), 1, Extent::Ends));
+        let near_plans = plans.len();
         if !suspects.iter().all(is_quiet) {
             plans.push(([suspects, near].concat(), 1, Extent::Whole));
         }
@@ -144,6 +157,8 @@ impl Search<'_> {
         if !busy.is_empty() {
             plans.push((recent.to_vec(), FEW_CLIENTS, Extent::Whole));
         }
+        let further = plans.split_off(near_plans);
+        let plans = if reach == Reach::Near { plans } else { further };
         first_found(plans, |(set, count, extent)| self.widen(&set, count, extent))
     }
 

@@ -12,11 +12,12 @@ mod thin;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use cordon_native::{Abstention, BugName, Clock, Fault, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Clock, Event, Fault, Transcript, Verdict};
 
 use crate::Sandbox;
 use crate::sandbox::Progress;
 use draft::Draft;
+use find::Reach;
 
 /// The most processor time for one replay.
 const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
@@ -76,12 +77,25 @@ pub(crate) fn minimise_for(
     clients: Clients,
     deadline: Instant,
 ) -> Option<Transcript> {
-    let (answered, masked, failures) = Default::default();
-    let (draft, replays_left) = (Draft::of_recording(&recording.events), usize::MAX);
-    let mut search =
-        Search { sandbox, draft, is_wanted, deadline, replays_left, answered, masked, failures };
-    let kept = search.find(recording.clock, clients).ok()??;
-    search.thin(kept).ok()
+    // A replay's client has a made-up address, which the server's access rules may refuse. So it is first a local one.
+    let mut local = recording.events.clone();
+    local.retain(|event| event.note_kind() != Some(Event::ORIGIN_NOTE));
+    let remote = Some(&recording.events).filter(|it| it.len() > local.len());
+    let search = |events: &Vec<Event>| {
+        let (answered, masked, failures) = Default::default();
+        let (draft, replays_left) = (Draft::of_recording(events), usize::MAX);
+        Search { sandbox, draft, is_wanted, deadline, replays_left, answered, masked, failures }
+    };
+    let mut searches = Vec::from_iter([&local].into_iter().chain(remote).map(search));
+    let reaches = [Reach::Suspects, Reach::Near, Reach::All];
+    for reach in reaches.into_iter().take(if clients == Clients::Last { 1 } else { usize::MAX }) {
+        for nth in 0..searches.len() {
+            if let Some(kept) = searches[nth].find(recording.clock, reach).ok()? {
+                return searches.swap_remove(nth).thin(kept).ok();
+            }
+        }
+    }
+    None
 }
 
 /// The last client's input by itself, with no clock and no random bytes.

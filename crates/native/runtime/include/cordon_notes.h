@@ -1,0 +1,31 @@
+/* A *note* tells a replay something about a connection that its bytes do not.
+ *
+ * Notes follow the connection's opening, each as a CORDON_RANDOM event. Any version's supervisor hands such events to
+ * the build's own replay library unread, so all hosts replay them alike. No client can write one. */
+#ifndef CORDON_NOTES_H
+#define CORDON_NOTES_H
+
+#include <stdint.h>
+
+#define CORDON_NOTE_MARK "cordon note 1"
+
+enum cordon_note_kind {
+    CORDON_NOTE_ORIGIN = 'o',      /* One byte, an `enum cordon_origin`. */
+    CORDON_NOTE_SERVER_NAME = 'n', /* The host that the client asked TLS for. */
+    CORDON_NOTE_PROTOCOL = 'p',    /* What ALPN agreed on. */
+    CORDON_NOTE_CERTIFICATE = 'c', /* The client's, in DER form. */
+};
+
+/* A transcript holds no address, so a replay makes up one of the same kind. */
+enum cordon_origin { CORDON_FROM_LOCALHOST, CORDON_FROM_LOOPBACK, CORDON_FROM_PRIVATE, CORDON_FROM_PUBLIC, CORDON_FROM_IPV6 };
+
+enum { CORDON_NOTE_BYTES_MAX = 4096 };
+
+/* `length` bytes follow. */
+struct cordon_note {
+    char mark[sizeof CORDON_NOTE_MARK - 1];
+    uint8_t kind;
+    uint16_t length;
+};
+
+#endif

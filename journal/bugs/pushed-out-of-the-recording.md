@@ -1,0 +1,13 @@
+# An attacker can keep its attack from being signed
+
+Ids: K6. Open.
+
+**Found by** a review of the journal.
+
+**How it showed.** Input of a closed connection is forgotten after 2 MB more, so a flood between the halves of an attack loses the first. An attack that needs thousands of different reads can also [outlast the search](../decisions/minimiser.md).
+
+**Cause.** The recording and the search are bounded, and the attacker chooses the input.
+
+**Fix.** None was tried. Any bound can be outrun.
+
+**Test.** `recordings/pushed_out_of_the_recording.py` in `testing/known-bugs/cases`.

@@ -1,0 +1,27 @@
+"""No read or write fails in a replay, so a bug on an error path gets no signature.
+
+Trigger: the client resets its connection.
+Control: the same server's plain bug is signed.
+Expected failure: the detector sees the fault, and it gets no signature.
+"""
+
+import socket
+import struct
+
+from rig.recordings import Detector
+from rig.verdict import expect, open_bug
+
+SERVE = r"""
+    write(client, "ok", 2);
+    if (read(client, line + 100, 1) < 0) second_bug(line);
+"""
+
+
+@open_bug("verdict-7")
+def case():
+    detector = Detector(SERVE)
+    with detector.connect() as client:
+        client.sendall(b"x" * 40)
+        assert client.recv(2) == b"ok"
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    expect(detector.signs_second_bug(), "the attack that needs a reset is signed")
