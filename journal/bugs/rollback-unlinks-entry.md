@@ -8,4 +8,4 @@ An independent test of the operator's tools found it. A bug was revoked and allo
 
 **Fix.** Upgrades record the moves of allowed bugs too. Where two names are known already, the upgrade links the entry for overrides, repeats its observation, and revokes the other name if the revocation is the later word. No command revokes an allowed name, so that one is confirmed first, and blocks for a moment on its own build. Among builds that shared their signatures, one that stands outweighs one that was allowed.
 
-**Test.** `testing/known-bugs/cases/upgrades/rollback_after_allow.py`.
+**Test.** `testing/known-bugs/cases/upgrades/rollback_after_allow.py`, and `signature_that_came_back.py` beside it.

@@ -7,6 +7,7 @@
 
 mod arming;
 mod fault;
+pub mod identity;
 pub mod link;
 mod name;
 mod sites;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arming::Table;
 use crate::fault::Fault;
+use crate::identity::Identity;
 use crate::name::BugName;
 use crate::transcript::TRANSCRIPT_BYTES_MAX;
 
@@ -54,6 +55,23 @@ pub enum Hello {
         program: [u8; 32],
         detect: Detect,
     },
+}
+
+impl Hello {
+    /// A sidecar's first frame. The hash of the libraries follows the message, where an agent of 0.2.0 ignores it.
+    pub fn frame(
+        service: String,
+        Identity { program, libraries }: Identity,
+        detect: Detect,
+    ) -> Vec<u8> {
+        frame(&(Self::V1 { service, program, detect }, libraries))
+    }
+
+    pub fn parse(body: &[u8]) -> std::io::Result<(String, Identity, Detect)> {
+        let (Self::V1 { service, program, detect }, libraries) =
+            parse(body).or_else(|_| parse(body).map(|it| (it, None)))?;
+        Ok((service, Identity { program, libraries }, detect))
+    }
 }
 
 /// What became of a fault. The numbers are those of `enum cordon_outcome`.

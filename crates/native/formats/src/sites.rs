@@ -75,10 +75,12 @@ pub struct Sites {
     allocators: BTreeSet<String>,
 }
 
+pub(crate) const SITES_SECTION: &str = "cordon_sites";
+
 impl Sites {
     pub fn read(elf: &[u8]) -> Result<Self, SitesError> {
         let file = object::File::parse(elf).map_err(|_| SitesError::NotElf)?;
-        let section = file.section_by_name("cordon_sites").ok_or(SitesError::NoTable)?;
+        let section = file.section_by_name(SITES_SECTION).ok_or(SitesError::NoTable)?;
         let mut rest = section.data().map_err(|_| SitesError::Damaged)?;
         let mut sites = Self::default();
         while !rest.is_empty() {

@@ -21,6 +21,7 @@ mod saved;
 mod sidecar;
 mod signals;
 mod standby;
+mod successor;
 mod table;
 mod title;
 

@@ -12,6 +12,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
+use cordon_native::identity::{hash_libraries, loader_of};
 use object::{Object, ObjectSection};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
@@ -59,7 +60,7 @@ impl Run {
         let (name, arguments) = self.command.split_first().expect("the program is required");
         let program = which::which(name)
             .with_context(|| format!("cannot find an executable named {}", name.display()))?;
-        let digest = check_program(&program)?;
+        let (digest, loader) = check_program(&program)?;
 
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let table = File::from(memfd_create("cordon-table", flags)?);
@@ -73,6 +74,13 @@ impl Run {
         sidecar.arg(std::path::absolute(&self.link.api)?);
         if let Some(choice) = self.link.detect.and_then(|choice| choice.to_possible_value()) {
             sidecar.args(["--detect", choice.get_name()]);
+        }
+        // If the loader cannot list them, it says why when the program starts.
+        let hash = |loader: PathBuf| {
+            signals::with_exit_statuses(|| hash_libraries(&loader, &program, ".".as_ref())).ok()
+        };
+        if let Some(libraries) = loader.and_then(hash) {
+            sidecar.args(["--libraries", &blake3::Hash::from(libraries).to_hex()]);
         }
         sidecar.args(["--", &self.link.name]);
         sidecar.stdin(table.try_clone()?).stdout(mailbox.try_clone()?);
@@ -93,15 +101,15 @@ impl Run {
     }
 }
 
-/// Returns the executable's hash, if it has a runtime that reads this version's table.
-fn check_program(path: &Path) -> Result<blake3::Hash> {
+/// Returns the executable's hash and its loader, if it has a runtime that reads this version's table.
+fn check_program(path: &Path) -> Result<(blake3::Hash, Option<PathBuf>)> {
     let shown = path.display();
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {shown}"))?;
     let section = |elf: object::File| {
         elf.section_by_name(FORMAT_SECTION).map(|it| it.data().is_ok_and(|data| data == FORMAT))
     };
     match object::File::parse(&*bytes).ok().and_then(section) {
-        Some(true) => Ok(blake3::hash(&bytes)),
+        Some(true) => Ok((blake3::hash(&bytes), loader_of(&bytes))),
         Some(false) => bail!("{shown} was built by another version of `cordon cc`; build it again"),
         None => bail!(
             "{shown} was not built with `cordon cc`, so it cannot be protected; build it with \

@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
+use cordon_native::identity::Identity;
 use cordon_native::link::{self, Armed, Detect, Hello, SIGN_OF_LIFE_EVERY, ToAgent, ToSidecar};
 use cordon_native::{BugName, Table};
 use nix::sys::signal::{SigSet, Signal};
@@ -22,6 +23,7 @@ use crate::mailbox::Mailbox;
 use crate::processes;
 use crate::run::{Choice, Link, leave_at};
 use crate::standby::{self, Predecessor, Role};
+use crate::successor::Executable;
 use crate::table::TableWriter;
 
 /// How long a server's start waits for a stuck agent. It then starts with the table on the disk.
@@ -52,6 +54,8 @@ pub struct Sidecar {
     link: Link,
     #[arg(long)]
     program: blake3::Hash,
+    #[arg(long)]
+    libraries: Option<blake3::Hash>,
 }
 
 struct Shared {
@@ -63,6 +67,7 @@ struct Shared {
 struct State {
     writer: TableWriter,
     table: Table,
+    identity: Identity,
     chosen: bool,
     armed: Armed,
     connection: Option<Connection>,
@@ -107,7 +112,10 @@ impl Sidecar {
         let running = Some(mailbox.main_process(0)).filter(|&pid| pid != 0);
         let pid = running.unwrap_or(mailbox.starter());
         let armed = Armed { pid, ..Armed::default() };
-        let state = Mutex::new(State { writer, table, chosen: false, armed, connection: None });
+        let identity =
+            Identity { program: self.program.into(), libraries: self.libraries.map(Into::into) };
+        let state =
+            Mutex::new(State { writer, table, identity, chosen: false, armed, connection: None });
         let shared = Shared { arguments: self, mailbox, state };
         shared.publish(&mut shared.state());
         let mut first = shared.meet_agent(running.is_some());
@@ -304,12 +312,11 @@ impl Shared {
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let socket =
             rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-        let Sidecar { link: Link { name, api, .. }, program } = &self.arguments;
+        let Link { name, api, .. } = &self.arguments.link;
         rustix::net::connect(&socket, &SocketAddrUnix::new(link::socket_path(api))?)?;
         let mut stream = UnixStream::from(socket);
         stream.set_nonblocking(false)?;
-        let (service, program, detect) = (name.clone(), *program.as_bytes(), self.detect());
-        stream.write_all(&link::frame(&Hello::V1 { service, program, detect }))?;
+        stream.write_all(&Hello::frame(name.clone(), state.identity, self.detect()))?;
         let connection = Connection {
             stream: Arc::new(stream),
             is_linked: false,
@@ -412,14 +419,19 @@ impl Shared {
     ///
     /// A report keeps its slot until it is answered, so an agent that restarts is sent it again.
     fn serve_mailbox(&self) {
-        let mut last_slot = 0;
+        let (mut last_slot, mut executable) = (0, Executable::new());
         let mut unfinished_since = [None; REPORTS];
         loop {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
             self.free_abandoned_slots(&mut unfinished_since);
             let (stream, mut messages) = self.news(&mut last_slot, has_ended);
             let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
-            messages.extend(is_done.then_some(ToAgent::Ended));
+            // The agent then closes the connection, and the next one names the new program.
+            let is_replaced = self.follow_execution(&mut executable);
+            messages.extend((is_done || is_replaced).then_some(ToAgent::Ended));
+            let stream = stream.or_else(|| {
+                Some(self.state().connection.as_ref().filter(|_| is_replaced)?.stream.clone())
+            });
             if let Some(stream) = stream {
                 // If this fails, the other thread's read fails too, and that thread connects again.
                 let send = |message| stream.as_ref().write_all(&link::frame(message));
@@ -431,6 +443,14 @@ impl Shared {
             thread::sleep(PAUSE_BETWEEN_ROUNDS);
             self.mailbox.wait(rings, TICK);
         }
+    }
+
+    /// Returns whether the server has become another program.
+    fn follow_execution(&self, executable: &mut Executable) -> bool {
+        let State { armed, identity, .. } = *self.state();
+        let new = executable.changed(armed.pid).filter(|&it| it != identity.program);
+        new.inspect(|&program| self.state().identity = Identity { program, libraries: None })
+            .is_some()
     }
 
     fn free_abandoned_slots(&self, unfinished_since: &mut [Option<Instant>; REPORTS]) {

@@ -1,8 +1,7 @@
 """After `cordon allow`, a rollback loses an entry's override, its observation and its revocation.
 
 Trigger: two bugs are revoked and allowed on one build, and signed under other names on the next. The old evidence of
-the second trips nothing there, so no upgrade can link its names. A third is allowed on the next build, and signed again
-after the rollback.
+the second trips nothing there, so no upgrade can link its names.
 Control: before the rollback, only the third host blocks them.
 Before the fix: every host blocks them afterwards, even once they are revoked.
 """
@@ -13,9 +12,9 @@ from rig.verdict import eventually, expect, fixed_bug
 from rig.versions import app, linked_server, overrun, sign, with_approvals
 
 
-@fixed_bug("tools-12", "tools-36")
+@fixed_bug("tools-12")
 def case():
-    old, new = each(lambda it: app(*it), [(0,), (1, "ABC", 20)])
+    old, new = each(lambda it: app(*it), [(0,), (1, "AB", 20)])
     fleet, requests = FoundedFleet(hosts=7, service=old), [overrun(bug, 22) for bug in "AB"]
     overriding, observing, *_ = hosts = fleet.hosts[:3]
     for request in requests[0], overrun("B"):
@@ -29,10 +28,7 @@ def case():
     def blocking():
         return [[host.blocks(request) for host in hosts] for request in requests]
 
-    third = sign(fleet, overrun("C", 22))
     move_to(new)
-    for command in "revoke", "allow":
-        fleet.command(command, third)
     entries = [sign(fleet, request) for request in requests]
     cordon("override", "--config", overriding.config, "--entry", entries[0], "--entry", entries[1])
     for entry in entries:
@@ -46,8 +42,3 @@ def case():
     for entry in entries:
         with_approvals(fleet, "revoke", entry)
     expect(blocking() == [[False] * 3] * 2, "so does a revocation")
-
-    sign(fleet, overrun("C", 22))
-    with_approvals(fleet, "retire", "app", "--force")
-    with_approvals(fleet, "enrol", old, "--force")
-    expect(hosts[2].blocks(overrun("C", 22)), "a signature that came back outlasts a retirement")

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use cordon_ledger::{RateLimiter, Time};
+use cordon_native::identity::Identity;
 use cordon_native::link::{self, FRAME_BYTES_MAX, Hello, ToAgent, ToSidecar};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::{ReadHalf, WriteHalf};
@@ -23,7 +24,6 @@ use crate::servers::limits::{
 };
 use crate::servers::{Group, Server, reports};
 use crate::shared::Agent;
-use crate::shared::builds::ProgramHash;
 
 /// A sidecar that is refused has this long to say which server it has. Ten at most are waited for at a time.
 const REFUSED_HELLO_TIMEOUT: Time = SERVER_FRAME_COST.saturating_mul(10);
@@ -82,14 +82,15 @@ pub(super) async fn serve(agent: Arc<Agent>, listener: UnixListener, mut stream:
     }
 }
 
-async fn read_hello(reader: &mut ReadHalf<'_>) -> io::Result<Hello> {
-    let length = read_length(reader, 256).await?;
-    read_message(reader, length).await
+async fn read_hello(reader: &mut ReadHalf<'_>) -> io::Result<(String, Identity, link::Detect)> {
+    let mut body = vec![0; read_length(reader, 256).await?];
+    reader.read_exact(&mut body).await?;
+    Hello::parse(&body)
 }
 
 /// Lets the census count a server for which there is no room.
 async fn note_refusal(agent: Arc<Agent>, mut stream: UnixStream) {
-    if let Ok(Hello::V1 { service, program, .. }) = read_hello(&mut stream.split().0).await
+    if let Ok((service, program, _)) = read_hello(&mut stream.split().0).await
         && !agent.label(&service).is_empty()
     {
         let build = agent.builds(&service, Some(program)).own;
@@ -100,7 +101,7 @@ async fn note_refusal(agent: Arc<Agent>, mut stream: UnixStream) {
 async fn serve_sidecar(agent: &Arc<Agent>, id: u64, user: &User, mut stream: UnixStream) {
     let (mut reader, writer) = stream.split();
     let hello = timeout(SERVER_FRAME_TIMEOUT, read_hello(&mut reader)).await;
-    let Ok(Ok(Hello::V1 { service, program, detect })) = hello else { return };
+    let Ok(Ok((service, program, detect))) = hello else { return };
     let (group, (outbox, tables)) =
         (agent.servers.group(agent.started.elapsed(), service, user.uid), watch::channel(None));
     let server = Server {
@@ -157,7 +158,7 @@ async fn write_to_sidecar(
 /// Returns `Ok` once the sidecar has said that its server has ended.
 async fn read_from_sidecar(
     agent: &Arc<Agent>,
-    (id, program): (u64, ProgramHash),
+    (id, program): (u64, Identity),
     user: &User,
     group: &Arc<Group>,
     mut reader: ReadHalf<'_>,

@@ -23,6 +23,7 @@ use std::sync::{Arc, Mutex};
 
 use cordon_ledger::{BuildId, RateLimiter, Time};
 use cordon_native::Table;
+use cordon_native::identity::Identity;
 use cordon_native::link::{Armed, Detect, tables_path, unsaved_path};
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
@@ -41,12 +42,11 @@ use crate::servers::limits::{
 };
 use crate::servers::queue::Queue;
 use crate::shared::Agent;
-use crate::shared::builds::ProgramHash;
 
 /// One running server, with all of its workers.
 struct Server {
     group: Arc<Group>,
-    program: ProgramHash,
+    program: Identity,
     detect: Detect,
     /// Of the group's servers, the one with the lowest lot is its detector. It is random.
     lot: u64,

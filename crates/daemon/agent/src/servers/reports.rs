@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cordon_host::{Detection, NotReady, Reply};
 use cordon_ledger::BuildId;
+use cordon_native::identity::Identity;
 use cordon_native::link::ToSidecar;
 use cordon_native::{Abstention, BugName, Fault, Transcript, Verdict};
 use cordon_replay::{Clients, Sandbox, last_client, minimise};
@@ -24,7 +25,7 @@ use crate::servers::limits::{
 };
 use crate::servers::{Group, counts, tables};
 use crate::shared::Agent;
-use crate::shared::builds::{Builds, ProgramHash};
+use crate::shared::builds::Builds;
 
 /// Why a report did not become a detection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,7 +43,7 @@ const FLAKY: Refusal = Refusal::Unreproduced("replays of the recorded input do n
 pub(super) async fn take(
     agent: Arc<Agent>,
     group: Arc<Group>,
-    report @ (_, fault): (ProgramHash, Fault),
+    report @ (_, fault): (Identity, Fault),
     mut ask: oneshot::Sender<oneshot::Sender<Bytes>>,
     to_sidecar: mpsc::Sender<ToSidecar>,
 ) {
@@ -93,7 +94,7 @@ pub(super) async fn take(
     to_sidecar.try_send(ToSidecar::Searched { name: fault.name, submitted }).ok();
 }
 
-fn is_decided(agent: &Agent, group: &Group, (program, fault): (ProgramHash, Fault)) -> bool {
+fn is_decided(agent: &Agent, group: &Group, (program, fault): (Identity, Fault)) -> bool {
     let table = tables::current(agent, &group.service, Some(program));
     table.enforced().chain(table.lifted()).any(|name| name.covers(fault.name))
 }
@@ -102,7 +103,7 @@ fn is_decided(agent: &Agent, group: &Group, (program, fault): (ProgramHash, Faul
 async fn search(
     agent: &Arc<Agent>,
     group: &Group,
-    report: (ProgramHash, Fault),
+    report: (Identity, Fault),
     transcript: &Bytes,
 ) -> bool {
     let mut pauses = pauses().take(SERVER_REPORT_ATTEMPTS);
@@ -144,7 +145,7 @@ fn pauses() -> impl Iterator<Item = Duration> {
 }
 
 /// The enrolled builds, unless the server's own may be one that this host's log lacks.
-fn builds_to_judge_by(agent: &Agent, group: &Group, server: ProgramHash) -> Option<Vec<BuildId>> {
+fn builds_to_judge_by(agent: &Agent, group: &Group, server: Identity) -> Option<Vec<BuildId>> {
     let may_judge = agent.current_builds(&group.service).is_some()
         || agent.builds(&group.service, Some(server)).own.is_some()
         || is_removed(agent);
@@ -158,7 +159,7 @@ fn is_removed(agent: &Agent) -> bool {
 async fn replay(
     agent: &Arc<Agent>,
     service: &str,
-    report: (ProgramHash, Fault),
+    report: (Identity, Fault),
     input: &Bytes,
     clients: Clients,
 ) -> Result<(Detection, Duration), Refusal> {
@@ -195,22 +196,27 @@ async fn submit(
 }
 
 /// Replays on the server's own build. If that lacks the fault's site, the server has executed another
-/// version, and so, like one whose program is not enrolled, may be of any build that has.
+/// version, and so, like one whose program is not enrolled, may be of any build that has. Builds with one
+/// executable may differ only in files, which a server does not name, so each of those is tried.
 fn prepare(
     agent: &Agent,
     service: &str,
-    (program, reported): (ProgramHash, Fault),
+    (program, reported): (Identity, Fault),
     input: Bytes,
     clients: Clients,
 ) -> Result<(Detection, Duration), Refusal> {
     let Builds { mut loaded, own, lacks_some } = agent.builds(service, Some(program));
     let lacks_site = |program: &Program| !program.has_site_of(reported.name.id());
     loaded.sort_by_key(|it| lacks_site(&it.1));
+    if own.is_some() && own == loaded.first().map(|it| it.0) {
+        loaded
+            .retain(|it| it.1.native().is_some_and(|it| it.bundle().program() == program.program));
+    }
     let mut refusal = None;
     for (nth, (build, program)) in loaded.iter().enumerate() {
         if nth == 0 || !lacks_site(program) {
             match prepare_at_any_port(*build, program, reported, &input, clients) {
-                Err(why) if own != Some(*build) => refusal.get_or_insert(why),
+                Err(why) => refusal.get_or_insert(why),
                 outcome => return outcome,
             };
         }

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use cordon_native::Table;
+use cordon_native::identity::Identity;
 use cordon_native::link::{Detect, tables_path};
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -24,10 +25,10 @@ use crate::servers::Server;
 use crate::servers::election::post;
 use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
 use crate::shared::Agent;
-use crate::shared::builds::{Builds, ProgramHash};
+use crate::shared::builds::Builds;
 
 /// The table for a server of this `program`, by what this host knows now. A file's table is for no program.
-pub(super) fn current(agent: &Agent, service: &str, program: Option<ProgramHash>) -> Table {
+pub(super) fn current(agent: &Agent, service: &str, program: Option<Identity>) -> Table {
     // Readiness is read first, so that a table that is not provisional has all that the host caught up on.
     let standing = agent.standing();
     let mut table = agent.guard.arming_table(service);

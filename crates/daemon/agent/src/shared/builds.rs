@@ -7,26 +7,24 @@ use std::time::{Duration, Instant};
 
 use cordon_host::{Detection, Finding};
 use cordon_ledger::{BugId, BuildId, Digest, Signature};
+use cordon_native::identity::Identity;
 use cordon_native::{BugName, TRANSCRIPT_FORMAT};
 use cordon_sandbox::{Elsewhere, Program};
 
 use crate::guard::trim::trim;
 use crate::shared::Agent;
 
-/// The hash of the program that a server was started from.
-pub(crate) type ProgramHash = [u8; 32];
-
 pub(crate) struct Builds {
     /// The server's own build comes first, and then the others from the newest to the oldest.
     pub loaded: Vec<(BuildId, Arc<Program>)>,
-    /// The newest of those that has the server's program.
+    /// The newest of those that has the server's program and libraries.
     pub own: Option<BuildId>,
     pub lacks_some: bool,
 }
 
 impl Agent {
     /// The enrolled builds of `service`, for a `server` of it or for none.
-    pub fn builds(&self, service: &str, server: Option<ProgramHash>) -> Builds {
+    pub fn builds(&self, service: &str, server: Option<Identity>) -> Builds {
         let services = self.guard.services();
         let load = |(id, build): (_, &cordon_ledger::Build)| {
             Some((id, self.programs.get(build.module.digest)?))
@@ -34,10 +32,11 @@ impl Agent {
         let mut loaded = Vec::from_iter(services.enrolled(service).filter_map(load));
         let lacks_some = loaded.len() < services.enrolled(service).count();
         loaded.retain(|it| !it.1.is_retired());
-        let is_own =
-            |it: &Program| it.native().is_some_and(|it| server == Some(it.bundle().program()));
-        loaded.sort_by_key(|it| !is_own(&it.1));
-        let own = loaded.first().filter(|it| is_own(&it.1)).map(|it| it.0);
+        let identity =
+            |it: &(BuildId, Arc<Program>)| Some((it.0, it.1.native()?.bundle().identity()));
+        let own =
+            server.and_then(|it| it.find(&Vec::from_iter(loaded.iter().filter_map(identity))));
+        loaded.sort_by_key(|it| Some(it.0) != own);
         Builds { own, lacks_some, loaded }
     }
 

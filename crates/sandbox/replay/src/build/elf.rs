@@ -2,24 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
+use cordon_native::identity;
+pub use cordon_native::identity::loader_of;
 use object::LittleEndian;
 use object::elf::{self, FileHeader64};
-use object::read::elf::{Dyn, FileHeader, ProgramHeader, SectionHeader};
+use object::read::elf::{Dyn, FileHeader, SectionHeader};
 
 use crate::Error;
 
 type Header = FileHeader64<LittleEndian>;
-
-/// Returns the loader that a dynamically linked x86-64 program names.
-pub fn loader_of(program: &[u8]) -> Option<PathBuf> {
-    let header =
-        Header::parse(program).ok().filter(|it| it.e_machine(LittleEndian) == elf::EM_X86_64)?;
-    let mut segments = header.program_headers(LittleEndian, program).ok()?.iter();
-    let name = segments.find_map(|it| it.interpreter(LittleEndian, program).ok()?)?;
-    Some(str::from_utf8(name).ok()?.into())
-}
 
 pub fn is_elf(bytes: &[u8]) -> bool {
     bytes.starts_with(&elf::ELFMAG)
@@ -39,29 +31,15 @@ pub fn imports(bytes: &[u8], name: &str) -> bool {
     })
 }
 
-/// Asks the loader where each library of `file` is, by name. That runs none of the file's code.
 pub fn libraries(
     loader: &Path,
     file: &Path,
     folder: &Path,
 ) -> Result<BTreeMap<String, PathBuf>, Error> {
-    let mut command = Command::new(loader);
-    command.arg("--list").arg(file).current_dir(folder).env_remove("LD_PRELOAD");
-    let output = command.output().map_err(Error::file(loader))?;
-    if !output.status.success() {
-        let why = String::from_utf8_lossy(&output.stderr);
+    identity::libraries(loader, file, folder).map_err(|why| {
         let advice = "Link it with -Wl,-rpath, or set LD_LIBRARY_PATH";
-        return Err(Error::service(file, format!("it cannot be loaded: {}. {advice}", why.trim())));
-    }
-    let library = |line: &str| {
-        let (line, _address) = line.trim().rsplit_once(" (")?;
-        let (name, path) = line.split_once(" => ").unwrap_or((line, line));
-        let is_file = name != path || name.contains('/');
-        let name = name.rsplit('/').next()?.to_string();
-        (is_file && Path::new(line) != loader && !name.starts_with("ld-linux"))
-            .then(|| (name, folder.join(path)))
-    };
-    Ok(String::from_utf8_lossy(&output.stdout).lines().filter_map(library).collect())
+        Error::service(file, format!("it cannot be loaded: {why}. {advice}"))
+    })
 }
 
 /// Makes a file ask for each library by its bare name. One that was linked by its path would otherwise

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use cordon_native::identity::hash_libraries;
 use cordon_native::{Sites, SitesError};
 
 use super::config::Config;
@@ -13,6 +14,7 @@ use crate::bundle::{
     BUNDLE_BYTES_MAX, Bundle, Contents, Entry, LIBRARIES, LOADER, Launch, Manifest, REPLAY_LIBRARY,
     Transport, compress,
 };
+use crate::comparing::CHECKED_LIBRARIES;
 use crate::{Error, SiteTable};
 
 /// What servers expect of any machine. `files` can replace each. The replay library needs the first folder.
@@ -32,6 +34,10 @@ const UNWINDER: &str = "libgcc_s.so.1";
 /// It loads the libraries in this folder for `iconv_open`.
 const CONVERTERS: &str = "gconv";
 const HARNESS: &str = "/.cordon/harness";
+
+pub fn is_made_up(path: &str) -> bool {
+    SYSTEM_FILES.iter().any(|it| it.0 == path)
+}
 
 pub fn pack_server(folder: &Path, config: &Config) -> Result<Bundle, Error> {
     pack(Tree::gather(folder, config)?, folder, config, find_program(folder, &config.command[0])?)
@@ -76,6 +82,11 @@ fn pack(
     let made_up = |bytes| Packed { source: PathBuf::new(), bytes };
     let mut entries = BTreeMap::from(SYSTEM_FOLDERS.map(|path| (path.to_string(), made_up(None))));
     entries.extend(SYSTEM_FILES.map(|(path, text)| (path.into(), made_up(Some(text.into())))));
+    if !config.is_harness()
+        && let Ok(hash) = hash_libraries(&loader, &source, folder)
+    {
+        entries.insert(format!("{CHECKED_LIBRARIES}{}", blake3::Hash::from(hash)), made_up(None));
+    }
     for (path, packed) in tree.entries {
         entries.insert(absolute(&place, &path)?, packed);
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use cordon_ledger::{BuildId, Command, HostId};
 
+use crate::client::evidence::load_program;
 use crate::client::session::Session;
 use crate::commands::builds::{NativeBuild, newest};
 use crate::limits;
@@ -30,7 +31,7 @@ pub(super) fn check(session: &mut Session, command: &Command) -> Result<()> {
         return Ok(());
     };
     match command {
-        Command::Retire { .. } => ensure_unused(session, &service, |_| true),
+        Command::Retire { .. } => ensure_unused(session, &service, |_| true).map(drop),
         Command::RetireBuilds(builds) => {
             let next = services.enrolled(&service).map(|it| it.0).find(|it| !builds.contains(it));
             if let Some(next) = next
@@ -43,24 +44,52 @@ pub(super) fn check(session: &mut Session, command: &Command) -> Result<()> {
                     next.0
                 );
             }
-            ensure_unused(session, &service, |build| build.is_some_and(|it| builds.contains(&it)))
+            let running = ensure_unused(session, &service, |build| {
+                build.is_some_and(|it| builds.contains(&it))
+            })?;
+            running.into_iter().try_for_each(|it| ensure_told_apart(session, it, builds))
         }
         _ => Ok(()),
     }
 }
 
-/// Fails if a host says that a server of `service` runs a build that `is_retired`.
+/// Fails if the servers that count as the `running` build may have been started with the files of a `retired` one.
+fn ensure_told_apart(
+    session: &mut Session,
+    running: BuildId,
+    retired: &BTreeSet<BuildId>,
+) -> Result<()> {
+    let kept = load_program(session, running)?;
+    for &build in retired {
+        let other = load_program(session, build)?;
+        let Some((kept, other)) = kept.native().zip(other.native()) else { continue };
+        let (kept, other) = (kept.bundle(), other.bundle());
+        ensure!(
+            kept.identity().find(&[((), other.identity())]).is_none()
+                || kept.hash_of_files()? == other.hash_of_files()?,
+            "builds {} and {} differ only in their files or arguments, so a server may run either; once every \
+             server has been restarted, add --force",
+            build.0,
+            running.0
+        );
+    }
+    Ok(())
+}
+
+/// Returns the builds that servers of `service` run, by their hosts' word. It fails if one of those `is_retired`.
 fn ensure_unused(
     session: &mut Session,
     service: &str,
     is_retired: impl Fn(Option<BuildId>) -> bool,
-) -> Result<()> {
+) -> Result<Vec<BuildId>> {
     let mut hosts = session.hosts();
     let census = FleetCensus::take(session, &hosts, limits::THOROUGH_PASSES);
     let names = |hosts: &[HostId]| session.history().some_names(hosts);
-    let builds = census.servers(session, service).unwrap_or_default().builds.into_iter();
-    let users =
-        BTreeSet::from_iter(builds.filter(|it| is_retired(it.build)).flat_map(|it| it.hosts));
+    let builds = census.servers(session, service).unwrap_or_default().builds;
+    let running = builds.iter().filter_map(|it| it.build).collect();
+    let users = BTreeSet::from_iter(
+        builds.into_iter().filter(|it| is_retired(it.build)).flat_map(|it| it.hosts),
+    );
     ensure!(
         users.is_empty(),
         "servers still run what this would retire, on {}; replace or stop them, or add --force",
@@ -70,5 +99,5 @@ fn ensure_unused(
     if !hosts.is_empty() {
         eprintln!("warning: these hosts did not say what their servers run: {}", names(&hosts));
     }
-    Ok(())
+    Ok(running)
 }

@@ -1,0 +1,30 @@
+//! Notices that a server has executed its next version.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use cordon_native::identity::hash_if_checked;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// The device and inode that the server's executable had at the last look.
+pub struct Executable {
+    file: (u64, u64),
+    looked_at: Instant,
+}
+
+impl Executable {
+    pub fn new() -> Self {
+        Self { file: (0, 0), looked_at: Instant::now() }
+    }
+
+    /// The hash of the program that the process runs, if that is another file than last time.
+    pub fn changed(&mut self, pid: u32) -> Option<[u8; 32]> {
+        self.looked_at = (self.looked_at.elapsed() >= LOOK_EVERY).then(Instant::now)?;
+        let path = PathBuf::from(format!("/proc/{pid}/exe"));
+        let file = path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        self.file = file.filter(|&it| it != self.file)?;
+        hash_if_checked(&path).ok()?
+    }
+}
