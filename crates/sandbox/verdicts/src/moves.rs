@@ -6,12 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use cordon_native::{BugName, Event, SiteKey, Transcript, Verdict};
 use cordon_replay::evidence::split;
-use cordon_replay::{End, Mode, Request};
+use cordon_replay::{End, Judged, Mode, Request, Sandbox};
 
+use crate::server::faults;
 use crate::{BugId, Error, Fault, Program};
 
 /// The processor time for a replay that notices every jump, which makes each access many times slower.
 const STRICT_BUDGET: Duration = Duration::from_secs(20);
+/// That for one whose faulting writes go ahead. An agent makes those too, so it is short.
+const PAST_WRITES_BUDGET: Duration = Duration::from_secs(1);
 
 /// What a bug's evidence does on another build. Of two findings, the lesser says more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,20 +123,34 @@ impl Program {
     /// All that some evidence trips if its faults go ahead, or `None` if its replay shows nothing.
     fn every_fault(&self, evidence: &Bytes) -> Result<Option<Vec<cordon_native::Fault>>, Error> {
         let sandbox = self.server().ok_or(Error::Retired)?.strictly()?;
-        let (request, date) = split(evidence);
-        let verdict = match Transcript::decode(evidence.clone()) {
-            Ok(it) if self.takes_transcripts() => {
-                sandbox.judge_past_writes(&it, STRICT_BUDGET).verdict
-            }
-            _ => {
-                sandbox.call(Request::new(request, date, STRICT_BUDGET, Mode::PastWrites))?.verdict
-            }
-        };
-        Ok(match verdict {
+        Ok(match self.past_writes(sandbox, evidence, STRICT_BUDGET)?.verdict {
             Verdict::Faulted(faults) => Some(faults),
             Verdict::Clean => Some(Vec::new()),
             Verdict::Abstained(_) => None,
         })
+    }
+
+    fn bugs_past_writes(&self, evidence: &[u8]) -> Result<(Vec<Fault>, End), Error> {
+        let server = self.server().ok_or(Error::Retired)?;
+        let Judged { verdict, end } =
+            self.past_writes(server.sandbox(), evidence, PAST_WRITES_BUDGET)?;
+        Ok((bugs(faults(&verdict, false).map(|it| server.for_people(it)).collect()), end))
+    }
+
+    fn past_writes(
+        &self,
+        sandbox: &Sandbox,
+        evidence: &[u8],
+        budget: Duration,
+    ) -> Result<Judged, Error> {
+        if self.takes_transcripts() {
+            let transcript =
+                Transcript::decode(Bytes::copy_from_slice(evidence)).map_err(Error::engine)?;
+            return Ok(sandbox.judge_past_writes(&transcript, budget));
+        }
+        let (request, date) = split(evidence);
+        let called = sandbox.call(Request::new(request, date, budget, Mode::PastWrites))?;
+        Ok(Judged { verdict: called.verdict, end: called.end })
     }
 
     fn positions(&self) -> Result<BTreeSet<u16>, Error> {
@@ -183,14 +200,16 @@ impl Program {
             return Ok(Elsewhere::Named(bug));
         }
         let mut before = bugs(self.explain(ours)?);
-        // A bug can be signed behind a write that is revoked, at which these replays stop.
-        let is_behind = before.iter().all(|it| it.bug != bug);
-        let is_out_of_sight = is_behind && outcome.end == End::AtFault;
-        if is_out_of_sight && other.confirms(theirs, bug).unwrap_or(false) {
-            return Ok(Elsewhere::Named(bug));
+        let mut after = if outcome.bugs.is_empty() { vec![] } else { bugs(other.explain(theirs)?) };
+        let mut end = outcome.end;
+        // A bug can be signed behind a write that is revoked, at which those replays stop.
+        if before.iter().all(|it| it.bug != bug) {
+            ((before, _), (after, end)) =
+                (self.bugs_past_writes(ours)?, other.bugs_past_writes(theirs)?);
+            if after.iter().any(|it| it.bug == bug) {
+                return Ok(Elsewhere::Named(bug));
+            }
         }
-        before.extend(is_behind.then(|| self.fault(ours, bug)).flatten());
-        let after = if outcome.bugs.is_empty() { vec![] } else { bugs(other.explain(theirs)?) };
         let (gone, new) = (missing(&before, &after), missing(&after, &before));
         let own = before.iter().find(|it| it.bug == bug);
         let kind = |it: &Program| (it.native().is_some(), it.takes_transcripts());
@@ -200,7 +219,7 @@ impl Program {
             Elsewhere::OtherBug(fault.bug)
         } else if !new.is_empty() || other.may_still_trip(bug, theirs)? {
             Elsewhere::OtherRead
-        } else if outcome.is_unfinished() || is_out_of_sight {
+        } else if end.unfinished().is_some() {
             Elsewhere::Unfinished
         } else if kind(self) != kind(other) {
             Elsewhere::Unmapped

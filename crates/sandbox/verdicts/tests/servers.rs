@@ -117,3 +117,16 @@ fn a_bug_is_followed_to_another_listener_and_another_kind_of_object() {
         assert!(matches!(found, Elsewhere::Named(_)), "{found:?}");
     }
 }
+
+#[test]
+fn a_bug_is_followed_behind_another_write() {
+    let source = include_str!("cases/tiny_server.c").replace(
+        "== 'a') store(first, at);",
+        "== 'a') second[at] = 4, store(first, at);\nif (routine == 'e') store(first, at);",
+    );
+    let [old, new] =
+        [source.clone(), source.replace(RENAME.0, RENAME.1)].map(|it| common::load_server(&it).0);
+    let evidence = overflow(&old, b'a').0.evidence(b"").unwrap().into();
+    let found = old.follow(overflow(&old, b'e').1, &evidence, &new).unwrap().0;
+    assert_eq!(found, Elsewhere::Named(overflow(&new, b'e').1));
+}
