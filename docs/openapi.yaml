@@ -51,6 +51,7 @@ paths:
                   held: { type: boolean, description: "The request tripped an undecided fault, which the guard handed to this host as a detection and waited on. It is absent if too many requests were held already. If the reply is also `unchecked`, the host may have been too busy to accept the detection, so a caller that must be sure posts the request to `detections`" }
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }
+        "415": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }
   /v1/services/{name}/unchecked:
     get:
@@ -86,6 +87,7 @@ paths:
         "400": { $ref: "#/components/responses/Refused" }
         "404": { $ref: "#/components/responses/Refused" }
         "413": { $ref: "#/components/responses/Refused" }
+        "415": { $ref: "#/components/responses/Refused" }
         "422":
           $ref: "#/components/responses/Refused"
           description: "`not_an_exploit`: a finished replay tripped nothing. `revoked`: it tripped only revoked bugs. `unchecked`: the input used up its budget, ended the program or needed something that the sandbox lacks, so it may be an exploit"
@@ -202,7 +204,7 @@ components:
             required: [status, error]
             properties:
               status:
-                enum: [bad_request, unknown_service, too_large, not_an_exploit, unchecked, revoked, damaged, bad_override]
+                enum: [bad_request, unknown_service, too_large, compressed, not_an_exploit, unchecked, revoked, damaged, bad_override]
               error: { type: string, description: What went wrong and what to do about it }
     Later:
       description: The host is busy or catching up, so send the call again later. A host that is catching up still blocks requests that match the signatures it has

@@ -8,7 +8,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The agent on {{ $labels.instance }} is down, so its servers get no new signatures" }
       - alert: CordonPaused
-        expr: count(cordon_paused == 1) > count(cordon_member == 1) / 3
+        expr: count(cordon_paused == 1) > count(cordon_member == 1) / 3 or (absent(cordon_member == 1) and on () count(up{job="cordon"}))
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Over a third of the committee cannot vote, so nothing new is confirmed" }
@@ -32,11 +32,13 @@ groups:
           (cordon_signature_blocks_total unless cordon_signature_blocks_total offset 5m)
           and on (job, instance) (up offset 5m == 1)
           or increase(cordon_signature_blocks_total[5m])
+      # Blocks in servers are no share of the guard's checks, so a service with servers has only the next alert.
       - alert: CordonBlockingMuch
         expr: >
           sum by (service, bug) (instance:signature_blocks:increase5m)
           / on (service) group_left sum by (service) (increase(cordon_checks_total[5m])) > 0.01
           and sum by (service, bug) (instance:signature_blocks:increase5m) > 10
+          unless on (service) max_over_time(cordon_servers_running[5m]) > 0
         labels: { severity: page }
         annotations: { summary: "Bug {{ $labels.bug }} blocks {{ $value | humanizePercentage }} of requests to {{ $labels.service }}: a worm, or a wrong signature" }
       # A server's requests are not counted, so this takes a number and not a share.

@@ -17,6 +17,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::{sleep, sleep_until};
 
@@ -161,7 +162,7 @@ struct CrashFolder {
 }
 
 impl CrashFolder {
-    /// Lists new and changed crashes. libFuzzer writes `crash-HASH`, and AFL++
+    /// Lists new and changed crashes. libFuzzer writes `crash-HASH` after any prefix, and AFL++
     /// `INSTANCE/crashes/id:NUMBER,...`. When AFL++ resumes, it renames that folder to `crashes.DATE`.
     fn scan(&mut self) -> io::Result<()> {
         let list =
@@ -183,9 +184,8 @@ impl CrashFolder {
             }
         }
         let stamp = |path: PathBuf| {
-            let name = path.file_name()?.to_str()?;
-            let is_crash = ["crash-", "id:", "id_"].iter().any(|start| name.starts_with(start));
-            let file = fs::metadata(&path).ok().filter(|file| is_crash && file.is_file())?;
+            let file =
+                is_crash(&path).then(|| fs::metadata(&path))?.ok().filter(|it| it.is_file())?;
             Some((path, (file.len(), file.mtime(), file.mtime_nsec())))
         };
         let now: BTreeMap<_, _> = files.into_iter().filter_map(stamp).collect();
@@ -202,6 +202,17 @@ impl CrashFolder {
             self.unreadable.insert(path);
         }
     }
+}
+
+/// In a folder named `crashes`, any name will do but those that fuzzers give to their other files.
+fn is_crash(path: &Path) -> bool {
+    let name_of = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let (name, folder) = (name_of(path), path.parent().map(name_of).unwrap_or_default());
+    let is_other =
+        ["README", "timeout-", "oom-", "leak-", "slow-unit-"].iter().any(|it| name.contains(it));
+    let is_named_so = name.contains("crash-") || name.starts_with("id:") || name.starts_with("id_");
+    !name.starts_with('.')
+        && (is_named_so || (folder.split('.').next() == Some("crashes") && !is_other))
 }
 
 impl Feed for CrashFolder {
@@ -245,6 +256,20 @@ struct EveAlert {
     dest_port: Option<u16>,
     #[serde(default)]
     flow_id: u64,
+}
+
+impl EveAlert {
+    /// A full disk or a power cut leaves half a line, or zeros, and the next event is appended to that.
+    fn last_in(line: &[u8]) -> Option<Self> {
+        let is_whole = |text| serde_json::from_slice::<IgnoredAny>(text).is_ok();
+        if is_whole(line) || line.trim_ascii().is_empty() {
+            return serde_json::from_slice(line).ok();
+        }
+        tracing::warn!("a line of the log is damaged, so an alert may be lost");
+        let starts = (0..line.len()).map(|at| &line[at..]).filter(|it| it.starts_with(b"{\""));
+        serde_json::from_slice(starts.take(limits::TORN_LINE_STARTS_MAX).find(|it| is_whole(it))?)
+            .ok()
+    }
 }
 
 impl Lines {
@@ -324,7 +349,7 @@ impl EveLog {
 impl Feed for EveLog {
     fn next(&mut self) -> io::Result<Option<(String, Vec<u8>)>> {
         while let Some(line) = self.next_line()? {
-            if let Ok(event) = serde_json::from_slice::<EveAlert>(&line)
+            if let Some(event) = EveAlert::last_in(&line)
                 && self.port.is_none_or(|port| event.dest_port == Some(port))
                 && let Ok(payload) = BASE64_STANDARD.decode(event.payload)
             {
@@ -366,6 +391,31 @@ mod tests {
         assert_eq!(drain(&mut feed), ["afl", "libfuzzer"]);
         write("crash-da39a3ee", "libfuzzer, whole");
         assert_eq!(drain(&mut feed), ["libfuzzer, whole"]);
+    }
+
+    #[test]
+    fn a_crash_may_have_a_prefix_or_in_a_folder_of_crashes_any_name() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("crashes")).unwrap();
+        let names = [
+            "crashes/by-hand",
+            "depot-crash-da39",
+            "crashes/depot-oom-da39",
+            "crashes/.half",
+            "notes",
+        ];
+        names.iter().for_each(|name| fs::write(folder.path().join(name), name).unwrap());
+        let mut feed = CrashFolder { folder: folder.path().into(), ..CrashFolder::default() };
+        assert_eq!(drain(&mut feed), names[..2]);
+    }
+
+    #[test]
+    fn an_alert_is_taken_whatever_is_left_of_the_line_before_it() {
+        let alert = r#"{"timestamp":"now","alert":{"gid":1},"payload":"b25l","flow":{"bytes":3}}"#;
+        let torn = (0..=alert.len()).map(|length| &alert[..length]).chain(["\0\0\0", "\u{feff}"]);
+        let mut log = tempfile::NamedTempFile::new().unwrap();
+        torn.clone().for_each(|before| write!(log, "{before}{alert}\r\n").unwrap());
+        assert_eq!(drain(&mut EveLog::open(log.path(), None).unwrap()), vec!["one"; torn.count()]);
     }
 
     #[test]

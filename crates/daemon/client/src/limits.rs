@@ -32,3 +32,6 @@ pub const LOG_START_BYTES: usize = 256;
 /// A log that has been rotated is still read until it has been quiet for this long, since Suricata
 /// writes to it until it is told to reopen.
 pub const ROTATED_LOG_QUIET: Duration = Duration::from_secs(60);
+
+/// How many places in a damaged line are tried as the start of an event. Each try may read the whole line.
+pub const TORN_LINE_STARTS_MAX: usize = 256;

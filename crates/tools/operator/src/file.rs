@@ -1,7 +1,7 @@
 //! Reads and writes the operator's files. A binary file holds a line that names its format, a
 //! checksum, and then the value.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cordon_agent::replace_file;
@@ -50,15 +50,38 @@ pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> Result<()> {
     write(path, bytes, 0o600, true)
 }
 
-/// Makes the folder of `path` if need be, and then calls [`replace_file`].
+/// Makes the folder of `path` if need be, and then calls [`replace_file`] for the file that it names or links to.
 pub(crate) fn write(path: &Path, bytes: &[u8], mode: u32, sync: bool) -> Result<()> {
     let folder = path.parent().map_or(Ok(()), std::fs::create_dir_all);
-    let written = folder.and_then(|()| replace_file(path, bytes, mode, sync));
+    let written = folder.and_then(|()| replace_file(&behind_links(path), bytes, mode, sync));
     written.with_context(|| format!("cannot write {}; choose a writable folder", path.display()))
 }
+
+/// The last link's target need not exist yet.
+fn behind_links(path: &Path) -> PathBuf {
+    let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    std::iter::successors(Some(path.into()), next).take(LINKS_MAX).last().unwrap_or_default()
+}
+
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 /// Makes the name of a new file or folder survive a power cut.
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     let path = path.canonicalize()?;
     Ok(std::fs::File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_file_is_saved_where_its_link_points() {
+        let folder = tempfile::tempdir().unwrap();
+        let [link, backup] = ["link", "backup"].map(|it| folder.path().join(it));
+        std::os::unix::fs::symlink("backup", &link).unwrap();
+        for contents in [b"one", b"two"] {
+            super::replace(&link, contents).unwrap();
+            assert_eq!(std::fs::read(&backup).unwrap(), contents);
+        }
+    }
 }

@@ -276,9 +276,12 @@ pub const FAULT_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// How many hosts an event's line names, to keep it one line. JSON output has them all.
 pub const EVENT_HOSTS_NAMED: usize = 5;
 
-/// How many detections of unconfirmed signatures one poll reports, since a liar can invent any
-/// number.
+/// How many lines about unconfirmed signatures each host gets in one poll, since a liar can invent any
+/// number. The rest wait for later polls.
 pub const UNCONFIRMED_EVENTS_MAX: usize = 10;
+
+/// How many such lines one host may have in all. A warning counts any further ones.
+pub const POSTPONED_EVENTS_MAX: usize = 1000;
 
 /// When this many signatures are detected and not confirmed, `cordon events` forgets which hosts
 /// detected them. It bounds the memory that liars can use up.
@@ -290,11 +293,10 @@ pub const VERSION_BYTES_MAX: usize = 32;
 /// How many hosts `cordon events` asks for records of attacks at once. The others wait for a later turn.
 pub const ATTACKED_HOSTS_PER_POLL: usize = 256;
 
-/// Records of attacks are posted only while fewer lines than this wait, so that a flood of them delays
-/// other events by about 5 s at most.
-pub const WEBHOOK_ATTACKS_WAITING_MAX: usize = 100;
+/// A post takes no further event once it has this much JSON, since receivers limit its size.
+pub const WEBHOOK_POST_BYTES: usize = 32 << 10;
 
-/// How many lines wait while the webhook is down. Further lines are printed, but never posted.
+/// How many lines of each of two kinds wait for the webhook. Further lines are printed, but never posted.
 pub const WEBHOOK_QUEUE_MAX: usize = 10_000;
 
 /// How many lines one post holds, which keeps a chat message readable.

@@ -4,13 +4,23 @@
     dest: /var/cache/cordon.deb
     mode: "0644"
 
+- name: Find out whether the address for metrics will change
+  ansible.builtin.lineinfile: &metrics
+    path: /var/lib/cordon/agent.toml
+    regexp: '^\s*metrics\s*='
+    line: 'metrics = "{{ cordon_metrics }}"'
+    state: "{{ 'present' if cordon_metrics else 'absent' }}"
+  check_mode: true
+  register: cordon_edit
+  failed_when: false
+
 - name: Find out whether a running agent will be restarted
   ansible.builtin.shell:
     cmd: |
       [ -S /run/cordon/api.sock ] || exit 0
       [ "$(dpkg-deb --field /var/cache/cordon.deb Version)" = "$(dpkg-query --show --showformat '${Version}' cordon)" ] || echo package
       [ "$(dpkg-deb --field /var/cache/cordon.deb Provides)" = "$(dpkg-query --show --showformat '${Provides}' cordon)" ] || echo wire
-      [ "$(sed -n 's/^metrics = "\(.*\)"$/\1/p' /var/lib/cordon/agent.toml)" = {{ cordon_metrics | quote }} ] || echo metrics
+      {{ 'echo metrics' if cordon_edit.changed else ':' }}
   register: cordon_restart
   changed_when: false
 
@@ -65,11 +75,7 @@
     follow: false
 
 - name: Set the address for metrics
-  ansible.builtin.lineinfile:
-    path: /var/lib/cordon/agent.toml
-    regexp: "^metrics ="
-    line: 'metrics = "{{ cordon_metrics }}"'
-    state: "{{ 'present' if cordon_metrics else 'absent' }}"
+  ansible.builtin.lineinfile: *metrics
   notify: Restart the agent
 
 - name: Start the agent, now and at boot
@@ -91,4 +97,17 @@
   retries: 120
   delay: 1
   when: cordon_restart.stdout | default('') != ''
+  any_errors_fatal: true
+
+# A host that failed in an earlier task never comes to that wait, and Ansible goes on unless its whole batch has failed.
+- name: Stop if a running agent could not be upgraded or restarted
+  ansible.builtin.fail:
+    msg: "The agent on {{ cordon_lost | join(', ') }} may be down, so the remaining hosts are left as they are."
+  vars:
+    cordon_lost: >-
+      {{ ansible_play_hosts_all | difference(ansible_play_hosts) | map('extract', hostvars)
+         | selectattr('cordon_restart.stdout', 'defined') | selectattr('cordon_restart.stdout')
+         | map(attribute='inventory_hostname') | list }}
+  when: cordon_lost | length > 0
+  run_once: true
   any_errors_fatal: true

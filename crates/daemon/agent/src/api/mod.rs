@@ -120,6 +120,20 @@ async fn route(
     let (head, body) = request.into_parts();
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
     let query = head.uri.query().unwrap_or("");
+    // A compressed exploit would be replayed as it is, and look harmless.
+    let is_coded = |header, plain: &str| {
+        head.headers
+            .get_all(header)
+            .iter()
+            .any(|it| !it.as_bytes().eq_ignore_ascii_case(plain.as_bytes()))
+    };
+    if is_coded("content-encoding", "identity") || is_coded("transfer-encoding", "chunked") {
+        return refuse(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            "compressed",
+            "send the body as it is, with no compression",
+        );
+    }
     match (&head.method, path.as_slice()) {
         (&Method::POST, ["v1", "services", service, "check"]) => {
             Check { agent, caller, keep_alive, service, query }.answer(body).await

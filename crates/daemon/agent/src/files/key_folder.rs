@@ -109,7 +109,11 @@ impl KeyFolder {
         );
         let number = renewals.last_key_value().map_or(1, |(last, _)| last.saturating_add(1));
         let text = hex::encode(identity.0) + "\n";
-        replace_file(&self.path.join(renewal_name(number)), text.as_bytes(), 0o600, true)?;
+        let (path, old) =
+            (self.path.join(renewal_name(number)), self.path.join(IDENTITY).metadata()?);
+        replace_file(&path, text.as_bytes(), 0o600, true)?;
+        // Root may run this, and the agent's own user must still be able to read the key.
+        std::os::unix::fs::lchown(&path, Some(std::os::unix::fs::MetadataExt::uid(&old)), None)?;
         Ok(HostPublicKeys::new(identity, rand::random()))
     }
 
@@ -129,7 +133,7 @@ impl KeyFolder {
     }
 
     /// Every identity that the fleet may know this host by, oldest first.
-    pub(crate) fn identities(&self) -> Result<Vec<Secret>> {
+    pub fn identities(&self) -> Result<Vec<Secret>> {
         Ok([self.identity()?].into_iter().chain(self.renewals()?.into_values()).collect())
     }
 
@@ -166,7 +170,11 @@ impl KeyFolder {
 
     pub fn sync(&self) -> io::Result<()> {
         for entry in fs::read_dir(&self.path)? {
-            File::open(entry?.path())?.sync_all()?;
+            match File::open(entry?.path()) {
+                // A running agent's temporary files come and go.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                file => file?.sync_all()?,
+            }
         }
         File::open(&self.path)?.sync_all()
     }

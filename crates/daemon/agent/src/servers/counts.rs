@@ -150,7 +150,7 @@ pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why:
     }
     let count = Count { fault, outcome: Outcome::Undecided, times: 1, client: None };
     let message = format!("cannot reproduce a server's fault, so it gets no signature: {why}");
-    write_line(agent, group, ("unreproduced", &message), name, &count);
+    write_line(agent, group, ("unreproduced", &message), fault.name, &count);
 }
 
 fn signature_of(agent: &Agent, group: &Group, name: BugName) -> Option<Signature> {

@@ -171,6 +171,9 @@ pub struct Activity {
 impl Activity {
     /// This many tallies fit one datagram.
     pub const TALLIES_MAX: usize = 40;
+    /// A host gives up to this many, if they have all risen within [`Self::RECENT_US`].
+    pub const RECENT_TALLIES_MAX: usize = 1000;
+    pub const RECENT_US: u64 = 30_000_000;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -146,6 +146,9 @@ fn a_fleet_detects_with_no_setting_and_shows_what_it_cannot_reproduce() {
     assert!(!first.answers(b"BANNER\n"));
     eventually(|| fleet.faults(0, "unreproduced") == 1);
     eventually(|| fleet.events(0, "unreproduced").iter().any(|it| it["function"] == "show_banner"));
+    let bug = fleet.events(0, "unreproduced")[0]["bug"].take();
+    eventually(|| !fleet.events(0, "block").is_empty());
+    assert_eq!(fleet.events(0, "block")[0]["bug"], bug);
     assert_eq!(fleet.status(0)["height"], 0);
 
     // Two servers on each host. Only one on a host is ever chosen, and most hosts choose none.

@@ -94,7 +94,7 @@ pub(crate) fn await_outcome(
             let why = match attested {
                 None => "the current log could not be read; see `cordon status`",
                 Some(_) => {
-                    "the command is not in the log, and no block has been added since. Any other \
+                    "the command is not in the log, and no block has been added during this wait. Any other \
                      command settles it. It is also safe to give the same one again"
                 }
             };

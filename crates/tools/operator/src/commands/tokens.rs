@@ -39,7 +39,9 @@ pub(crate) fn draft_token(session: &Session, terms: &TokenOptions) -> Result<(Jo
     let TokenOptions { uses, expires, eligible, .. } = *terms;
     let datacenter = terms.datacenter.clone();
     if session.chain().fleet().datacenter_named(&datacenter).is_none() {
-        check_spelling(&datacenter, session.chain().fleet().datacenter_names())?;
+        let fleet = session.chain().fleet();
+        let promised = fleet.tokens().iter().map(|it| it.0.datacenter.as_str());
+        check_spelling(&datacenter, fleet.datacenter_names().chain(promised))?;
     }
     ensure!(
         !expires.is_zero() && expires <= limits::TOKEN_LIFETIME_MAX,

@@ -187,10 +187,11 @@ pub(crate) fn run(options: Options) -> Result<String> {
     let host =
         |(datacenter, it): &(u8, Applicant)| (Some(it.name.clone()), it.record(*datacenter, true));
     let roster = write_roster(genesis, founders.hosts.iter().map(host).collect(), &key, &dir)?;
+    // The operator may interrupt the wait for a dead founder. A failure here must not strand the others.
+    let advice = recovery::complete(&recovery, &roster);
     let missing = serve_files(&socket, &mut founders, &roster, &operator, &dir)?;
     datacenters.iter().for_each(|(datacenter, _)| drop(fs::remove_file(token_file(datacenter))));
-    let advice = recovery::complete(&recovery, &roster)?;
-    let text = describe_roster(&roster)? + &advice + "Now start `cordon agent` on each host.\n";
+    let text = describe_roster(&roster)? + &advice? + "Now start `cordon agent` on each host.\n";
     if !missing.is_empty() {
         print(&text)?;
         bail!(

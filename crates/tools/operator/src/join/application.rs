@@ -53,6 +53,10 @@ impl Answers {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("refused: {0}")]
+pub(super) struct Refusal(String);
+
 impl Application {
     pub fn new(join: Join, seeds: &[String], deadline: Instant) -> Self {
         Self { join: Box::new(join), seeds: seeds.to_vec(), deadline, distrusted: BTreeSet::new() }
@@ -99,7 +103,7 @@ impl Application {
                     if 2 * peers.len() > answers.0.len() =>
                 {
                     if has_settled(&mut refused_at) {
-                        bail!("refused: {}", why.escape_default().to_string().replace("\\'", "'"));
+                        bail!(Refusal(why.escape_default().to_string().replace("\\'", "'")));
                     }
                 }
                 _ => refused_at = None,

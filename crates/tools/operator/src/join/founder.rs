@@ -74,7 +74,7 @@ fn is_fleet_running(
     roster: &Roster,
 ) -> Result<bool> {
     let keys = KeyFolder::at(&config.keys);
-    let mut peer = options.peer(token, &keys, 0)?;
+    let mut peer = options.peer(token, (&keys, &keys.identity()?), 0)?;
     let records = roster.hosts();
     let founders = records.iter().map(|host| host.address());
     let mut seeds = founders.sample(&mut rand::rng(), limits::FOUNDER_CHECK_HOSTS);

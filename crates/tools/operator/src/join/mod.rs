@@ -28,7 +28,7 @@ use cordon_ledger::{
 use cordon_link::Bootstrap;
 
 use crate::client::peer::{Peer, Socket};
-use crate::join::application::{Application, JoinGrant};
+use crate::join::application::{Application, JoinGrant, Refusal};
 use crate::join::clones::ensure_no_twin;
 use crate::join::founder::check_founder;
 use crate::join::token::{JoinToken, Trust, founding_id};
@@ -133,13 +133,17 @@ fn join(options: &Options, token: &JoinToken, home: &Path) -> Result<(HostId, bo
         (config.fleet, config.host) = (fleet.to_string(), Some(host.0));
         return save(&config, &home.join("agent.toml")).map(|()| (host, false));
     }
+    let identity = &keys.identity()?;
     let mut application =
-        Application::new(options.request(token, &keys, None)?, &token.seeds, deadline);
+        Application::new(options.request(token, (&keys, identity), None)?, &token.seeds, deadline);
     let is_founding = matches!(token.trust, Trust::FoundingOperator(..));
     loop {
         // This binds the agent's own port, since hosts will send there once this host is enrolled.
-        let mut peer =
-            options.peer(token, &keys, options.listen.unwrap_or(options.address).port())?;
+        let mut peer = options.peer(
+            token,
+            (&keys, identity),
+            options.listen.unwrap_or(options.address).port(),
+        )?;
         let grant = application.submit(&mut peer, is_founding)?;
         (config.fleet, config.host) = (grant.fleet.to_string(), Some(grant.host.0));
         peer.identify(grant.host);
@@ -199,7 +203,9 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
     let identity = keys.identity()?.signing().public();
     let host = config.host.map(HostId).or_else(|| roster.find(identity)).or_else(|| keys.host());
     let host = host.with_context(|| format!("set `host` in {}", path.display()))?;
-    let addresses = (options.listen, Some(options.address));
+    // The owner may have set `listen` in the file since. That holds until the host moves.
+    let kept = config.listen.filter(|_| config.joined_at == Some(options.address));
+    let addresses = (options.listen.or(kept), Some(options.address));
     let is_unchanged = (config.listen, config.joined_at) == addresses;
     if let Trust::FoundingOperator(..) = token.trust {
         ensure!(
@@ -213,7 +219,15 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
         check_founder(options, token, &config, &roster)?;
         return Ok(host);
     }
-    move_host(options, token, &config, host)?;
+    // During a renewal the log may have any of these, and hosts refuse the others.
+    let mut identities = keys.identities()?.into_iter().peekable();
+    while let Some(identity) = identities.next() {
+        match move_host(options, token, &config, (host, &identity)) {
+            Err(error) if error.is::<Refusal>() && identities.peek().is_some() => {}
+            Err(error) => return Err(error),
+            Ok(()) => break,
+        }
+    }
     if !is_unchanged {
         (config.listen, config.joined_at) = addresses;
         save(&config, path)?;
@@ -223,10 +237,15 @@ fn rejoin(options: &Options, token: &JoinToken, path: &Path) -> Result<HostId> {
 
 /// Returns once the host's own log is current, and gives it the address that was asked for. No
 /// earlier request can move the host after that.
-fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId) -> Result<()> {
+fn move_host(
+    options: &Options,
+    token: &JoinToken,
+    config: &Config,
+    (host, identity): (HostId, &Secret),
+) -> Result<()> {
     let (keys, deadline) = (KeyFolder::at(&config.keys), options.deadline(token));
     let (mut peer, listen) =
-        (options.peer(token, &keys, 0)?, options.listen.unwrap_or(options.address));
+        (options.peer(token, (&keys, identity), 0)?, options.listen.unwrap_or(options.address));
     let known = OwnRecord::follow(config, listen, Duration::ZERO, |_| true)?;
     for old in BTreeSet::from_iter([known.address, config.joined_at].into_iter().flatten()) {
         if old != options.address {
@@ -235,7 +254,8 @@ fn move_host(options: &Options, token: &JoinToken, config: &Config, host: HostId
     }
     let seen = known.height.max(token.seen);
     let supersedes = moves::begin(&config.keys, options.address, seen)?;
-    let request = options.request(token, &keys, Some(Move { host, seen, supersedes }))?;
+    let request =
+        options.request(token, (&keys, identity), Some(Move { host, seen, supersedes }))?;
     let mut application = Application::new(request, &token.seeds, deadline);
     let has_moved = |record: &OwnRecord| {
         record.is_at(options.address) && supersedes.is_none_or(|it| it < record.record_changed_at)
@@ -273,24 +293,34 @@ impl Options {
         Instant::now() + self.timeout.unwrap_or(default).min(limits::JOIN_TIMEOUT_MAX)
     }
 
-    fn request(&self, token: &JoinToken, keys: &KeyFolder, moving: Option<Move>) -> Result<Join> {
+    fn request(
+        &self,
+        token: &JoinToken,
+        (keys, identity): (&KeyFolder, &Secret),
+        moving: Option<Move>,
+    ) -> Result<Join> {
         let card = keys.public_keys()?;
         let applicant = Applicant {
             token: token.key().public(),
             host: moving.map(|it| it.host),
             name: self.name.clone(),
-            identity: PublicKey(card.identity),
-            link: card.link,
+            identity: identity.signing().public(),
+            link: identity.link().public(),
             first_term: PublicKey(card.first_term),
             address: self.address,
             seen: moving.map(|it| it.seen).unwrap_or_default(),
             supersedes: moving.and_then(|it| it.supersedes),
         };
-        Ok(Join::new(applicant, token.trust.scope(), &token.key(), &keys.identity()?.signing()))
+        Ok(Join::new(applicant, token.trust.scope(), &token.key(), &identity.signing()))
     }
 
     /// Binds a socket, which also checks that this machine has the address.
-    fn peer(&self, token: &JoinToken, keys: &KeyFolder, port: u16) -> Result<Peer> {
+    fn peer(
+        &self,
+        token: &JoinToken,
+        (keys, identity): (&KeyFolder, &Secret),
+        port: u16,
+    ) -> Result<Peer> {
         let local = SocketAddr::new(self.listen.unwrap_or(self.address).ip(), port);
         let socket = Socket::bind(local).with_context(|| {
             format!(
@@ -300,7 +330,7 @@ impl Options {
         })?;
         let mut seeds = peers::resolve(&token.seeds);
         seeds.extend(token.addresses.iter().copied().chain(keys.peers().addresses()));
-        Ok(Peer::new(socket, keys.identity()?.link(), Bootstrap::new(token.trust.scope(), seeds)))
+        Ok(Peer::new(socket, identity.link(), Bootstrap::new(token.trust.scope(), seeds)))
     }
 }
 

@@ -20,9 +20,15 @@ pub(crate) struct ActivityTracker {
     /// For each host, when its agent started, and its highest totals since then.
     hosts: BTreeMap<HostId, (u64, BTreeMap<Signature, Tally>)>,
     next_attacks: BTreeMap<HostId, AttackId>,
+    since_us: u64,
 }
 
 impl ActivityTracker {
+    /// A host's first answer, however late, gives no count that last rose before this time.
+    pub fn since(since_us: u64) -> Self {
+        Self { since_us, ..Self::default() }
+    }
+
     /// Asks `hosts`, and returns what each has counted since it last answered.
     pub fn poll(
         &mut self,
@@ -55,13 +61,15 @@ impl ActivityTracker {
         activity: &Activity,
         is_logged: impl Fn(Signature) -> bool,
     ) -> Vec<(Signature, Tally)> {
+        let since_us = if self.hosts.contains_key(&host) { 0 } else { self.since_us };
         let (started_us, known) = self.hosts.entry(host).or_default();
         if std::mem::replace(started_us, activity.started_us) != activity.started_us {
             known.clear();
         }
-        let tallies = &activity.tallies[..activity.tallies.len().min(Activity::TALLIES_MAX)];
+        let tallies = &activity.tallies[..activity.tallies.len().min(Activity::RECENT_TALLIES_MAX)];
         // A lying host could otherwise fill this map with signatures that it has invented.
-        known.retain(|&old, _| is_logged(old) || tallies.iter().any(|(new, _)| *new == old));
+        let listed = BTreeSet::from_iter(tallies.iter().map(|it| it.0));
+        known.retain(|old, _| listed.contains(old) || is_logged(*old));
         let difference = |&(signature, now): &(Signature, Tally)| {
             let before = known.entry(signature).or_default();
             let detections = now.detections.saturating_sub(before.detections);
@@ -75,7 +83,7 @@ impl ActivityTracker {
             (detections > 0 || blocks > 0 || unreproduced > 0 || observed > 0)
                 .then_some((signature, Tally { detections, blocks, unreproduced, observed, ..now }))
         };
-        tallies.iter().filter_map(difference).collect()
+        tallies.iter().filter_map(difference).filter(|it| it.1.last_us >= since_us).collect()
     }
 }
 
@@ -123,6 +131,18 @@ mod tests {
     use cordon_ledger::BuildId;
 
     use super::*;
+
+    #[test]
+    fn a_late_first_answer_has_only_what_is_new_however_many_bugs_that_is() {
+        let tally = |bug| {
+            (
+                crate::testing::on(0, bug),
+                Tally { blocks: 1, last_us: bug.into(), ..Tally::default() },
+            )
+        };
+        let activity = Activity { started_us: 1, stops: 0, tallies: (0..100).map(tally).collect() };
+        assert_eq!(ActivityTracker::since(30).update(HostId(0), &activity, |_| true).len(), 70);
+    }
 
     #[test]
     fn each_block_is_counted_once_through_late_answers_and_restarts() {

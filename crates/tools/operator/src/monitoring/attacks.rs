@@ -34,7 +34,7 @@ impl AttackId {
 }
 
 /// A record as it is printed. That of a flood has nulls after `count`.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(crate) struct Attack {
     id: String,
     /// By the host's clock.
@@ -107,13 +107,13 @@ fn fetch(session: &mut Session, firsts: &[AttackId], passes: u32) -> BTreeMap<Ho
     ))
 }
 
-/// Follows every host's records. It holds the id of the next that each is to give.
-pub(crate) struct AttackFeed(BTreeMap<HostId, AttackId>);
+/// Follows every host's records. It holds the id of the next that each is to give, and when it began.
+pub(crate) struct AttackFeed(BTreeMap<HostId, AttackId>, u64);
 
 impl AttackFeed {
     /// `ends` has the id that each host's next record will get.
-    pub fn after(ends: impl Iterator<Item = AttackId>) -> Self {
-        Self(ends.map(|end| (end.host, end)).collect())
+    pub fn after(began_us: u64, ends: impl Iterator<Item = AttackId>) -> Self {
+        Self(ends.map(|end| (end.host, end)).collect(), began_us)
     }
 
     /// Returns new records in order of time, and how many were passed over because they came too fast.
@@ -124,7 +124,9 @@ impl AttackFeed {
     ) -> (Vec<Attack>, u64) {
         let ends = BTreeMap::from_iter(ends.map(|end| (end.host, end)));
         let first_wanted = |end: &AttackId| {
-            let next = *self.0.entry(end.host).or_insert(AttackId { number: 0, ..*end });
+            let next = self.0.get(&end.host).copied().unwrap_or(AttackId { number: 0, ..*end });
+            self.0
+                .extend((end.number == 0 || end.started_us >= self.1).then_some((end.host, next)));
             let number = next.number.max(end.number.saturating_sub(Stop::PAGE_MAX as u64));
             // An agent that has restarted is first asked for the last records of the one before.
             let has_restarted = next.started_us != end.started_us;
@@ -137,9 +139,14 @@ impl AttackFeed {
         let (mut attacks, mut omitted) = (Vec::new(), 0_u64);
         for mut id in firsts {
             let Some(page) = pages.get(&id.host) else { continue };
-            omitted = omitted.saturating_add(id.number - self.0[&id.host].number);
+            // A host that missed the first survey gives old records too.
+            let next = self.0.get(&id.host).map(|it| it.number);
+            let is_new = |stop: &Stop| next.is_some() || stop.at_us >= self.1;
+            if page.first().is_none_or(is_new) {
+                omitted = omitted.saturating_add(id.number - next.unwrap_or(0));
+            }
             for stop in page {
-                attacks.extend(Attack::new(session, id, stop));
+                attacks.extend(Attack::new(session, id, stop).filter(|_| is_new(stop)));
                 id.number = id.number.saturating_add(1);
             }
             if id.started_us != ends[&id.host].started_us && page.len() < Stop::PAGE_MAX {

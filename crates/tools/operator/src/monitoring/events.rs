@@ -39,6 +39,14 @@ pub(crate) enum Line {
 }
 
 impl Line {
+    /// Whether a lying host could bring about any number of such lines.
+    pub fn is_unproved(&self) -> bool {
+        match self {
+            Self::Signature(event) => event.is_unproved,
+            line => !matches!(line, Self::Command(_)),
+        }
+    }
+
     pub fn omitted(count: u64) -> Option<Self> {
         (count > 0).then(|| Self::AttacksOmitted { time: now(), count })
     }
@@ -61,6 +69,12 @@ enum Kind {
     Observed,
 }
 
+impl Kind {
+    fn is_unproved(self, is_confirmed: impl FnOnce() -> bool) -> bool {
+        self == Self::Unreproduced || (self == Self::Detection && !is_confirmed())
+    }
+}
+
 /// All that happened of one kind, to one signature, since the fleet was last asked.
 #[derive(Serialize)]
 pub(crate) struct Event {
@@ -80,6 +94,8 @@ pub(crate) struct Event {
     hosts: Vec<String>,
     count: u64,
     drill: bool,
+    #[serde(skip)]
+    is_unproved: bool,
 }
 
 pub(crate) struct EventPoller {
@@ -93,6 +109,8 @@ pub(crate) struct EventPoller {
     unordered: BTreeSet<Signature>,
     /// The hosts that detected each signature whose confirmation has yet to be reported.
     detectors: BTreeMap<Signature, Vec<HostId>>,
+    /// The unproved events that were beyond their hosts' shares of the last poll.
+    postponed: Reported,
     /// Whether the last poll could not read the current log.
     is_stale: bool,
 }
@@ -101,13 +119,24 @@ impl EventPoller {
     /// Reports the log from the entry `from`, or else from now. Detections and blocked requests
     /// from before now are never reported.
     pub fn new(mut session: Session, from: Option<LogIndex>) -> Self {
-        let (mut activity, hosts) = (ActivityTracker::default(), session.hosts());
+        let began_us = cordon_agent::wall_clock().as_micros() as u64;
+        let (mut activity, hosts) = (ActivityTracker::since(began_us), session.hosts());
         activity.poll(&mut session, &hosts);
         let read_to =
             from.map_or(session.chain().last().0, |from| LogIndex(from.0.saturating_sub(1)));
-        let (faults, unordered, detectors) = Default::default();
-        let attacks = AttackFeed::after(activity.next_attacks());
-        Self { session, activity, attacks, faults, read_to, unordered, detectors, is_stale: false }
+        let (faults, unordered, detectors, postponed) = Default::default();
+        let attacks = AttackFeed::after(began_us, activity.next_attacks());
+        Self {
+            session,
+            activity,
+            attacks,
+            faults,
+            read_to,
+            unordered,
+            detectors,
+            postponed,
+            is_stale: false,
+        }
     }
 
     /// Silence would look like a quiet fleet, so each loss of contact is reported, and so is its end.
@@ -128,7 +157,7 @@ impl EventPoller {
         self.session.catch_up();
         let (unread, logged) = (self.read_to.next(), self.read_log());
         let commands = self.commands_from(unread);
-        let mut reported: BTreeMap<_, Hosts> = BTreeMap::new();
+        let mut reported = std::mem::take(&mut self.postponed);
         let hosts = self.session.hosts();
         for (signature, host, Tally { detections, blocks, unreproduced, observed, .. }) in
             self.activity.poll(&mut self.session, &hosts)
@@ -148,34 +177,27 @@ impl EventPoller {
         }
         self.session.catch_up();
         self.warn_if_stale();
+        let is_unproved =
+            |(kind, it): (Kind, _)| kind.is_unproved(|| self.session.is_confirmed(it));
+        self.postponed = beyond_their_shares(&mut reported, is_unproved);
         let happened = in_order(logged, reported);
         let signatures = happened.iter().map(|((_, signature), _)| *signature);
         let confirmed: BTreeSet<_> =
             signatures.filter(|&it| self.session.is_confirmed(it)).collect();
         self.faults.find(&mut self.session, confirmed.iter().copied());
 
-        // A liar can invent signatures, so unconfirmed ones get only a few lines.
-        let mut unconfirmed_left = limits::UNCONFIRMED_EVENTS_MAX;
         let mut events = Vec::new();
         for ((kind, signature), (mut hosts, count)) in happened {
             match kind {
-                Kind::Detection | Kind::Block | Kind::Observed
-                    if !confirmed.contains(&signature)
-                        && (kind != Kind::Detection || unconfirmed_left == 0) =>
-                {
-                    continue;
-                }
+                Kind::Block | Kind::Observed if !confirmed.contains(&signature) => continue,
                 Kind::Detection => {
-                    unconfirmed_left -= usize::from(!confirmed.contains(&signature));
                     if self.detectors.len() == limits::UNCONFIRMED_TRACKED_MAX {
                         self.detectors.clear();
                     }
                     self.detectors.insert(signature, hosts.clone());
                 }
-                Kind::Unreproduced if unconfirmed_left == 0 => continue,
-                Kind::Unreproduced => unconfirmed_left -= 1,
                 Kind::Confirmation => hosts = self.detectors.remove(&signature).unwrap_or_default(),
-                Kind::Block | Kind::Observed | Kind::Revocation => {}
+                Kind::Block | Kind::Observed | Kind::Revocation | Kind::Unreproduced => {}
             }
             events.extend(self.describe(kind, signature, &hosts, count).map(Line::Signature));
         }
@@ -237,6 +259,7 @@ impl EventPoller {
         Some(Event {
             time: now(),
             event,
+            is_unproved: event.is_unproved(|| self.session.is_confirmed(signature)),
             drill: service == fresh::NAME,
             service,
             bug: signature.short_name(),
@@ -251,6 +274,37 @@ impl EventPoller {
 
 /// The hosts that an event names, and how often it happened.
 type Hosts = (Vec<HostId>, u64);
+
+type Reported = BTreeMap<(Kind, Signature), Hosts>;
+
+/// A liar can invent signatures, so each host gets only a few lines about unconfirmed ones. This takes out the rest,
+/// and returns as many as may wait.
+fn beyond_their_shares(
+    reported: &mut Reported,
+    is_unproved: impl Fn((Kind, Signature)) -> bool,
+) -> Reported {
+    let (mut lines, mut postponed, mut dropped) =
+        (BTreeMap::<HostId, usize>::new(), Reported::new(), 0);
+    reported.retain(|&event, (hosts, count)| {
+        hosts.sort();
+        hosts.dedup();
+        let payer = hosts.iter().copied().min_by_key(|it| lines.get(it).copied());
+        let Some(payer) = payer.filter(|_| is_unproved(event)) else { return true };
+        let used = *lines.entry(payer).and_modify(|it| *it += 1).or_default();
+        match used {
+            ..limits::UNCONFIRMED_EVENTS_MAX => return true,
+            limits::POSTPONED_EVENTS_MAX.. => dropped += 1,
+            _ => _ = postponed.insert(event, (std::mem::take(hosts), *count)),
+        }
+        false
+    });
+    if dropped > 0 {
+        eprintln!(
+            "warning: {dropped} events about unconfirmed bugs came too fast, and are left out"
+        );
+    }
+    postponed
+}
 
 /// Orders one poll's events. Those of the log keep its order. Detections come before them all, and
 /// blocked requests after the last confirmation.
@@ -298,5 +352,21 @@ impl fmt::Display for Event {
             write!(f, " and {} more", more.len())?;
         }
         writeln!(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::on;
+
+    #[test]
+    fn one_host_s_inventions_take_no_line_from_another_and_the_rest_wait() {
+        let event = |kind, bug, host| ((kind, on(0, bug)), (vec![HostId(host)], 1));
+        let invented = (0..25).map(|bug| event(Kind::Detection, bug, 0));
+        let mut reported = Reported::from_iter(invented.chain([event(Kind::Unreproduced, 99, 1)]));
+        let postponed = beyond_their_shares(&mut reported, |_| true);
+        assert!(reported.contains_key(&(Kind::Unreproduced, on(0, 99))));
+        assert_eq!((reported.len(), postponed.len()), (11, 15));
     }
 }

@@ -4,12 +4,10 @@
 //! `curl` makes the request. It uses the machine's own certificates and proxy settings, and keeps a
 //! TLS library out of the program that runs on every host.
 
+use std::collections::VecDeque;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Condvar, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -20,9 +18,32 @@ use crate::monitoring::events::Line;
 /// An event as text, and as JSON if that is wanted.
 type Queued = (String, Option<Value>);
 
+const NO_PANIC: &str = "nothing panics with the lock";
+
+/// What the log proves goes ahead of what hosts claim, so that no flood of claims can delay it.
+#[derive(Default)]
+struct Queues {
+    proved: VecDeque<Queued>,
+    claimed: VecDeque<Queued>,
+}
+
+impl Queues {
+    fn take_batch(&mut self) -> Vec<Queued> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while batch.len() < limits::WEBHOOK_LINES_PER_POST
+            && bytes < limits::WEBHOOK_POST_BYTES
+            && let Some(next) = self.proved.pop_front().or_else(|| self.claimed.pop_front())
+        {
+            bytes += next.1.as_ref().map_or(0, |it| it.to_string().len());
+            batch.push(next);
+        }
+        batch
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct Webhook {
-    queue: SyncSender<Queued>,
-    waiting: Arc<AtomicUsize>,
+    queues: Arc<(Mutex<Queues>, Condvar)>,
     with_json: bool,
     /// The records of attacks that were left out, and that no post has counted yet.
     omitted: u64,
@@ -41,53 +62,48 @@ impl Webhook {
             .arg("--version")
             .output()
             .context("a webhook needs curl; install it")?;
-        let (queue, lines) = sync_channel(limits::WEBHOOK_QUEUE_MAX);
-        let waiting = Arc::<AtomicUsize>::default();
-        let webhook = Self { queue, waiting: waiting.clone(), with_json, omitted: 0 };
-        std::thread::Builder::new().spawn(move || deliver(&url, &lines, &waiting))?;
+        let webhook = Self { with_json, ..Self::default() };
+        let queues = webhook.queues.clone();
+        std::thread::Builder::new().spawn(move || deliver(&url, &queues))?;
         Ok(webhook)
     }
 
     pub fn post(&mut self, lines: &[Line]) {
+        let Queues { proved, claimed } = &mut *self.queues.0.lock().expect(NO_PANIC);
+        let queued =
+            |line: &Line| (line.to_string().trim_end().into(), self.with_json.then(|| json!(line)));
         for line in lines {
+            let queue = if line.is_unproved() { &mut *claimed } else { &mut *proved };
             match line {
-                Line::Attack(_) if self.is_busy() => self.omitted = self.omitted.saturating_add(1),
                 Line::AttacksOmitted { count, .. } => {
                     self.omitted = self.omitted.saturating_add(*count)
                 }
-                _ => self.enqueue(line),
+                _ if queue.len() < limits::WEBHOOK_QUEUE_MAX => queue.push_back(queued(line)),
+                Line::Attack(_) => self.omitted = self.omitted.saturating_add(1),
+                _ => warn("too many events wait for the webhook, so one will not be posted"),
             }
         }
-        if !self.is_busy()
-            && let Some(summary) = Line::omitted(std::mem::take(&mut self.omitted))
-        {
-            self.enqueue(&summary);
+        if claimed.len() < limits::WEBHOOK_QUEUE_MAX {
+            claimed.extend(Line::omitted(std::mem::take(&mut self.omitted)).map(|it| queued(&it)));
         }
-    }
-
-    fn is_busy(&self) -> bool {
-        self.waiting.load(SeqCst) >= limits::WEBHOOK_ATTACKS_WAITING_MAX
-    }
-
-    fn enqueue(&self, line: &Line) {
-        let queued = (line.to_string().trim_end().into(), self.with_json.then(|| json!(line)));
-        self.waiting.fetch_add(1, SeqCst);
-        if self.queue.try_send(queued).is_err() {
-            self.waiting.fetch_sub(1, SeqCst);
-            eprintln!("warning: too many events wait for the webhook, so one will not be posted");
-        }
+        self.queues.1.notify_one();
     }
 }
 
-/// Posts lines in order. A post is retried until the webhook accepts it or refuses it for good.
-fn deliver(url: &str, lines: &Receiver<Queued>, waiting: &AtomicUsize) {
-    while let Ok(first) = lines.recv() {
-        let (batch, events): (Vec<_>, Vec<_>) = [first]
-            .into_iter()
-            .chain(lines.try_iter())
-            .take(limits::WEBHOOK_LINES_PER_POST)
-            .collect();
-        waiting.fetch_sub(batch.len(), SeqCst);
+/// Posting goes on even if standard error is on a full disk.
+fn warn(text: &str) {
+    writeln!(std::io::stderr(), "warning: {text}").ok();
+}
+
+/// Posts each queue's lines in order. A post is retried until the webhook accepts it or refuses its content.
+fn deliver(url: &str, (queues, arrived): &(Mutex<Queues>, Condvar)) {
+    loop {
+        let is_empty = |it: &mut Queues| it.proved.is_empty() && it.claimed.is_empty();
+        let next = arrived
+            .wait_while(queues.lock().expect(NO_PANIC), is_empty)
+            .expect(NO_PANIC)
+            .take_batch();
+        let (batch, events): (Vec<_>, Vec<_>) = next.into_iter().unzip();
         let mut body = slack_message(&batch.join("\n"));
         if let Some(events) = events.into_iter().collect() {
             body["events"] = Value::Array(events);
@@ -96,16 +112,13 @@ fn deliver(url: &str, lines: &Receiver<Queued>, waiting: &AtomicUsize) {
         loop {
             match request(url, &body) {
                 Some(200..300) => break,
-                Some(status @ 300..500) if status != 408 && status != 429 => {
-                    eprintln!("warning: the webhook refused {} events with {status}", batch.len());
+                Some(status @ (400 | 413 | 422)) => {
+                    warn(&format!("the webhook refused {} events with {status}", batch.len()));
                     break;
                 }
                 failure => {
                     let what = failure.map_or("no answer".into(), |status| status.to_string());
-                    eprintln!(
-                        "warning: the webhook gave {what}; trying again in {} s",
-                        gap.as_secs()
-                    );
+                    warn(&format!("the webhook gave {what}; trying again in {} s", gap.as_secs()));
                     std::thread::sleep(gap);
                     gap = (gap * 2).min(limits::WEBHOOK_GAP_MAX);
                 }
@@ -123,21 +136,61 @@ fn slack_message(text: &str) -> Value {
 
 /// Posts `body`, and returns the HTTP status if there was a response.
 fn request(url: &str, body: &str) -> Option<u16> {
+    // curl limits a line of its configuration, so the body is its input. It is silent, so the URL can take the
+    // place of its standard error.
+    let (settings, mut writer) = std::io::pipe().ok()?;
     let mut curl = Command::new("curl");
-    curl.args(["--disable", "--config", "-", "--silent", "--globoff"]);
+    curl.args([
+        "--disable",
+        "--config",
+        "/dev/fd/2",
+        "--silent",
+        "--globoff",
+        "--data-binary",
+        "@-",
+    ]);
     curl.args(["--max-time", limits::WEBHOOK_TIMEOUT_SECONDS]);
-    curl.args(["--header", "Content-Type: application/json"]);
+    curl.args(["--header", "Content-Type: application/json", "--header", "Expect:"]);
     curl.args(["--output", "/dev/null", "--write-out", "%{http_code}"]);
-    let mut curl = curl.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()?;
-    let [url, body] = [url, body].map(|text| text.replace('\\', "\\\\").replace('"', "\\\""));
-    // If this fails, so has curl, which then reports no status.
-    writeln!(curl.stdin.take()?, "url = \"{url}\"\ndata-raw = \"{body}\"").ok();
+    let mut curl =
+        { curl }.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(settings).spawn().ok()?;
+    // If either fails, so has curl, which then reports no status.
+    writeln!(writer, "url = \"{}\"", url.replace('\\', "\\\\").replace('"', "\\\"")).ok();
+    drop(writer);
+    curl.stdin.take()?.write_all(body.as_bytes()).ok();
     let status = String::from_utf8(curl.wait_with_output().ok()?.stdout).ok()?;
     status.parse().ok().filter(|&status| status != 0)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader};
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::monitoring::attacks::Attack;
+
+    #[test]
+    fn a_post_may_be_longer_than_any_curl_takes_in_its_configuration() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        let receiver = std::thread::spawn(move || {
+            let (mut stream, mut post) = (listener.accept().unwrap().0, Vec::new());
+            BufReader::new(&stream).read_until(b'!', &mut post).unwrap();
+            stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").map(|()| post).unwrap()
+        });
+        let body = "x".repeat(11 << 20) + "!";
+        assert_eq!(request(&url, &body), Some(204));
+        assert!(receiver.join().unwrap().ends_with(body.as_bytes()));
+    }
+
+    #[test]
+    fn ten_thousand_attacks_wait_for_a_webhook_that_is_down() {
+        let mut webhook = Webhook::default();
+        webhook.post(&Vec::from_iter((0..10_001).map(|_| Line::Attack(Attack::default()))));
+        assert_eq!(webhook.omitted, 1);
+    }
+
     #[test]
     fn a_name_cannot_notify_a_channel() {
         assert_eq!(
