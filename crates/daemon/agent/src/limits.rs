@@ -338,6 +338,9 @@ const _: () = assert!(cordon_host::Message::BYTES_MAX <= cordon_link::MESSAGE_BY
 /// The guard remembers the replays of this many attacks, each until the end of its second.
 pub const REPEATED_ATTACKS_MAX: usize = 8;
 
+/// How many inner parts of an accepted input are tried on a build for which the whole is too long.
+pub const FITTING_PARTS_MAX: usize = 64;
+
 /// Trimming starts no replay after this long, which leaves most of the deadline for confirmation.
 pub const TRIM_FOR: Duration = Duration::from_millis(250);
 

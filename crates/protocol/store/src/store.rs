@@ -90,6 +90,9 @@ impl<D: Disk> Store<D> {
             }
             recovery.add(record)
         })?;
+        // The blocks that a host copied after a state transfer lie behind newer ones, which did not follow the log then.
+        let later = (recovery.chain().height().next().0..).map_while(|it| store.block(Height(it)));
+        later.for_each(|logged| recovery.add(Record::Block(logged)));
         for record in copies.candidates() {
             if let Some((height, signature)) = record.proved()
                 && store.index.candidates.get(height, signature).is_none()

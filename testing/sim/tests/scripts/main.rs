@@ -12,6 +12,7 @@ mod deadlines;
 mod disks;
 mod evidence;
 mod fitness;
+mod known_bugs;
 mod large_fleets;
 mod large_inputs;
 mod leases;

@@ -35,13 +35,21 @@ pub(crate) fn run_on_a_thread(
     runtime: Runtime,
     work: impl Future<Output = ()> + Send + 'static,
 ) -> io::Result<()> {
+    run_on(std::thread::Builder::new().name("api".into()), runtime, work)
+}
+
+fn run_on(
+    thread: std::thread::Builder,
+    runtime: Runtime,
+    work: impl Future<Output = ()> + Send + 'static,
+) -> io::Result<()> {
     // The runtime is handed over only once the thread runs. To drop it in the usual way would panic on an API thread.
     let (sender, receiver) = std::sync::mpsc::channel::<Runtime>();
     let serve = move || {
         stay_alert();
         receiver.recv().map(|runtime| runtime.block_on(work))
     };
-    if let Err(error) = std::thread::Builder::new().name("api".into()).spawn(serve) {
+    if let Err(error) = thread.spawn(serve) {
         runtime.shutdown_background();
         return Err(error);
     }
@@ -100,6 +108,12 @@ mod tests {
         let inherited = runtime.block_on(runtime.spawn_blocking(policy)).unwrap();
         crate::niceness::serve_fleet(0);
         assert_ne!(inherited, round_robin);
+    }
+
+    #[tokio::test]
+    async fn a_thread_that_cannot_start_is_an_error_and_no_panic() {
+        let impossible = std::thread::Builder::new().stack_size(1 << 60);
+        assert!(run_on(impossible, runtime().unwrap(), async {}).is_err());
     }
 
     #[tokio::test]

@@ -14,7 +14,9 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use cordon_host::Lift;
-use cordon_ledger::{Anchor, BuildId, Epoch, Height, HostId, PublicKey, SecretKey, Signature};
+use cordon_ledger::{
+    Anchor, BuildId, Digest, Epoch, Height, HostId, PublicKey, SecretKey, Signature,
+};
 
 use crate::files::peers::{self, PeersFile};
 use crate::files::replace::{Note, replace, replace_file};
@@ -57,20 +59,46 @@ impl HeightMark {
         Self { note: Note::at(path), writing: Mutex::default() }
     }
 
+    /// A mark that is damaged or unreadable counts as lost, which the protocol survives as it does a lost disk.
     pub fn get(&self) -> Height {
-        let text = fs::read_to_string(&self.note.path).unwrap_or_default();
-        Height(text.trim().parse().unwrap_or(0))
+        let path = self.note.path.display();
+        let warn = |error: &io::Error| tracing::error!(%error, %path, "cannot read a note; going on without it");
+        self.read().inspect_err(warn).unwrap_or_default()
     }
 
-    /// The mark is written even if it stays the same, because its last sync may have failed.
+    fn read(&self) -> io::Result<Height> {
+        let text = match fs::read_to_string(&self.note.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+            text => text?,
+        };
+        let height = Height(text.trim().parse().unwrap_or(0));
+        // Versions up to 0.2.0 wrote only the first line.
+        let is_intact = text == mark_text(height) || text == format!("{:020}\n", height.0);
+        (is_intact || text.is_empty()).then_some(height).ok_or(io::ErrorKind::InvalidData.into())
+    }
+
+    /// The mark is written even if it stays the same, because its last sync may have failed. It is not written
+    /// after an error that may pass, since that could lower it.
     pub fn raise_unsynced(&self, height: Height) -> io::Result<File> {
         let _writing = lock_mutex(&self.writing);
-        self.note.write_unsynced(format!("{:020}\n", height.max(self.get()).0).as_bytes())
+        let old = match self.read() {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Height(0),
+            old => old?,
+        };
+        self.note.write_unsynced(mark_text(height.max(old)).as_bytes())
     }
 
     pub fn raise(&self, height: Height) -> io::Result<()> {
         self.note.sync(&self.raise_unsynced(height)?)
     }
+}
+
+/// The height, and a line with 32 bits of its hash. Those are spaces and tabs, which versions up to 0.2.0 skip.
+fn mark_text(height: Height) -> String {
+    let check = Digest::of("cordon mark", &height).word(0);
+    let blanks =
+        String::from_iter((0..32).map(|bit| if check >> bit & 1 == 1 { '\t' } else { ' ' }));
+    format!("{:020}\n{blanks}\n", height.0)
 }
 
 impl KeyFolder {
@@ -314,6 +342,24 @@ mod tests {
         fs::write(&path, [0; 65])?;
         keys.erase_term_key(old.public())?;
         assert!(!path.exists() && keys.term_keys()?.len() == 1);
+        Ok(())
+    }
+
+    #[test]
+    fn a_mark_with_a_flipped_bit_is_not_believed_and_one_without_a_check_is() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (mark, path) =
+            (KeyFolder::at(folder.path()).high_water, folder.path().join(HIGH_WATER));
+        fs::write(&path, "00000000000000000007\n")?;
+        assert_eq!(mark.get(), Height(7));
+        for bit in 0..8 * 20 {
+            mark.raise_unsynced(Height(7))?;
+            assert_eq!(mark.get(), Height(7));
+            let mut bytes = fs::read(&path)?;
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, bytes)?;
+            assert_eq!(mark.get(), Height(0), "bit {bit}");
+        }
         Ok(())
     }
 

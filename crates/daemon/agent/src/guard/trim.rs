@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_ledger::{BugId, TRIMMED_BYTES};
-use cordon_sandbox::{Program, TRIMMED_HEADER_BYTES, trimmed_header};
+use cordon_replay::evidence::split;
+use cordon_sandbox::{Error, Program, TRIMMED_HEADER_BYTES, trimmed_header};
 
-use crate::limits::TRIM_FOR;
+use crate::limits::{FITTING_PARTS_MAX, TRIM_FOR};
 
 /// How much of an input is kept, so that it has [`TRIMMED_BYTES`] with its header.
 const KEPT_BYTES: usize = TRIMMED_BYTES - TRIMMED_HEADER_BYTES;
@@ -44,6 +45,23 @@ pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)
     });
     // A cut that is shorter than the header would only make the evidence longer.
     Some((Bytes::from(evidence(&shortest)), took?)).filter(|it| it.0.len() < input.len())
+}
+
+/// Cuts an input down to the `max_request_bytes` of a build other than its own, so that it still trips a bug that a
+/// guard would report. It tries both ends together, each end, and then some parts in between.
+pub(crate) fn cut_to_fit(program: &Program, input: &[u8]) -> Result<Option<Bytes>, Error> {
+    let (request, size) = (split(input).0, program.max_request_bytes());
+    let (header, excess) = (&input[..input.len() - request.len()], request.len() - size);
+    let ends = [header, &request[..size / 2], &request[size / 2 + excess..]];
+    let between = (0..excess).step_by(size.div_ceil(2).max(1)).skip(1).take(FITTING_PARTS_MAX);
+    let parts =
+        [0, excess].into_iter().chain(between).map(|at| [header, &request[at..at + size], &[]]);
+    for shorter in [ends].into_iter().chain(parts).map(|it| it.concat()) {
+        if !program.run(&shorter)?.reportable.is_empty() {
+            return Ok(Some(shorter.into()));
+        }
+    }
+    Ok(None)
 }
 
 /// The bug of each fault, and how far it reaches. A shorter overflow would pass for fixed on a build

@@ -11,7 +11,7 @@ use cordon_native::identity::Identity;
 use cordon_native::{BugName, TRANSCRIPT_FORMAT};
 use cordon_sandbox::{Elsewhere, Program};
 
-use crate::guard::trim::trim;
+use crate::guard::trim::{cut_to_fit, trim};
 use crate::shared::Agent;
 
 pub(crate) struct Builds {
@@ -56,7 +56,7 @@ impl Agent {
         let first = services.build(origin.build).map(|it| it.module.digest);
         let is_enrolled = services.live_build(origin.build).is_some();
         let loaded = first.and_then(|it| self.programs.get(it)).filter(|it| !it.is_retired());
-        match loaded.filter(|_| is_enrolled) {
+        match loaded.filter(|_| is_enrolled && program.check_size(&origin.input).is_ok()) {
             Some(first) => self.compare_builds((origin, &first), (&mut detection, &program))?,
             None => self.detect_afresh((origin, first), (&mut detection, &program))?,
         }
@@ -98,7 +98,7 @@ impl Agent {
         Some(())
     }
 
-    /// Gives `found` what the input trips on `program`, since its `first` module is no longer there to compare with.
+    /// Gives `found` what the input trips on `program`, where it cannot be compared with its replay on the `first` module.
     fn detect_afresh(
         &self,
         (origin, first): (&Detection, Option<Digest>),
@@ -110,10 +110,19 @@ impl Agent {
         if is_converted {
             found.input = program.evidence_from_harness(&origin.input).ok()?;
         }
-        if program.check_size(&found.input).is_err() {
-            return Some(());
+        let is_too_long = program.check_size(&found.input).is_err();
+        if is_too_long {
+            let Some(shorter) = cut_to_fit(program, &found.input).ok()? else {
+                tracing::warn!(
+                    service = program.name(),
+                    build = found.build.0,
+                    "an exploit is over this build's max_request_bytes, so it can get no signature there"
+                );
+                return Some(());
+            };
+            found.input = shorter;
         }
-        if is_converted || origin.has_reads {
+        if is_converted || is_too_long || origin.has_reads {
             let outcome = program.run(&found.input).ok()?;
             found.bugs = if origin.has_reads { outcome.bugs } else { outcome.reportable };
             return Some(());

@@ -146,9 +146,9 @@ impl Agent {
         self.programs.get(self.guard.active_build(service)?.module)
     }
 
-    /// The `max_request_bytes` of `service`, if this host has the service's active build.
+    /// The greatest `max_request_bytes` of the builds of `service` that this host has.
     pub fn request_bytes_max(&self, service: &str) -> Option<usize> {
-        Some(self.program(service)?.max_request_bytes())
+        self.builds(service, None).loaded.iter().map(|it| it.1.max_request_bytes()).max()
     }
 
     /// The label for `service` in the metrics. It is empty for an unknown service, so that clients

@@ -412,3 +412,25 @@ fn a_host_passes_on_no_pulse_that_it_has_held_for_long() {
     polled(&mut running, 2, |_, _| None);
     assert!(!serves(&mut running, second));
 }
+
+mod known_bugs {
+    use super::*;
+
+    /// The members' clocks gain 8 s while the host is cut off, so a pulse that is 8 s old shows the time that it expects.
+    #[test]
+    #[should_panic(expected = "K35: the host is ready on a pulse that is 8 s old")]
+    fn an_old_pulse_gives_no_lease_after_the_members_clocks_have_gained() {
+        let is_ready = |gain_ms: u64| {
+            let mut running = ready();
+            answered(&mut running, 3, |_| Some(0));
+            polled(&mut running, 9, |_, _| None);
+            polled(&mut running, 3, |peer, now| {
+                let old = pulse(&genesis_chain(), fleet_clock(now) + gain_ms - 8000, |_| Some(0));
+                (!members::<4>().contains(&peer)).then_some((0, None, old))
+            });
+            running.0.not_ready_because().is_none()
+        };
+        assert!(!is_ready(0));
+        assert!(!is_ready(8000), "K35: the host is ready on a pulse that is 8 s old");
+    }
+}

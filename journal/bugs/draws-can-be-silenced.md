@@ -1,0 +1,13 @@
+# An attacker who silences the drawn hosts stops rotation
+
+Ids: K31. Open.
+
+A review of the limits in the manual and the journal listed it.
+
+**How it shows.** If f+2 hosts of each draw are cut off, the committee stays. And with 5% of the eligible hosts bad, some draw captures a committee with a chance of 8% a year.
+
+**Cause.** Seats are filled only from two lists of 4f+2 hosts in each term, which anyone can predict.
+
+**Why it is open.** The two halves pull against each other. Each further list that a term allows is one more chance of capture. A seed that nobody can predict would not help, since nominees are public for the 2 s in which they accept. More seats, or fewer eligible hosts, lower the chance of capture.
+
+**Test.** The simulator's expected failure `the_committee_rotates_although_each_draw_has_its_nominees_cut_off`.

@@ -1,0 +1,13 @@
+# An upgrade to a lower `max_request_bytes` stranded longer exploits
+
+Ids: record-10, record-12. Fixed.
+
+An independent test of the whole system found both.
+
+**How it showed.** A detection between the two builds' limits got 429 for ever. One that was kept across the upgrade was dropped in silence once the old build was retired.
+
+**Cause.** The body was read up to the newest build's limit, and the older build asked for it again. And an input that was too long for a build counted as tripping nothing there.
+
+**Fix.** The body is read up to the greatest limit of the enrolled builds. On a build for which it is too long, the host tries its ends and up to 64 parts in between, and submits the first that trips a bug. If none does, it logs a warning. That build could take no such evidence from any host, as a fresh detection would get 413.
+
+**Test.** The case `detections/longer_than_the_new_limit.py`.
