@@ -18,4 +18,5 @@ pub mod lost_evidence;
 pub mod servers;
 pub mod status;
 pub mod times;
+mod unreproduced;
 pub mod webhook;

@@ -114,6 +114,12 @@ impl FleetCensus {
         self.0.iter().flat_map(|(host, census)| census.rows.iter().map(move |&row| (host, row)))
     }
 
+    pub fn detectors(&self) -> Vec<HostId> {
+        Vec::from_iter(BTreeSet::from_iter(
+            self.rows().filter(|it| it.1.detecting > 0).map(|it| it.0),
+        ))
+    }
+
     /// The hosts that run a server under a name that no service has.
     pub fn strays(&self) -> Vec<HostId> {
         let rows = self.rows().filter(|(_, row)| row.service.is_none() && row.running > 0);

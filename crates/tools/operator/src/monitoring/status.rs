@@ -23,6 +23,7 @@ use crate::monitoring::crowding::{Crowded, find_crowded};
 use crate::monitoring::health::{LAGGING, OTHER_VERSION, OVERRIDDEN, Unprotected, why_not_current};
 use crate::monitoring::lost_evidence::find_lost_evidence;
 use crate::monitoring::servers::{BuildServers, FleetCensus, Servers, gaps};
+use crate::monitoring::unreproduced::unreproduced_gaps;
 
 /// The fleet's state, as `cordon status --json` prints it.
 #[derive(Debug, Serialize)]
@@ -156,6 +157,7 @@ fn survey_fleet(session: &mut Session) -> Status {
     let other_versions = session.query_other_versions(&unreachable);
     let (archive, lost_evidence) =
         (survey_archivists(session), find_lost_evidence(session, &answers));
+    let unreproduced = unreproduced_gaps(session, &census.detectors());
     let (services, strays) = (service_rows(session, &census), census.strays());
     let counted = answers.iter().filter(|&(host, _)| census.version(host).is_some()).count();
     let counts = (counted, answers.iter().count() - counted);
@@ -212,6 +214,7 @@ fn survey_fleet(session: &mut Session) -> Status {
         lost_evidence: lost_evidence.into_keys().collect(),
         gaps: [
             all_gaps(session, &services, &strays, counts),
+            unreproduced,
             observe::gaps(session),
             unfinished_upgrades(session.history()),
         ]
