@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_native::Clock;
 
-use super::draft::{CALLERS_MAX, Kept, Manner, Owner};
+use super::draft::{CALLERS_MAX, Draft, Kept, Manner, Owner};
 use super::{GaveUp, Search, Trial};
 
 /// A client with more events than this is replayed whole only if the fault does not come otherwise.
@@ -55,8 +55,14 @@ fn first_found<T>(
 
 impl Search<'_> {
     pub(super) fn find(&mut self, clock: Clock, reach: Reach) -> Found {
-        if reach == Reach::Suspects || self.draft.suspects.is_empty() {
-            return first_found(self.draft.suspects.clone(), |it| self.find_alone(it));
+        // If the thread was serving one client, a busy one that sent the last event is probably a bystander.
+        let Draft { suspects, by_owner, .. } = &self.draft;
+        let is_likely = |it: &Owner| *it == suspects[0] || by_owner[it].len() <= QUIET_EVENTS_MAX;
+        let is_due = |it: &Owner| reach == if is_likely(it) { Reach::Suspects } else { Reach::All };
+        let due = Vec::from_iter(suspects.iter().copied().filter(is_due));
+        let found = first_found(due, |it| self.find_alone(it))?;
+        if found.is_some() || reach == Reach::Suspects || self.draft.suspects.is_empty() {
+            return Ok(found);
         }
         self.draft.clock = clock;
         let mut seen = BTreeSet::from([Owner::Nobody]);
