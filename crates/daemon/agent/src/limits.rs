@@ -291,9 +291,12 @@ pub const WORKER_KEEP_ALIVE: Duration = Duration::from_secs(2);
 /// A larger body is replayed in a lane of its own, because it could hold up small ones for seconds.
 pub const SMALL_BODY_BYTES_MAX: usize = 256 << 10;
 
-/// This bounds the memory and the threads that large bodies take. Further ones wait in their
-/// sockets.
+/// This many large checks are replayed at once.
 pub const LARGE_BODIES_MAX: usize = 4;
+
+/// Large checks may take this much memory, and so may the large detections that are being read. A further body
+/// waits in its socket for [`CHECK_QUEUE_TIMEOUT`], and is then answered as busy.
+pub const LARGE_BODIES_BYTES_MAX: usize = LARGE_BODIES_MAX * cordon_sandbox::REQUEST_BYTES_MAX;
 
 /// A client that sends nothing of a large body for this long is refused, which frees its permit.
 pub const LARGE_BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -304,7 +307,7 @@ pub const LOG_PAGE_ENTRIES: usize = 500;
 
 // The guard and detections.
 
-/// A small check waits this long for a worker, and is then answered as unchecked. This bounds the
+/// A check waits this long for a worker, and is then answered as unchecked. This bounds the
 /// backlog that costly requests can leave.
 pub const CHECK_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 

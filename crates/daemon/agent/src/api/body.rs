@@ -1,35 +1,38 @@
-//! Reads a request's body, and limits how many large bodies are in memory at once.
+//! Reads a request's body, and limits the memory that large bodies take.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::guard::body::Body;
-use crate::guard::lanes::{Lane, Turn};
-use crate::limits::{LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
+use crate::limits::{CHECK_QUEUE_TIMEOUT, LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
 
-/// Reads a body to its end. A large one first waits for a turn in `large`, which is returned with
-/// it. A body over `bytes_max` is read too, but not kept, so that the client gets an answer and not
-/// a broken pipe.
+/// The memory that a large body has been given, with a permit for each byte.
+pub(crate) type Room = OwnedSemaphorePermit;
+
+/// Reads a body to its end. A large one needs room in `memory`, which is returned with it, and the result is `None`
+/// if no room came in time. Such a body, and one over `bytes_max`, is read too but not kept, so that the client gets
+/// an answer and not a broken pipe.
 ///
 /// The read fails if `stalls` completes while the body is still small.
 pub(crate) async fn read_body(
     mut body: Incoming,
     bytes_max: usize,
-    large: &Lane,
+    memory: &Arc<Semaphore>,
     stalls: impl Future<Output = ()>,
-) -> Result<(Body, Option<Turn>)> {
-    let (mut kept, mut bytes, mut turn) = (Vec::new(), 0, None);
-    let mut stalls = pin!(stalls);
+) -> Result<Option<(Body, Option<Room>)>> {
+    let (mut kept, mut bytes, mut room) = (Some(Vec::new()), 0, None);
+    let (mut stalls, mut deadline) = (pin!(stalls), None);
+    let declared = body.size_hint().lower().min(bytes_max as u64) as usize;
     loop {
-        if bytes <= bytes_max && bytes > SMALL_BODY_BYTES_MAX && turn.is_none() {
-            turn = Some(large.turn().await);
-        }
-        let frame = match turn {
-            Some(_) => tokio::time::timeout(LARGE_BODY_STALL_TIMEOUT, body.frame()).await?,
-            None if bytes > bytes_max => body.frame().await,
+        let frame = match room {
+            Some(_) => timeout(LARGE_BODY_STALL_TIMEOUT, body.frame()).await?,
+            None if kept.is_none() => body.frame().await,
             None => tokio::select! {
                 biased;
                 frame = body.frame() => frame,
@@ -40,11 +43,32 @@ pub(crate) async fn read_body(
         let Ok(data) = frame?.into_data() else { continue };
         bytes += data.len();
         if bytes > bytes_max {
-            (kept, turn) = (Vec::new(), None);
-        } else {
-            kept.extend_from_slice(&data);
+            (kept, room) = (None, None);
+        } else if bytes > SMALL_BODY_BYTES_MAX && kept.is_some() {
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + CHECK_QUEUE_TIMEOUT);
+            room = enlarge(room, bytes.max(declared), memory, deadline).await;
+            kept = kept.filter(|_| room.is_some());
         }
+        kept.iter_mut().for_each(|kept| kept.extend_from_slice(&data));
     }
-    let body = if bytes <= bytes_max { Body::Whole(kept.into()) } else { Body::Dropped { bytes } };
-    Ok((body, turn))
+    let dropped = (bytes > bytes_max).then_some(Body::Dropped { bytes });
+    Ok(dropped.or(kept.map(|kept| Body::Whole(kept.into()))).map(|body| (body, room)))
+}
+
+/// Returns room for `bytes` in all, unless that would mean waiting beyond `deadline`.
+async fn enlarge(
+    room: Option<Room>,
+    bytes: usize,
+    memory: &Arc<Semaphore>,
+    deadline: Instant,
+) -> Option<Room> {
+    let lacking = bytes.saturating_sub(room.as_ref().map_or(0, Room::num_permits)) as u32;
+    let mut more = match memory.clone().try_acquire_many_owned(lacking) {
+        Ok(more) => more,
+        Err(_) => {
+            timeout_at(deadline, memory.clone().acquire_many_owned(lacking)).await.ok()?.ok()?
+        }
+    };
+    room.into_iter().for_each(|room| more.merge(room));
+    Some(more)
 }

@@ -145,7 +145,11 @@ async fn route(
             // No body is kept for an unknown service, which `detect` then refuses.
             let bytes_max = agent.request_bytes_max(service).unwrap_or(0);
             let read = read_body(body, bytes_max, &agent.detections.reading, pending()).await;
-            let Ok(body) = read.map(|(body, _)| body) else { return cut_short() };
+            let Ok(read) = read else { return cut_short() };
+            let Some(body) = read.map(|(body, _)| body) else {
+                agent.metrics.on_detection(agent.label(service), DetectionOutcome::BUSY.name());
+                return detected(service, DetectionOutcome::BUSY);
+            };
             let give_way = crowding::keeps_others_out(agent, keep_alive);
             let outcome = agent.detect(service, &body, give_way).await;
             if matches!(outcome, DetectionOutcome::HostReply(Reply::Revoked)) {

@@ -71,6 +71,8 @@ pub(crate) struct Agent {
     /// Where checks are replayed, by the size of their input.
     pub small_checks: Lane,
     pub large_checks: Lane,
+    /// Bounds the bytes of the large checks.
+    pub check_memory: Arc<Semaphore>,
     /// Where the API's calls for the status, the log and the metrics wait for `protocol`.
     pub views: Lane,
     /// Whether the API has as many connections as it may, so that further clients wait.
