@@ -11,6 +11,9 @@ use std::time::Duration;
 /// cost 100 µs, so a flood on the main socket delays the next votes by at most 1.6 ms.
 pub const DATAGRAMS_PER_MEMBER_TURN: usize = 16;
 
+/// It drops at most this many stale ones from each, which is more than a socket holds.
+pub const STALE_DATAGRAMS_PER_TURN: usize = 1 << 15;
+
 /// Any other host has one socket and no votes to delay, so it reads more. It thereby learns which
 /// neighbours already have a new block before it forwards that block.
 pub const DATAGRAMS_PER_ORDINARY_TURN: usize = 64;

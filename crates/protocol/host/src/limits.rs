@@ -42,6 +42,11 @@ pub const LAG_GROWTH: u32 = 4;
 pub const LAG_MAX: Time = Time::from_secs(1);
 pub const LAG_HALF_LIFE: Time = Time::from_millis(500);
 
+/// A member that has not emptied a queue for a whole deadline drops from it what is older than the second of these.
+/// Its senders repeat whatever still matters.
+pub const BEHIND_FOR_MAX: Time = Time::from_secs(1);
+pub const STALE_AFTER: Time = Time::from_millis(250);
+
 /// How long a detector waits for its bug to be confirmed, before it is told to ask again. This is four
 /// times the deadline, so that a fleet which is only slow still answers `Reported`.
 pub const CONFIRMATION_WAIT: Time = Time::from_secs(4);

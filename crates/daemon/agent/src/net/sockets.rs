@@ -9,11 +9,12 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 
 use anyhow::{Context, Result};
+use cordon_host::QueueMeter;
 use cordon_ledger::{Fleet, HostId, HostRecord};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg, setsockopt, sockopt};
 use rustix::net::sockopt::set_socket_reuseport;
 use socket2::{Domain, Socket, Type};
 
@@ -26,6 +27,7 @@ pub(crate) struct PolledSocket {
     peer: Option<SocketAddr>,
     /// Whether the socket may have a datagram. It stays set until a read would block.
     pub readable: bool,
+    pub meter: QueueMeter,
 }
 
 pub(crate) struct Sockets {
@@ -253,7 +255,7 @@ impl Sockets {
 
     fn add(&mut self, mut socket: UdpSocket, peer: Option<SocketAddr>) -> io::Result<()> {
         self.registry.register(&mut socket, Token(0), Interest::READABLE)?;
-        self.all.push(PolledSocket { socket, peer, readable: true });
+        self.all.push(PolledSocket { socket, peer, readable: true, meter: QueueMeter::default() });
         Ok(())
     }
 }
@@ -329,10 +331,12 @@ fn send_from(
     Ok(())
 }
 
-fn open(address: SocketAddr, shares_port: bool) -> io::Result<UdpSocket> {
+pub(super) fn open(address: SocketAddr, shares_port: bool) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     set_socket_reuseport(&socket, shares_port)?;
+    // Without this, no datagram is dropped for its age.
+    setsockopt(&socket, sockopt::ReceiveTimestamp, &true).ok();
     buffers::enlarge_or_warn(&socket)?;
     socket.bind(&address.into())?;
     Ok(UdpSocket::from_std(socket.into()))

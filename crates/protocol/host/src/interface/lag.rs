@@ -3,7 +3,8 @@
 use cordon_ledger::Time;
 
 use crate::limits::{
-    LAG_FADES_ONE_IN, LAG_GROWTH, LAG_HALF_LIFE, LAG_MAX, LAG_OF_ONE_STALL, LAG_STEP_MS,
+    BEHIND_FOR_MAX, LAG_FADES_ONE_IN, LAG_GROWTH, LAG_HALF_LIFE, LAG_MAX, LAG_OF_ONE_STALL,
+    LAG_STEP_MS, STALE_AFTER,
 };
 
 #[derive(Default)]
@@ -26,6 +27,25 @@ impl LagMeter {
     pub fn take_change(&mut self) -> Option<Time> {
         let lag = Time::from_millis(self.worst.as_millis() as u64 / LAG_STEP_MS * LAG_STEP_MS);
         (std::mem::replace(&mut self.reported, lag) != lag).then_some(lag)
+    }
+}
+
+/// Bounds one of a member's queues in time. A queue that is bounded only in bytes fills with superseded heartbeats,
+/// ballots and claims, and reading those takes about as long as the overload lasted.
+#[derive(Default)]
+pub struct QueueMeter {
+    behind_since: Option<Time>,
+}
+
+impl QueueMeter {
+    /// A turn has read its share of the queue.
+    pub fn on_read(&mut self, now: Time, has_more: bool) {
+        self.behind_since = has_more.then(|| self.behind_since.unwrap_or(now));
+    }
+
+    /// The age beyond which messages are to be dropped unread, if any are. A member that soon catches up drops nothing.
+    pub fn age_limit(&self, now: Time) -> Option<Time> {
+        (now >= self.behind_since? + BEHIND_FOR_MAX).then_some(STALE_AFTER)
     }
 }
 

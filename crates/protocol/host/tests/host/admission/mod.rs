@@ -7,6 +7,7 @@ mod late_reports;
 mod lying_aggregators;
 mod one_way_cuts;
 mod overload;
+mod recovery;
 pub mod silence;
 mod starvation;
 mod storms;
