@@ -1,6 +1,6 @@
 # A host gives no verdict until it has loaded an upgrade's build
 
-Ids: outside-33. Fixed as far as it can be, and a stated limit.
+Ids: outside-33, K39. Partly fixed.
 
 **How it showed.** In [the check of 3eb978a5](../runs/promise-history.md#the-check-of-every-row-at-3eb978a5), the part `crossed` cut off four hosts of 24, two of them members, just as an upgrade began.
 A connected host answered one legitimate check with 503 `catching_up`, and its status said `no_module`. It had given a verdict 0.1 s before, and gave the next 0.2 s after. That breaches D31. No attack was allowed.

@@ -1,6 +1,6 @@
 # Members that get too little processor time nearly stop confirming
 
-Ids: outside-7. Partly fixed. It is one part of [that bug](outbreak-behind-backlog.md). [A starved host now does less](../decisions/starvation.md). The figures below are from before that.
+Ids: outside-7. Partly fixed. It is one part of [that bug](outbreak-behind-backlog.md). [A starved host now does less](../decisions/starvation.md), and [a member's queues are bounded in time](../decisions/queues-bounded-in-time.md), which `admission/recovery.rs` in the host's tests holds to. The figures below are from before both.
 
 **How it shows.** `testing/bench/scale/outside.py` ran 480 hosts on four cores of a busy machine, with 120 detectors for a new bug every 2 s. After the cut that leaves no quorum, outbreaks took up to 45 s to confirm in one run, and 58 s in another.
 The last ones waited for 28 and 46 s after the last outbreak had ended. All 36 reached the log, and no safety promise broke.

@@ -2,4 +2,5 @@
 //! or once the bug is gone. See `testing/known-bugs/README.md`.
 
 mod lone_detector;
+mod long_pauses;
 pub mod world;

@@ -1,0 +1,11 @@
+# A handover waits while over f nominees are down
+
+Ids: K29. Open.
+
+**Found by** [an independent check of the promises](../runs/promise-history.md), in `at-handover` with seed 1.
+
+**How it shows.** Three of seven nominees were killed just after they had accepted their seats. Confirmation took up to 1.9 s, since the fleet waited until they were back.
+
+**Cause.** The old committee hands over on the nominees' acceptances, and cannot take its seats back.
+
+No fix was tried, and it has no test.
