@@ -6,7 +6,7 @@ use cordon_host::{Census, CensusRow};
 use cordon_ledger::Time;
 
 use crate::locks::lock_mutex;
-use crate::servers::can_get_signatures;
+use crate::servers::{can_get_signatures, can_replay};
 use crate::shared::Agent;
 
 /// A sidecar that is refused tries again many times within this long.
@@ -34,6 +34,7 @@ pub(crate) fn census(agent: &Agent) -> Census {
         row.running += 1;
         // Any other program may have no checks at all, or other names for its bugs.
         row.armed += u16::from(build.is_some() && enforces && is_native);
+        let is_fit = is_fit && can_replay(agent, name, build);
         row.detecting +=
             u16::from(build.is_some() && armed.detector && !server.is_paused && is_fit);
     }

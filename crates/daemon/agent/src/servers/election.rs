@@ -92,6 +92,8 @@ pub(crate) struct Election {
     wanted: BTreeSet<String>,
     /// A change takes effect at the next [`Self::tick`].
     pub is_fit: bool,
+    /// The posts for which it is unfit even so, because their builds do not start in its sandbox.
+    pub cannot_replay: BTreeSet<String>,
     candidacies: BTreeMap<String, Candidacy>,
     heard: BTreeMap<String, Heard>,
     /// The latest withdrawals, and beacons that have lapsed. A host that missed one would otherwise spread the old beacon again.
@@ -105,11 +107,12 @@ pub(crate) struct Election {
 
 impl Election {
     pub fn new(secret: [u8; 32]) -> Self {
-        let (wanted, candidacies, heard, withdrawals, news) = Default::default();
+        let (wanted, cannot_replay, candidacies, heard, withdrawals, news) = Default::default();
         let sending = RateLimiter::new(MESSAGE_BURST);
         Self {
             secret,
             is_fit: true,
+            cannot_replay,
             wanted,
             candidacies,
             heard,
@@ -188,7 +191,8 @@ impl Election {
 
     fn review(&mut self, now: Time, date: Time, service: &str) {
         let drawn = self.ticket(date, service);
-        let ticket = if self.is_fit { drawn } else { as_unfit(drawn) };
+        let is_fit = self.is_fit && !self.cannot_replay.contains(service);
+        let ticket = if is_fit { drawn } else { as_unfit(drawn) };
         let ticket = self.wanted.contains(service).then_some(ticket);
         let mut own = self.candidacies.remove(service).unwrap_or_default();
         let known = self.heard.get(service).copied();
@@ -202,7 +206,7 @@ impl Election {
         let is_own = |known: &Heard| [drawn, as_unfit(drawn)].contains(&known.ticket);
         let mut rival = self.heard.get(service).copied().filter(|known| !is_own(known));
         // To a fit host, an unfit one's beacon ends at the moment when it first meets it.
-        let unfit = rival.as_mut().filter(|rival| self.is_fit && rival.ticket >= FIRST_UNFIT);
+        let unfit = rival.as_mut().filter(|rival| is_fit && rival.ticket >= FIRST_UNFIT);
         own.outranks_since = unfit.map(|rival| {
             rival.until = rival.until.min(own.outranks_since.unwrap_or(now));
             rival.until

@@ -246,3 +246,10 @@ pub(crate) fn can_get_signatures(agent: &Agent) -> bool {
     let standing = agent.standing();
     standing.has_log() && !standing.is_isolated() && !lock_mutex(&agent.sandboxes).is_unsupported
 }
+
+/// Whether this build of the service starts in the sandbox. A server of no enrolled build needs the newest.
+fn can_replay(agent: &Agent, service: &str, build: Option<BuildId>) -> bool {
+    let services = agent.guard.services();
+    let found = services.enrolled(service).find(|it| build.is_none_or(|build| it.0 == build));
+    found.is_none_or(|it| agent.can_start(it.1.module.digest))
+}

@@ -21,9 +21,9 @@ use crate::files::replace::replace_file;
 use crate::guard::lanes::Lane;
 use crate::guard::tolerance::tolerated;
 use crate::locks::lock_mutex;
-use crate::servers::Server;
 use crate::servers::election::post;
 use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
+use crate::servers::{Server, can_replay};
 use crate::shared::Agent;
 use crate::shared::builds::Builds;
 
@@ -106,9 +106,12 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
     let linked = || lock_mutex(&agent.servers.linked);
     let kind = |server: &Server| (server.group.service.clone(), server.program);
     let kinds: BTreeSet<_> = linked().values().map(kind).collect();
-    let post_of =
-        |(name, program): &(String, _)| post(name, agent.builds(name, Some(*program)).own);
-    let posts: BTreeMap<_, _> = kinds.iter().map(|kind| (kind.clone(), post_of(kind))).collect();
+    let (mut posts, mut cannot_replay) = (BTreeMap::new(), BTreeSet::new());
+    for kind @ (name, program) in &kinds {
+        let build = agent.builds(name, Some(*program)).own;
+        posts.insert(kind.clone(), post(name, build));
+        cannot_replay.extend((!can_replay(agent, name, build)).then(|| post(name, build)));
+    }
     let table_of =
         |kind: (String, _)| (kind.clone(), Arc::new(current(agent, &kind.0, Some(kind.1))));
     let tables: BTreeMap<_, _> = kinds.into_iter().map(table_of).collect();
@@ -129,6 +132,7 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
     };
     let eligible = || linked.values().filter(is_eligible);
     let mut election = lock_mutex(&agent.servers.election);
+    election.cannot_replay = cannot_replay;
     if election.stand(eligible().map(|server| posts[&kind(server)].clone()).collect()) {
         agent.waker.wake().ok();
     }

@@ -172,6 +172,18 @@ fn a_fit_host_replaces_a_detector_that_is_unfit() {
 }
 
 #[test]
+fn a_host_gives_up_the_post_of_a_build_that_it_cannot_replay() {
+    for seed in 0..10 {
+        let mut fleet = Fleet::new(8, 1, seed);
+        fleet.run(5);
+        fleet.set_running(1, true);
+        fleet.hosts[0].as_mut().unwrap().cannot_replay.insert("depot".into());
+        fleet.run(8);
+        assert!(fleet.detectors().contains(&1), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_fleet_that_loses_its_committee_and_regains_it_keeps_few_detectors_and_never_none() {
     for seed in 0..30 {
         let mut fleet = Fleet::new(40, 40, seed);
