@@ -8,6 +8,6 @@ Ids: clients-14. Fixed.
 
 **Cause.** Each fault had one place for a client, which went with every outcome.
 
-**The fix.** The mailbox has a ring of the latest 64 stops, each stamped with its count, in bytes that were unused. Stops beyond those, and other outcomes, name nobody. For a server that 0.2.0 compiled, only the latest stop is named.
+**The fix.** The mailbox has a ring of the latest 48 runs of stops from one address, in bytes that were unused. An entry for each stop lost most of a flood. Stops beyond those, and other outcomes, name nobody. For a server that 0.2.0 compiled, only the latest stop is named.
 
 **Test.** `each_stop_names_its_own_client_and_no_other_outcome_names_any`, in the tests of the sidecar.

@@ -40,3 +40,4 @@ Redis without its hook died 128 times in 3,000 attacks with 0.2.0, 138 with no s
 - Behind a reply that is long, encrypted or not sealed, an overrun now runs on where it used to be undone. Its client is dropped, but its stores stay.
 - There, a fault that cannot run on ends the worker if the server ignores a failed reply, or has written to shared memory since. Some of those servers used to live, though fewer workers end in all.
 - An armed echo of 100 bytes over TCP took 0.34 to 0.44 s of user time for 200,000 requests, where it took 0.20 to 0.29 s, beside about 2 s in the kernel. That is five alternating runs, and includes [staging the input](../bugs/stopped-input-stays.md).
+- dnsmasq's worker ended once, in the first 600 attacks on an early build of this design. We did not find the cause. It did not recur in 10,600 more attacks with that bug, or in as many on 0.2.0.

@@ -95,7 +95,8 @@ extern __thread struct variables *cordon_variables;
 /* Whether a stopped request has been let store up to `end`, past the global or block at `start`. */
 bool cordon_has_spilled(const char *start, const char *end);
 void cordon_forget_spill(const char *start);
-/* Lets later requests read what was stored in an object's room, which began as zeros. */
+/* How much of an object and its room, which began as zeros, has been stored to. The second lets later requests read that. */
+size_t cordon_used_bytes(const char *start, size_t bytes, size_t lent_bytes);
 void cordon_keep_spill(const char *start, size_t bytes, size_t lent_bytes);
 
 /* ---- loans.c */
@@ -104,6 +105,7 @@ void cordon_keep_spill(const char *start, size_t bytes, size_t lent_bytes);
 void cordon_lend(struct slot slot, size_t added);
 /* The block is being freed, or the program has been told its whole size. */
 void cordon_forget_loan(const char *block);
+bool cordon_loan_has_spilled(const char *block, const char *end);
 void cordon_stack_end_loans(void);
 /* Whether `address` is in the top part of the thread's own stack, of this many equal parts. */
 bool cordon_is_shallow(const void *address, unsigned parts);

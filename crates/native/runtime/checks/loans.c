@@ -12,6 +12,7 @@ static struct loan {
     _Atomic uintptr_t block;
     const void *_Atomic lender;
     size_t bytes, lent_bytes;
+    _Atomic size_t spilled_bytes; /* Once the loan has ended, how many bytes of the block may still be read. */
 } loans[1 << LOAN_BITS];
 static _Atomic size_t loan_count;
 static __thread bool has_lent;
@@ -26,6 +27,7 @@ void cordon_lend(struct slot slot, size_t added) {
         if (!atomic_compare_exchange_strong(&loan->block, &(uintptr_t){0}, (uintptr_t)slot_start(slot))) continue;
         loan->lent_bytes = block_bytes(slot);
         loan->bytes = loan->lent_bytes - added;
+        loan->spilled_bytes = 0;
         loan->lender = &has_lent;
         loan_count++;
         has_lent = true;
@@ -48,6 +50,12 @@ void cordon_forget_loan(const char *block) {
     }
 }
 
+bool cordon_loan_has_spilled(const char *block, const char *end) {
+    for (size_t probe = 0; loan_count && probe < PROBES_MAX; probe++)
+        if ((place_for(block, probe)->block & ~1UL) == (uintptr_t)block) return end <= block + place_for(block, probe)->spilled_bytes;
+    return false;
+}
+
 void cordon_end_loans(void) {
     cordon_stack_end_loans();
     if (LIKELY(!has_lent)) return;
@@ -56,10 +64,13 @@ void cordon_end_loans(void) {
         uintptr_t block = loan->block & ~1UL;
         if (!block || loan->lender != &has_lent || !seize(loan, block)) continue;
         struct slot slot = slot_at((char *)block);
-        if (block_bytes(slot) == loan->lent_bytes) {
-            cordon_keep_spill((char *)block, loan->bytes, loan->lent_bytes);
-            cordon_shrink(slot, loan->bytes);
+        if (block_bytes(slot) != loan->lent_bytes) {
+            remove_seized(loan);
+            continue;
         }
-        remove_seized(loan);
+        loan->spilled_bytes = cordon_used_bytes((char *)block, loan->bytes, loan->lent_bytes);
+        cordon_shrink(slot, loan->bytes);
+        loan->lender = NULL;
+        loan->block = block;
     }
 }

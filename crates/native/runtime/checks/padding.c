@@ -33,15 +33,20 @@ static bool note_spill(const char *start, const char *end) {
     return spill != NULL;
 }
 
-void cordon_keep_spill(const char *start, size_t bytes, size_t lent_bytes) {
+size_t cordon_used_bytes(const char *start, size_t bytes, size_t lent_bytes) {
     size_t used = lent_bytes;
     while (used > bytes && !start[used - 1]) used--;
-    if (used && start[used - 1]) note_spill(start, start + smaller(used + 1, lent_bytes));
+    return used && start[used - 1] ? smaller(used + 1, lent_bytes) : used;
+}
+
+void cordon_keep_spill(const char *start, size_t bytes, size_t lent_bytes) {
+    size_t used = cordon_used_bytes(start, bytes, lent_bytes);
+    if (used > bytes) note_spill(start, start + used);
 }
 
 bool cordon_has_spilled(const char *start, const char *end) {
     const struct spill *spill = find_spill(start);
-    return spill && end <= spill->end;
+    return (spill && end <= spill->end) || cordon_loan_has_spilled(start, end);
 }
 
 void cordon_forget_spill(const char *start) {

@@ -20,7 +20,7 @@ enum {
     CORDON_PIDS = 64,
     CORDON_TALLIES = 2048,
     CORDON_REPORTS = 32,
-    CORDON_STOPS = 64,
+    CORDON_STOPS = 48,
 };
 
 enum cordon_flag { CORDON_DETECTOR = 1, CORDON_OBSERVE = 2, CORDON_RECORDED = 4 };
@@ -66,7 +66,7 @@ struct cordon_tally {
 };
 
 struct cordon_stop {
-    _Atomic uint32_t stamp;
+    _Atomic uint32_t stamp, first, last;
     uint8_t client[24];
 };
 
@@ -88,7 +88,7 @@ struct cordon_mailbox {
     struct cordon_report reports[CORDON_REPORTS];
     _Atomic uint64_t holds_paid_at_ns;
     _Atomic uint32_t starter;
-    uint8_t unused[480];
+    uint8_t unused[544];
     _Atomic uint32_t stop_count;
     struct cordon_stop stops[CORDON_STOPS];
     struct cordon_tally tallies[CORDON_TALLIES];

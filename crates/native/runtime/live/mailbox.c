@@ -55,11 +55,18 @@ static bool may_ring(void) {
     return true;
 }
 
-/* A stop whose place is being written by another thread names nobody. */
-static struct cordon_stop *note_stop(uint32_t stamp, const struct sockaddr_storage *client) {
-    struct cordon_stop *stop = &cordon_mailbox->stops[cordon_mailbox->stop_count++ % CORDON_STOPS];
+/* Extends the client's run of stops, or starts one. A stop whose place is being written by another thread names nobody. */
+static struct cordon_stop *note_stop(uint32_t stamp, uint32_t count, const struct sockaddr_storage *client) {
+    enum { PORT_END = 4 };
+    struct cordon_stop *stop = cordon_mailbox->stops;
+    for (; stop < cordon_mailbox->stops + CORDON_STOPS; stop++)
+        if (stop->stamp == stamp && !memcmp(stop->client + PORT_END, (const char *)client + PORT_END, sizeof stop->client - PORT_END) &&
+            atomic_compare_exchange_strong(&stop->last, &(uint32_t){count - 1}, count))
+            return stop;
+    stop = &cordon_mailbox->stops[cordon_mailbox->stop_count++ % CORDON_STOPS];
     if (atomic_exchange(&stop->stamp, CORDON_WRITING) == CORDON_WRITING) return NULL;
     memcpy(stop->client, client, sizeof stop->client);
+    stop->first = stop->last = count;
     stop->stamp = stamp;
     return stop;
 }
@@ -72,11 +79,14 @@ void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome)
     struct sockaddr_storage client = {0};
     bool is_stopped = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
     bool has_client = is_stopped && cordon_current_client(&client);
-    uint32_t stamp = (uint32_t)(tally - cordon_mailbox->tallies + 1) << 20 | outcome << 16;
-    /* The sidecar may read the count at once, so the client comes first. A thread that loses a race puts its stamp right. */
-    struct cordon_stop *stop = has_client ? note_stop(stamp | (uint16_t)(tally->counts[outcome] + 1), &client) : NULL;
-    uint32_t count = ++tally->counts[outcome];
-    if (stop) stop->stamp = stamp | (uint16_t)count;
+    uint32_t stamp = (uint32_t)(tally - cordon_mailbox->tallies + 1) << 4 | outcome, count;
+    /* The sidecar may read the count at once, so the client comes first. A thread that loses a race takes that back. */
+    for (;;) {
+        count = tally->counts[outcome] + 1;
+        struct cordon_stop *stop = has_client ? note_stop(stamp, count, &client) : NULL;
+        if (atomic_compare_exchange_strong(&tally->counts[outcome], &(uint32_t){count - 1}, count)) break;
+        if (stop) atomic_compare_exchange_strong(&stop->last, &(uint32_t){count}, count - 1);
+    }
     if (count == 1 || (is_stopped && may_ring())) ring();
 }
 

@@ -26,7 +26,7 @@ pub const PIDS: usize = 64;
 pub const TALLIES: usize = 2048;
 /// A slot takes only as much memory as the transcript that it holds.
 pub const REPORTS: usize = 32;
-pub const STOPS: usize = 64;
+pub const STOPS: usize = 48;
 pub const OUTCOMES: usize = 9;
 
 pub const DETECTOR: u32 = 1;
@@ -90,12 +90,14 @@ pub struct Tally {
     pub has_fault: AtomicU32,
 }
 
-/// Who sent one of the latest stopped attacks.
+/// A run of stopped attacks from one address.
 #[repr(C)]
 pub struct Stop {
-    /// From the top: the tally's index plus 1 in 12 bits, the outcome in 4, and its count with this stop in 16.
-    /// It is 1 while the server writes `client`.
+    /// The tally's index plus 1, above four bits of outcome. It is 1 while the server writes the rest.
     pub stamp: AtomicU32,
+    /// That outcome's count after the run's first stop, and after its last.
+    pub first: AtomicU32,
+    pub last: AtomicU32,
     /// The start of a `struct sockaddr`.
     pub client: SharedBytes<24>,
 }
@@ -127,7 +129,7 @@ pub struct MailboxFile {
     holds_paid_at_ns: AtomicU64,
     /// The id of `cordon run`, which becomes the server.
     pub starter: AtomicU32,
-    unused: SharedBytes<480>,
+    unused: SharedBytes<544>,
     /// How many have been written to `stops`, which is a ring.
     stop_count: AtomicU32,
     pub stops: [Stop; STOPS],
@@ -218,7 +220,7 @@ mod tests {
             )
             .chain(offsets!("cordon_tally", Tally: key, hold_until_ns, report_after_ns, fault))
             .chain(offsets!("cordon_tally", Tally: client, counts, has_fault))
-            .chain(offsets!("cordon_stop", Stop: stamp, client))
+            .chain(offsets!("cordon_stop", Stop: stamp, first, last, client))
             .chain(offsets!("cordon_report", Report: state, tally, length, fault))
             .chain(offsets!("cordon_mailbox", MailboxFile: doorbell, answers, linked, forks, pids))
             .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns, starter))

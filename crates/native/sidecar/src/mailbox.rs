@@ -20,7 +20,7 @@ use rustix::process::{Pid, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, STOPS, TALLIES, ToldFile};
+use crate::layout::{FREE, MailboxFile, Mapped, PIDS, READY, REPORTS, TALLIES, ToldFile};
 use crate::processes;
 
 pub struct Mailbox {
@@ -136,27 +136,41 @@ impl Mailbox {
         let is_stop = matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector);
         let mut shares: Vec<(Option<SocketAddr>, u32)> = Vec::new();
         let mut unnamed = times;
-        for age in (0..if is_stop { times.min(STOPS as u32) } else { 0 }).rev() {
-            let stamp = (tally as u32 + 1) << 20
-                | (outcome as u32) << 16
-                | count.wrapping_sub(age) & 0xffff;
-            let latest = || client(&self.shared.tallies[tally].client.get()).filter(|_| age == 0);
-            let Some(client) = self.client_of_stop(stamp).or_else(latest) else { continue };
-            match shares.iter_mut().find(|it| it.0.is_some_and(|it| it.ip() == client.ip())) {
-                Some(share) => share.1 += 1,
-                None => shares.push((Some(client), 1)),
+        if is_stop && times > 0 {
+            let mut runs = self.runs((tally as u32 + 1) << 4 | outcome as u32);
+            runs.extend(
+                client(&self.shared.tallies[tally].client.get()).map(|it| (count, count, it)),
+            );
+            for (first, last, client) in runs {
+                let offset =
+                    |at: u32| (at.wrapping_sub(count.wrapping_sub(times)) as i32).max(0) as u32;
+                let share = offset(last)
+                    .min(times)
+                    .saturating_sub(offset(first.wrapping_sub(1)))
+                    .min(unnamed);
+                match shares.iter_mut().find(|it| it.0.is_some_and(|it| it.ip() == client.ip())) {
+                    Some(known) => known.1 += share,
+                    None => shares.push((Some(client), share)),
+                }
+                unnamed -= share;
             }
-            unnamed -= 1;
         }
         shares.extend((unnamed > 0).then_some((None, unnamed)));
+        shares.retain(|it| it.1 > 0);
         shares
     }
 
-    fn client_of_stop(&self, stamp: u32) -> Option<SocketAddr> {
-        let stop = self.shared.stops.iter().find(|it| it.stamp.load(SeqCst) == stamp)?;
-        let bytes = stop.client.get();
-        fence(SeqCst);
-        client(&bytes).filter(|_| stop.stamp.load(SeqCst) == stamp)
+    /// The first and last count of each run with this stamp, and its client.
+    fn runs(&self, stamp: u32) -> Vec<(u32, u32, SocketAddr)> {
+        let stamped = self.shared.stops.iter().filter(|it| it.stamp.load(SeqCst) == stamp);
+        let mut runs = Vec::from_iter(stamped.filter_map(|stop| {
+            let run =
+                (stop.first.load(SeqCst), stop.last.load(SeqCst), client(&stop.client.get())?);
+            fence(SeqCst);
+            (stop.stamp.load(SeqCst) == stamp && stop.first.load(SeqCst) == run.0).then_some(run)
+        }));
+        runs.sort_unstable();
+        runs
     }
 
     /// The slots in which the server has begun a report and not finished it.

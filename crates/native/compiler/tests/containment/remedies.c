@@ -23,6 +23,14 @@ SCENE(a_lasting_array_or_block_gets_its_bounds_back) {
     }
 }
 
+SCENE(many_blocks_that_attacks_have_overrun_stay_readable) {
+    for (int attacks = 0; attacks < 400; attacks++) {
+        fill(block = malloc(16), too_many);
+        TURN();
+        EXPECT(strlen(block) == too_many);
+    }
+}
+
 SCENE(a_datagram_that_runs_on_gets_no_reply) {
     for (int peeks = 0; peeks < 2; peeks++) {
         int own = client_of(AF_INET, SOCK_DGRAM, "attack");
