@@ -67,6 +67,7 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
         let is_linked = active.is_some_and(|build| now.knows(Signature { build, bug }));
         let is_pending = is_export || (retired.is_some() && !is_linked);
         let observers = match origin {
+            _ if ruling.is_revoked => None,
             Origin::Shared => now.named_observers(signature).cloned(),
             _ => is_pending.then(|| observers_in(then, signature)),
         };
@@ -121,4 +122,20 @@ pub(super) fn last_words(log: &History, build: BuildId) -> BTreeMap<BugId, LogIn
         is_shared.then(|| (services.first_name(signature), at))
     };
     log.commands().filter_map(word).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{ToyLog, on};
+
+    #[test]
+    fn only_a_signature_in_force_has_observers_to_carry_over() {
+        let mut log = ToyLog::new();
+        log.give(Command::ObserveNew { service: "toy".into(), observers: Observers::everyone() });
+        let [_, revoked] = [1, 2].map(|bug| log.order(on(0, bug)));
+        log.give(Command::Revoke(revoked));
+        let observers = decisions(log.history(), "toy", true).into_iter().map(|it| it.observers);
+        assert_eq!(Vec::from_iter(observers), [Some(Observers::everyone()), None]);
+    }
 }
