@@ -3,7 +3,7 @@
 Trigger: each bug lies behind one of these: ALPN, SNI, a client's certificate, OpenSSL's filter for BIOs, a client's
 address, or a token from one of three sources.
 Control: a bug behind none of them is signed.
-Before the fix: no other is, and a harmless request that uses the certificate is reported.
+Before the fix: no other is, and a replay that lacks the certificate gives a verdict.
 """
 
 import socket
@@ -105,4 +105,4 @@ def case():
     for count, letter in enumerate("pnxfot", 2):
         attack(letter.encode())
         expect(eventually(has_signatures(count)), f"the attack on bug_{letter} is signed")
-    expect(not host.blocks(b"x"), "a harmless request that uses the certificate is not blocked")
+    expect(host.detect(b"x")[1]["status"] == "unchecked", "a replay that lacks the certificate gives no verdict")
