@@ -375,6 +375,14 @@ bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)) || l
 
 bool waits(const CallBase &call) { return lists(Input, calleeOf(call)) || lists(OtherWaits, calleeOf(call)); }
 
+void recogniseOldCall(CallBase &call) {
+    auto *callee = dyn_cast<Function>(call.getCalledOperand());
+    FunctionType *own = call.getFunctionType();
+    if (!callee || !callee->isVarArg() || !callee->arg_empty() || callee->getReturnType() != call.getType()) return;
+    call.mutateFunctionType(callee->getFunctionType());
+    if (!isChecked(call) && !takesInput(call) && !waits(call)) call.mutateFunctionType(own);
+}
+
 void requireWrappedLibraries(Module &module) {
     auto isNeeded = [&](StringRef name) {
         const Function *function = module.getFunction(name);

@@ -17,6 +17,9 @@ bool takesInput(const llvm::CallBase &call);
 // Whether it waits for input, another thread or the time, and runs none of the program's code meanwhile.
 bool waits(const llvm::CallBase &call);
 
+// Old C may call the library with no prototype. Such a call has another type than its callee, and would seem indirect.
+void recogniseOldCall(llvm::CallBase &call);
+
 // The runtime defines `SSL_read`, which would make a configure script believe that a program needs no `-lssl`. This
 // makes a unit that uses it refer to a function that only the real library has.
 void requireWrappedLibraries(llvm::Module &module);

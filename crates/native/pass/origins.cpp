@@ -132,6 +132,8 @@ private:
                 }
                 listed[&function] = {function.getArg(position - 1), isUninitialised == "true"};
                 sites.publishAllocator(name);
+                // A compiler's cache does not see the list, so `cordon service build` compares the whole setting.
+                sites.publishAllocator(line);
             }
         }
     }

@@ -59,6 +59,7 @@ struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
             function.addFnAttr(Attribute::SanitizeAddress);
             for (Instruction &instruction : instructions(function)) {
                 auto *call = dyn_cast<CallBase>(&instruction);
+                if (call) recogniseOldCall(*call);
                 if (call && isChecked(*call)) call->setCannotMerge();
             }
         }
@@ -141,6 +142,7 @@ private:
         Function *follower = isHarness() ? cloneForFollowing(original) : nullptr;
 
         const SmallVector<CallBase *> points = findResumePoints(original, waits);
+        if (!points.empty()) shareTypeNumbers(original);
         const bool livesLong = waits.livesLong(original);
         Variables ownFrame;
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);

@@ -36,11 +36,13 @@ bool isNamesake(const CallBase &call) {
     if (letters.empty()) return false;
     const FunctionType &type = *call.getFunctionType();
     const bool isVariadic = letters.consume_back(".");
-    if (isVariadic != type.isVarArg() || type.getNumParams() != letters.size()) return true;
+    const bool hasPrototype = !type.isVarArg() || type.getNumParams();
+    if (hasPrototype && (isVariadic != type.isVarArg() || type.getNumParams() != letters.size())) return true;
+    if (isVariadic ? call.arg_size() < letters.size() : call.arg_size() != letters.size()) return true;
     // Old programs declare the library's functions themselves, often with `int` for a size. So widths are not compared.
-    return !all_of(zip(letters, type.params()), [](auto pair) {
-        auto [letter, parameter] = pair;
-        return letter == 'p' ? parameter->isPointerTy() : parameter->isIntegerTy();
+    return !all_of(zip(letters, call.args()), [](auto pair) {
+        auto [letter, argument] = pair;
+        return letter == 'p' ? argument->getType()->isPointerTy() : argument->getType()->isIntegerTy();
     });
 }
 

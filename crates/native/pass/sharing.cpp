@@ -59,7 +59,10 @@ void sharePlaces(Function &function, Variables &variables) {
     for (const Value *storage : make_first_range(variables)) total += footprint(storage);
     for (const AllocaInst *storage : scoped) {
         const StackLifetime::LiveRange &range = lifetimes.getLiveRange(storage);
-        auto place = find_if(places, [&](const Place &each) { return !each.used.overlaps(range); });
+        // A harmless read just after a buffer's scope would be an overrun of a much smaller variable in its place.
+        auto place = find_if(places, [&](const Place &each) {
+            return 2 * footprint(storage) > footprint(each.variables.front()) && !each.used.overlaps(range);
+        });
         if (place == places.end()) place = places.insert(place, {range, {}});
         else saved += footprint(storage);
         place->used.join(range);

@@ -86,6 +86,33 @@ void followFunction(Function &function) {
 
 } // namespace
 
+void shareTypeNumbers(Function &function) {
+    // The back end's own numbers, which the other clauses keep, are far smaller.
+    constexpr unsigned FirstNumber = 1 << 30;
+    IRBuilder<> builder(function.getContext());
+    DenseMap<Value *, Constant *> numbers;
+    for (Instruction &instruction : make_early_inc_range(instructions(function))) {
+        auto *call = dyn_cast<CallInst>(&instruction);
+        if (!call || call->getIntrinsicID() != Intrinsic::eh_typeid_for) continue;
+        call->replaceAllUsesWith(numbers.try_emplace(call->getArgOperand(0), builder.getInt32(FirstNumber + numbers.size())).first->second);
+        call->eraseFromParent();
+    }
+    for (BasicBlock &block : function) {
+        LandingPadInst *pad = numbers.empty() ? nullptr : block.getLandingPadInst();
+        if (!pad) continue;
+        const auto uses = to_vector(make_pointer_range(pad->uses()));
+        builder.SetInsertPoint(pad->getNextNode());
+        Value *own = builder.CreateExtractValue(pad, 1), *shared = own;
+        for (Value *type : pad->operands()) {
+            if (!numbers.contains(type)) continue;
+            Value *number = builder.CreateIntrinsic(Intrinsic::eh_typeid_for, {type->getType()}, {type});
+            shared = builder.CreateSelect(builder.CreateICmpEQ(own, number), numbers[type], shared);
+        }
+        Value *translated = builder.CreateInsertValue(pad, shared, 1);
+        for (Use *use : uses) use->set(translated);
+    }
+}
+
 void followDepartures(Module &module) {
     for (Function *function : to_vector(make_pointer_range(module))) followFunction(*function);
 }

@@ -5,6 +5,10 @@
 
 namespace cordon {
 
+// The back end numbers the types that each function catches in its own way, and a resumed copy inherits such numbers. This
+// makes each landing pad translate them into numbers that every copy shares.
+void shareTypeNumbers(llvm::Function &function);
+
 // This comes last, when every function has all its records. It covers dormant functions too.
 void followDepartures(llvm::Module &module);
 

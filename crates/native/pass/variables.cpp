@@ -5,6 +5,7 @@
 #include "llvm/IR/CFG.h"
 #include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
+#include "llvm/IR/PatternMatch.h"
 #include "llvm/Transforms/Utils/BasicBlockUtils.h"
 
 #include "harness.h"
@@ -55,10 +56,12 @@ void copyParameters(Function &function) {
     }
 }
 
-// A coroutine that copies its stack away starts at a variable of one byte.
+// A coroutine that copies its stack away starts at a scalar that it never gives a real value.
 bool marksTopOfStack(const AllocaInst &variable) {
-    return variable.getAllocatedType()->isIntegerTy(8) && none_of(variable.users(), [&](const User *user) {
-               return isa<MemCpyInst>(user) && cast<MemCpyInst>(user)->getRawDest() == &variable;
+    return !variable.getAllocatedType()->isAggregateType() && all_of(variable.users(), [&](const User *user) {
+               if (auto *store = dyn_cast<StoreInst>(user)) return PatternMatch::match(store->getValueOperand(), PatternMatch::m_Zero());
+               auto *copy = dyn_cast<MemCpyInst>(user);
+               return copy ? copy->getRawDest() != &variable : cast<Instruction>(user)->isLifetimeStartOrEnd();
            });
 }
 

@@ -125,6 +125,14 @@ impl Sites {
         self.allocators.contains(function)
     }
 
+    /// Whether some file was compiled with other settings for that allocator. Version 0.2.0 recorded none.
+    pub fn has_other_setting(&self, function: &str, size: usize, uninitialised: bool) -> bool {
+        let wanted = format!("{size} {uninitialised} {function}");
+        self.allocators
+            .iter()
+            .any(|it| it.splitn(3, ' ').nth(2) == Some(function) && **it != *wanted)
+    }
+
     /// Adds the table of another file of the same program.
     pub fn merge(&mut self, mut other: Self) {
         self.sites.append(&mut other.sites);

@@ -81,12 +81,7 @@ static const uint8_t *past_markers(const uint8_t *code) {
 /* Returns the function that a library's calls of `name` reach by way of `stub`, or null if none is loaded yet. The last call
  * must leave no frame, so that the loader searches the library's own scope. pass/imports.cpp says why this is needed. */
 void *cordon_find_callee(void *stub, const char *name) {
-    enum { PUSH = 0x68, JUMP_BYTES = 6 };
     const uint8_t *jump = past_markers(stub);
     if (jump[0] != 0xff || jump[1] != 0x25) return stub;
-    int32_t distance;
-    memcpy(&distance, jump + 2, sizeof distance);
-    uint8_t *target = *(uint8_t *const *)(jump + JUMP_BYTES + distance);
-    if (*past_markers(target) != PUSH) return target;
     __attribute__((musttail)) return dlsym(RTLD_DEFAULT, name);
 }

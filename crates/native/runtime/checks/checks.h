@@ -450,6 +450,7 @@ void cordon_malloc_start(void);
 
 /* ---- limits.c */
 
+void cordon_limits_start(void);
 /* Whether the limits that the program has set itself let its heap grow by this much. */
 bool cordon_limits_allow(size_t bytes);
 

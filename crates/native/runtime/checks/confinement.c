@@ -13,6 +13,8 @@
 #include "../contain/next.h"
 #include "checks.h"
 
+bool cordon_has_own_filter;
+
 /* The word of `struct seccomp_data` at `offset` must have `value` in the bits of `mask`. Zeros always hold. */
 struct condition {
     uint32_t offset, mask, value;
@@ -35,6 +37,7 @@ static const struct own_call {
     {SYS_rt_sigaction}, {SYS_rt_sigprocmask}, {SYS_rt_sigreturn},
     /* Recording input and containing faults, on descriptors that the program has already. */
     {SYS_recvfrom}, {SYS_recvmsg}, {SYS_poll}, {SYS_getsockopt}, {SYS_shutdown}, {SYS_lseek}, {SYS_fstat},
+    {SYS_getpeername}, {SYS_getsockname}, {SYS_close},
     {SYS_newfstatat, {{LOW(3), AT_EMPTY_PATH, AT_EMPTY_PATH}}},
     {SYS_sendto, {{LOW(5), UINT32_MAX, 0}}},
     {SYS_ioctl, {{LOW(1), UINT32_MAX, FIONREAD}}},
@@ -76,6 +79,7 @@ static __attribute__((noinline)) long install(long number, long first, long seco
     *end++ = (struct sock_filter)BPF_STMT(BPF_LD | BPF_IMM, 0);
     end = mempcpy(end, given->filter, given->len * sizeof *end);
     if (end - filter > BPF_MAXINSNS) cordon_give_up("cordon: this seccomp filter leaves no room for the runtime's own calls.\n");
+    cordon_has_own_filter = true;
     return NEXT(syscall)(number, first, second, (long)&(struct sock_fprog){end - filter, filter}, 0L, 0L, 0L);
 }
 

@@ -68,6 +68,18 @@ WRAP_LIMITS(64)
 
 static const int memory_resources[] = {RLIMIT_AS, RLIMIT_DATA};
 
+/* A parent that could not tell that this program has a runtime has handed it narrow soft limits. */
+void cordon_limits_start(void) {
+    for (size_t at = 0; at < 2; at++) {
+        const int resource = memory_resources[at];
+        struct rlimit limit;
+        if (NEXT(prlimit)(0, resource, NULL, &limit)) continue;
+        const struct rlimit asked = {narrow(resource, limit.rlim_cur), narrow(resource, limit.rlim_max)};
+        const bool is_fatal = resource == RLIMIT_AS && limit.rlim_cur < share_of(resource);
+        if (is_fatal || asked.rlim_cur != limit.rlim_cur || asked.rlim_max != limit.rlim_max) exchange_limit(0, resource, &asked, NULL);
+    }
+}
+
 bool cordon_limits_allow(size_t bytes) {
     const size_t heap_bytes = may_be_limited ? cordon_heap_in_use() + bytes : 0;
     for (size_t at = 0; heap_bytes > HEAP_SPARE_BYTES && at < 2; at++) {

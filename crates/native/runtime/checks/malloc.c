@@ -116,7 +116,7 @@ REPLACES_LIBC void *calloc(size_t count, size_t size) {
 bool cordon_is_on_heap(const void *address) { return in_heap(address); }
 
 REPLACES_LIBC size_t malloc_usable_size(void *block) {
-    if (!in_heap(block)) return 0;
+    if (!in_heap(block)) return has_own_malloc ? NEXT(malloc_usable_size)(block) : 0;
     struct slot slot = slot_at(block);
     cordon_forget_loan(block);
     return slot.index ? block_bytes(slot) : 0;
@@ -124,9 +124,9 @@ REPLACES_LIBC size_t malloc_usable_size(void *block) {
 
 REPLACES_LIBC void *realloc(void *block, size_t bytes) {
     UNLOGGED_FOR_LOADER;
+    if (UNLIKELY(has_own_malloc) && !in_heap(block)) return NEXT(realloc)(block, bytes);
     if (!block) return allocate(bytes);
     if (is_refused(block)) return NULL;
-    if (UNLIKELY(!in_heap(block)) && has_own_malloc) return NEXT(realloc)(block, bytes);
     if (!bytes) {
         release(block);
         return NULL;

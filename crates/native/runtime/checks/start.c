@@ -84,6 +84,7 @@ static void start(int argument_count, char **arguments, char **environment) {
     (void)arguments;
     /* The C library has not yet set this, and live/ reads it. */
     if (!environ) environ = environment;
+    cordon_limits_start();
     cordon_shadow_start();
     cordon_heap_start_once();
     cordon_wrappers_start();

@@ -97,6 +97,9 @@ void cordon_check_recovery(const void *context);
 void cordon_stack_wake(void);
 bool cordon_has_crash_handler(int number);
 
+/* Once the program has installed a seccomp filter, the runtime may make only the calls in checks/confinement.c. */
+extern bool cordon_has_own_filter;
+
 /* Around an `exec` of a program that has no runtime. The first gives it the soft limits on memory that this program asked
  * for, and returns the wider ones. The second is for an `exec` that has failed. */
 struct cordon_limits {

@@ -68,8 +68,9 @@ static int await_sidecar(void *files) {
 void cordon_start_sidecar(int files[2]) {
     static _Alignas(16) char stack[STACK_BYTES];
     /* A filter may kill the process for trying, and under another root the path may name any program. */
-    struct confinement now = confinement();
     files[0] = files[1] = -1;
+    if (cordon_has_own_filter) return;
+    struct confinement now = confinement();
     if (memcmp(&now, &at_start, sizeof now) != 0) return;
     files[0] = (int)kernel(SYS_memfd_create, (long)"cordon-table", MFD_CLOEXEC | MFD_ALLOW_SEALING, 0, 0);
     files[1] = (int)kernel(SYS_memfd_create, (long)"cordon-mailbox", MFD_CLOEXEC | MFD_ALLOW_SEALING, 0, 0);

@@ -197,3 +197,16 @@ fn a_librarys_global_is_checked_in_a_position_dependent_program() {
     let program = folder.build("-no-pie -fno-pie user.c -L. -lshared -Wl,-rpath,$ORIGIN");
     assert_eq!(program.name_of("overruns").class, Class::Bounds);
 }
+
+#[test]
+fn a_callee_may_only_jump_through_a_null_hook() {
+    let folder = Folder::new();
+    folder.write("hook.c", "void (*hook)(void); void run_hook(void) { hook(); }");
+    folder.run("clang-19 -O2 -c hook.c");
+    folder.write(
+        "main.c",
+        "void run_hook(void); int main(int count, char **words) { if (count > 1) run_hook(); }",
+    );
+    folder.compile("-O2 -fPIC main.c hook.o -o main");
+    folder.run(folder.path("main").to_str().unwrap());
+}

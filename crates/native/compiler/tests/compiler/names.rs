@@ -147,3 +147,13 @@ fn each_atoi_has_its_own_name_and_all_clones_have_one() {
     assert_ne!(program.name_of("port"), program.name_of("count"));
     assert_eq!(program.name_of("newer"), program.name_of("older"));
 }
+
+#[test]
+fn the_table_has_each_allocators_whole_setting() {
+    let folder = Folder::new();
+    folder.compile("-c allocators.c");
+    let sites = Sites::read(&std::fs::read(folder.path("allocators.o")).unwrap()).unwrap();
+    let differs = [(2, false), (1, false), (2, true)]
+        .map(|(size, raw)| sites.has_other_setting("pool_alloc", size, raw));
+    assert_eq!(differs, [false, true, true]);
+}

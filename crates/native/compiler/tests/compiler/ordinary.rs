@@ -21,7 +21,7 @@ fn a_program_may_have_its_own_malloc() {
         void *__libc_malloc(size_t), __libc_free(void *);
         void *malloc(size_t bytes) { return __libc_malloc(bytes); }
         void free(void *block) { __libc_free(block); }
-        CASE(grows) { free(realloc(malloc(8), 99)), free(calloc(1, 8)), free(aligned_alloc(64, 64)); }"#,
+        CASE(grows) { free(realloc(malloc(8), 99)), free(realloc(0, 8)), free(calloc(1, 8)), free(aligned_alloc(64, 64)); }"#,
     );
     never_faults(&folder.build("-fno-builtin counting.c"));
 }

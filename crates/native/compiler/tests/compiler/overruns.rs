@@ -64,6 +64,16 @@ fn every_kind_of_overrun_is_found_and_then_stopped() {
 }
 
 #[test]
+fn a_call_with_no_prototype_is_checked() {
+    let folder = Folder::new();
+    folder.write(
+        "old.c",
+        "#include \"probe.h\"\nCASE(reads) { read(open(\"/dev/zero\", 0), malloc(8), 9); }",
+    );
+    assert_eq!(folder.build("-O2 old.c").name_of("reads").class, Class::Bounds);
+}
+
+#[test]
 fn no_disguise_slips_past_a_signature() {
     for line in ["-O0 disguises.c", "-O2 -D_FORTIFY_SOURCE=2 disguises.c", "-O2 disguises.cpp"] {
         let program = Folder::new().build(line);

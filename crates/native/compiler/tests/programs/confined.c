@@ -31,6 +31,12 @@ CASE(a_limit_reaches_another_program) {
     abort();
 }
 
+CASE(a_limit_reaches_a_protected_worker) {
+    serve_within(RLIMIT_AS, 100 << 20);
+    execl("/proc/self/exe", "worker", "a_limit_on_addresses", NULL);
+    abort();
+}
+
 void cordon_contain_enable(bool enabled);
 
 #define ALLOW(name) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_##name, 0, 1), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)

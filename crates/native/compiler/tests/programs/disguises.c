@@ -117,3 +117,8 @@ CASE(wild_with_every_signal_blocked) {
     EXPECT(!sigfillset(&all) && !pthread_sigmask(SIG_BLOCK, &all, NULL));
     follow();
 }
+
+CASE(scalar_plainly) {
+    const char flags = (char)number(1);
+    memcpy(opaque(malloc(64)), &flags, number(64));
+}

@@ -98,3 +98,43 @@ second:;
 CASE(many_large_blocks_of_one_size) {
     for (int count = 0; count < 60; count++) EXPECT(opaque(malloc(1L << 30)));
 }
+
+template <typename Kind> APART static void fail() {
+    if (number(1)) throw Kind();
+}
+
+LATE_CASE(a_signature_comes_inside_a_handler) {
+    volatile long *caught = static_cast<long *>(opaque(calloc(1, sizeof(long))));
+    try {
+        fail<char>();
+    } catch (char) {
+    }
+    try {
+        fail<int>();
+    } catch (int) {
+        for (long turn = 0; probe_arm(), turn < number(2); turn++) {
+            *caught = 1;
+            try {
+                fail<int>();
+            } catch (int) {
+                *caught = 2;
+            }
+            EXPECT(*caught == 2);
+        }
+    } catch (long) {
+    }
+}
+
+CASE(a_read_after_a_scope_once_a_small_variable_has_started) {
+    const char *reason = "";
+    if (number(1)) {
+        char notice[2000] = "the client has left";
+        reason = static_cast<char *>(opaque(notice));
+    } else {
+        char warning[2000];
+        opaque(warning);
+    }
+    char session[8];
+    opaque(session);
+    EXPECT(strlen(reason) == 19);
+}

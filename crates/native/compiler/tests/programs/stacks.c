@@ -3,6 +3,7 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <string.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include "probe.h"
@@ -47,6 +48,23 @@ APART static long await_more(long left) {
 CASE(states_that_read_hand_on) {
     next_state = await_more;
     EXPECT(await_more(STEPS) == -1);
+}
+
+static char *shared_stack_end;
+
+static void copy_stack_away(void) {
+    int mark = 0;
+    memcpy(opaque(malloc(1 << 20)), opaque(&mark), shared_stack_end - (char *)opaque(&mark));
+}
+
+CASE(a_coroutine_copies_its_stack) {
+    static ucontext_t scheduler, task;
+    getcontext(&task);
+    task.uc_stack = (stack_t){malloc(1 << 20), 0, 1 << 20};
+    task.uc_link = &scheduler;
+    shared_stack_end = (char *)task.uc_stack.ss_sp + task.uc_stack.ss_size;
+    makecontext(&task, copy_stack_away, 0);
+    swapcontext(&scheduler, &task);
 }
 
 static uintptr_t top;

@@ -163,12 +163,15 @@ fn inspect(source: &Path, program: &[u8]) -> Result<(PathBuf, Sites), Error> {
 }
 
 fn check_allocators(folder: &Path, config: &Config, sites: &Sites) -> Result<(), Error> {
-    match config.allocators.iter().find(|it| !sites.has_allocator(&it.function)) {
+    match config.allocators.iter().find(|it| {
+        !sites.has_allocator(&it.function)
+            || sites.has_other_setting(&it.function, it.size, it.uninitialised)
+    }) {
         Some(allocator) => Err(Error::service(
             &folder.join("service.toml"),
             format!(
                 "{} is in `allocators`, but the program was not compiled with it as one. Check its name, \
-                 and rebuild from clean in this folder, or with CORDON_SERVICE naming this file",
+                 empty any compiler's cache, and rebuild from clean in this folder, or with CORDON_SERVICE naming this file",
                 allocator.function
             ),
         )),
