@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::{sleep, sleep_until};
 
 use crate::client::{Client, ServiceName};
-use crate::limits;
+use crate::{limits, rotated};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("feed").required(true).args(["crashes", "eve"]))]
@@ -240,6 +240,8 @@ struct EveLog {
     current: Lines,
     /// The log from before the last rotation, and when it last had a line.
     rotated: Option<(Lines, Instant)>,
+    /// What is left to read of the rotated logs that no longer grow.
+    backlog: Vec<rotated::Text>,
 }
 
 /// The lines of one file, which may still be growing.
@@ -291,10 +293,9 @@ impl Lines {
     }
 
     /// Opens the copy that logrotate makes before it truncates, at the place that was reached here.
-    fn resumed_in(mut self, copy: &Path) -> io::Result<Self> {
-        let mut file = BufReader::new(File::open(copy)?);
-        file.seek(SeekFrom::Start(self.file.stream_position()?))?;
-        Ok(Self { file, ..self })
+    fn rest_in_copy(mut self, log: &Path) -> Option<rotated::Text> {
+        let rest = rotated::rest(log, &self.start, self.file.stream_position().ok()?)?;
+        Some(Box::new(io::Cursor::new(self.line).chain(rest)))
     }
 
     /// Returns the next whole line. There is none if the file has been truncated.
@@ -310,9 +311,19 @@ impl Lines {
     }
 }
 
+const UNREAD: &str = "cannot read a rotated log, so alerts may be lost";
+
 impl EveLog {
     fn open(path: &Path, port: Option<u16>) -> io::Result<Self> {
-        Ok(Self { path: path.into(), port, current: Lines::open(path)?, rotated: None })
+        let (current, mut backlog) = (Lines::open(path)?, Vec::new());
+        // Their alerts may have come while no watcher ran, or may have waited in one that was stopped.
+        for copy in rotated::copies(path).iter().take(limits::ROTATED_LOGS_MAX) {
+            match rotated::open(copy) {
+                Ok(text) => backlog.push(text),
+                Err(error) => tracing::warn!(source = %copy.display(), %error, "{UNREAD}"),
+            }
+        }
+        Ok(Self { path: path.into(), port, current, rotated: None, backlog })
     }
 
     /// Turns to a new log if logrotate has moved this one aside or emptied it. Returns whether so.
@@ -323,10 +334,27 @@ impl EveLog {
             return Ok(false);
         }
         let old = std::mem::replace(&mut self.current, Lines::open(&self.path)?);
-        let old =
-            if was_moved { Ok(old) } else { old.resumed_in(&self.path.with_added_extension("1")) };
-        self.rotated = old.ok().map(|old| (old, Instant::now()));
+        if was_moved {
+            self.rotated = Some((old, Instant::now()));
+        } else if let Some(rest) = old.rest_in_copy(&self.path) {
+            self.backlog.push(rest);
+        } else {
+            tracing::warn!("the log was emptied and has no copy beside it, so alerts may be lost");
+        }
         Ok(true)
+    }
+
+    fn next_of_backlog(&mut self) -> Option<Vec<u8>> {
+        loop {
+            let mut line = Vec::new();
+            match self.backlog.last_mut()?.take(limits::FEED_BYTES_MAX).read_until(b'\n', &mut line)
+            {
+                Ok(0) => {}
+                Ok(_) => return Some(line),
+                Err(error) => tracing::warn!(%error, "{UNREAD}"),
+            }
+            self.backlog.pop();
+        }
     }
 
     fn next_line(&mut self) -> io::Result<Option<Vec<u8>>> {
@@ -340,7 +368,7 @@ impl EveLog {
             self.rotated.take_if(|(_, heard)| heard.elapsed() > limits::ROTATED_LOG_QUIET);
             let line = self.current.next()?;
             if line.is_some() || !self.follow_rotation()? {
-                return Ok(line);
+                return Ok(line.or_else(|| self.next_of_backlog()));
             }
         }
     }
@@ -429,6 +457,29 @@ mod tests {
         feed.next().unwrap().unwrap();
         fs::rename(&crashes, crashes.with_extension("2027-01-02-08:00:00")).unwrap();
         assert_eq!([drain(&mut feed), drain(&mut feed)].concat(), ["one", "two"]);
+    }
+
+    #[test]
+    fn a_dated_or_compressed_copy_is_read_after_a_rotation_and_at_a_start() {
+        let [one, two] = ["b25l", "dHdv"].map(|it| format!("{{\"payload\":\"{it}\"}}\n"));
+        let found = ["eve.json.1", "eve.json-20270102", "eve.json.1.gz"].map(|name| {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("eve.json");
+            fs::write(&path, &one).unwrap();
+            let mut feed = EveLog::open(&path, None).unwrap();
+            assert_eq!(drain(&mut feed), ["one"]);
+            let mut copy: Box<dyn Write> =
+                Box::new(File::create(folder.path().join(name)).unwrap());
+            if name.ends_with(".gz") {
+                copy = Box::new(flate2::write::GzEncoder::new(copy, Default::default()));
+            }
+            write!(copy, "{one}{two}").unwrap();
+            drop(copy);
+            fs::write(&path, "").unwrap();
+            [drain(&mut feed), drain(&mut EveLog::open(&path, None).unwrap())]
+                .map(|it| it.join(" "))
+        });
+        assert_eq!(found, [["two", "one two"]; 3]);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 mod client;
 mod feed;
 mod limits;
+mod rotated;
 
 use anyhow::Result;
 

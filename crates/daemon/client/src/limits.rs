@@ -33,5 +33,8 @@ pub const LOG_START_BYTES: usize = 256;
 /// writes to it until it is told to reopen.
 pub const ROTATED_LOG_QUIET: Duration = Duration::from_secs(60);
 
+/// How many rotated logs are read at a start, from the newest. New alerts wait behind theirs.
+pub const ROTATED_LOGS_MAX: usize = 2;
+
 /// How many places in a damaged line are tried as the start of an event. Each try may read the whole line.
 pub const TORN_LINE_STARTS_MAX: usize = 256;
