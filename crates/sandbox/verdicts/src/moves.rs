@@ -213,19 +213,47 @@ impl Program {
         let (gone, new) = (missing(&before, &after), missing(&after, &before));
         let own = before.iter().find(|it| it.bug == bug);
         let kind = |it: &Program| (it.native().is_some(), it.takes_transcripts());
-        Ok(if let Some(same) = own.and_then(|own| in_place_of(own, &gone, &new)) {
-            Elsewhere::Named(same)
-        } else if let Some(fault) = new.iter().find(|it| outcome.reportable.contains(&it.bug)) {
-            Elsewhere::OtherBug(fault.bug)
-        } else if !new.is_empty() || other.may_still_trip(bug, theirs)? {
-            Elsewhere::OtherRead
-        } else if end.unfinished().is_some() {
-            Elsewhere::Unfinished
-        } else if kind(self) != kind(other) {
-            Elsewhere::Unmapped
-        } else {
-            Elsewhere::Gone
-        })
+        let pair = own.and_then(|own| Some((own, in_place_of(own, &gone, &new)?)));
+        Ok(
+            if let Some((own, same)) = pair
+                && !self.are_two_bugs((own, ours), other, (same, theirs))?
+            {
+                Elsewhere::Named(same.bug)
+            } else if let Some(fault) = new.iter().find(|it| outcome.reportable.contains(&it.bug)) {
+                Elsewhere::OtherBug(fault.bug)
+            } else if !new.is_empty() || other.may_still_trip(bug, theirs)? {
+                Elsewhere::OtherRead
+            } else if end.unfinished().is_some() {
+                Elsewhere::Unfinished
+            } else if kind(self) != kind(other) {
+                Elsewhere::Unmapped
+            } else {
+                Elsewhere::Gone
+            },
+        )
+    }
+
+    /// Whether the fault of the `other` build that looks `like` this build's `own` is a second bug, which this build
+    /// has too. A replay stops at its first faulting write, so fixing one bug can uncover the next.
+    fn are_two_bugs(
+        &self,
+        (own, ours): (&Fault, &[u8]),
+        other: &Program,
+        (like, theirs): (&Fault, &[u8]),
+    ) -> Result<bool, Error> {
+        if BugName::id_covers(own.bug, like.bug) {
+            return Ok(false);
+        }
+        if own.function != like.function
+            && self.has_site_of(like.bug)
+            && self.has_object_of(like.bug)
+        {
+            return Ok(true);
+        }
+        let before = overruns(own, self.bugs_past_writes(ours)?.0);
+        let after = overruns(like, other.bugs_past_writes(theirs)?.0);
+        Ok(in_place_of(own, &missing(&before, &after), &missing(&after, &before))
+            .is_none_or(|it| it.bug != like.bug))
     }
 
     /// A replay of evidence leaves out a crash that a missed file, or other bytes beside an object, might avoid.
@@ -264,13 +292,24 @@ fn bugs(faults: Vec<Fault>) -> Vec<Fault> {
     faults.into_iter().filter(|it| !it.tolerated && seen.insert(it.bug)).collect()
 }
 
+/// One fault for each overrun, beginning with `first`. One that goes ahead often faults at several sites.
+fn overruns(first: &Fault, faults: Vec<Fault>) -> Vec<Fault> {
+    let mut kept = vec![first.clone()];
+    for fault in faults {
+        if !kept.iter().any(|it| BugName::id_covers(it.bug, fault.bug)) {
+            kept.push(fault);
+        }
+    }
+    kept
+}
+
 fn missing<'a>(faults: &'a [Fault], from: &[Fault]) -> Vec<&'a Fault> {
     faults.iter().filter(|fault| from.iter().all(|it| it.bug != fault.bug)).collect()
 }
 
 /// The one of the `new` faults that has the site or the object of `own`, or else looks like it. Several that
 /// look alike are paired in order, if as many are `gone`. So no other bug of the same input takes its place.
-fn in_place_of(own: &Fault, gone: &[&Fault], new: &[&Fault]) -> Option<BugId> {
+fn in_place_of<'a>(own: &Fault, gone: &[&'a Fault], new: &[&'a Fault]) -> Option<&'a Fault> {
     let shares_a_key = |fault: &Fault| {
         let names = BugName::from_id(own.bug).zip(BugName::from_id(fault.bug));
         names.is_some_and(|(own, its)| own.covers(its))
@@ -286,12 +325,12 @@ fn in_place_of(own: &Fault, gone: &[&Fault], new: &[&Fault]) -> Option<BugId> {
     let tests: [&dyn Fn(&Fault) -> bool; 4] =
         [&shares_a_key, &is_in_its_function, &reaches_as_far, &has_moved];
     tests.into_iter().find_map(|is_alike| {
-        let alike = |faults: &[&Fault]| {
+        let alike = |faults: &[&'a Fault]| {
             let alike = faults.iter().filter(|it| it.write == own.write && is_alike(it));
-            Vec::from_iter(alike.map(|it| it.bug))
+            Vec::from_iter(alike.copied())
         };
         let (ours, theirs) = (alike(gone), alike(new));
-        let position = ours.iter().position(|&it| it == own.bug)?;
+        let position = ours.iter().position(|it| it.bug == own.bug)?;
         (ours.len() == theirs.len()).then(|| theirs[position])
     })
 }

@@ -130,3 +130,17 @@ fn a_bug_is_followed_behind_another_write() {
     let found = old.follow(overflow(&old, b'e').1, &evidence, &new).unwrap().0;
     assert_eq!(found, Elsewhere::Named(overflow(&new, b'e').1));
 }
+
+#[test]
+fn the_bug_that_a_fix_uncovers_is_not_taken_for_the_fixed_one() {
+    let source = include_str!("cases/tiny_server.c");
+    let both =
+        source.replace("== 'a') store(first, at);", "== 'a') second[at] = 4, store(first, at);");
+    let old = common::load_server(&both).0;
+    let (outcome, bug) = overflow(&old, b'a');
+    let evidence = outcome.evidence(b"").unwrap().into();
+    let fixed = both.replace("second[at] = 4", "second[at % 20] = 4");
+    let found = [fixed.replace(RENAME.0, RENAME.1), fixed]
+        .map(|it| old.follow(bug, &evidence, &common::load_server(&it).0).unwrap().0);
+    assert!(matches!(found, [Elsewhere::OtherBug(_), Elsewhere::OtherBug(_)]), "{found:?}");
+}
