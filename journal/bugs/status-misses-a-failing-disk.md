@@ -8,4 +8,4 @@ A review of the journal found both. A failing disk on an ordinary host shows onl
 
 **What would fix it.** The first needs a new kind of message. The second would compare the entry's approvers, though the command has taken effect either way. Neither was tried.
 
-**Test.** None.
+**Test.** `testing/known-bugs/cases/disks/status_misses_failing_disk.py` shows the first. The second has none.

@@ -360,3 +360,24 @@ fn an_agent_survives_its_roster_being_rewritten() {
     eventually(|| fleet.post("detections", &overflow(1))["status"] == "covered");
     again.kill().and_then(|()| again.wait()).unwrap();
 }
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "clients-41: a request was allowed, and its sample skipped")]
+    fn every_request_of_a_burst_that_is_allowed_is_sampled() {
+        let fleet = Fleet::with(NO_BUDGET);
+        let mut again = fleet.restart_with("detect", "1.0");
+        fleet.operate("revoke 1");
+        eventually(|| fleet.status()["height"] == 2);
+        let skips_after = |count| {
+            (0..count).for_each(|_| assert_eq!(fleet.check(ENDLESS), json!({"verdict": "allow"})));
+            receive(fleet.send("GET /metrics", &[])).contains(r#"status="sample_skipped""#)
+        };
+        let [few, burst] = [10, 300].map(skips_after);
+        again.kill().and_then(|()| again.wait()).unwrap();
+        assert!(!few, "the control");
+        assert!(!burst, "clients-41: a request was allowed, and its sample skipped");
+    }
+}
