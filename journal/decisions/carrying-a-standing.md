@@ -14,7 +14,7 @@ Independent tests found nine ways to lose an operator's decision. Each command h
 | A bug with two entries | A new kind of entry that merges two names | One command would be atomic, and would need one approval. But a host of 0.2.0 could not follow that log, so an urgent `revoke` would strand it. Two bugs that share a name on one build could never be parted again |
 | | **A command for each entry** | Chosen. The named entry goes first. Running the command again, or approving it, carries on |
 | An observed signature in an import | Confirm it, and then observe it | It blocks legitimate requests in between, and with two operators until the approval |
-| | **Observe all new signatures meanwhile** | Chosen. The hold is an `observe_new` entry that excepts a host which cannot exist, so a later run knows it from an operator's. `cordon status` shows it as a gap |
+| | **Observe all new signatures meanwhile** | Chosen. The hold is an `observe_new` entry that also names a host which cannot exist, so a later run knows it from an operator's. `cordon status` shows it as a gap |
 | The state before a retirement | Keep it in the ledger | Every checkpoint's hash would change |
 | | **Keep it in the operator's copy of the log** | Chosen. That copy has every block, and so has an export |
 | When an earlier decision has been carried | **Once the log links its entry** | Chosen. Otherwise a later upgrade would bring back what an operator has since ended |
@@ -24,4 +24,5 @@ The rejected options were rejected by reading the code, and were not built.
 ## What we guessed wrong
 
 - **That a bar never has an entry.** A detection of a barred bug is logged, and revoked from the start. The random commands found that `allow` then refused the bar's own number.
+- **That a hold is too short to matter.** With two operators it lasts across approvals, so it now names [only the hosts that it must](../bugs/import-suspends-new-signatures.md).
 - **That links could go with the moves.** With two operators a command is run again after each approval. The links then said that all was carried before `observe --new` was.

@@ -1,6 +1,7 @@
 """Versions of one small server, for cases about upgrades and restores."""
 
 import re
+import shlex
 
 from rig.program import WORK, cordon, summary, wait_for
 from rig.servers import MAIN, Server
@@ -54,10 +55,10 @@ def sign(fleet, request):
 def with_approvals(fleet, *words):
     """Gives a command as the guide says: the other operator approves each draft, and a long command is run again."""
     done, by = fleet.attempt(*words), "operator"
-    while draft := re.search(r"cordon approve ([^-\s`][^\s`]*)`", done.stderr):
+    while draft := re.search(r"cordon approve ([^-\s`][^`]*)`", done.stderr):
         by = "bob" if by == "operator" else "operator"
-        export = words[-1] if words[0] == "import" or "--imported" in words else None
-        done = fleet.attempt("approve", draft[1], *(["--imported", export] if export else []), by=by)
+        export = words[-1] if "--imported" in words else None
+        done = fleet.attempt("approve", *shlex.split(draft[1]), *(["--imported", export] if export else []), by=by)
         if done.returncode == 0 and words[0] in ("import", "enrol", "upgrade"):
             done, by = fleet.attempt(*words), "operator"
     assert done.returncode == 0, f"cordon {words}: {summary(done)}\n{fleet.command('log')}"

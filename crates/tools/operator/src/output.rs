@@ -14,8 +14,11 @@ pub(crate) fn print(text: &str) -> Result<()> {
 
 /// A subcommand and its argument, quoted so that an operator can paste them into a shell.
 pub(crate) fn command_line(subcommand: &str, path: &std::path::Path) -> String {
-    let path = path.to_string_lossy();
-    format!("cordon {subcommand} {}", shlex::try_quote(&path).unwrap_or_default())
+    format!("cordon {subcommand} {}", quoted(path))
+}
+
+pub(crate) fn quoted(path: &std::path::Path) -> String {
+    shlex::try_quote(&path.to_string_lossy()).unwrap_or_default().into()
 }
 
 /// The start of a text that a host chose, without anything that could begin a line or steer a terminal.

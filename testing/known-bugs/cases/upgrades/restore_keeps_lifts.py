@@ -27,7 +27,7 @@ def expect_lifts(fleet, command):
     with_approvals(fleet, "observe", "app", "on")
 
 
-@fixed_bug("tools-2", "tools-9", "tools-14", "tools-20")
+@fixed_bug("tools-2", "tools-9", "tools-14", "tools-20", "tools-55")
 def case():
     small, large = each(lambda it: app(*it), [(0,), (1, "", 32)])
     lost = FoundedFleet(hosts=7, service=small)
@@ -48,7 +48,8 @@ def case():
 
     fleet.command("retire", "app")
     fleet.add_bob()
-    fleet.command("approve", fleet.draft("enrol", large), by="bob")
+    done = fleet.attempt("approve", fleet.draft("enrol", large), by="bob")
+    expect(done.returncode == 1 and "run `cordon enrol` again" in done.stderr, "approve says that more must follow")
     fleet.settle()
     sign(fleet, A)
     with_approvals(fleet, "enrol", large)

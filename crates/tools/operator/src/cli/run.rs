@@ -172,7 +172,8 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             })
         }
         WriteSubcommand::Import { export, options } => {
-            let imported = import(&mut options.connect()?, Export::load(&export)?)?;
+            let imported = import(&mut options.connect()?, Export::load(&export)?)
+                .map_err(|it| AwaitsApproval::as_step(it, "import", Some(&export)))?;
             options.print(&imported)?;
             ensure!(
                 imported.doubtful == 0,

@@ -4,7 +4,7 @@ use cordon_ledger::{HostId, Observers};
 
 use crate::client::session::Session;
 
-/// The command that has every host observe a service's new signatures for a moment. See `builds::observing`.
+/// The command that has some hosts observe a service's new signatures for a moment. See `builds::observing`.
 #[derive(Clone, Copy)]
 pub(crate) enum Hold {
     Import,
@@ -12,16 +12,35 @@ pub(crate) enum Hold {
 }
 
 impl Hold {
-    /// Every host, in a form that `cordon observe` never gives.
-    pub fn observers(self) -> Observers {
-        Observers { hosts: [HostId(u32::MAX - self as u32)].into(), ..Observers::everyone() }
+    /// A host that cannot exist, and that `cordon observe` therefore never names.
+    fn mark(self) -> HostId {
+        HostId(u32::MAX - self as u32)
+    }
+
+    pub fn is_in(self, observers: &Observers) -> bool {
+        observers.hosts.contains(&self.mark())
+    }
+
+    /// A hold on the hosts of all these groups. It is on every host if no list can name them.
+    pub fn on<'a>(self, groups: impl IntoIterator<Item = &'a Observers>) -> Observers {
+        let mark = Observers { hosts: [self.mark()].into(), ..Observers::default() };
+        let mut all = mark.clone();
+        for group in groups {
+            all.except |= group.except;
+            all.datacenters.extend(&group.datacenters);
+            all.hosts.extend(&group.hosts);
+        }
+        let is_everyone = all.except || all.hosts.len() > Observers::HOSTS_MAX;
+        if is_everyone { Observers { except: true, ..mark } } else { all }
     }
 }
 
 pub(crate) fn describe(session: &Session, observers: &Observers) -> String {
     for (hold, command) in [(Hold::Import, "import"), (Hold::Enrol, "enrol")] {
-        if *observers == hold.observers() {
-            return format!("on every host, until `cordon {command}` has run to its end");
+        let mut rest = observers.clone();
+        if rest.hosts.remove(&hold.mark()) {
+            let places = describe(session, &rest);
+            return format!("{places}, until `cordon {command}` has run to its end");
         }
     }
     let all = session.chain().fleet().datacenter_names().zip(0..=u8::MAX);

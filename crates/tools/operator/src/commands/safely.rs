@@ -12,6 +12,7 @@ use crate::commands::builds::standing::Standing;
 use crate::commands::removal::{wait_after, wait_before};
 use crate::commands::report::Consent;
 use crate::commands::retirement;
+use crate::commands::services::{add_build, is_restored};
 use crate::commands::submit::{PendingCommand, approve, submit};
 use crate::output::command_line;
 
@@ -62,11 +63,23 @@ pub(crate) fn approve_safely(
     pending.ensure_not_in_log(session).and(checked)?;
     let is_rolled_out = matches!(&command, Command::AddBuild { module, is_newest, .. }
         if *is_newest || session.chain().services().live().all(|it| it.1.module != *module));
+    let module = pending.module.clone();
     let index = approve(session, pending, path)?;
     wait_after(session, &command, consent.force)?;
     saved(session, index)?;
     if let Some((standing, entry)) = Standing::of(&command) {
         standing.spread(session, &[entry].into(), saved)?;
+    }
+    if let Command::Enrol(enrolled) = command
+        && is_restored(session, &enrolled)
+    {
+        let line = "cordon enrol DIR";
+        let report = add_build(session, (enrolled, module), consent, line)?;
+        return report.ensure_consent(
+            consent,
+            line,
+            "it is enrolled, but these entries are in doubt",
+        );
     }
     // Servers may be rolled out as soon as this has succeeded.
     build.filter(|_| is_rolled_out).map_or(Ok(()), |mut it| it.hand_in(session))

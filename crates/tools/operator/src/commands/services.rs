@@ -11,16 +11,16 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
 use cordon_fixtures::fresh;
-use cordon_ledger::{Command, Module};
+use cordon_ledger::{Command, LogIndex, Module};
 use serde::Serialize;
 
 use crate::audit::export::Export;
 use crate::client::session::Session;
 use crate::commands::builds::observing::Observing;
-use crate::commands::builds::{NativeBuild, on_retired_engine};
+use crate::commands::builds::{NativeBuild, lost_end, on_retired_engine};
 use crate::commands::observers::Hold;
 use crate::commands::report::{Consent, Report};
-use crate::commands::submit::submit_with_module;
+use crate::commands::submit::{AwaitsApproval, submit_with_module};
 use crate::founding::roster::build_service;
 use crate::output::command_line;
 use crate::{file, limits};
@@ -34,12 +34,30 @@ pub(crate) fn enrol(session: &mut Session, folder: &Path, consent: &Consent) -> 
     }
     let ((module, bytes), command) = (build_service(folder)?, command_line("upgrade", folder));
     let name = &module.name;
-    let report =
-        NativeBuild::load(session, module.clone(), bytes)?.add(session, consent, &command)?;
+    let report = add_build(session, (module.clone(), bytes), consent, &command)?;
     if session.chain().services().enrolled(name).count() > 1 {
         eprintln!("once every server runs this build, run `cordon retire {name} --older`");
     }
     Ok(report)
+}
+
+/// Whether `module` is, or will be, the first build since its service was retired. A drill's has nothing to get back.
+pub(super) fn is_restored(session: &Session, module: &Module) -> bool {
+    module.name != fresh::NAME
+        && session.history().before_retirements(&module.name).next().is_some()
+        && session.chain().services().enrolled(&module.name).all(|it| it.1.module == *module)
+}
+
+/// See [`NativeBuild::add`].
+pub(super) fn add_build(
+    session: &mut Session,
+    (module, bytes): (Module, Bytes),
+    consent: &Consent,
+    command: &str,
+) -> Result<Report> {
+    let has_steps = is_restored(session, &module);
+    let added = NativeBuild::load(session, module, bytes)?.add(session, consent, command);
+    added.map_err(|it| if has_steps { AwaitsApproval::as_step(it, "enrol", None) } else { it })
 }
 
 /// Adds a service, with this as its first build.
@@ -62,6 +80,8 @@ pub(crate) struct Imported {
     services: Vec<Report>,
     /// The services whose `observe --new` named hosts or datacenters that this fleet lacks.
     partly_observed: Vec<String>,
+    /// The entries from a lost end of this fleet's own log whose build or evidence is missing.
+    missed: Vec<LogIndex>,
 }
 
 /// Carries another fleet's signatures, revocations and observations over to all of this fleet's builds.
@@ -83,7 +103,8 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
         );
         services.push((name, then));
     }
-    let mut imported = Imported::default();
+    let missed = lost_end::give_again(session, &export)?;
+    let mut imported = Imported { doubtful: missed.len(), missed, ..Imported::default() };
     for (name, then) in services {
         let observing = Observing::new(
             session.history(),
@@ -128,6 +149,12 @@ impl Imported {
 impl fmt::Display for Imported {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.services.iter().try_for_each(|report| report.fmt(f))?;
+        for entry in &self.missed {
+            writeln!(
+                f,
+                "the export's entry {entry} is not restored: it lacks its build or its evidence"
+            )?;
+        }
         for name in &self.partly_observed {
             writeln!(
                 f,

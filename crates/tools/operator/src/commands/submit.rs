@@ -24,6 +24,7 @@ use crate::commands::approvers::{Approvers, names};
 use crate::commands::outcome::CommandId;
 use crate::file::Format;
 use crate::limits;
+use crate::output::quoted;
 
 /// A command that is collecting seals, as it is saved for the next operator.
 #[derive(Serialize, Deserialize)]
@@ -116,13 +117,30 @@ const ID_BYTES: usize = 16;
 #[derive(Debug, thiserror::Error)]
 #[error(
     "not in force yet: the command has {have} of the {need} seals that it needs. \
-     Have {who} run `cordon approve {}`", path.display()
+     Have {who} run `cordon approve {}{options}`{sequel}", path.display()
 )]
 pub(crate) struct AwaitsApproval {
     have: usize,
     need: u8,
     who: String,
     path: PathBuf,
+    options: String,
+    sequel: String,
+}
+
+impl AwaitsApproval {
+    /// If `error` is this, has it say that the draft is only a step of `cordon SUBCOMMAND`, and which export it rests on.
+    pub fn as_step(
+        mut error: anyhow::Error,
+        subcommand: &str,
+        export: Option<&Path>,
+    ) -> anyhow::Error {
+        if let Some(draft) = error.downcast_mut::<Self>() {
+            draft.options.extend(export.map(|it| format!(" --imported {}", quoted(it))));
+            draft.sequel = format!(". Then run `cordon {subcommand}` again, until it succeeds");
+        }
+        error
+    }
 }
 
 /// Returns the command's entry, once a certificate proves that it is saved.
@@ -225,7 +243,8 @@ fn seal_and_submit(
             [] => "another operator".to_owned(),
             awaited => names(session.chain().fleet().operators(), awaited),
         };
-        bail!(AwaitsApproval { have, need, who, path: path.to_owned() });
+        let (options, sequel) = Default::default();
+        bail!(AwaitsApproval { have, need, who, path: path.to_owned(), options, sequel });
     }
     // No host ever sees the long-lived approval that was made above.
     let lifetime =

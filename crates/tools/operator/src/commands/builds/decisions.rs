@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cordon_ledger::{
-    BugId, BuildId, Command, LogIndex, Moved, Observers, Ruling, Services, Signature,
+    BugId, BuildId, Command, Digest, LogIndex, Moved, Observers, Ruling, Services, Signature,
 };
 use cordon_native::BugName;
 
@@ -35,13 +35,25 @@ pub(super) struct Decision {
     pub revoked_names: Vec<BugId>,
     /// Who only observed the signature, if that is to be carried over.
     pub observers: Option<Observers>,
+    /// For an export's signature in force, the bug's earlier revocations, which were undone. See [`foreign`].
+    pub undone: Vec<LogIndex>,
 }
 
 impl Decision {
     pub fn new(origin: Origin, ruling: Ruling) -> Self {
-        let (is_undone, is_bar, is_pending, revoked_names, observers) = Default::default();
+        let (is_undone, is_bar, is_pending, revoked_names, observers, undone) = Default::default();
         let era = ruling.signature.build;
-        Self { origin, ruling, era, is_undone, is_bar, is_pending, revoked_names, observers }
+        Self {
+            origin,
+            ruling,
+            era,
+            is_undone,
+            is_bar,
+            is_pending,
+            revoked_names,
+            observers,
+            undone,
+        }
     }
 
     pub fn key(&self) -> (Origin, Signature) {
@@ -54,6 +66,10 @@ impl Decision {
 pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<Decision> {
     let (now, mut all) = (log.chain.services(), Vec::new());
     let active = now.get(service).map(|it| it.active);
+    let allowed = Vec::from_iter(log.commands().filter_map(|it| match *it.1 {
+        Command::Allow(entry) if is_export => Some((log.signature_at(entry)?, foreign(log, entry))),
+        _ => None,
+    }));
     let decision = |ruling: Ruling, is_undone: bool| {
         let signature @ Signature { build, .. } = ruling.signature;
         let retired = log.before_retirement_of(build);
@@ -72,7 +88,13 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
             _ => is_pending.then(|| observers_in(then, signature)),
         };
         let names = (ruling.is_revoked && !is_undone).then(|| then.names_of(signature));
+        let is_kin = |it: Signature| {
+            log.service_name(it.build) == Some(service)
+                && then.first_name(it) == then.first_name(signature)
+        };
+        let undone = allowed.iter().filter(|it| !ruling.is_revoked && is_kin(it.0));
         Decision {
+            undone: undone.map(|it| it.1).collect(),
             era: then.sharing(build).next().map_or(build, |it| it.0),
             revoked_names: names.unwrap_or_default(),
             is_undone,
@@ -105,6 +127,23 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
         }
     }
     all
+}
+
+/// No log is this long.
+const FOREIGN: u64 = 1 << 52;
+
+/// The number by which another fleet links an `entry` of `log`. An import links each revocation that was undone, so that
+/// an earlier export of that log cannot bring it back.
+pub(super) fn foreign(log: &History, entry: LogIndex) -> LogIndex {
+    let digest = Digest::of(
+        "cordon foreign entry",
+        &(log.chain.fleet().id(), entry, log.signature_at(entry)),
+    );
+    LogIndex(FOREIGN + u64::from_le_bytes(std::array::from_fn(|at| digest.0[at])) % FOREIGN)
+}
+
+pub(super) fn is_foreign(link: &Moved) -> bool {
+    link.linked_entry().is_some_and(|it| it.0 >= FOREIGN)
 }
 
 pub(super) fn observers_in(services: &Services, signature: Signature) -> Observers {

@@ -9,7 +9,7 @@ use cordon_host::Testimony;
 use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
-use super::decisions::{Decision, Origin, decisions};
+use super::decisions::{Decision, Origin, decisions, foreign};
 use super::observing::translate;
 use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
@@ -302,7 +302,17 @@ fn all_decisions(session: &Session, module: &Module, export: Option<&OpenExport>
     let module_of =
         |it: &Decision| Some(&session.chain().services().build(it.key().1.build)?.module);
     all.retain(|it| it.origin != Origin::Shared || module_of(it) != Some(module));
-    all.extend(export.into_iter().flat_map(|it| decisions(&it.history, &module.name, true)));
+    let Some(OpenExport { history, .. }) = export else { return all };
+    let services = session.chain().services();
+    let active = services.get(&module.name).map(|it| it.active);
+    for mut it in decisions(history, &module.name, true) {
+        let bug = Moved::link(it.ruling.signature.bug, foreign(history, it.ruling.entry)).to;
+        // A later export has undone this revocation.
+        let is_outdated = it.ruling.is_revoked
+            && active.is_some_and(|build| services.knows(Signature { build, bug }));
+        it.is_pending &= !is_outdated;
+        all.push(it);
+    }
     all
 }
 

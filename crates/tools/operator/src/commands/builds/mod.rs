@@ -7,6 +7,7 @@
 mod decisions;
 mod findings;
 mod heirs;
+pub mod lost_end;
 pub mod observing;
 mod plan;
 mod retired;
@@ -30,6 +31,7 @@ use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
 use crate::commands::submit::{PendingCommand, submit, submit_command, submit_with_module};
 use crate::file::{self, Format};
+use decisions::is_foreign;
 use findings::Findings;
 use observing::Observing;
 use plan::Plan;
@@ -130,12 +132,15 @@ impl NativeBuild {
         Ok(report)
     }
 
-    /// What was observed when the service was retired, unless its enrolment since has gone past that.
+    /// What was observed when the service was retired, unless its enrolment since has gone past that. Only the
+    /// enrolment itself brings that back, since an upgrade must not stop a service from blocking.
     fn left_to_observe(&self, session: &Session) -> Observing {
         let (log, name) = (session.history(), &self.module.name);
         let services = log.chain.services();
         let is_first = services.get(name).is_some_and(|it| {
-            services.sharing(it.active).count() == 1 && !services.has_links(it.active)
+            self.id(session).is_ok()
+                && services.sharing(it.active).count() == 1
+                && !services.has_links(it.active)
         });
         let then = log.before_retirements(name).next().filter(|_| is_first);
         Observing::new(log, name, Hold::Enrol, then.map(|it| (it, log.chain.fleet())))
@@ -176,24 +181,20 @@ impl NativeBuild {
         observing: &Observing,
     ) -> Result<Report> {
         session.catch_up();
-        let (mut plan, build) = (self.plan(session, export)?, self.id(session)?);
-        if !plan.outweighed.is_empty() {
-            for bug in plan.outweighed {
-                standing::revoke(session, Signature { build, bug }, None, &Bytes::new())?;
-            }
-            plan = self.plan(session, export)?;
-        }
+        let (mut plan, build) = (self.revoke_outweighed(session, export)?, self.id(session)?);
         let (enforced, observed) = plan.take_exploits(build);
         let Plan { moved, revoked, observers, mut links, report, .. } = plan;
         moved.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
         for (bug, evidence) in revoked {
             standing::revoke(session, Signature { build, bug }, None, &evidence)?;
         }
+        // A move does nothing if a detector has just got its new name signed.
+        self.revoke_outweighed(session, export)?;
         if std::mem::take(&mut self.is_spreading) || enforced.len() + observed.len() > 0 {
             await_modules(session);
         }
         exploits::submit(session, enforced, &self.findings.new)?;
-        observing.hold(session, !observed.is_empty())?;
+        observing.hold(session, observed.keys().map(|it| &observers[&it.bug]).collect())?;
         exploits::submit(session, observed, &self.findings.new)?;
         ensure!(self.id(session)? == build, OVERTAKEN);
         observing.carry(session, build, observers)?;
@@ -203,6 +204,22 @@ impl NativeBuild {
         links.retain(|it| session.chain().services().knows(Signature { build, bug: it.from }));
         links.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
         Ok(report)
+    }
+
+    /// Revokes what detectors got signed before its revocation was carried over, and returns the plan for the rest.
+    fn revoke_outweighed(
+        &mut self,
+        session: &mut Session,
+        export: Option<&OpenExport>,
+    ) -> Result<Plan> {
+        let (plan, build) = (self.plan(session, export)?, self.id(session)?);
+        if plan.outweighed.is_empty() {
+            return Ok(plan);
+        }
+        for bug in plan.outweighed {
+            standing::revoke(session, Signature { build, bug }, None, &Bytes::new())?;
+        }
+        self.plan(session, export)
     }
 
     /// Repeats the replays, for an operator who is asked to approve `command`.
@@ -225,7 +242,7 @@ impl NativeBuild {
         let services = session.chain().services();
         let plain = |it: &Moved| (services.first_name(Signature { build, bug: it.from }), it.to);
         let found = BTreeSet::from_iter(plan.moved.iter().chain(&plan.links).map(plain));
-        let claimed = BTreeSet::from_iter(moved.iter().map(plain));
+        let claimed = BTreeSet::from_iter(moved.iter().filter(|it| !is_foreign(it)).map(plain));
         let misstated = "that command misstates which bugs have moved, unless it needs --imported";
         ensure!(claimed.is_subset(&found), Outdated(misstated));
         if self.id(session).is_ok() && !is_newest {
@@ -281,7 +298,7 @@ impl NativeBuild {
     }
 }
 
-/// A line for each build whose upgrade has not run to its end, so that its servers may lack signatures.
+/// A line for each build whose upgrade or enrolment has not run to its end, so that its servers may lack signatures.
 pub(crate) fn unfinished_upgrades(log: &History) -> Vec<String> {
     let services = log.chain.services();
     let has_been_newest = |module: &Module| {
@@ -297,7 +314,28 @@ pub(crate) fn unfinished_upgrades(log: &History) -> Vec<String> {
             build.module.name, id.0
         )
     };
-    later.filter(|it| !has_been_newest(&it.1.module)).map(line).collect()
+    let enrolments =
+        services.iter().filter(|it| lacks_own_decision(log, it.0, it.1.active)).map(|it| {
+            format!(
+                "{}: it lacks decisions from before it was retired; run `cordon enrol` again",
+                it.0
+            )
+        });
+    later.filter(|it| !has_been_newest(&it.1.module)).map(line).chain(enrolments).collect()
+}
+
+/// Whether the module of `build` had an entry when its service was retired, whose bug the log has not known since.
+/// For any other module, only a replay can tell what is missing.
+fn lacks_own_decision(log: &History, service: &str, build: BuildId) -> bool {
+    let now = log.chain.services();
+    let module = |build| now.build(build).map(|it| &it.module);
+    let then = log.before_retirements(service).next();
+    let rulings = then.and_then(|it| Some(it.each_ruling(it.get(service)?.active)));
+    let mut signatures = rulings.into_iter().flatten().map(|it| it.1.signature);
+    // The signatures of drills protect nothing, and are not brought back.
+    service != cordon_fixtures::fresh::NAME
+        && signatures
+            .any(|it| module(it.build) == module(build) && !now.knows(Signature { build, ..it }))
 }
 
 const STOPPED: &str = "the upgrade has stopped, because of these entries";
@@ -321,7 +359,18 @@ pub(crate) fn on_retired_engine(session: &mut Session, service: &str) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{ToyLog, toy};
+    use crate::testing::{ToyLog, on, toy};
+
+    #[test]
+    fn an_enrolment_is_a_gap_until_its_module_has_its_signatures_back() {
+        let mut log = ToyLog::new();
+        log.order(on(0, 1));
+        log.give(Command::Retire { service: "toy".into() });
+        log.give(Command::Enrol(toy(0)));
+        assert_eq!(unfinished_upgrades(log.history()).len(), 1);
+        log.order(on(1, 1));
+        assert_eq!(unfinished_upgrades(log.history()).len(), 0);
+    }
 
     #[test]
     fn an_upgrade_is_a_gap_until_its_build_has_been_the_newest() {

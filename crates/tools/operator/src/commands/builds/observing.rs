@@ -1,7 +1,7 @@
 //! Carries over what `cordon observe` has said, from an export or from before a service was retired.
 //!
 //! Only a signature that is in the log can be observed by its entry, and by then it would have blocked. So while such
-//! signatures are handed in, a *hold* has every host observe the service's new ones. The log shows the hold, so a command
+//! signatures are handed in, a *hold* has their observers observe all new ones. The log shows the hold, so a command
 //! that was interrupted, or waited for an approval, ends it when it is run again.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ use crate::commands::submit::submit_command;
 /// What is left to carry over of the words about a whole service.
 pub(crate) struct Observing {
     service: String,
-    hold: Observers,
+    hold: Hold,
     is_whole: bool,
     new: Observers,
     /// Whether `new` lacks hosts or datacenters that this fleet does not have.
@@ -33,8 +33,7 @@ impl Observing {
         then: Option<(&Services, &Fleet)>,
     ) -> Self {
         let (is_whole, new, is_partial) = Default::default();
-        let mut left =
-            Self { service: service.into(), hold: hold.observers(), is_whole, new, is_partial };
+        let mut left = Self { service: service.into(), hold, is_whole, new, is_partial };
         let Some((then, fleet)) = then else { return left };
         let Some(old) = then.get(service) else { return left };
         let (mut has_said_whole, mut has_said_new) = (false, false);
@@ -45,7 +44,7 @@ impl Observing {
                 }
                 Command::Observe { service: it, .. } => has_said_whole |= it == service,
                 Command::ObserveNew { service: it, observers } => {
-                    has_said_new |= it == service && *observers != hold.observers()
+                    has_said_new |= it == service && !hold.is_in(observers)
                 }
                 _ => {}
             }
@@ -70,10 +69,13 @@ impl Observing {
         Ok(())
     }
 
-    /// This comes after the enforced signatures are in. `has_more` says whether observed ones are to follow.
-    pub(super) fn hold(&self, session: &mut Session, has_more: bool) -> Result<()> {
-        if (has_more || !self.new.is_nobody()) && self.present(session).is_none() {
-            self.observe_new(session, self.hold.clone())?;
+    /// This comes after the enforced signatures are in. `groups` are the observers of those that are to follow.
+    pub(super) fn hold(&self, session: &mut Session, groups: Vec<&Observers>) -> Result<()> {
+        let (present, is_needed) =
+            (self.present(session), !groups.is_empty() || !self.new.is_nobody());
+        let wanted = self.hold.on(groups.into_iter().chain([&self.new]).chain(&present));
+        if is_needed && present.is_none_or(|it| self.hold.is_in(&it) && it != wanted) {
+            self.observe_new(session, wanted)?;
         }
         Ok(())
     }
@@ -89,7 +91,7 @@ impl Observing {
             let (services, signature) = (session.chain().services(), Signature { build, bug });
             let is_right = match services.observers(signature) {
                 _ if services.named_observers(signature).is_some() => true,
-                Some(present) if *present == self.hold => observers == self.new,
+                Some(present) if self.hold.is_in(present) => observers == self.new,
                 present => observers.is_nobody() || present == Some(&observers),
             };
             if !is_right && let Some(it) = services.ruling(signature).filter(|it| !it.is_revoked) {
@@ -101,7 +103,7 @@ impl Observing {
 
     /// This comes once every build has its signatures.
     pub fn end(&self, session: &mut Session) -> Result<()> {
-        if self.present(session) == Some(self.hold.clone()) {
+        if self.present(session).is_some_and(|it| self.hold.is_in(&it)) {
             self.observe_new(session, self.new.clone())?;
         }
         Ok(())
@@ -129,4 +131,23 @@ pub(super) fn translate(observers: &Observers, from: &Fleet, to: &Fleet) -> (Obs
     let (datacenters, hosts) =
         (datacenters.into_iter().flatten().collect(), hosts.into_iter().flatten().collect());
     (Observers { except: *except, datacenters, hosts }, is_partial)
+}
+
+#[cfg(test)]
+mod known_bugs {
+    use super::*;
+    use crate::testing::{ToyLog, on};
+
+    #[test]
+    #[should_panic(expected = "tools-54: a hold has a bug observed that is not in the export")]
+    fn a_bug_that_is_confirmed_during_a_hold_is_blocked() {
+        let mut log = ToyLog::new();
+        log.order(on(0, 1));
+        let observers = Hold::Import.on([&Observers::everyone()]);
+        log.give(Command::ObserveNew { service: "toy".into(), observers });
+        log.order(on(0, 2));
+        let is_blocked = |bug| log.services().observers(on(0, bug)).is_none();
+        assert!(is_blocked(1), "the control");
+        assert!(is_blocked(2), "tools-54: a hold has a bug observed that is not in the export");
+    }
 }

@@ -225,7 +225,12 @@ impl Planner<'_> {
         };
         let bug = names.iter().filter(|it| it.1.is_same).map(|it| *it.0).find(is_apart);
         let link = bug.map(|bug| Moved::link(bug, entry));
-        self.plan.links.extend(link.filter(|it| !self.services.knows(self.here(it.to))));
+        let same = names.iter().find(|it| it.1.is_same).map(|it| *it.0);
+        let undone = decision.undone.iter().filter_map(|&it| Some(Moved::link(same?, it)));
+        let (services, build) = (self.services, self.build);
+        self.plan.links.extend(
+            undone.chain(link).filter(|it| !services.knows(Signature { build, bug: it.to })),
+        );
     }
 
     /// There is none for an entry that an earlier command has dealt with.

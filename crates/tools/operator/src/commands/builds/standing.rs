@@ -115,7 +115,11 @@ impl Standing {
         })
     }
 
-    fn give_one(&self, session: &mut Session, entry: LogIndex) -> Result<Option<LogIndex>> {
+    pub(super) fn give_one(
+        &self,
+        session: &mut Session,
+        entry: LogIndex,
+    ) -> Result<Option<LogIndex>> {
         let is_needed = self.changes(session.chain().services(), entry);
         is_needed.then(|| submit_command(session, self.command(entry))).transpose()
     }

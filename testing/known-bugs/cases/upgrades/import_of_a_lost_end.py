@@ -1,0 +1,66 @@
+"""After the end of the log is given up, an import prefers the log's earlier decisions to the export's later ones.
+
+Trigger: the lost end stops observing the service and bug 1, allows and signs bug 2, and revokes bug 3 again.
+Control: bug 4 is revoked after the loss, and that holds in spite of the export.
+Before the fix: the import succeeds, and changes nothing.
+"""
+
+import shutil
+
+from rig.fleet import FoundedFleet
+from rig.host import Host
+from rig.program import WORK, each
+from rig.services import bug
+from rig.verdict import expect, fixed_bug
+from rig.versions import sign, with_approvals
+
+
+def while_stopped(fleet, action):
+    each(Host.stop, fleet.hosts)
+    for host in fleet.hosts:
+        action(host)
+        host.start()
+    fleet.settle()
+
+
+def restore(host):
+    shutil.rmtree(host.data)
+    (host.home / "backup").rename(host.data)
+    for name in "high-water", "anchors", "unordered", "last-lift", "revoked-*":
+        for file in host.keys.glob(name):
+            file.unlink()
+
+
+@fixed_bug("tools-53")
+def case():
+    fleet = FoundedFleet(hosts=7)
+    entries = {number: sign(fleet, bug(number)) for number in (1, 2, 3, 4)}
+
+    def sign_again(number):
+        with_approvals(fleet, "allow", entries[number])
+        entries[number] = sign(fleet, bug(number))
+
+    for number in 2, 3:
+        fleet.command("revoke", entries[number])
+    sign_again(3)
+    fleet.command("observe", "toy", "on", "--entry", entries[1])
+    with_approvals(fleet, "observe", "toy", "on")
+    while_stopped(fleet, lambda host: shutil.copytree(host.data, host.home / "backup"))
+
+    fleet.command("observe", "toy", "off")
+    fleet.command("observe", "toy", "off", "--entry", entries[1])
+    sign_again(2)
+    fleet.command("revoke", entries[3])
+    fleet.command("revoke", kept := entries[4])
+    sign_again(4)
+    fleet.command("audit", "--export", WORK / "export")
+    while_stopped(fleet, restore)
+    shutil.rmtree(fleet.folder / "cache")
+
+    fleet.command("revoke", kept)
+    with_approvals(fleet, "import", WORK / "export")
+    first, second, third, fourth = (fleet.hosts[0].verdict(bug(number)) for number in entries)
+    assert not {"entry", "would_block"} & fourth.keys()
+    expect(first["verdict"] == "block", "the observations have ended")
+    expect(second["verdict"] == "block", "the bug that was allowed is signed again")
+    expect(not {"entry", "would_block"} & third.keys(), "the second revocation holds")
