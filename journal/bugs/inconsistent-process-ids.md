@@ -8,6 +8,6 @@ Ids: verdict-37. Fixed.
 
 **Cause.** `getpid` and `getppid` were made up, while `fork`, `wait4` and `gettid` gave real ids.
 
-**Fix.** One table translates every id, in `fork`, `wait4`, `waitid`, `kill`, `tgkill`, `gettid` and a signal's sender. Groups and sessions are kept too. A server that reads `SIGCHLD` from a signalfd gets real ids for its later children, since that read is not diverted. A build carries its own replay library, so a stored one needs `cordon upgrade`.
+**Fix.** One table translates every id, in `fork`, `wait4`, `waitid`, `kill`, `tgkill`, `gettid` and a signal's sender. Groups and sessions are kept too. A server that reads `SIGCHLD` from a signalfd gets real ids for its later children, since only `read` translates there. A build carries its own replay library, so a stored one needs `cordon upgrade`.
 
 **Test.** `each_imitated_call_acts_as_it_does_outside_the_sandbox`, which runs each case natively and in the sandbox.

@@ -10,4 +10,4 @@ Ids: verdict-2, verdict-12, public-2. Fixed.
 
 **Fix.** Socket options have Linux's defaults and keep what is set, as do limits and `prctl`'s attributes. `sysinfo`, `getrusage`, `times` and `statfs` give possible values. `renameat2` obeys its flags, and a folder can be renamed. The functions that bypass the kernel are replaced by name. An option that is still unknown is answered once with zeroes and once with ones, and a fault must come both ways. Refusing it would have let an attacker escape by asking for one. A build carries its own replay library, so a stored one needs `cordon upgrade`.
 
-**Test.** `each_imitated_call_acts_as_it_does_outside_the_sandbox`, which runs each case natively and in the sandbox. It does not cover `std::random_device`, which was checked with the script that first showed it. A program that itself executes `rdtsc` or `rdrand` still sees the real processor.
+**Test.** `each_imitated_call_acts_as_it_does_outside_the_sandbox`, which runs each case natively and in the sandbox. Also `the_random_device_of_cpp_gives_every_replay_the_same_numbers`. A program that itself executes `rdtsc` or `rdrand` still sees the real processor.

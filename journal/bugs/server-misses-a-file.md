@@ -1,6 +1,6 @@
 # A server that misses a file or a variable gets no warning and no doubt
 
-Ids: verdict-11, verdict-40. Fixed.
+Ids: verdict-11, verdict-40. Partly fixed.
 
 **Who found it.** An independent test of the sandbox.
 
@@ -8,7 +8,7 @@ Ids: verdict-11, verdict-40. Fixed.
 
 **Cause.** Misses were reported only for a harness.
 
-**Fix.** `build` names the paths. A replay that misses something is [repeated as if that were there](../decisions/missing-files.md), and a fault that then goes away is no evidence. A fault that only the file's real contents avoid is [still signed](unnoticed-differences.md). A build carries its own replay library, so a stored one needs `cordon upgrade`.
+**Fix.** `build` names the paths. A replay that misses something is [repeated as if that were there](../decisions/missing-files.md), and a fault that then goes away is no evidence. A fault that only the file's real contents avoid is [still signed](unnoticed-differences.md), and [other gaps remain](second-missing-thing.md). A build carries its own replay library, so a stored one needs `cordon upgrade`.
 
 **Cost.** A request that opens a file outside the packed folders is unchecked. A crash in a server whose start-up missed something costs further starts.
 

@@ -14,7 +14,7 @@ A miss does not end a server's replay. If a fault follows one, the input is repl
 **Rules that were not obvious.**
 
 - A miss inside a packed folder is real, so a bug on the path for "not found" is signed.
-- So is one for a path that the client chose. To tell, a letter of the name is changed in the input. Merely looking for the name in the input would let a liar add it.
+- So is one for a path that the client chose. To tell, a letter of the name is changed in the input, [in several ways](../bugs/client-chosen-path-hides-a-bug.md). Merely looking for the name in the input would let a liar add it.
 - For start-up only crashes are doubted. An empty file on a search path can switch a feature off, and would cost every overflow behind it its signature.
 - The first version gave every missing variable a value, and doubted a crash that then went away. That was wrong: a variable such as a password makes the server turn the attack away. Now the crash must also stay when the value is a wild pointer, which shows that the program uses it unchecked.
 - `/tmp` and `/run` are in every bundle, and were at first taken for packed folders. The test that found the bug kept its file there.

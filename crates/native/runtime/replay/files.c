@@ -19,7 +19,7 @@ static long first_path(const struct call *call, bool newer, char path[PATH_BYTES
 }
 
 static long look_up(const char *path, struct stat *status) {
-    imagine(path, false);
+    imagine(path, IN_STATUS);
     return note_if_missing(path, stat_path(path, status));
 }
 
@@ -37,7 +37,7 @@ static long answer_open(const struct call *call) {
     const mode_t mode = rest[call->number != SYS_creat] & ~creation_mask;
     /* The program may read what a real machine has there. */
     if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, &(struct stat){0});
-    if (!(flags & O_CREAT)) imagine(path, flags & O_DIRECTORY);
+    if (!(flags & O_CREAT)) imagine(path, flags & O_DIRECTORY ? IN_FOLDER : IN_FILE);
     const long opened = open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0), mode);
     /* A start-up that is given a guess finds every file that it asks for. */
     if (opened == -ENOENT && !replaying && world->has_guess && !change_of(path))
@@ -130,7 +130,7 @@ static long answer_chdir(const struct call *call) {
     const bool opened = call->number == SYS_fchdir;
     const long resolved = resolve(opened ? call->args[0] : AT_FDCWD, opened ? "." : (char *)call->args[0], path);
     if (resolved < 0) return resolved;
-    imagine(path, true);
+    imagine(path, IN_FOLDER);
     const long result = call->number == SYS_chroot ? change_root(path) : change_folder(path);
     if (result == -ENOENT && !change_of(path)) note_missing(path, true);
     return result;

@@ -111,7 +111,7 @@ EXPORTED ssize_t read(int descriptor, void *bytes, size_t size) {
     enum { URANDOM = 0x109 };
     struct stat status;
     if (!world || world->random_taken >= world->random_length || fstat(descriptor, &status) || status.st_rdev != URANDOM)
-        return __read(descriptor, bytes, size);
+        return translate_signals(descriptor, bytes, __read(descriptor, bytes, size));
     fill_random(bytes, size);
     return (ssize_t)size;
 }

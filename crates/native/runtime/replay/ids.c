@@ -2,6 +2,7 @@
  * has a made-up one, which every call that gives or takes an id translates. */
 #include "replay.h"
 
+#include <sys/signalfd.h>
 #include <sys/wait.h>
 
 enum { FIRST_ID = 4242, IDS_MAX = 8192, LAUNCHER = FIRST_ID - 1, INIT = 1, LEFT_OUT = INT32_MAX };
@@ -17,7 +18,7 @@ static struct table {
 int virtual_process = FIRST_ID;
 static int parent = LAUNCHER, group = LAUNCHER, session = LAUNCHER;
 THREAD_LOCAL int virtual_thread;
-/* The library cannot translate what is read from a signalfd, so a server that hears of children there gets real ids. */
+/* Only `read` translates what comes from a signalfd, so a server that hears of children there gets real ids for later ones. */
 static bool needs_real_ids;
 
 static struct task *task_of(int id) {
@@ -119,6 +120,19 @@ static long answer_signalfd(const struct call *call) {
 void translate_sender(siginfo_t *about) {
     if (about->si_signo == SIGCHLD || about->si_code == SI_USER || about->si_code == SI_TKILL)
         about->si_pid = virtual_id(about->si_pid);
+}
+
+long translate_signals(unsigned descriptor, void *bytes, long size) {
+    if (size <= 0 || descriptor >= SERVER_DESCRIPTORS || !(openings[descriptor] & GIVES_SIGNALS)) return size;
+    for (size_t at = 0; at + sizeof(struct signalfd_siginfo) <= (size_t)size; at += sizeof(struct signalfd_siginfo)) {
+        struct signalfd_siginfo given;
+        memcpy(&given, (char *)bytes + at, sizeof given);
+        siginfo_t about = {.si_signo = (int)given.ssi_signo, .si_code = given.ssi_code, .si_pid = (int)given.ssi_pid};
+        translate_sender(&about);
+        given.ssi_pid = about.si_pid;
+        memcpy((char *)bytes + at, &given, sizeof given);
+    }
+    return size;
 }
 
 const struct diversion id_calls[] = {

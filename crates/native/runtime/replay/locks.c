@@ -1,26 +1,35 @@
 /* Locks on files. A real one would be shared with other replays, so the library keeps its own table. It does not see
- * descriptors being closed, so each process drops its stale locks whenever it uses the table or is woken. */
+ * descriptors being closed, so each process drops its stale locks whenever it uses the table or is woken.
+ * A process that a signal ends cannot do so, and its locks go once it has failed to answer a roll call. */
 #include "replay.h"
 
 #include <linux/futex.h>
 #include <sys/file.h>
 
 enum { LOCKS_MAX = 1024, LOOK_AGAIN_NS = 1000000 };
+/* After a roll call, one waking may be under way already. The next reaches everyone, and the third follows their answers. */
+enum { WAKINGS_TO_ANSWER = 3 };
 
 /* Those of the first kind conflict only with each other. */
 enum lock_kind { BY_FLOCK, OF_PROCESS, OF_OPENING };
 
 static struct table {
     bool is_busy;
-    unsigned count, changes;
+    unsigned count, changes, roll_calls;
     /* Each process that shares an opening has an entry for each of that opening's locks. */
     struct lock {
         uint64_t inode, opening;
         off_t start, end;
         int process, type;
         enum lock_kind kind;
+        unsigned answered; /* The last roll call at which its process was alive. */
     } locks[LOCKS_MAX];
 } own_table, *table = &own_table;
+
+/* Closing any descriptor of a file releases a process's own locks on it. So once it has had such a lock, the library
+ * remembers the file of each descriptor. */
+static uint64_t inodes[SERVER_DESCRIPTORS];
+static bool knows_inodes;
 
 /* Returns the signal mask to leave with. A handler might otherwise wait for its own thread. */
 static uint64_t enter_table(void) {
@@ -37,6 +46,7 @@ static void leave_table(uint64_t mask) {
 
 static void add(struct lock lock) {
     if (table->count == LOCKS_MAX) give_up("hold so many locks");
+    lock.answered = table->roll_calls;
     table->locks[table->count++] = lock;
 }
 
@@ -52,11 +62,50 @@ static uint64_t inode_of(int descriptor) {
     return RAW(fstat, descriptor, &status) == 0 ? status.st_ino : 0;
 }
 
+static void learn_inodes(void) {
+    for (int it = 0; it < SERVER_DESCRIPTORS; it++) inodes[it] = openings[it] ? inode_of(it) : 0;
+    knows_inodes = true;
+}
+
+static void note_closed(int descriptor) {
+    for (unsigned at = table->count; at--;) {
+        const struct lock *it = &table->locks[at];
+        if (it->process == virtual_process && it->kind == OF_PROCESS && it->inode == inodes[descriptor]) release(at);
+    }
+    inodes[descriptor] = inode_of(descriptor);
+}
+
+/* Looks at the descriptors of one file, or of all if `inode` is zero. */
+static void find_closed(uint64_t inode) {
+    for (int it = 0; knows_inodes && it < SERVER_DESCRIPTORS; it++)
+        if (inodes[it] && (!inode || inodes[it] == inode) && inode_of(it) != inodes[it]) note_closed(it);
+}
+
+/* A descriptor that was closed earlier must not release the lock that is about to be taken. */
+static void follow_descriptors_of(uint64_t inode) {
+    const uint64_t mask = enter_table();
+    if (knows_inodes) find_closed(inode);
+    else learn_inodes();
+    leave_table(mask);
+}
+
+void note_new_descriptor(int descriptor) {
+    if (!knows_inodes) return;
+    const uint64_t mask = enter_table();
+    note_closed(descriptor);
+    leave_table(mask);
+}
+
 void drop_locks(bool all) {
     if (!table->count) return;
     const uint64_t mask = enter_table();
-    for (unsigned at = table->count; at--;)
-        if (table->locks[at].process == virtual_process && (all || descriptor_of(table->locks[at].opening) < 0)) release(at);
+    /* Until the first fork, no other process can meet a lock of this one's. */
+    if (table != &own_table) find_closed(0);
+    for (unsigned at = table->count; at--;) {
+        if (table->locks[at].process != virtual_process) continue;
+        table->locks[at].answered = table->roll_calls;
+        if (all || descriptor_of(table->locks[at].opening) < 0) release(at);
+    }
     leave_table(mask);
 }
 
@@ -65,11 +114,14 @@ void renew_locks(void) {
         table->locks[at].inode = inode_of(descriptor_of(table->locks[at].opening));
         if (table->locks[at].process != virtual_process) release(at);
     }
+    if (knows_inodes) learn_inodes();
 }
 
 void move_locks(uint64_t from, uint64_t to) {
     for (unsigned at = 0; at < table->count; at++)
         if (table->locks[at].inode == from) table->locks[at].inode = to;
+    for (int it = 0; knows_inodes && it < SERVER_DESCRIPTORS; it++)
+        if (inodes[it] == from && inode_of(it) != from) inodes[it] = to;
 }
 
 void share_locks(int child) {
@@ -121,23 +173,43 @@ static bool signals_interrupt(void) {
     return action.handler > (uint64_t)SIG_IGN && !(action.flags & SA_RESTART);
 }
 
-static long set_lock(const struct lock *wanted, bool waits) {
-    for (unsigned rounds = 0;; rounds++) {
+/* Linux gives up an opening's old `flock` before it waits for the new one. */
+static void yield_own(const struct lock *wanted) {
+    struct lock none = *wanted;
+    none.type = F_UNLCK;
+    if (wanted->kind == BY_FLOCK) replace_own(&none);
+}
+
+/* Returns the lock that is still in the way, if any. Another process may have closed its file or died, which shows only
+ * once all have been woken. */
+static struct lock contend(const struct lock *wanted, bool takes, bool waits) {
+    unsigned roll_calls[WAKINGS_TO_ANSWER] = {0};
+    for (unsigned wakings = 0, called = 0;;) {
         drop_locks(false);
         const uint64_t mask = enter_table();
+        if (called == wakings) {
+            unsigned *oldest = &roll_calls[called++ % WAKINGS_TO_ANSWER];
+            for (unsigned at = table->count; at--;)
+                if (table->locks[at].answered < *oldest) release(at);
+            *oldest = ++table->roll_calls;
+        }
         const struct lock held = obstacle(wanted);
-        if (held.type == F_UNLCK) replace_own(wanted);
+        if (takes) (held.type == F_UNLCK ? replace_own : yield_own)(wanted);
         const unsigned changes = table->changes, before = wakes;
         leave_table(mask);
-        if (held.type == F_UNLCK) return 0;
-        /* Another process may have closed its file, which it notices only when it is woken. All are woken together, so
-         * it takes a second round to be sure that it has looked. */
-        const bool has_asked = rounds >= 2;
-        if (!waits && (has_asked || held.process == virtual_process)) return -EAGAIN;
-        wake_threads_at(has_asked ? uptime_ns() + LOOK_AGAIN_NS : 0, UINT64_MAX);
+        const bool has_asked = wakings >= WAKINGS_TO_ANSWER;
+        if (held.type == F_UNLCK || (!waits && (has_asked || held.process == virtual_process))) return held;
+        /* In start-up a parent sleeps after its fork, and must have time to leave. */
+        wake_threads_at(has_asked || !replaying ? uptime_ns() + LOOK_AGAIN_NS : 0, UINT64_MAX);
         const long result = RAW(futex, &table->changes, FUTEX_WAIT, changes, &(struct timespec){.tv_sec = INT32_MAX});
-        if (result == -EINTR && wakes == before && waits && signals_interrupt()) return result;
+        if (result == -EINTR && wakes == before && waits && signals_interrupt()) return held;
+        wakings += wakes != before;
     }
+}
+
+static long set_lock(const struct lock *wanted, bool waits) {
+    if (contend(wanted, true, waits).type == F_UNLCK) return 0;
+    return waits ? -EINTR : -EAGAIN;
 }
 
 long answer_flock(const struct call *call) {
@@ -146,15 +218,12 @@ long answer_flock(const struct call *call) {
     if (!inode) return -EBADF;
     if (operation != LOCK_UN && operation != LOCK_EX && operation != LOCK_SH) return -EINVAL;
     const int type = operation == LOCK_UN ? F_UNLCK : operation == LOCK_EX ? F_WRLCK : F_RDLCK;
-    const struct lock wanted = {inode, openings[descriptor], 0, INT64_MAX, virtual_process, type, BY_FLOCK};
+    const struct lock wanted = {inode, openings[descriptor], 0, INT64_MAX, virtual_process, type, BY_FLOCK, 0};
     return set_lock(&wanted, !(call->args[1] & LOCK_NB));
 }
 
 static void describe_obstacle(const struct lock *wanted, struct flock *range) {
-    drop_locks(false);
-    const uint64_t mask = enter_table();
-    const struct lock held = obstacle(wanted);
-    leave_table(mask);
+    const struct lock held = contend(wanted, false, false);
     const off_t length = held.end == INT64_MAX ? 0 : held.end - held.start;
     if (held.type == F_UNLCK) range->l_type = F_UNLCK;
     else *range = (struct flock){(short)held.type, SEEK_SET, held.start, length, held.kind == OF_PROCESS ? held.process : -1};
@@ -170,7 +239,8 @@ long lock_range(int descriptor, int command, struct flock *range) {
     if (range->l_len > 0 && range->l_len < INT64_MAX - start) end = start + range->l_len;
     if (range->l_len < 0) end = start, start += range->l_len;
     if (start < 0) return -EINVAL;
-    const struct lock wanted = {status.st_ino, openings[descriptor], start, end, virtual_process, range->l_type, kind};
+    const struct lock wanted = {status.st_ino, openings[descriptor], start, end, virtual_process, range->l_type, kind, 0};
+    if (kind == OF_PROCESS) follow_descriptors_of(status.st_ino);
     if (command == F_GETLK || command == F_OFD_GETLK) return describe_obstacle(&wanted, range), 0;
     return set_lock(&wanted, command == F_SETLKW || command == F_OFD_SETLKW);
 }

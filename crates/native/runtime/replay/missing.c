@@ -30,8 +30,11 @@ static bool is_imagined(const char *name) {
     return false;
 }
 
-void imagine(const char *path, bool is_folder) {
-    if (is_imagined(path) && !change_of(path)) record_change(path, is_folder ? FOLDER : WRITTEN, is_folder ? -1 : store_file(-1), S_IRWXU);
+void imagine(const char *path, enum interest interest) {
+    if (!is_imagined(path)) return;
+    note_missing(path, interest != IN_STATUS);
+    const bool is_folder = interest == IN_FOLDER || (interest == IN_STATUS && is_imagined("/"));
+    if (!change_of(path)) record_change(path, is_folder ? FOLDER : WRITTEN, is_folder ? -1 : store_file(-1), S_IRWXU);
 }
 
 static bool is_in_program(void *code) {
@@ -40,11 +43,11 @@ static bool is_in_program(void *code) {
 }
 
 /* Libraries ask for many variables that hardly any machine sets, so only the program's own questions count. */
-EXPORTED char *getenv(const char *name) {
+static char *value_of(const char *name, void *caller) {
     const size_t length = strlen(name);
     for (char **it = environ; length && it && *it; it++)
         if (strncmp(*it, name, length) == 0 && (*it)[length] == '=') return *it + length + 1;
-    if (!world || serves_requests || !is_in_program(__builtin_return_address(0))) return NULL;
+    if (!world || serves_requests || !is_in_program(caller)) return NULL;
     char wild[NAME_BYTES] = "!$";
     strncat(wild, name, sizeof wild - 3);
     if (is_imagined(wild)) return (char *)1;
@@ -52,3 +55,7 @@ EXPORTED char *getenv(const char *name) {
     note_missing(wild + 1, false);
     return NULL;
 }
+
+EXPORTED char *getenv(const char *name) { return value_of(name, __builtin_return_address(0)); }
+
+EXPORTED char *secure_getenv(const char *name) { return value_of(name, __builtin_return_address(0)); }

@@ -1,6 +1,9 @@
 /* Sees each descriptor that the server is given, keeps them within its limit, and knows which are copies. */
 #include "replay.h"
 
+#include <stdarg.h>
+#include <unistd.h>
+
 uint64_t openings[SERVER_DESCRIPTORS];
 
 static long check_number(long descriptor, long error) {
@@ -14,6 +17,7 @@ static long admit(long descriptor) {
     const long refusal = check_number(descriptor, -EMFILE);
     if (refusal) return RAW(close, descriptor), refusal;
     openings[descriptor] = (uint64_t)virtual_process << 32 | __atomic_add_fetch(&opened, 1, __ATOMIC_RELAXED);
+    note_new_descriptor((int)descriptor);
     return descriptor;
 }
 
@@ -43,6 +47,10 @@ long admit_descriptors(const struct call *call, long result) {
     case SYS_dup:
     case SYS_dup2:
     case SYS_dup3: return admit_copy(args[0], result);
+    case SYS_signalfd4:
+        result = admit(result);
+        if (result >= 0) openings[result] |= GIVES_SIGNALS;
+        return result;
     case SYS_open:
     case SYS_openat:
     case SYS_creat:
@@ -53,7 +61,6 @@ long admit_descriptors(const struct call *call, long result) {
     case SYS_epoll_create1:
     case SYS_eventfd:
     case SYS_eventfd2:
-    case SYS_signalfd4:
     case SYS_timerfd_create:
     case SYS_inotify_init:
     case SYS_inotify_init1:
@@ -67,6 +74,28 @@ int descriptor_of(uint64_t opening) {
         if (openings[descriptor] == opening && RAW(fcntl, descriptor, F_GETFD) >= 0) return descriptor;
     return -1;
 }
+
+int library_close(int descriptor) __asm__("__close");
+int library_fcntl(int descriptor, int command, ...) __asm__("__fcntl");
+
+/* A server may go through every number up to its limit, and a million system calls would use up a replay's time. */
+static bool is_closed(int descriptor) {
+    if (descriptor < SERVER_DESCRIPTORS) return false;
+    errno = EBADF;
+    return true;
+}
+
+EXPORTED int close(int descriptor) { return is_closed(descriptor) ? -1 : library_close(descriptor); }
+
+EXPORTED int fcntl(int descriptor, int command, ...) {
+    va_list rest;
+    va_start(rest, command);
+    const long argument = va_arg(rest, long);
+    va_end(rest);
+    return is_closed(descriptor) ? -1 : library_fcntl(descriptor, command, argument);
+}
+
+EXPORTED int fcntl64(int descriptor, int command, ...) __attribute__((alias("fcntl")));
 
 static long answer_dup2(const struct call *call) { return check_number((unsigned)call->args[1], -EBADF) ?: pass_on(call); }
 

@@ -84,9 +84,10 @@ static void inform_handler(int signal, siginfo_t *about, void *context) {
     informed_handlers[signal](signal, about, context);
 }
 
+/* The C library keeps the first real-time signals for `setuid` and `pthread_cancel`, and checks their sender. */
 static bool has_sender(int signal) {
     return signal == SIGCHLD || signal == SIGHUP || signal == SIGINT || signal == SIGQUIT || signal == SIGTERM ||
-           signal == SIGUSR1 || signal == SIGUSR2 || (signal >= SIGRTMIN && signal < WAKE_SIGNAL);
+           signal == SIGUSR1 || signal == SIGUSR2 || (signal >= __SIGRTMIN && signal < WAKE_SIGNAL);
 }
 
 static long answer_sigaction(const struct call *call) {

@@ -260,6 +260,8 @@ long answer_flock(const struct call *call);
 long lock_range(int descriptor, int command, struct flock *range);
 /* Releases this process's locks on the files that it has closed, or all of them. */
 void drop_locks(bool all);
+/* The server has been given this number, so whatever had it before was closed. */
+void note_new_descriptor(int descriptor);
 /* This follows `renew_descriptors`. */
 void renew_locks(void);
 /* A file has a new inode. */
@@ -271,6 +273,8 @@ void share_locks(int child);
 
 /* For each of the server's descriptors, a number that only its copies have, in any process. */
 extern uint64_t openings[SERVER_DESCRIPTORS];
+/* The number of a signalfd has this bit. */
+#define GIVES_SIGNALS (UINT64_C(1) << 31)
 /* Takes the result of any call, and returns the one that the server is to get. */
 long admit_descriptors(const struct call *call, long result);
 /* Returns one of this process's descriptors for that opening, or a negative number. */
@@ -281,8 +285,9 @@ int descriptor_of(uint64_t opening);
 void note_missing(const char *name, bool is_opened);
 /* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
 long note_if_missing(const char *path, long result);
-/* Makes an empty file or folder at this path, if the supervisor has asked for one. */
-void imagine(const char *path, bool is_folder);
+enum interest { IN_STATUS, IN_FILE, IN_FOLDER };
+/* Makes an empty file or folder at this path, if the supervisor has asked for one. Its contents are still missing. */
+void imagine(const char *path, enum interest interest);
 
 /* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
 
@@ -348,6 +353,8 @@ extern THREAD_LOCAL int virtual_thread;
 long real_id(int id);
 int virtual_id(int real);
 void translate_sender(siginfo_t *about);
+/* The same for what a read has just returned, if that came from a signalfd. It returns `size`. */
+long translate_signals(unsigned descriptor, void *bytes, long size);
 /* Whether this replay has made that process. */
 bool is_of_replay(int id);
 /* A replay lacks the other processes of start-up. */

@@ -105,7 +105,7 @@ struct world {
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
         /* For a server with no names: what it is to find although it is missing, as strings, up to an empty one.
-         * A variable that has `!` before it gets a wild pointer. */
+         * A variable that has `!` before it gets a wild pointer. With `/` among them, `stat` finds folders. */
         char imagined[NAMES_MAX];
         uint8_t request[NAMES_MAX * sizeof(struct cordon_fault)];
     };

@@ -27,6 +27,7 @@ pub use harness::{FIXED_DATE, Harness};
 pub use minimise::{Clients, last_client, minimise};
 pub use record::{Recorded, record};
 pub use sandbox::{
-    Called, End, Finished, Judged, Mode, Request, Sandbox, Unknown, check_machine, set_real_time,
+    Called, End, Finished, Judged, Mode, Request, Sandbox, Unknown, check_machine, may_damage,
+    set_real_time,
 };
 pub use site_table::SiteTable;

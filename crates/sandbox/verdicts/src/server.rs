@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Class, Transcript, Verdict};
-use cordon_replay::{Bundle, End, Judged, Sandbox};
+use cordon_replay::{Bundle, End, Judged, Sandbox, may_damage};
 
 use crate::outcome::{Tripped, distinct};
 use crate::program::fits;
@@ -199,7 +199,8 @@ impl Server {
         let Judged { verdict, end } =
             available(self.sandbox.survey_raw(&Bytes::copy_from_slice(request), budget))?;
         let names = faults(&verdict, false).chain(faults(&verdict, true)).map(|it| it.name);
-        Ok(end.unfinished().is_none().then(|| names.collect()))
+        let is_whole = end.unfinished().is_none() && !ends_by_damage(&verdict, end);
+        Ok(is_whole.then(|| names.collect()))
     }
 
     pub fn explain(&self, evidence: &[u8]) -> Result<Vec<Fault>, Error> {
@@ -288,6 +289,12 @@ fn available(judged: Judged) -> Result<Judged, Error> {
         Verdict::Abstained(why @ Abstention::Unavailable) => Err(Error::engine(describe(why))),
         _ => Ok(judged),
     }
+}
+
+/// Whether a replay that went past writes ended at a crash that a server with another layout of memory may not have.
+pub(crate) fn ends_by_damage(verdict: &Verdict, end: End) -> bool {
+    let earlier = faults(verdict, false).count().saturating_sub(1);
+    end == End::AtFault && faults(verdict, false).take(earlier).any(may_damage)
 }
 
 /// Returns the accesses that landed in another object if `far` is set, and otherwise the other faults.

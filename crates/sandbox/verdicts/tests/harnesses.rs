@@ -229,6 +229,19 @@ fn recorded_flags_pools_and_cpp_work() {
 }
 
 #[test]
+fn the_random_device_of_cpp_gives_every_replay_the_same_numbers() {
+    let body = "if (size) ((volatile char *)malloc(8))[8 + draw() % 8] = 1";
+    let service = harness("unsigned draw(void);", body, &[]);
+    let draw = "#include <random>\nextern \"C\" unsigned draw() { return std::random_device()(); }";
+    let settings = "name = 'test'\nsources = ['harness.c', 'draw.cc']";
+    fs::write(service.path().join("draw.cc"), draw).unwrap();
+    fs::write(service.path().join("service.toml"), settings).unwrap();
+    let (program, _cache) = load(service.path());
+    let extents = [(); 12].map(|()| program.explain(b"x").unwrap()[0].extent);
+    assert_eq!(extents, [extents[0]; 12]);
+}
+
+#[test]
 fn the_same_sources_give_the_same_bundle_in_any_folder() {
     let build = || cordon_replay::build(harness("", "puts(__FILE__)", &[]).path()).unwrap();
     assert!(build().bundle == build().bundle);

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use cordon_sandbox::{Error, Program};
 
-/// Each letter of a request overruns a block of its own. `l` never ends.
+/// Each letter of a request overruns a block of its own. `c` crashes, and `l` never ends.
 const ROUTINES: &str = "
     static void serve(const unsigned char *letters, long count) {
         for (long at = 0; at < count; at++) {
@@ -14,6 +14,8 @@ const ROUTINES: &str = "
             if (letters[at] == 'x') for (volatile char *it = malloc(9), end = 0; end < 12; end++) it[end] = 2;
             if (letters[at] == 'y') for (volatile char *it = malloc(9), end = 0; end < 12; end++) it[end] = 3;
             if (letters[at] == 'z') for (volatile char *it = malloc(9), end = 0; end < 12; end++) it[end] = 4;
+            if (letters[at] == 'v') for (volatile char *it = malloc(1), end = 0; end < 12; end++) it[end] = 5;
+            if (letters[at] == 'c') *(volatile char *)(long)letters[at] = 6;
             for (volatile int turns = 0; letters[at] == 'l';) turns = 1;
         }
     }";
@@ -40,6 +42,8 @@ fn looks_behind_lifted_writes_only(program: &Program) {
     assert!(common::is_blocked(program, &[y], b"xy") && !common::is_blocked(program, &[y], b"x"));
     assert!(common::suspects(program, b"zy", y), "an override hides nothing either");
     assert!(common::suspects(program, b"xl", y) && !common::suspects(program, b"x", y));
+    assert!(common::suspects(program, b"vcy", y), "a crash after a long write hides nothing");
+    assert!(!common::suspects(program, b"v", y) && !common::suspects(program, b"xcy", y));
 }
 
 #[test]

@@ -6,9 +6,10 @@ use std::io;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
-use cordon_native::{BugName, Class, Event, Transcript};
+use cordon_native::{BugName, Class, Transcript};
 
 use super::lacks::{Lack, Lacks, at_least};
+use super::renaming::renamings;
 use super::snapshot::Conditions;
 use super::watch::Passes;
 use super::{Outcome, Sandbox, Snapshot};
@@ -18,6 +19,10 @@ use crate::Error;
 const TWINS_KEPT_MAX: usize = 4;
 /// The most variables that are tried one by one.
 const VARIABLES_MAX: usize = 16;
+/// A server that finds one thing may go on to miss another. It is given what it misses this many times at most.
+const ROUNDS_MAX: usize = 16;
+/// Among the imagined names, this makes a folder of each path that the server only asks about.
+const AS_FOLDERS: &str = "/";
 
 /// One input, which can be played on machines that have more than the sandbox.
 pub(super) struct Inquiry<'a> {
@@ -35,26 +40,61 @@ impl Inquiry<'_> {
         // A crash is what a correct program does for want of anything. Other faults need a file's contents.
         let (crashes, others): (Vec<BugName>, _) =
             found.iter().partition(|it| matches!(it.class, Class::Wild | Class::Division));
-        outcome.doubtful.extend(self.avoided_by(&at_least(lacks, Lack::Opened), others)?);
-        outcome
-            .doubtful
-            .extend(self.avoided_by(&at_least(lacks, Lack::OfKernel), crashes.clone())?);
+        outcome.doubtful.extend(self.avoided_by(lacks, Lack::Opened, others)?);
+        outcome.doubtful.extend(self.avoided_by(lacks, Lack::OfKernel, crashes.clone())?);
         for crash in crashes {
             let files = at_least(&self.snapshot.lacks, Lack::OfKernel);
             if self.is_spared(crash, &files)? || self.uses_unset_variable(crash, lacks)? {
                 outcome.doubtful.push(crash);
             }
         }
-        if let (None, Some(&worst)) = (&outcome.stop, lacks.values().max())
-            && worst >= Lack::Asked
-        {
-            outcome.needs_missing_file = worst == Lack::Opened || {
-                let again =
-                    self.play(self.snapshot, self.transcript, &at_least(lacks, Lack::Asked))?;
-                again.stop.is_some() || self.names(&again).iter().any(|it| !found.contains(it))
-            };
-        }
+        outcome.needs_missing_file =
+            outcome.stop.is_none() && self.may_go_further(lacks, &found)?;
         Ok(outcome)
+    }
+
+    /// Whether the files that the input missed may hide something other than the faults that it `found`.
+    fn may_go_further(&self, lacks: &Lacks, found: &[BugName]) -> io::Result<bool> {
+        let needs_contents = |lacks: &Lacks| !at_least(lacks, Lack::Opened).is_empty();
+        let differs = |imagined: &[&str]| {
+            let (_, again) = self.play_providing(imagined, |_, it| it != Lack::Variable, false)?;
+            io::Result::Ok(again.is_none_or(|it| {
+                it.stop.is_some()
+                    || needs_contents(&it.heard.lacks)
+                    || self.names(&it).iter().any(|name| !found.contains(name))
+            }))
+        };
+        let files = at_least(lacks, Lack::OfKernel);
+        let has_asked = !at_least(lacks, Lack::Asked).is_empty();
+        let has_looked = has_asked || lacks.values().any(|it| *it == Lack::OfKernel);
+        Ok(needs_contents(lacks)
+            || (has_looked && differs(&files)?)
+            || (has_asked && differs(&[&files[..], &[AS_FOLDERS]].concat())?))
+    }
+
+    /// Plays with the `first` things, and again with each `wanted` one that the input then misses. It returns them
+    /// all, with the last replay.
+    fn play_providing(
+        &self,
+        first: &[&str],
+        wanted: impl Fn(&str, Lack) -> bool,
+        from_start: bool,
+    ) -> io::Result<(Vec<String>, Option<Outcome>)> {
+        let (mut all, mut rounds) = (Vec::from_iter(first.iter().map(ToString::to_string)), 0);
+        loop {
+            let outcome = match from_start {
+                true => self.play_from_start(&borrowed(&all))?,
+                false => Some(self.play(self.snapshot, self.transcript, &borrowed(&all))?),
+            };
+            let lacks = outcome.iter().flat_map(|it| &it.heard.lacks);
+            let more = lacks.filter(|(name, lack)| wanted(name, **lack) && !all.contains(name));
+            let more = Vec::from_iter(more.map(|it| it.0.clone()));
+            rounds += 1;
+            if more.is_empty() || rounds == ROUNDS_MAX {
+                return Ok((all, outcome));
+            }
+            all.extend(more);
+        }
     }
 
     fn play(
@@ -71,44 +111,84 @@ impl Inquiry<'_> {
         faults.filter(|it| !self.sandbox.bundle().tolerates(it)).map(|it| it.name).collect()
     }
 
-    /// Those of `faults` that do not come if the input finds these files.
-    fn avoided_by(&self, files: &[&str], mut faults: Vec<BugName>) -> io::Result<Vec<BugName>> {
-        if files.is_empty() || faults.is_empty() {
+    /// Those of `faults` that do not come if the input finds the files that it misses in at `least` this way.
+    fn avoided_by(
+        &self,
+        lacks: &Lacks,
+        least: Lack,
+        mut faults: Vec<BugName>,
+    ) -> io::Result<Vec<BugName>> {
+        let missed = at_least(lacks, least);
+        if missed.is_empty() || faults.is_empty() {
             return Ok(Vec::new());
         }
-        for transcript in [Some(self.transcript), with_other_names(self.transcript, files).as_ref()]
-        {
-            if let Some(transcript) = transcript.filter(|_| !faults.is_empty()) {
-                let again = self.names(&self.play(self.snapshot, transcript, files)?);
-                faults.retain(|it| !again.contains(it));
+        let (files, again) = self.play_providing(&missed, |_, lack| lack >= least, false)?;
+        faults.retain(|it| !self.has(again.as_ref(), *it));
+        let files = borrowed(&files);
+        // A changed input may lead to another file that every machine has. Its fault then shows nothing.
+        let is_renamed = |path: &&str| files.iter().any(|it| it.len() == path.len());
+        for renaming in renamings(self.transcript, &missed) {
+            let play = |places| self.play(self.snapshot, &renaming.of_first(places), &files);
+            // A later copy of the name may be a part of the attack, so this seeks the fewest changes that will do.
+            let (mut too_few, mut enough, mut places) = (0, renaming.places(), renaming.places());
+            while !faults.is_empty() && places > too_few {
+                let again = play(places)?;
+                let paths = at_least(&again.heard.lacks, least);
+                if paths.iter().all(is_renamed) {
+                    faults.retain(|it| !self.has(Some(&again), *it));
+                }
+                match paths.iter().any(|it| missed.contains(it)) {
+                    true => too_few = places,
+                    false => enough = places,
+                }
+                places = too_few.midpoint(enough);
+            }
+            if faults.is_empty() {
+                break;
             }
         }
         Ok(faults)
     }
 
+    fn has(&self, outcome: Option<&Outcome>, fault: BugName) -> bool {
+        outcome.is_some_and(|it| self.names(it).contains(&fault))
+    }
+
     /// Whether the crash is the use of a variable that the program takes for granted. It then goes away with a value,
     /// and stays with a wild pointer in the value's place. A variable that only switches something does not do both.
     fn uses_unset_variable(&self, crash: BugName, lacks: &Lacks) -> io::Result<bool> {
-        let all = lacks.iter().chain(&self.snapshot.lacks).filter(|it| *it.1 == Lack::Variable);
-        let all = Vec::from_iter(all.map(|it| it.0.as_str()));
-        let recurs = |it: Option<Outcome>| it.is_some_and(|it| self.names(&it).contains(&crash));
-        if all.is_empty() || recurs(self.play_from_start(&all)?) {
+        let missed = lacks.iter().chain(&self.snapshot.lacks).filter(|it| *it.1 == Lack::Variable);
+        let missed = Vec::from_iter(missed.map(|it| it.0.as_str()));
+        if missed.is_empty() {
             return Ok(false);
         }
-        for variable in all.into_iter().take(VARIABLES_MAX) {
-            if self.is_spared(crash, &[variable])?
-                && recurs(self.play_from_start(&[&format!("!{variable}")])?)
-            {
-                return Ok(true);
+        let is_later = |name: &str, lack| lack == Lack::Variable && !missed.contains(&name);
+        let (all, with_all) = self.play_providing(&missed, is_later, true)?;
+        if self.has(with_all.as_ref(), crash) {
+            return Ok(false);
+        }
+        for variable in missed.iter().take(VARIABLES_MAX) {
+            let (few, with_few) = self.play_providing(&[variable], is_later, true)?;
+            for (given, outcome) in [(&few, &with_few), (&all, &with_all)] {
+                let wild = [&given[..], &[format!("!{variable}")]].concat();
+                if self.ends_without(outcome.as_ref(), crash)
+                    && self.has(self.play_from_start(&borrowed(&wild))?.as_ref(), crash)
+                {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
     }
 
-    /// An empty file may keep a server from working at all, which says nothing about this crash.
     fn is_spared(&self, crash: BugName, imagined: &[&str]) -> io::Result<bool> {
         let again = if imagined.is_empty() { None } else { self.play_from_start(imagined)? };
-        Ok(again.is_some_and(|it| it.stop.is_none() && !self.names(&it).contains(&crash)))
+        Ok(self.ends_without(again.as_ref(), crash))
+    }
+
+    /// An empty file may keep a server from working at all, which says nothing about this crash.
+    fn ends_without(&self, outcome: Option<&Outcome>, crash: BugName) -> bool {
+        outcome.is_some_and(|it| it.stop.is_none()) && !self.has(outcome, crash)
     }
 
     /// Plays in a server that has had these things since it started, unless it cannot start so.
@@ -137,20 +217,6 @@ impl Inquiry<'_> {
     }
 }
 
-/// Changes a letter wherever the clients name one of these files. A client that chose the path can choose one that no
-/// machine has, so a fault on that path is real.
-fn with_other_names(transcript: &Transcript, paths: &[&str]) -> Option<Transcript> {
-    let names = paths.iter().filter_map(|it| it.rsplit_once('/')).map(|it| it.1);
-    let mut changed = transcript.clone();
-    for event in &mut changed.events {
-        let (Event::Data { bytes, .. } | Event::Datagram { bytes, .. }) = event else { continue };
-        let mut copy = bytes.to_vec();
-        for name in names.clone().filter(|it| !it.is_empty()) {
-            for at in memchr::memmem::find_iter(bytes, name) {
-                copy[at] = if bytes[at] == b'q' { b'z' } else { b'q' };
-            }
-        }
-        *bytes = copy.into();
-    }
-    (changed != *transcript).then_some(changed)
+fn borrowed(names: &[String]) -> Vec<&str> {
+    names.iter().map(String::as_str).collect()
 }

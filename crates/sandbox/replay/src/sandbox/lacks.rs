@@ -52,8 +52,9 @@ impl KnownFolders {
 
     /// Returns `None` if a real server would find nothing there either.
     pub fn weigh(&self, name: &str, in_start_up: bool, is_opened: bool) -> Option<Lack> {
-        // A name that ends in a slash is a folder that was found and listed. No server needs an old pid file.
-        (!self.hold(name) && !name.ends_with('/') && !name.ends_with(".pid")).then_some(
+        // A name that ends in a slash is a folder that was found and listed. No start-up needs an old pid file.
+        let is_old_pid = in_start_up && name.ends_with(".pid");
+        (!self.hold(name) && !name.ends_with('/') && !is_old_pid).then_some(
             match (in_start_up, is_opened) {
                 _ if name.starts_with('$') => Lack::Variable,
                 _ if name.starts_with("/proc/") || name.starts_with("/sys/") => Lack::OfKernel,

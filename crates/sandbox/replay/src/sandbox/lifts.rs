@@ -23,6 +23,11 @@ fn is_survivable(fault: &Fault) -> bool {
     matches!(fault.name.class, Class::Bounds | Class::Freed | Class::Stale | Class::Overlap)
 }
 
+/// Whether the fault is a write that may have changed another object. Which one depends on the layout of memory.
+pub fn may_damage(fault: &Fault) -> bool {
+    fault.write && fault.extent > SHORT_WRITE_BYTES
+}
+
 /// Plays an input. If a lifted write ends it, this plays it again past such writes, and returns that replay if it
 /// finds another bug.
 pub fn play_past(
@@ -41,8 +46,8 @@ pub fn play_past(
     let further = play(Some(Arc::new(passes)))?;
     let faults = further.heard.faults.iter().filter(|it| !bundle.tolerates(it));
     let (lifted, others): (Vec<&Fault>, Vec<_>) = faults.partition(|it| is_lifted(it.name));
-    // What a longer write damages depends on the layout of memory, so a crash after one is a guess.
-    let is_undamaged = lifted.iter().all(|it| !it.write || it.extent <= SHORT_WRITE_BYTES);
+    // A crash after such damage is a guess.
+    let is_undamaged = !lifted.into_iter().any(may_damage);
     let has_bug = others.iter().any(|it| !it.far && (is_undamaged || is_survivable(it)));
     let guesses = others.iter().filter(|it| !is_undamaged && !is_survivable(it)).map(|it| it.name);
     let doubtful = guesses.chain(further.doubtful.iter().copied()).collect();

@@ -39,6 +39,49 @@ fn asking_for_a_missing_file_hides_no_real_fault() {
 }
 
 #[test]
+fn a_crash_for_want_of_several_things_proves_nothing() {
+    let server = Running::shaped("epoll");
+    let verdicts = [0, 1, 2, 3, 4].map(|it| server.request(&format!("assume {it}")));
+    assert_eq!(verdicts, [INCONCLUSIVE; 5]);
+}
+
+#[test]
+fn a_request_that_turns_back_for_want_of_a_file_or_folder_is_not_clean() {
+    let server = Running::shaped("epoll");
+    assert_eq!([0, 1, 2, 3].map(|it| server.request(&format!("finds {it}"))), [INCONCLUSIVE; 4]);
+}
+
+#[test]
+fn a_fault_for_want_of_a_file_is_real_if_the_client_chose_any_part_of_the_path() {
+    let server = Running::shaped("epoll");
+    for exploit in
+        ["mail ada", "plan ada", "session 51ac07", "cached lovelace", "/var/mail/ada.box\nmail ada"]
+    {
+        assert!(server.trips(exploit), "{exploit}");
+    }
+}
+
+#[test]
+fn a_missing_file_that_is_named_after_the_attack_does_not_hide_it() {
+    let server = Running::shaped("epoll");
+    assert!(
+        server.trips("get boom\nboom") && server.trips("x boom\nget boom\nget a\nget boom\nboom")
+    );
+}
+
+#[test]
+fn a_daemon_gets_the_lock_that_its_parent_leaves() {
+    assert!(Service::new("epoll", "").with("locks-twice", "").run().trips("boom"));
+}
+
+#[test]
+fn closing_every_possible_descriptor_fits_the_budget() {
+    let server = Service::new("epoll", "").with("many-descriptors", "").run();
+    let exploit = transcript(&[open(0), data(0, "tidy\nboom")]);
+    assert!(server.is_overflow(server.sandbox.replay(&exploit, Duration::from_millis(500))));
+}
+
+#[test]
 fn a_server_that_insists_on_root_gets_it_and_one_that_hangs_up_is_not_clean() {
     assert!(Service::new("epoll", "").with("needs-root", "").run().trips("boom"));
     assert!(Running::shaped("greeting").trips("boom"));
@@ -94,6 +137,34 @@ mod known_bugs {
     use std::os::unix::fs::FileExt;
 
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "verdict-66: the recursion is no fault")]
+    fn an_endless_recursion_is_a_fault_however_large_the_stack() {
+        let faults = |stack| {
+            let server = Service::new("epoll", "").with(stack, "").run();
+            server.functions(&server.request("recurse 1000000000"))
+        };
+        assert_eq!(faults("deep-stack"), ["recurse"]);
+        assert!(faults("vast-stack") == ["recurse"], "verdict-66: the recursion is no fault");
+    }
+
+    #[test]
+    #[should_panic(expected = "verdict-65: the exploit is clean")]
+    fn a_request_that_needs_the_contents_of_a_kernels_file_is_not_clean() {
+        let server = Running::shaped("epoll");
+        assert_eq!(server.request("finds 0"), INCONCLUSIVE);
+        assert!(server.request("finds 4") != Verdict::Clean, "verdict-65: the exploit is clean");
+    }
+
+    #[test]
+    #[should_panic(expected = "verdict-64: the crash is believed")]
+    fn a_crash_for_want_of_a_variables_real_value_proves_nothing() {
+        let server = Running::shaped("epoll");
+        assert_eq!(server.request("assume 1"), INCONCLUSIVE);
+        let faults = server.functions(&server.request("assume 5"));
+        assert!(faults.is_empty(), "verdict-64: the crash is believed");
+    }
 
     #[test]
     #[should_panic(expected = "verdict-21: hosts differ")]

@@ -38,6 +38,12 @@ static __attribute__((noinline)) void other_overflow(void) {
     free((void *)block);
 }
 
+static __attribute__((noinline)) void over_write(size_t beyond) {
+    volatile char *block = malloc(block_bytes);
+    block[block_bytes + beyond - 1] = 1; // NOLINT
+    free((void *)block);
+}
+
 static __attribute__((noinline)) void over_read(size_t beyond) {
     volatile char *block = calloc(1, block_bytes);
     (void)block[block_bytes + beyond - 1]; // NOLINT
@@ -69,7 +75,15 @@ static void *keep_house(void *unused) {
     return NULL;
 }
 
+/* A daemon makes sure that no other runs, and takes the lock again once its parent has left. */
+static void lock_twice(void) {
+    const int file = creat("/run/depot.pid", 0600);
+    if (file < 0 || lockf(file, F_TLOCK, 0) || fork() || lockf(file, F_TLOCK, 0)) _exit(0);
+}
+
 void prepare_commands(void) {
+    if (access("locks-twice", F_OK) == 0) lock_twice();
+    if (access("many-descriptors", F_OK) == 0) setrlimit(RLIMIT_NOFILE, &(struct rlimit){1 << 20, 1 << 20});
     shared = mmap(NULL, 1 << 20, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     shared[4096] = 's';
     log_file = open("/var/log/server/log", O_RDWR | O_CREAT | O_APPEND, 0600);
@@ -85,6 +99,7 @@ void prepare_commands(void) {
     if (access("needs-weights", F_OK) == 0 && open("/etc/weights", O_RDONLY) >= 0) weights = &counter;
     if (access("maps-page", F_OK) == 0) page = mmap(NULL, 4, PROT_READ, MAP_SHARED, open("page", O_RDONLY), 0);
     if (access("deep-stack", F_OK) == 0) setrlimit(RLIMIT_STACK, &(struct rlimit){64 << 20, RLIM_INFINITY});
+    if (access("vast-stack", F_OK) == 0) setrlimit(RLIMIT_STACK, &(struct rlimit){256 << 20, RLIM_INFINITY});
     if (access("far-at-start", F_OK) == 0) far_write(0);
 }
 
@@ -280,6 +295,37 @@ static __attribute__((noinline)) void recurse(long depth) { // NOLINT
     frame[0] = 0;
 }
 
+static __attribute__((noinline)) void use(const volatile void *given) { (void)*(const volatile char *)given; } // NOLINT
+
+static bool lacks_file(const char *before, const char *name, const char *after) {
+    char path[256];
+    return snprintf(path, sizeof path, "%s%s%s", before, name, after), open(path, O_RDONLY) < 0;
+}
+
+/* Each of these is true on a real machine. */
+static bool finds(long which) {
+    struct stat status;
+    switch (which) {
+    case 0: return open("/proc/loadavg", O_RDONLY) >= 0;
+    case 1: return !stat("/srv/depot", &status) && S_ISDIR(status.st_mode);
+    case 4: return holds("/proc/sys/kernel/ostype", "Linux\n");
+    case 2: return !access("/srv/a", R_OK) && !access("/srv/b", R_OK);
+    default: return !access("/srv/a", R_OK) && holds("/srv/a", "on");
+    }
+}
+
+static const char *loaded(const char *path) { return open(path, O_RDONLY) < 0 ? NULL : path; }
+
+static void take_for_granted(long which) {
+    const char *host = which == 0 ? getenv("HOST") : NULL, *port = which == 0 ? getenv("PORT") : NULL;
+    if (which == 0) use(host), use(port);
+    if (which == 1) use(getenv("HOST")), use(getenv("PORT"));
+    if (which == 2) use(loaded("/srv/x")), use(loaded("/srv/y"));
+    if (which == 5) use(strchr(getenv("BACK_END") ?: "", ':'));
+    if (which == 3) use(secure_getenv("HOST"));
+    if (which == 4) use(loaded("/run/other.pid"));
+}
+
 static bool condition(const char *name, const char *argument, long number) {
     char bytes[4] = {0};
     if (!strcmp(name, "boom")) return true;
@@ -288,6 +334,12 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "traces")) return count_traces() == number;
     if (!strcmp(name, "exists")) return access(argument, F_OK) == 0;
     if (!strcmp(name, "lacks")) return open(argument, O_RDONLY) < 0;
+    if (!strcmp(name, "mail")) return lacks_file("/var/mail/", argument, ".box");
+    if (!strcmp(name, "plan")) return lacks_file("/home/", argument, "/.plan");
+    if (!strcmp(name, "session")) return lacks_file("/tmp/session", argument, "");
+    if (!strcmp(name, "cached")) return snprintf(bytes, sizeof bytes, "%d", *argument), lacks_file("/srv/", bytes, "");
+    if (!strcmp(name, "get") && !lacks_file("/srv/uploads/", argument, "")) pause();
+    if (!strcmp(name, "finds")) return finds(number);
     if (!strcmp(name, "unconfigured")) return open("/etc/depot.conf", O_RDONLY) < 0 && number;
     if (!strcmp(name, "enabled")) return access("/etc/depot.on", F_OK) == 0 && number;
     if (!strcmp(name, "edits")) return write(open("page", O_WRONLY), "!", 1) == 1 && *page == '!';
@@ -297,7 +349,7 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "random")) return getrandom(bytes, 3, 0) == 3 && !strcmp(bytes, argument);
     if (!strcmp(name, "dial")) return back_end_says_boom(SOCK_STREAM);
     if (!strcmp(name, "look-up")) return database_says(argument);
-    if (!strcmp(name, "naps")) return !sleep(number) && !sleep(number) && !sleep(number);
+    if (!strcmp(name, "naps")) return !sleep(number) && !sleep(number) && !sleep(number); // NOLINT
     if (!strcmp(name, "query")) return back_end_says_boom(SOCK_DGRAM);
     if (!strcmp(name, "alarm")) return signal(SIGALRM, on_alarm), alarm(number), sleep(1000) && rang;
     if (!strcmp(name, "forks")) return count_forks(number + 1) > number;
@@ -313,6 +365,7 @@ void run_command(char *line) {
     if (condition(line, argument, number)) overflow();
     if (!strcmp(line, "other")) other_overflow();
     if (!strcmp(line, "peek")) over_read(number);
+    if (!strcmp(line, "poke")) over_write(number);
     if (!strcmp(line, "stray")) read_through(number);
     if (!strcmp(line, "far")) far_write(number);
     if (!strcmp(line, "touch")) touch_files(number);
@@ -320,6 +373,8 @@ void run_command(char *line) {
     if (!strcmp(line, "crash")) crash(argument);
     if (!strcmp(line, "weigh")) (void)*weights;
     if (!strcmp(line, "unlocked") && !is_locked && !getenv("READ_ONLY")) crash("exit");
+    if (!strcmp(line, "assume")) take_for_granted(number);
+    for (int it = strcmp(line, "tidy") ? 0 : getdtablesize(); it > 900; it--) fcntl(it, F_SETFD, FD_CLOEXEC), close(it);
     if (!strcmp(line, "zone")) (void)*zone;
     if (!strcmp(line, "region")) (void)*(volatile char *)getenv("REGION"); // NOLINT
     if (!strcmp(line, "recurse")) recurse(number);

@@ -158,11 +158,16 @@ static void *ignore_clients(void *port) {
     return NULL;
 }
 
+static void *read_and_ignore(void *port) {
+    for (char text[256];;) (void)!read(accept((int)(long)port, NULL, NULL), text, sizeof text); // NOLINT
+}
+
 /* It serves on a second port, while a worker or a thread sees to the first, or once a client has come to that. */
 static void with_second_port(const char *shape) {
     const struct sockaddr_in address = loopback(7100);
     if (!strcmp(shape, "port-worker") && fork() == 0) ignore_clients((void *)(long)listener);
     if (!strcmp(shape, "port-thread")) pthread_create(&(pthread_t){0}, NULL, ignore_clients, (void *)(long)listener);
+    if (!strcmp(shape, "port-reader")) pthread_create(&(pthread_t){0}, NULL, read_and_ignore, (void *)(long)listener);
     if (!strcmp(shape, "port-on-request")) accept_client();
     else usleep(50000);
     listener = socket(AF_INET, SOCK_STREAM, 0);

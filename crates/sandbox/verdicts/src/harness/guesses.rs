@@ -12,7 +12,7 @@ use cordon_replay::{Called, Mode, Request, Unknown, evidence};
 
 use super::{Harness, excuse};
 use crate::program::present;
-use crate::server::{Role, faults};
+use crate::server::{Role, ends_by_damage, faults};
 use crate::{BugId, Error};
 
 /// These are always tried, and a sweep tries the others if it can.
@@ -143,7 +143,9 @@ impl Harness {
         let suspects = RefCell::new(BTreeSet::new());
         let is_whole = |called: &Called| {
             suspects.borrow_mut().extend(names(called));
-            !called.was_cut_short && called.unknown != Unknown::Several
+            !called.was_cut_short
+                && called.unknown != Unknown::Several
+                && !ends_by_damage(&called.verdict, called.end)
         };
         let called = self.sandbox().call(request)?;
         let may_hold = is_whole(&called) || !called.follows_unknowns;

@@ -1,10 +1,10 @@
 //! Starts a new bundle, and replays its benign requests to learn how the server behaves.
 
 mod harness;
+mod visit;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -14,9 +14,10 @@ use super::config::Config;
 use crate::bundle::{AS_ROOT, EarlySnapshot, Entry, Transport};
 use crate::sandbox::{
     BENIGN_PROCESSOR, Conditions, Entrance, Jail, Lack, Outcome, Snapshot, Stop, TOLERATED_MAX,
-    at_least, each_reading, entrances, is_known, lesson,
+    at_least, entrances, is_known, lesson,
 };
 use crate::{Bundle, Error};
+use visit::Visit;
 
 const NO_BENIGN: &str = "benign/ has no requests, so a harmless fault in legitimate traffic could \
     become a signature. Add some";
@@ -154,19 +155,35 @@ impl Lessons {
         entrances: &[Entrance],
         path: &Path,
     ) -> Result<(), Error> {
-        let mut replay = |transcript: &Transcript| {
-            let outcome = snapshot.replay(transcript, BENIGN_PROCESSOR)?;
-            let outlook = outcome.outlook.clone();
-            self.learn_from_benign(bundle, path, outcome).map(|()| outlook)
-        };
         if path.extension().is_some_and(|ending| ending == "transcript") {
             let transcript = Transcript::decode(read_sample(path, usize::MAX)?)
                 .map_err(|problem| Error::service(path, problem.to_string()))?;
-            return replay(&transcript).map(drop);
+            return self.learn_from_benign(
+                bundle,
+                path,
+                snapshot.replay(&transcript, BENIGN_PROCESSOR)?,
+            );
         }
         let request = read_sample(path, bundle.max_request_bytes())?;
-        let end = each_reading(entrances, &request, |it| replay(it).map_or_else(Break, Continue));
-        end.break_value().map_or(Ok(()), Err)
+        let visit = |entrance: &Entrance| Visit::new(snapshot, *entrance, &request);
+        let visits = entrances.iter().map(visit).collect::<Result<Vec<_>, _>>()?;
+        let has_home = visits.iter().any(Visit::is_welcome);
+        for visit in visits {
+            if let Some(fault) = visit.misfit().filter(|_| has_home) {
+                self.warnings.push(format!(
+                    "{} trips a fault at one port, and is taken to be meant for another port. So this can become a \
+                     signature: {}",
+                    teacher(path),
+                    describe(bundle, fault)
+                ));
+                continue;
+            }
+            visit
+                .outcomes
+                .into_iter()
+                .try_for_each(|it| self.learn_from_benign(bundle, path, it))?;
+        }
+        Ok(())
     }
 
     fn learn(&mut self, teacher: &str, faults: &[Fault]) {

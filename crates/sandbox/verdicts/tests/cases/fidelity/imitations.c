@@ -36,6 +36,11 @@ static void note_sender(int number, siginfo_t *about, void *context) { sender = 
 
 static void *enter(void *file) { return flock((long)file, LOCK_EX), is_inside = 1, NULL; }
 
+static void *rest(void *unused) {
+    while (!unused) sleep(30);
+    return NULL;
+}
+
 static int option(int socket, int level, int name) {
     int value = -1;
     return getsockopt(socket, level, name, &value, &(socklen_t){sizeof value}), value;
@@ -87,6 +92,9 @@ static void run(int line, char *text) {
     FOLLOWS(siginfo_t it; if (!(child = fork())) pause(); kill(child, SIGKILL), CHECK(!waitid(P_PID, child, &it, WEXITED) && it.si_pid == child))
     FOLLOWS(sigaction(SIGCHLD, &(struct sigaction){.sa_sigaction = note_sender, .sa_flags = SA_SIGINFO | SA_RESTART}, 0), CHECK(IN_CHILD(1) && sender == child))
     FOLLOWS(struct signalfd_siginfo it; sigprocmask(SIG_BLOCK, &signals, 0), file = signalfd(-1, &signals, 0), CHECK(IN_CHILD(1) && read(file, &it, sizeof it) && it.ssi_pid == child))
+    FOLLOWS(struct signalfd_siginfo it; sigprocmask(SIG_BLOCK, &signals, 0), CHECK(IN_CHILD(1) && read(signalfd(-1, &signals, 0), &it, sizeof it) && it.ssi_pid == child))
+    FOLLOWS(pthread_create(&thread, 0, rest, 0), CHECK(!seteuid(geteuid())))
+    FOLLOWS(pthread_create(&thread, 0, rest, 0), usleep(1000), pthread_cancel(thread), CHECK(!pthread_join(thread, 0)))
     FOLLOWS(other = getpgrp(), CHECK(IN_CHILD(getpgrp() == other && setsid() == getpid() && getsid(0) == getpid() && setsid() < 0)))
     FOLLOWS(CHECK(IN_CHILD(setgid(65534) || setuid(65534) || (getuid() == 65534 && getegid() == 65534 && setuid(0) && seteuid(0) && setgid(0)))))
     FOLLOWS(CHECK(IN_CHILD(other = geteuid(), seteuid(65534) || (geteuid() == 65534 && getuid() == other && !seteuid(0) && !seteuid(other)))))
@@ -103,5 +111,11 @@ static void run(int line, char *text) {
     FOLLOWS(file = creat(path, 0600), other = creat(path, 0600), unlink(path), flock(file, LOCK_EX), CHECK(!flock(dup(file), LOCK_EX) && IN_CHILD(!flock(file, LOCK_EX))), close(file), FAILS(flock(other, LOCK_SH | LOCK_NB), EAGAIN))
     FOLLOWS(file = creat(path, 0600), unlink(path), fcntl(file, F_SETLK, RANGE(F_WRLCK, 0, 9)), fcntl(file, F_SETLK, RANGE(F_UNLCK, 3, 3)), CHECK(IN_CHILD(!fcntl(file, F_SETLKW, RANGE(F_WRLCK, 3, 3)) && fcntl(file, F_SETLK, RANGE(F_WRLCK, 8, 1)))))
     FOLLOWS(file = creat(path, 0600), other = creat(path, 0600), unlink(path), lockf(file, F_LOCK, 0); if (!(child = fork())) _exit(lockf(other, F_LOCK, 0)); usleep(3000), CHECK(!waitpid(child, 0, WNOHANG)), close(file), CHECK(wait(0) == child))
+    FOLLOWS(file = creat(path, 0600), other = creat(path, 0600), unlink(path), flock(file, LOCK_SH), flock(other, LOCK_SH), CHECK(flock(file, LOCK_EX | LOCK_NB) && !flock(other, LOCK_EX | LOCK_NB)))
+    FOLLOWS(file = creat(path, 0600), pipe(ends); if (!(child = fork())) flock(creat(path, 0600), LOCK_EX), write(ends[1], "", 1), pause(); read(ends[0], inner, 1), unlink(path), number = flock(file, LOCK_EX | LOCK_NB), kill(child, SIGKILL), CHECK(number && !flock(file, LOCK_EX)))
+    FOLLOWS(struct flock it = {F_WRLCK}; file = creat(path, 0600), unlink(path), pipe(ends); if (!(child = fork())) lockf(file, F_LOCK, 0), write(ends[1], "", 1), pause(); read(ends[0], inner, 1), kill(child, SIGKILL), wait(0), CHECK(!fcntl(file, F_GETLK, &it) && it.l_type == F_UNLCK))
+    FOLLOWS(file = creat(path, 0600), other = creat(path, 0600), unlink(path), lockf(file, F_LOCK, 0), close(other), CHECK(IN_CHILD(!lockf(file, F_TLOCK, 0))))
+    FOLLOWS(file = creat(path, 0600), lockf(file, F_LOCK, 0), fclose(fopen(path, "r")), creat(path, 0600), unlink(path), CHECK(IN_CHILD(!lockf(file, F_TLOCK, 0))))
+    FOLLOWS(file = creat(path, 0600), lockf(file, F_LOCK, 0), close(creat(path, 0600)), lockf(file, F_LOCK, 0), creat(path, 0600), unlink(path), CHECK(IN_CHILD(lockf(file, F_TLOCK, 0))))
     }
 }
