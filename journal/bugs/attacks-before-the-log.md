@@ -1,6 +1,6 @@
 # An agent with an empty `data` threw away its servers' attacks
 
-Ids: clients-7. Fixed.
+Ids: clients-7, clients-66. Fixed.
 
 **Found by** an independent test of the clients and connectors.
 
@@ -8,6 +8,6 @@ Ids: clients-7. Fixed.
 
 **Cause.** A record names a build, and the host's log did not have the service yet.
 
-**Fix.** The agent keeps a server's first 256 such counts, and records them at that sidecar's first message after the log has the service. Their log lines are not delayed. Such a record does not say how the attack was contained.
+**Fix.** The agent keeps up to 4,096 such counts, and records them once the log has the service. At first they waited with their sidecar's connection, and a test of that fix lost them by ending the server (clients-66). Their log lines are not delayed. Such a record does not say how the attack was contained.
 
 **Test.** [`attacks_before_the_log.py`](../../testing/known-bugs/cases/arming/attacks_before_the_log.py).

@@ -8,7 +8,7 @@ Ids: cc-8. Partly fixed.
 
 **Cause.** The table passed only through a few wrapped calls, and only straight to a program with the runtime.
 
-**Fix.** Every program now inherits the table, which cannot be written and holds no input. The wrappers search the `PATH`, cover `execveat`, and keep a spawn's actions, `fcntl` and `syscall` from closing either descriptor. A runtime that lacks the mailbox opens the sidecar's through `/proc`. That needs the sidecar's user, so after a change of user a worker behind a shell enforces the table, but does not detect or count. A wrapper that was built without the runtime can still close the table, and nothing shows that. Looking for the table in the worker's ancestors is left to try.
+**Fix.** Every program now inherits a spare copy of the table, which cannot be written and holds no input. The wrappers search the `PATH`, cover `execveat`, and keep a spawn's actions, `fcntl` and `syscall` from closing these descriptors. A runtime that lacks the mailbox opens the sidecar's through `/proc`. That needs the sidecar's user, so after a change of user a worker behind a shell enforces the table, but does not detect or count. A wrapper that was built without the runtime can still close the table, and nothing shows that. Looking for the table in the worker's ancestors is left to try.
 
 **Cost.** Every program that a server starts has one more descriptor.
 

@@ -8,6 +8,6 @@ Ids: cc-9. Fixed.
 
 **Cause.** The wrapper cleared close-on-exec for the whole process, and set it again while another thread was about to spawn. Meanwhile any other program could inherit the mailbox.
 
-**Fix.** The table is always inherited, and an action that runs in the child lets the mailbox through.
+**Fix.** Actions that run in the child let the table and the mailbox through.
 
 **Test.** `threads_that_spawn_at_once_pass_the_mailbox_to_every_worker_and_to_nothing_else`, in `crates/tools/cordon/tests/sidecar`.

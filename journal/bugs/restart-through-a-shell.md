@@ -1,13 +1,15 @@
 # A server that restarted itself through a shell came back unarmed
 
-Ids: clients-28. Fixed.
+Ids: clients-62, clients-63, clients-71. Fixed. Ids: clients-28. Partly fixed.
 
-**Found by** an independent test of the clients and connectors.
+**Found by** an independent test of the clients and connectors, and then by one of our first fix.
 
 **How it showed.** The same process served again, and let a confirmed exploit through. Nothing was logged.
 
 **Cause.** The shell got neither the table nor the mailbox, so the sidecar took the server to have ended.
 
-**Fix.** The table now passes through the shell. The new runtime enforces it, and starts a new sidecar once the old one has ended.
+**Fix.** At first the table passed through the shell, and the new runtime started a new sidecar. A server that then confined itself got none (clients-62). A container's first process adopted it (clients-63), and it missed what had been saved meanwhile (clients-71).
 
-**Test.** `a_server_that_restarts_through_a_shell_stays_armed_and_is_linked_again`, in `crates/tools/cordon/tests/sidecar`.
+So the sidecar now stays for as long as the process of `cordon run` lives, and the new runtime opens its mailbox again. Meanwhile the server counts as having no signature. A daemon that has left that process behind still loses its sidecar in this way. It keeps its last table, and leaves the status. That has no test.
+
+**Test.** `a_server_that_restarts_through_a_shell_keeps_its_sidecar`, in `crates/tools/cordon/tests/sidecar`.

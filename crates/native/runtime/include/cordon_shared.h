@@ -16,6 +16,7 @@
 enum {
     /* The table is at this descriptor, and the mailbox at the next. */
     CORDON_TABLE_DESCRIPTOR = 220,
+    CORDON_SPARE_DESCRIPTOR = 222,
     CORDON_TABLE_ENTRIES_MAX = 1 << 17,
     CORDON_PIDS = 64,
     CORDON_TALLIES = 2048,
@@ -88,7 +89,8 @@ struct cordon_mailbox {
     struct cordon_report reports[CORDON_REPORTS];
     _Atomic uint64_t holds_paid_at_ns;
     _Atomic uint32_t starter;
-    uint8_t unused[544];
+    _Atomic uint32_t program_inode;
+    uint8_t unused[540];
     _Atomic uint32_t stop_count;
     struct cordon_stop stops[CORDON_STOPS];
     struct cordon_tally tallies[CORDON_TALLIES];

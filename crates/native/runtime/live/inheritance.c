@@ -1,8 +1,8 @@
 /* Passes the table and the mailbox on to the server's workers, and to its next version.
  *
- * Many servers close every descriptor before they execute a program, so these two stay open whatever the program
- * asks. The table cannot be written, and every program inherits it, so that a worker behind a shell or a wrapper is
- * armed too. The mailbox holds clients' input, so it survives only the execution of a program with this runtime. */
+ * Many servers close every descriptor before they execute a program, so these stay open whatever the program
+ * asks. The mailbox holds clients' input, so the pair survives only the execution of a program with this runtime. The
+ * table cannot be written, so every program inherits a spare copy, which arms a worker behind a shell or a wrapper. */
 #include <elf.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -19,7 +19,7 @@
 #include "../contain/next.h"
 #include "live.h"
 
-enum { FIRST = CORDON_TABLE_DESCRIPTOR, LAST = FIRST + 1 };
+enum { FIRST = CORDON_TABLE_DESCRIPTOR, MAILBOX = FIRST + 1, LAST = CORDON_SPARE_DESCRIPTOR };
 
 static struct stat files[LAST - FIRST + 1];
 
@@ -40,7 +40,7 @@ static void set_inherited(int descriptor, bool is_inherited) {
 
 void cordon_keep(int descriptor) {
     kernel(SYS_fstat, descriptor, (long)&files[descriptor - FIRST], 0, 0);
-    set_inherited(descriptor, descriptor == FIRST);
+    set_inherited(descriptor, descriptor == LAST);
 }
 
 /* Copies `file` to `descriptor`, unless that is in use. */
@@ -56,6 +56,13 @@ void cordon_keep_instead(int descriptor, int file) {
     cordon_keep(descriptor);
 }
 
+void cordon_keep_table(int descriptor) {
+    int other = descriptor == FIRST ? LAST : FIRST;
+    cordon_keep(descriptor);
+    files[other - FIRST] = files[descriptor - FIRST];
+    cordon_keep_instead(other, descriptor);
+}
+
 static char *append_number(char *end, unsigned number) {
     unsigned unit = 1;
     while (number / unit >= 10) unit *= 10;
@@ -65,17 +72,17 @@ static char *append_number(char *end, unsigned number) {
 }
 
 /* The sidecar has both files under the same numbers. Its id may name another process here, which would lack the table. */
-void cordon_reopen(int descriptor, const struct cordon_table *table) {
+void cordon_reopen_mailbox(const struct cordon_table *table) {
     char path[32];
     char *last = stpcpy(append_number(stpcpy(path, "/proc/"), table->generation >> 32 & FUTEX_TID_MASK), "/fd/");
     struct stat its_table = {0};
     append_number(last, FIRST);
-    if (kernel(SYS_fcntl, descriptor, F_GETFD, 0, 0) >= 0) return;
+    if (kernel(SYS_fcntl, MAILBOX, F_GETFD, 0, 0) >= 0) return;
     if (kernel(SYS_newfstatat, AT_FDCWD, (long)path, (long)&its_table, 0) || !is_kept_file(FIRST, &its_table)) return;
-    append_number(last, descriptor);
+    append_number(last, MAILBOX);
     long file = kernel(SYS_openat, AT_FDCWD, (long)path, O_RDWR | O_CLOEXEC, 0);
-    if (file < 0 || file == descriptor) return;
-    copy_if_free(file, descriptor);
+    if (file < 0 || file == MAILBOX) return;
+    copy_if_free(file, MAILBOX);
     kernel(SYS_close, file, 0, 0, 0);
 }
 
@@ -105,7 +112,7 @@ WRAPPER int posix_spawn_file_actions_addclose(posix_spawn_file_actions_t *action
 
 WRAPPER int posix_spawn_file_actions_addclosefrom_np(posix_spawn_file_actions_t *actions, int first) {
     /* The C library refuses any number beyond the limit, which the program may have lowered. */
-    bool spares = first >= 0 && cordon_live_keeps(FIRST) && sysconf(_SC_OPEN_MAX) > LAST + 1;
+    bool spares = first >= 0 && cordon_table && sysconf(_SC_OPEN_MAX) > LAST + 1;
     for (; spares && first <= LAST; first++) {
         int error = posix_spawn_file_actions_addclose(actions, first);
         if (error) return error;
@@ -152,18 +159,16 @@ static bool finds_runtime(const char *name) {
     }
 }
 
-/* Comes before this process executes or spawns a program that has the runtime. */
-static void pass_table(void) {
-    cordon_reopen(FIRST, cordon_table);
-    set_inherited(FIRST, true);
+static void let_pair_through(bool is_inherited) {
+    set_inherited(FIRST, is_inherited);
+    set_inherited(MAILBOX, is_inherited);
 }
 
 #define EXECUTE(is_heir, call)                                   \
     if (cordon_table && (is_heir)) {                             \
-        pass_table();                                            \
-        set_inherited(LAST, true);                               \
+        let_pair_through(true);                                  \
         int result = call;                                       \
-        set_inherited(LAST, false);                              \
+        let_pair_through(false);                                 \
         return result;                                           \
     }                                                            \
     const struct cordon_limits wide = cordon_limits_hand_over(); \
@@ -188,7 +193,7 @@ WRAPPER int fexecve(int file, char *const words[], char *const environment[]) {
     EXECUTE(file_has_runtime(file), NEXT(fexecve)(file, words, environment))
 }
 
-/* Other threads may be starting other programs, so only the child may let the mailbox through. An action that copies a
+/* Other threads may be starting other programs, so only the child may let the pair through. An action that copies a
  * descriptor onto itself does that. The program's own actions follow it in a private list, for which the C library has
  * no call. */
 static int spawn_heir(__typeof__(posix_spawn) *spawn, pid_t *child, const char *path,
@@ -197,15 +202,15 @@ static int spawn_heir(__typeof__(posix_spawn) *spawn, pid_t *child, const char *
     struct action {
         uint64_t opaque[4];
     };
-    pass_table();
     posix_spawn_file_actions_t own;
     posix_spawn_file_actions_init(&own);
-    if (!cordon_live_keeps(LAST) || posix_spawn_file_actions_adddup2(&own, LAST, LAST))
-        return spawn(child, path, given, attributes, words, environment);
-    int count = 1 + (given ? given->__used : 0);
+    for (int descriptor = FIRST; descriptor <= MAILBOX; descriptor++)
+        if (cordon_live_keeps(descriptor)) posix_spawn_file_actions_adddup2(&own, descriptor, descriptor);
+    if (!own.__used) return spawn(child, path, given, attributes, words, environment);
+    int count = own.__used + (given ? given->__used : 0);
     struct action list[count];
-    memcpy(list, own.__actions, sizeof *list);
-    if (count > 1) memcpy(list + 1, given->__actions, (count - 1) * sizeof *list);
+    memcpy(list, own.__actions, own.__used * sizeof *list);
+    if (count > own.__used) memcpy(list + own.__used, given->__actions, given->__used * sizeof *list);
     posix_spawn_file_actions_destroy(&own);
     const posix_spawn_file_actions_t all = {.__allocated = count, .__used = count, .__actions = (void *)list};
     return spawn(child, path, &all, attributes, words, environment);

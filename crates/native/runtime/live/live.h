@@ -27,8 +27,10 @@ bool cordon_await_recorder(const struct cordon_fault *fault);
 /* Notes which file the table's or the mailbox's descriptor is, and keeps it open from now on. */
 void cordon_keep(int descriptor);
 void cordon_keep_instead(int descriptor, int file);
-/* If that descriptor is closed, opens the sidecar's file there. Only a process of the sidecar's user may do so. */
-void cordon_reopen(int descriptor, const struct cordon_table *table);
+/* The same for the table, which is at its own descriptor or the spare one, and will be at both. */
+void cordon_keep_table(int descriptor);
+/* If the mailbox's descriptor is closed, opens the sidecar's file there. Only the sidecar's user may do so. */
+void cordon_reopen_mailbox(const struct cordon_table *table);
 /* The second makes a new table and mailbox, and waits for their sidecar to start. It does not try if the process has
  * been confined further since the first. A file that it has not made is negative. */
 void cordon_note_confinement(void);

@@ -1,12 +1,16 @@
 /* Maps the table and the mailbox, and arms the checks as the table says. */
+#include <errno.h>
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include "../contain/next.h"
 #include "live.h"
 
 #pragma weak cordon_replay_arm
@@ -25,7 +29,9 @@ static struct cordon_fault *names;
 static _Atomic uint64_t armed_generation;
 /* The id of the thread that is arming the checks, or 0. */
 static _Atomic long arming_thread;
-static bool has_private_mailbox;
+/* A guest is a program that a running server has started through a shell. It may be a worker, or any job that outlives
+ * the server. So it obeys the table, but never stands for the server, and starts no sidecar. */
+static bool is_guest, has_private_mailbox;
 
 bool cordon_is_detector(const struct cordon_rules *rules) { return rules->flags & CORDON_DETECTOR && !has_private_mailbox; }
 
@@ -45,10 +51,14 @@ static bool has_own_format(const struct cordon_table *table) {
     return table && memcmp(table->format, shared_format, sizeof shared_format) == 0;
 }
 
+static void announce(void) {
+    if (!is_guest) cordon_announce_process();
+}
+
 /* Another thread may have been arming at the fork, and does not exist in the child. */
 static void after_fork(void) {
     if (atomic_exchange(&arming_thread, 0) != 0) armed_generation = 0;
-    cordon_announce_process();
+    announce();
 }
 
 /* Other threads go on using the old address. */
@@ -72,7 +82,7 @@ static void take_new_files(const int files[2]) {
     void *page = map_first_page(files[0]);
     if (mailbox && page && has_own_format(table) && table->generation >> 32) {
         for (int at = 0; at < 2; at++) cordon_keep_instead(CORDON_TABLE_DESCRIPTOR + at, files[at]);
-        has_private_mailbox = false;
+        cordon_keep_instead(CORDON_SPARE_DESCRIPTOR, files[0]);
         move(mailbox, cordon_mailbox, sizeof *mailbox);
         move(table, cordon_table, sizeof *table);
         return move(page, cordon_generation_page, sizeof cordon_generation_page);
@@ -86,7 +96,7 @@ static void relink(void) {
     /* A child may inherit its parent's id here, from a thread that it lacks. */
     static _Atomic long relinking_process;
     static uint64_t retry_at_ns, pause_ns;
-    if (!has_lost_sidecar(cordon_table->generation) || cordon_table->standby & FUTEX_TID_MASK) return;
+    if (is_guest || !has_lost_sidecar(cordon_table->generation) || cordon_table->standby & FUTEX_TID_MASK) return;
     long process = kernel(SYS_getpid, 0, 0, 0, 0);
     if (atomic_exchange(&relinking_process, process) == process) return;
     if (has_lost_sidecar(cordon_table->generation) && now_ns() >= retry_at_ns) {
@@ -101,11 +111,13 @@ static void relink(void) {
     relinking_process = 0;
 }
 
-/* A process that was started through a shell has inherited only the table. */
+/* A process that was started through a shell has inherited only the table. If the server has restarted itself in that
+ * way, the mailbox's lock is free. */
 static struct cordon_mailbox *map_mailbox(const struct cordon_table *table) {
     enum { DESCRIPTOR = CORDON_TABLE_DESCRIPTOR + 1 };
-    cordon_reopen(DESCRIPTOR, table);
+    cordon_reopen_mailbox(table);
     struct cordon_mailbox *mailbox = map_sealed(DESCRIPTOR, sizeof *mailbox, PROT_READ | PROT_WRITE);
+    is_guest = !mailbox || kernel(SYS_flock, DESCRIPTOR, LOCK_EX | LOCK_NB, 0, 0) == -EWOULDBLOCK;
     if (mailbox) return cordon_keep(DESCRIPTOR), mailbox;
     has_private_mailbox = true;
     mailbox = mmap(NULL, sizeof *mailbox, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -115,7 +127,13 @@ static struct cordon_mailbox *map_mailbox(const struct cordon_table *table) {
 /* A master may take no input, and its new worker must start with the newest table and a sidecar. */
 static void before_fork(void) {
     cordon_poll();
-    cordon_announce_process();
+    announce();
+}
+
+/* This runs no handlers of `pthread_atfork`. */
+WRAPPER pid_t _Fork(void) {
+    cordon_poll();
+    return NEXT(_Fork)();
 }
 
 void cordon_live_start(void) {
@@ -123,19 +141,21 @@ void cordon_live_start(void) {
         cordon_replay_arm();
         return;
     }
-    const struct cordon_table *table = map_sealed(CORDON_TABLE_DESCRIPTOR, sizeof *table, PROT_READ);
+    int descriptor = CORDON_TABLE_DESCRIPTOR;
+    const struct cordon_table *table = map_sealed(descriptor, sizeof *table, PROT_READ);
+    if (!table) table = map_sealed(descriptor = CORDON_SPARE_DESCRIPTOR, sizeof *table, PROT_READ);
     if (!has_own_format(table)) return;
-    cordon_keep(CORDON_TABLE_DESCRIPTOR);
+    cordon_keep_table(descriptor);
     struct cordon_mailbox *mailbox = map_mailbox(table);
     names = mmap(NULL, sizeof table->halves[0].entries, PROT_READ | PROT_WRITE,
                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    void *page = mailbox && names != MAP_FAILED ? map_first_page(CORDON_TABLE_DESCRIPTOR) : NULL;
+    void *page = mailbox && names != MAP_FAILED ? map_first_page(descriptor) : NULL;
     move(page, cordon_generation_page, sizeof cordon_generation_page);
     cordon_table = table;
     cordon_mailbox = mailbox;
     cordon_note_confinement();
     pthread_atfork(before_fork, NULL, after_fork);
-    cordon_announce_process();
+    announce();
     cordon_live_refresh();
 }
 

@@ -19,6 +19,8 @@ pub const FORMAT_SECTION: &str = ".cordon.shared";
 /// The server finds its files by their numbers, because nginx, for one, clears the environment.
 pub const TABLE_DESCRIPTOR: RawFd = 220;
 pub const MAILBOX_DESCRIPTOR: RawFd = TABLE_DESCRIPTOR + 1;
+/// The runtime keeps a copy of the table here, which every program that it starts inherits.
+pub const SPARE_DESCRIPTOR: RawFd = TABLE_DESCRIPTOR + 2;
 
 pub const TABLE_ENTRIES_MAX: usize = 1 << 17;
 pub const COMMAND_BYTES: usize = 4068;
@@ -129,7 +131,9 @@ pub struct MailboxFile {
     holds_paid_at_ns: AtomicU64,
     /// The id of `cordon run`, which becomes the server.
     pub starter: AtomicU32,
-    unused: SharedBytes<544>,
+    /// The lower half of the inode number of the program that it executes.
+    pub program_inode: AtomicU32,
+    unused: SharedBytes<540>,
     /// How many have been written to `stops`, which is a ring.
     stop_count: AtomicU32,
     pub stops: [Stop; STOPS],
@@ -193,6 +197,7 @@ mod tests {
     fn the_c_header_declares_the_same_layouts() {
         let constants = [
             ("CORDON_TABLE_DESCRIPTOR", TABLE_DESCRIPTOR as usize),
+            ("CORDON_SPARE_DESCRIPTOR", SPARE_DESCRIPTOR as usize),
             ("CORDON_DETECTOR", DETECTOR as usize),
             ("CORDON_OBSERVE", OBSERVE as usize),
             ("CORDON_RECORDED", RECORDED as usize),
@@ -223,7 +228,7 @@ mod tests {
             .chain(offsets!("cordon_stop", Stop: stamp, first, last, client))
             .chain(offsets!("cordon_report", Report: state, tally, length, fault))
             .chain(offsets!("cordon_mailbox", MailboxFile: doorbell, answers, linked, forks, pids))
-            .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns, starter))
+            .chain(offsets!("cordon_mailbox", MailboxFile: reports, holds_paid_at_ns, starter, program_inode))
             .chain(
                 offsets!("cordon_mailbox", MailboxFile: stop_count, stops, tallies, transcripts),
             );

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io;
 use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, fence};
@@ -14,9 +15,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{Fault, TRANSCRIPT_BYTES_MAX};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, memfd_create};
-use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -27,24 +29,36 @@ pub struct Mailbox {
     file: File,
     shared: Mapped<MailboxFile>,
     told: Mapped<ToldFile>,
+    /// It becomes readable when the process of `cordon run` ends.
+    starter_end: Option<OwnedFd>,
 }
 
 impl Mailbox {
     pub fn new(file: File) -> io::Result<Self> {
-        let shared = Mapped::new(&file)?;
+        let shared = Mapped::<MailboxFile>::new(&file)?;
         fcntl_add_seals(&file, SealFlags::SEAL)?;
         let told = Mapped::new(&memfd_create("cordon-told", MemfdFlags::ALLOW_SEALING)?.into())?;
-        Ok(Self { file, shared, told })
+        let starter = Pid::from_raw(shared.starter.load(SeqCst).try_into().unwrap_or(0));
+        let starter_end = starter.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+        Ok(Self { file, shared, told, starter_end })
+    }
+
+    /// Until that process has ended, it may be restarting through a shell, and must then find the lock free.
+    fn has_starter_ended(&self, patience: Option<&Timespec>) -> bool {
+        let has_ended =
+            |end| retry_on_intr(|| poll(&mut [PollFd::new(end, PollFlags::IN)], patience)) != Ok(0);
+        self.starter_end.as_ref().is_none_or(has_ended)
     }
 
     /// Waits until no process of the server is left. `cordon run` locked the server's own opening
     /// of the file, and the kernel keeps that lock until the last descriptor and mapping are gone.
     pub fn wait_for_server_to_end(&self) {
+        self.has_starter_ended(None);
         while self.file.lock().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
     }
 
     pub fn has_server_ended(&self) -> bool {
-        self.file.try_lock().is_ok()
+        self.has_starter_ended(Some(&Timespec::default())) && self.file.try_lock().is_ok()
     }
 
     pub fn rings(&self) -> u32 {
@@ -90,7 +104,12 @@ impl Mailbox {
         let master = |&pid: &u32| {
             processes::parent(pid).filter(|&it| ring.clone().any(|id| id > 0 && id as u32 == it))
         };
-        let oldest = ring.clone().find(lives).map(|pid| pid as u32);
+        // An older one may be a helper, such as a piped logger.
+        let program = Some(self.shared.program_inode.load(SeqCst));
+        let runs_program =
+            |&pid: &i32| processes::program_inode(pid as u32).map(|it| it as u32) == program;
+        let oldest = ring.clone().find(runs_program).or_else(|| ring.clone().find(lives));
+        let oldest = oldest.map(|pid| pid as u32);
         std::iter::successors(oldest, master).take(PIDS).last().unwrap_or(pid)
     }
 

@@ -1,5 +1,7 @@
 //! What `/proc` says of the server's processes.
 
+use std::os::unix::fs::MetadataExt;
+
 /// The field of `/proc/PID/stat` that is `at` places after the process's name.
 fn field(pid: u32, at: usize) -> Option<String> {
     let status = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
@@ -13,4 +15,8 @@ pub fn is_stopped(pid: u32) -> bool {
 
 pub fn parent(pid: u32) -> Option<u32> {
     field(pid, 1)?.parse().ok()
+}
+
+pub fn program_inode(pid: u32) -> Option<u64> {
+    Some(std::fs::metadata(format!("/proc/{pid}/exe")).ok()?.ino())
 }

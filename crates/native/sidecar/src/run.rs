@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::mem::offset_of;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -17,7 +17,9 @@ use object::{Object, ObjectSection};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
 
-use crate::layout::{FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, MailboxFile, TABLE_DESCRIPTOR};
+use crate::layout::{
+    FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, MailboxFile, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR,
+};
 use crate::{foster, signals};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -69,6 +71,8 @@ impl Run {
         mailbox.lock()?;
         let own_id = std::process::id().to_ne_bytes();
         mailbox.write_all_at(&own_id, offset_of!(MailboxFile, starter) as u64)?;
+        let inode = (program.metadata()?.ino() as u32).to_ne_bytes();
+        mailbox.write_all_at(&inode, offset_of!(MailboxFile, program_inode) as u64)?;
         let mut sidecar = Command::new(std::env::current_exe()?);
         sidecar.args(["sidecar", "--program", &digest.to_hex(), "--api"]);
         sidecar.arg(std::path::absolute(&self.link.api)?);
@@ -102,7 +106,7 @@ impl Run {
 }
 
 /// Returns the executable's hash and its loader, if it has a runtime that reads this version's table.
-fn check_program(path: &Path) -> Result<(blake3::Hash, Option<PathBuf>)> {
+pub(crate) fn check_program(path: &Path) -> Result<(blake3::Hash, Option<PathBuf>)> {
     let shown = path.display();
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {shown}"))?;
     let section = |elf: object::File| {
@@ -130,9 +134,9 @@ fn execute(program: &mut Command) -> std::io::Error {
 
 /// Every program that a protected server starts inherits its table, and this one is to have its own.
 fn close_inherited_table() {
-    let file = std::fs::read_link(format!("/proc/self/fd/{TABLE_DESCRIPTOR}"));
+    let file = std::fs::read_link(format!("/proc/self/fd/{SPARE_DESCRIPTOR}"));
     if file.is_ok_and(|it| it == Path::new("/memfd:cordon-table (deleted)")) {
-        nix::unistd::close(TABLE_DESCRIPTOR).ok();
+        nix::unistd::close(SPARE_DESCRIPTOR).ok();
     }
 }
 

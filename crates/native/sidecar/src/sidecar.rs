@@ -43,8 +43,8 @@ const FUTILE_REPORT_BACKOFF: u32 = 3;
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// How long the sidecar outlives its server, if that is needed to deliver the server's last reports and counts.
 const LINGER: Duration = Duration::from_secs(30);
-/// The same after SIGTERM. systemd starts a unit again only once all its processes have ended.
-const LINGER_AFTER_SIGTERM: Duration = Duration::from_secs(2);
+/// The same after a signal such as SIGTERM. systemd starts a unit again only once all its processes have ended.
+const LINGER_AFTER_SIGNAL: Duration = Duration::from_secs(2);
 
 /// `cordon run` starts this, with the table as its input and the mailbox as its output.
 /// So does a server that has lost its sidecar, with its last table and its process id in those.
@@ -69,6 +69,8 @@ struct State {
     table: Table,
     identity: Identity,
     chosen: bool,
+    /// The server has become a program with no runtime, so it enforces nothing of `armed`.
+    is_unprotected: bool,
     armed: Armed,
     connection: Option<Connection>,
 }
@@ -114,8 +116,15 @@ impl Sidecar {
         let armed = Armed { pid, ..Armed::default() };
         let identity =
             Identity { program: self.program.into(), libraries: self.libraries.map(Into::into) };
-        let state =
-            Mutex::new(State { writer, table, identity, chosen: false, armed, connection: None });
+        let state = Mutex::new(State {
+            writer,
+            table,
+            identity,
+            chosen: false,
+            is_unprotected: false,
+            armed,
+            connection: None,
+        });
         let shared = Shared { arguments: self, mailbox, state };
         shared.publish(&mut shared.state());
         let mut first = shared.meet_agent(running.is_some());
@@ -164,14 +173,16 @@ fn close_inherited_descriptors() {
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) };
 }
 
-/// Every signal is blocked, so a SIGTERM is still pending however long ago it came.
+/// Every signal is blocked, so one that stops the unit is still pending however long ago it came.
 #[expect(unsafe_code)]
 fn linger() {
-    let longest = nix::sys::time::TimeSpec::from(LINGER - LINGER_AFTER_SIGTERM);
-    let wanted = SigSet::from(Signal::SIGTERM);
+    let longest = nix::sys::time::TimeSpec::from(LINGER - LINGER_AFTER_SIGNAL);
+    let mut wanted = SigSet::all();
+    // The sidecar causes these itself.
+    [Signal::SIGCHLD, Signal::SIGHUP, Signal::SIGPIPE].into_iter().for_each(|it| wanted.remove(it));
     // SAFETY: The kernel only reads the two structures.
     unsafe { libc::sigtimedwait(wanted.as_ref(), std::ptr::null_mut(), longest.as_ref()) };
-    thread::sleep(LINGER_AFTER_SIGTERM);
+    thread::sleep(LINGER_AFTER_SIGNAL);
 }
 
 /// Whether the agent has read all that it was sent, and is still connected.
@@ -449,6 +460,7 @@ impl Shared {
     fn follow_execution(&self, executable: &mut Executable) -> bool {
         let State { armed, identity, .. } = *self.state();
         let new = executable.changed(armed.pid).filter(|&it| it != identity.program);
+        self.state().is_unprotected = executable.is_unprotected;
         new.inspect(|&program| self.state().identity = Identity { program, libraries: None })
             .is_some()
     }
@@ -472,12 +484,14 @@ impl Shared {
         let mut messages = Vec::new();
         let mut state = self.state();
         state.armed.pid = self.mailbox.main_process(state.armed.pid);
-        let State { armed, connection, .. } = &mut *state;
+        let State { armed, connection, is_unprotected, .. } = &mut *state;
+        let armed =
+            if *is_unprotected { Armed { pid: armed.pid, ..Armed::default() } } else { *armed };
         let Some(connection) = connection.as_mut().filter(|it| it.is_linked) else {
             return (None, messages);
         };
-        if connection.told.replace(*armed) != Some(*armed) {
-            messages.push(ToAgent::Armed(*armed));
+        if connection.told.replace(armed) != Some(armed) {
+            messages.push(ToAgent::Armed(armed));
         }
         let is_new = |(slot, _): &_| connection.searching.iter().all(|it| it.slot != *slot);
         if connection.reporting.is_none()

@@ -6,17 +6,21 @@ use std::time::{Duration, Instant};
 
 use cordon_native::identity::hash_if_checked;
 
+use crate::run::check_program;
+
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// The device and inode that the server's executable had at the last look.
 pub struct Executable {
     file: (u64, u64),
     looked_at: Instant,
+    /// That file has no runtime. It may be a shell, through which the server is restarting.
+    pub is_unprotected: bool,
 }
 
 impl Executable {
     pub fn new() -> Self {
-        Self { file: (0, 0), looked_at: Instant::now() }
+        Self { file: (0, 0), looked_at: Instant::now(), is_unprotected: false }
     }
 
     /// The hash of the program that the process runs, if that is another file than last time.
@@ -25,6 +29,8 @@ impl Executable {
         let path = PathBuf::from(format!("/proc/{pid}/exe"));
         let file = path.metadata().ok().map(|it| (it.dev(), it.ino()));
         self.file = file.filter(|&it| it != self.file)?;
-        hash_if_checked(&path).ok()?
+        let hash = hash_if_checked(&path);
+        self.is_unprotected = matches!(hash, Ok(None)) && check_program(&path).is_err();
+        hash.ok()?
     }
 }

@@ -5,6 +5,7 @@ Control: the workers answer a harmless datagram.
 Before the fix: the exploit overwrote the block next to the worker's buffer.
 """
 
+import os
 import socket
 
 from rig.fleet import LabFleet
@@ -15,6 +16,7 @@ from rig.verdict import expect, fixed_bug
 
 MAIN = r"""
 #include <arpa/inet.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 __attribute__((noinline)) static int answer_one(int own) {
@@ -31,8 +33,9 @@ int main(int count, char **words) {
     if (bind(own, (void *)&address, sizeof address)) return 1;
     getsockname(own, (void *)&address, &(socklen_t){sizeof address});
     dprintf(1, "listening on %d\n", ntohs(address.sin_port));
-    for (;; wait(0))
-        if (!fork()) return answer_one(own);
+    for (const char *way = getenv("WAY") ?: "fork";; wait(0))
+        if (!(*way == 'f' ? fork() : *way == '_' ? _Fork() : syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)))
+            return answer_one(own);
 }
 """
 EXPLOIT = b"x" * 1400
@@ -46,11 +49,15 @@ def role_after(server, *packets):
         return client.recv(8)
 
 
-@fixed_bug("cc-32")
+@fixed_bug("cc-32", "clients-70")
 def case():
     fleet = LabFleet(services=[folder := command_server("roles", "", MAIN)])
-    server = Server(host := fleet.hosts[0], folder)
+    host, servers = fleet.hosts[0], {}
+    for way in "fork", "_Fork", "clone":
+        os.environ["WAY"] = way
+        servers[way] = Server(host, folder)
     fleet.confirm(EXPLOIT)
-    wait_for(lambda: signatures(host) == [1])
-    assert role_after(server) == b"guest"
-    expect(role_after(server, EXPLOIT) == b"guest", "a new worker's first read stays in its buffer")
+    wait_for(lambda: signatures(host) == [1, 1, 1])
+    for way, server in servers.items():
+        assert role_after(server) == b"guest"
+        expect(role_after(server, EXPLOIT) == b"guest", f"the first read after {way} stays in its buffer")

@@ -1,6 +1,6 @@
 """A unit takes 30 s to stop, if its sidecar has a report for an agent that is down.
 
-Trigger: every process of the unit gets SIGTERM, as from systemd.
+Trigger: every process of the unit gets SIGQUIT, as from systemd with that `KillSignal`.
 Control: the detector has stopped an attack, and has a sidecar.
 Before the fix: the sidecar ignored the signal.
 """
@@ -14,12 +14,13 @@ from rig.servers import Server
 from rig.verdict import expect, fixed_bug
 
 
-@fixed_bug("clients-11", alone=True)
+@fixed_bug("clients-11", "clients-64", alone=True)
 def case():
     fleet, folder = names_fleet()
     server = Server(fleet.hosts[0], folder, "always")
     fleet.hosts[0].stop()
     assert not server.serves(TOWN) and helpers()
-    for process in server.process.pid, *helpers():
-        os.kill(process, signal.SIGTERM)
+    server.process.terminate()
+    for process in helpers():
+        os.kill(process, signal.SIGQUIT)
     expect(timed(lambda: wait_for(lambda: not helpers())) < 5, "the unit's processes end within 5 s")

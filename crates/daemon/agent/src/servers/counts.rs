@@ -1,6 +1,6 @@
 //! Shows the operator what the servers have stopped or let through, in metrics, log lines and events.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cordon_host::{Containment, Stop, StopDetail};
@@ -11,7 +11,9 @@ use cordon_sandbox::Program;
 
 use crate::clock::wall_clock_us;
 use crate::locks::lock_mutex;
-use crate::servers::limits::{SERVER_LINE_COST, SERVER_LINES_BURST, SERVER_NAMES_LOGGED_MAX};
+use crate::servers::limits::{
+    SERVER_LINE_COST, SERVER_LINES_BURST, SERVER_NAMES_LOGGED_MAX, STOPS_KEPT_MAX,
+};
 use crate::servers::{Group, tables};
 use crate::shared::Agent;
 
@@ -35,17 +37,11 @@ pub(super) struct CountLog {
     /// The faults that one server lets go ahead, and that have had their line. Ordinary requests may trip
     /// them all day, so only the metrics count the later ones.
     logged: BTreeSet<(BugName, Outcome)>,
-    /// The first attacks that it stopped before the host had its service's enrolment, which their records must name.
-    early: Vec<Count>,
 }
 
 impl CountLog {
-    pub fn record(&mut self, agent: &Agent, server: u64, group: &Group, counts: &[Count]) {
-        let awaits_log = !agent.standing().has_log() && agent.label(&group.service).is_empty();
-        let mut table = None;
-        for count in self.early.extract_if(.., |_| !awaits_log) {
-            keep_stop(agent, group, Some(server), tally(agent, group, &mut table, &count), &count);
-        }
+    pub fn record(&mut self, agent: &Agent, server: u64, group: &Arc<Group>, counts: &[Count]) {
+        let (awaits_log, mut table) = (awaits_log(agent, group), None);
         for count @ &Count { fault, outcome, times, .. } in counts.iter().take(COUNTS_MAX) {
             agent.metrics.on_server_fault(
                 agent.label(&group.service),
@@ -70,7 +66,10 @@ impl CountLog {
                 && group.spend_line(agent, outcome == Outcome::WorkerEnded);
             let is_stop = matches!(outcome, Outcome::Blocked | Outcome::StoppedByDetector);
             if is_stop && awaits_log {
-                self.early.extend((self.early.len() < COUNTS_MAX).then_some(*count));
+                let mut early = lock_mutex(&agent.servers.early_stops);
+                if early.len() < STOPS_KEPT_MAX {
+                    early.push((group.clone(), server, *count));
+                }
             } else if is_stop {
                 keep_stop(agent, group, has_line.then_some(server), bug, count);
             }
@@ -88,6 +87,23 @@ impl CountLog {
                 stops.contain(agent.started.elapsed(), (server, fault.name), how);
             }
         }
+    }
+}
+
+/// Whether the host may yet learn of the group's service.
+fn awaits_log(agent: &Agent, group: &Group) -> bool {
+    !agent.standing().has_log() && agent.label(&group.service).is_empty()
+}
+
+/// Records the attacks that have waited for their service's build, which a record names and takes its places from.
+pub(super) fn record_early(agent: &Agent) {
+    let mut early = lock_mutex(&agent.servers.early_stops);
+    let (is_ready, mut tables) = (agent.standing().not_ready.is_none(), BTreeMap::new());
+    for (group, server, count) in
+        early.extract_if(.., |it| is_ready || agent.program(&it.0.service).is_some())
+    {
+        let bug = tally(agent, &group, tables.entry(group.service.clone()).or_default(), &count);
+        keep_stop(agent, &group, Some(server), bug, &count);
     }
 }
 

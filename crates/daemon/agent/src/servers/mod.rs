@@ -24,7 +24,7 @@ use std::sync::{Arc, Mutex};
 use cordon_ledger::{BuildId, RateLimiter, Time};
 use cordon_native::Table;
 use cordon_native::identity::Identity;
-use cordon_native::link::{Armed, Detect, tables_path, unsaved_path};
+use cordon_native::link::{Armed, Count, Detect, tables_path, unsaved_path};
 use serde::Serialize;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Notify, oneshot, watch};
@@ -95,6 +95,8 @@ pub(crate) struct Servers {
     unsaved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
     pub stops: Mutex<stops::Stops>,
+    /// The attacks that have no record yet, each with its server's number. Further ones are dropped when it is full.
+    early_stops: Mutex<Vec<(Arc<Group>, u64, Count)>>,
     has_new_stop: Notify,
     /// Held while their file is replaced.
     saving_stops: Mutex<()>,
@@ -134,6 +136,7 @@ impl Servers {
             groups: Mutex::default(),
             log_lines: Mutex::default(),
             stops: Mutex::new(stops::Stops::load(config.data.join("stops"), started_us)),
+            early_stops: Mutex::default(),
             has_new_stop: Notify::new(),
             saving_stops: Mutex::default(),
             saved: Mutex::new(tables::load(&tables_path(&config.api))),

@@ -23,7 +23,7 @@ use crate::guard::tolerance::tolerated;
 use crate::locks::lock_mutex;
 use crate::servers::election::post;
 use crate::servers::limits::{LIFT_WAIT_MAX, TABLE_SAVE_PAUSE, TABLE_SAVE_RETRY};
-use crate::servers::{Server, can_replay};
+use crate::servers::{Server, can_replay, counts};
 use crate::shared::Agent;
 use crate::shared::builds::Builds;
 
@@ -85,6 +85,7 @@ pub(crate) async fn keep_publishing(agent: Arc<Agent>) {
     // It lasts until the files are current again, so a disk that hangs costs only one wait.
     let deadline = Mutex::new(None);
     follow(&agent, Changes::All, || async {
+        counts::record_early(&agent);
         let mut saves = agent.servers.saves.subscribe();
         let until = lock_mutex(&deadline).unwrap_or_else(|| Instant::now() + LIFT_WAIT_MAX);
         loop {

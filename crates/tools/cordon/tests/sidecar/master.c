@@ -24,7 +24,7 @@ static void *spawn_many(void *words) {
 }
 
 static void race(void) {
-    char *other[] = {"/bin/sh", "-c", "test ! -h /proc/self/fd/221 || echo leaked", NULL};
+    char *other[] = {"/bin/sh", "-c", "test ! -h /proc/self/fd/220 -a ! -h /proc/self/fd/221 || echo leaked", NULL};
     pthread_t threads[8];
     for (int at = 0; at < 8; at++) pthread_create(&threads[at], NULL, spawn_many, (void *)(at % 2 ? worker : other));
     for (int at = 0; at < 8; at++) pthread_join(threads[at], NULL);
@@ -44,7 +44,7 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "race")) return race(), 0;
     for (int descriptor = 3; descriptor < 1024; descriptor++) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
     if (!strcmp(way, "shell")) return spawn((char *[]){"/bin/sh", "-c", "./master worker", NULL}, NULL), 0;
-    if (!strcmp(way, "wrapper")) return spawn((char *[]){"/bin/bash", "-c", "./master worker 220<&-", NULL}, NULL), 0;
+    if (!strcmp(way, "wrapper")) return spawn((char *[]){"/bin/bash", "-c", "./master worker 222<&-", NULL}, NULL), 0;
     if (!strcmp(way, "close_range")) syscall(SYS_close_range, 3, ~0U, 0);
     if (!strcmp(way, "path")) return setenv("PATH", "/absent:.", 1) || execvp("other-name", worker);
     return execveat(AT_FDCWD, worker[0], worker, environ, 0);

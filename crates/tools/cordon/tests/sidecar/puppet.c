@@ -16,6 +16,7 @@
 
 extern struct cordon_mailbox *cordon_mailbox;
 _Alignas(4096) volatile uint64_t cordon_generation_page[512];
+bool cordon_has_own_filter;
 
 static size_t armed;
 static bool armed_everything, recording, torn;
@@ -65,6 +66,15 @@ static void become_worker(bool parent_waits) {
     syscall(SYS_close_range, 3, ~0U, 0);
     clearenv();
     if (getuid() == 0 && (chroot("empty") != 0 || setuid(65534) != 0)) abort();
+}
+
+/* Returns once another program reads this one's errors. */
+static void start_logger(void) {
+    int errors[2], executed[2];
+    if (pipe2(errors, O_CLOEXEC) != 0 || pipe2(executed, O_CLOEXEC) != 0) abort();
+    if (fork() == 0 && dup2(errors[0], STDIN_FILENO) == 0) execlp("cat", "cat", NULL);
+    close(executed[1]);
+    if (read(executed[0], executed, 1) != 0 || dup2(errors[1], STDERR_FILENO) < 0) abort();
 }
 
 static bool die_at_any(unsigned call) {
@@ -118,6 +128,11 @@ int main(int count, char **arguments) {
             execve("/proc/self/exe", arguments, (char *[]){NULL});
         } else if (strcmp(line, "shell\n") == 0) {
             execl("/bin/sh", "sh", "-c", "read line; exec \"$0\"", arguments[0], NULL);
+        } else if (strcmp(line, "job\n") == 0) {
+            if (fork() == 0) execl("/bin/sh", "sh", "-c", "exec \"$0\"", arguments[0], NULL);
+            pause();
+        } else if (strcmp(line, "helper\n") == 0) {
+            start_logger();
         } else if (strcmp(line, "handler\n") == 0) {
             cordon_may_recover = true;
             puts("done");

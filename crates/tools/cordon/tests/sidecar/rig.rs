@@ -42,6 +42,8 @@ pub struct Host(pub TempDir);
 
 impl Host {
     pub fn new() -> Self {
+        // A test that waits for a sidecar would hang if the puppet failed to compile on another thread.
+        puppet();
         let host = Self(tempfile::tempdir().unwrap());
         fs::create_dir(host.0.path().join("empty")).unwrap();
         host

@@ -38,18 +38,38 @@ fn threads_that_spawn_at_once_pass_the_mailbox_to_every_worker_and_to_nothing_el
 }
 
 #[test]
-fn a_server_that_restarts_through_a_shell_stays_armed_and_is_linked_again() {
+fn a_server_that_restarts_through_a_shell_keeps_its_sidecar() {
     let host = Host::new();
-    let (mut server, _first) = host.linked("", &certified([name(1, 2)]));
+    let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
     server.tell("shell");
-    host.wait_for_processes(BTreeMap::is_empty);
-    fs::remove_dir_all(host.0.path().join("run")).unwrap();
+    assert_eq!(agent.armed().signatures, 0, "a shell enforces nothing");
+    agent.publish(&certified([name(1, 2), name(3, 4)]), false);
     assert_eq!(server.ask("go on"), server.child.id().to_string());
-    assert!(server.stops(write(1, 2)));
-    let mut agent = Agent::accept(&host.listen());
-    agent.publish(&certified([name(3, 4)]), false);
-    assert_eq!(agent.armed().pid, server.child.id());
+    while agent.armed().signatures < 2 {}
     assert!(server.stops(write(3, 4)));
+    assert_eq!(agent.counts()[0].fault, write(3, 4));
+}
+
+#[test]
+fn a_job_that_outlives_its_server_does_not_become_one() {
+    let host = Host::new();
+    let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
+    server.ask("job");
+    server.child.kill().unwrap();
+    while agent.receive().is_some() {}
+    host.wait_for_processes(BTreeMap::is_empty);
+    assert_eq!(server.ask("armed"), "1 recording");
+    assert!(host.wait_for_processes(|_| true).is_empty());
+}
+
+#[test]
+fn a_daemon_is_not_taken_for_its_older_helper() {
+    let host = Host::new();
+    let (mut server, mut agent) = host.linked("", &certified([]));
+    server.tell("helper");
+    let (daemon, _input) = (server.ask("daemon"), server.child.stdin.take());
+    server.child.wait().unwrap();
+    assert_eq!(agent.armed().pid.to_string(), daemon);
 }
 
 mod known_bugs {

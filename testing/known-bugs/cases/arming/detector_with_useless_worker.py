@@ -1,0 +1,38 @@
+"""A detector counts as protection although its only worker can detect nothing.
+
+Trigger: the worker is paused, or a shell has started it as another user.
+Control: the service is protected at first, and the second worker serves an attack.
+Expected failure: the server goes on counting as a detector.
+"""
+
+import os
+import signal
+from pathlib import Path
+
+from rig.names import TOWN, names_fleet
+from rig.program import wait_for, within
+from rig.servers import MAIN, Server
+from rig.verdict import expect, open_bug
+
+MASTER = r"""
+    if (count == 2 && !atoi(words[1])) {
+        if (fork()) return pause();
+        if (getenv("BY_SHELL") && !setuid(65534)) execl("/bin/sh", "sh", "-c", "exec $0 0 worker", words[0], NULL);
+    }
+    struct sockaddr_in"""
+
+
+def detects(host):
+    return wait_for(lambda: host.status().get("servers"))[0]["detector"]
+
+
+@open_bug("clients-65", "clients-68")
+def case():
+    fleet, folder = names_fleet(MAIN.replace("\n    struct sockaddr_in", MASTER))
+    master = Server(fleet.hosts[0], folder, "always").process.pid
+    os.environ["BY_SHELL"] = "yes"
+    assert Server(fleet.hosts[1], folder, "always").serves(TOWN)
+    wait_for(lambda: fleet.query("status")["protected"])
+    os.kill(int(Path(f"/proc/{master}/task/{master}/children").read_text()), signal.SIGSTOP)
+    expect(within(15, lambda: not detects(fleet.hosts[0])), "a server whose worker is paused is no detector")
+    expect(not detects(fleet.hosts[1]), "nor is one whose worker can report nothing")
