@@ -89,6 +89,12 @@ static ssize_t note(int descriptor, const struct msghdr *message, int flags, ssi
     return THEN_POLL(note_result(descriptor, message, flags, result));
 }
 
+/* A signature may have come during a dormant wait, and nothing but this call knows who sent the datagram. */
+static ssize_t note_with_sender(int descriptor, const struct msghdr *message, int flags, ssize_t result) {
+    if (!cordon_contain_enabled) cordon_poll();
+    return note(descriptor, message, flags, result);
+}
+
 #define ONE_BUFFER(buffer, capacity) .msg_iov = &(struct iovec){buffer, capacity}, .msg_iovlen = 1
 
 /* A socket's descriptor is read with `recv`, which does the same, but fails if the number has meanwhile
@@ -137,17 +143,17 @@ WRAPPER ssize_t recvfrom(int descriptor, void *buffer, size_t capacity, int flag
     socklen_t room = sender.__sockaddr__ && sender_bytes ? *sender_bytes : 0;
     ssize_t result = NEXT(recvfrom)(descriptor, buffer, capacity, flags, sender, sender_bytes);
     struct msghdr message = {sender.__sockaddr__, room ? written(room, *sender_bytes) : 0, ONE_BUFFER(buffer, capacity)};
-    return note(descriptor, &message, flags, result);
+    return note_with_sender(descriptor, &message, flags, result);
 }
 
 WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
     if (cordon_is_dropped(descriptor)) return message->msg_controllen = 0, refuse(descriptor);
-    if (!cordon_contain_enabled || !message) return THEN_POLL(NEXT(recvmsg)(descriptor, message, flags));
+    if (!message) return THEN_POLL(NEXT(recvmsg)(descriptor, message, flags));
     socklen_t room = message->msg_namelen;
     ssize_t result = NEXT(recvmsg)(descriptor, message, flags);
     struct msghdr received = *message;
     received.msg_namelen = written(room, message->msg_namelen);
-    return note(descriptor, &received, flags, result);
+    return note_with_sender(descriptor, &received, flags, result);
 }
 
 WRAPPER int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
