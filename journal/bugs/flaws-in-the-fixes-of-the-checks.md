@@ -8,4 +8,4 @@ An independent attack on the fixes of the checks found it. A callee that only ju
 
 **Fix.** The loader is asked instead. Such a start is a scalar with no real value, or any scalar on a stack from the heap. A program widens its limits at start. Every call of the allocator follows the program's own. A server with its own filter starts no sidecar, without opening `/proc` to find that out.
 
-**Test.** `a_callee_may_only_jump_through_a_null_hook`, `a_coroutine_copies_its_stack`, `scalar_plainly`, `a_limit_reaches_a_protected_worker` and `a_program_may_have_its_own_malloc`, under `crates/native/compiler/tests`. cc-67 has no test of its own.
+**Test.** `a_callee_may_only_jump_through_a_null_hook`, `a_coroutine_copies_its_stack`, `scalar_plainly`, `a_limit_reaches_a_protected_worker`, `a_program_may_have_its_own_malloc` and `a_filter_outlives_the_sidecar`, under `crates/native/compiler/tests`.

@@ -8,4 +8,4 @@ A review of the journal and the manual found it. A variant passes if it has both
 
 **What to try.** None was attempted. Each bound guards legitimate traffic, and a false block is worse than a missed variant. For K8, every dormant function could keep records, at a cost to every dormant server.
 
-**Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8 and K20. K9, K10 and K21 have no expected failure.
+**Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8, K9 and K20, and those in `crates/tools/cordon/tests/sidecar/main.rs` that name K10 and K21.

@@ -147,16 +147,17 @@ pub fn command(
     clang.arg("-isystem").arg(parts::headers()?).arg("--end-no-unused-arguments");
     let link = jobs.last().map_or(&[][..], Vec::as_slice);
     let runtime = links_executable(link)?.then(parts::runtime).transpose()?;
-    if let Some(runtime) = &runtime {
-        exports::keep_visible(runtime, link, folder, &mut arguments)?;
-    }
+    let exports = match &runtime {
+        Some(runtime) => exports::keep_visible(runtime, link, folder, &mut arguments)?,
+        None => Vec::new(),
+    };
     // All that follows `--` is a file's name.
     let (options, files) =
         arguments.split_at(arguments.iter().take_while(|each| **each != "--").count());
     clang.args(options);
     // The runtime comes after the user's archives, or its weak functions would keep theirs from being linked.
     if let Some(runtime) = runtime {
-        clang.arg("-Xlinker").arg(runtime).args([EXPORTS, WRAPS]);
+        clang.arg("-Xlinker").arg(runtime).args([EXPORTS, WRAPS]).args(exports);
     }
     clang.arg("--start-no-unused-arguments").args(AFTER);
     clang.arg("--end-no-unused-arguments").args(files);

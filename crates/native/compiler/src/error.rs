@@ -30,7 +30,7 @@ pub enum Error {
     #[error("the gold linker cannot link a protected program. Use GNU ld or lld")]
     Gold,
     #[error(
-        "{0} would hide Cordon's runtime from the program's libraries. Leave out its `local: *`, or name no version in it and give it on the command line"
+        "{0} would hide Cordon's runtime from the program's libraries. Leave out its `*`, or name no version in it and give it on the command line"
     )]
     VersionScript(String),
     #[error("{0} needs the allocator or the addresses that Cordon's checks use. Leave it out")]

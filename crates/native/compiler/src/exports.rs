@@ -29,10 +29,10 @@ fn uncommented(mut script: &str) -> String {
     kept + script
 }
 
+/// A `*` hides the runtime's functions even in a list of globals, since the C library asks for them under its own version.
 fn hides_all_else(script: &str) -> bool {
     let script: String = script.split_whitespace().collect();
-    let mut lists = script.split("local:").skip(1).filter_map(|rest| rest.split('}').next());
-    lists.any(|list| list.split(';').any(|pattern| pattern == "*"))
+    script.replace("global:", ";").replace("local:", ";").split([';', '{']).any(|it| it == "*")
 }
 
 /// Only a script with no version's name can take the runtime's symbols, since `malloc` must have none.
@@ -42,13 +42,15 @@ fn with_globals(script: &str, names: &str) -> Option<String> {
     Some(format!("{{ global: {names} {}", listed.unwrap_or(body)))
 }
 
-/// Replaces, in `arguments`, each script of the job `link` that would hide the runtime's symbols.
+/// Replaces, in `arguments`, each script of the job `link` that would hide the runtime's symbols. Returns more arguments,
+/// which export them. GNU ld does not do that by itself for a function of the C library that a script lists.
 pub(crate) fn keep_visible(
     runtime: &Path,
     link: &[String],
     folder: &Path,
     arguments: &mut [OsString],
-) -> Result<(), Error> {
+) -> Result<Vec<String>, Error> {
+    let mut exports = Vec::new();
     for path in scripts_of(link) {
         // The linker says best what is wrong with a script that cannot be read.
         let script =
@@ -57,8 +59,10 @@ pub(crate) fn keep_visible(
             continue;
         }
         let refusal = || Error::VersionScript(path.into());
-        let names: String =
-            link::functions([runtime])?.into_iter().map(|name| name + "; ").collect();
+        let mut functions = link::functions([runtime])?;
+        functions.retain(|name| !name.starts_with("cordon_"));
+        exports.extend(functions.iter().map(|name| format!("-Wl,--export-dynamic-symbol={name}")));
+        let names: String = functions.into_iter().map(|name| name + "; ").collect();
         let script = with_globals(&script, &(names + "cordon_*;")).ok_or_else(refusal)?;
         let copy =
             cache::get_or_build_briefly(SCRIPT, blake3::hash(script.as_bytes()), |scratch| {
@@ -72,7 +76,7 @@ pub(crate) fn keep_visible(
         }
         is_replaced.then_some(()).ok_or_else(refusal)?;
     }
-    Ok(())
+    Ok(exports)
 }
 
 fn replace_path(argument: &str, path: &str, copy: &Path) -> Option<OsString> {

@@ -24,7 +24,7 @@ static inline void *allocate(size_t bytes) {
     return take_cached_block(bytes, cordon_origin);
 }
 
-/* A program that defines only `malloc` and `free` takes its blocks from the C library, and gives them all back there. */
+/* A program that defines `malloc` takes its other blocks from the C library, and gives them all back there. */
 static bool has_own_malloc;
 
 void cordon_malloc_start(void) { has_own_malloc = !is_runtimes(dlsym(RTLD_DEFAULT, "malloc")); }
@@ -97,6 +97,7 @@ REPLACES_LIBC void *malloc(size_t bytes) {
 }
 
 REPLACES_LIBC void free(void *block) {
+    if (UNLIKELY(has_own_malloc) && !in_heap(block)) return NEXT(free)(block);
     UNLOGGED_FOR_LOADER;
     if (!is_refused(block)) release(block);
 }

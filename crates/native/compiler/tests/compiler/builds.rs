@@ -117,11 +117,13 @@ fn what_cannot_work_is_refused() {
     ));
     folder.write("flags", "-fsanitize=address");
     assert!(matches!(folder.compiler("-c @flags bugs.c"), Err(Error::Sanitizer(_))));
-    folder.write("named.map", "ONE { global: api_*; local: *; };");
-    assert!(matches!(
-        folder.compiler("-Wl,--version-script=named.map probe.c"),
-        Err(Error::VersionScript(_))
-    ));
+    for script in ["ONE { global: api_*; local: *; };", "ONE { global: *; };"] {
+        folder.write("named.map", script);
+        assert!(matches!(
+            folder.compiler("-Wl,--version-script=named.map probe.c"),
+            Err(Error::VersionScript(_))
+        ));
+    }
     folder.write("service.toml", "allocators = [{ function = 3 }]");
     assert!(matches!(folder.compiler("-c bugs.c"), Err(Error::Service { .. })));
 }
@@ -142,6 +144,51 @@ fn a_version_script_does_not_hide_the_runtime() {
         folder.build("user.c -rdynamic -L. -lfill -Wl,--version-script,exports,-rpath,$ORIGIN");
     assert_eq!(program.name_of("overruns").class, Class::Bounds);
     assert_eq!(program.run("grows", Armed::Not), None);
+}
+
+#[test]
+fn a_version_script_leaves_the_program_one_heap() {
+    for script in ["{ global: main; local: *; };", "{ global: *; };"] {
+        let folder = Folder::new();
+        folder.write("exports", script);
+        folder.write(
+            "user.c",
+            r#"#include <string.h>
+            #include "probe.h"
+            CASE(zeroed) { ((char *)opaque(calloc(1, 8)))[8] = 1; }
+            CASE(grows) { opaque(realloc(opaque(strdup(opaque("a"))), 99)); }"#,
+        );
+        let program = folder.build("user.c -Wl,--version-script=exports");
+        assert_eq!(program.name_of("zeroed").class, Class::Bounds, "{script}");
+        assert_eq!(program.run("grows", Armed::Not), None, "{script}");
+    }
+}
+
+/// A unit of 0.2.0 calls `cordon_unit_loaded`, and its runtime has `cordon_poll` but no `cordon_unit_added`.
+#[test]
+fn a_mix_with_an_earlier_releases_code_is_refused_at_start() {
+    let folder = with_library();
+    folder.write("user.c", "int fill(long); int main(void) { return fill(8) != 1; }");
+    folder.write("runtime.c", "void cordon_poll(void) {}");
+    folder.write(
+        "unit.c",
+        "void cordon_unit_loaded(void *);
+        __attribute__((constructor)) static void announce(void) { static long unit[16]; cordon_unit_loaded(unit); }",
+    );
+    folder.run("clang-19 -fPIC -shared unit.c -o libunit.so");
+    let line = "user.c -L. -lfill -Wl,-rpath,$ORIGIN,--no-as-needed";
+    folder.compile(&format!("{line} -o unmixed"));
+    folder.compile(&format!("{line} -lunit -o old_library"));
+    folder.run(&format!("clang-19 {line} -rdynamic runtime.c -o old_program"));
+    succeeds(&mut Command::new(folder.path("unmixed")));
+    for mix in ["old_library", "old_program"] {
+        let output = Command::new(folder.path(mix)).output().unwrap();
+        assert!(!output.status.success(), "{mix}");
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("an earlier `cordon cc`"),
+            "{mix}"
+        );
+    }
 }
 
 #[test]

@@ -145,6 +145,12 @@ fn an_array_in_a_dormant_frame_has_bounds() {
 }
 
 #[test]
+#[should_panic(expected = "K9: the address has come round")]
+fn a_use_after_free_is_stopped_after_16_gb_of_other_blocks() {
+    expect_to_be_stopped("flushed_quarantine", "K9: the address has come round");
+}
+
+#[test]
 #[should_panic(expected = "K20: the variant passes")]
 fn a_variant_that_spoils_half_a_pointer_is_stopped() {
     expect_to_be_stopped("half_a_pointer", "K20: the variant passes");

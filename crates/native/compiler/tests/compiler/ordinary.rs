@@ -27,6 +27,19 @@ fn a_program_may_have_its_own_malloc() {
 }
 
 #[test]
+fn a_program_that_defines_only_malloc_gets_its_blocks_back() {
+    let folder = Folder::new();
+    folder.write(
+        "counting.c",
+        r#"#include "probe.h"
+        void *__libc_malloc(size_t);
+        void *malloc(size_t bytes) { return __libc_malloc(bytes); }
+        CASE(reuses) { void *first = malloc(500); free(opaque(first)); EXPECT(opaque(malloc(500)) == first); }"#,
+    );
+    never_faults(&folder.build("-fno-builtin counting.c"));
+}
+
+#[test]
 fn a_program_may_load_plugins() {
     let folder = Folder::new();
     for kind in ["AWAITS_THREAD", "MENTIONS_ABSENT", "THROWS"] {

@@ -66,6 +66,19 @@ static void serve_confined(bool uses_prctl) {
 LATE_CASE(a_filter_from_prctl) { serve_confined(true); }
 LATE_CASE(a_filter_from_seccomp) { serve_confined(false); }
 
+void cordon_start_sidecar(int files[2]);
+
+/* A server does this at its first input after its sidecar and the standby have both died. */
+LATE_CASE(a_filter_outlives_the_sidecar) {
+    static struct sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), ALLOW(exit_group),
+                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS)};
+    const struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
+    EXPECT(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+    int files[2];
+    cordon_start_sidecar(files);
+    _exit(files[0] >= 0);
+}
+
 static long data_kilobytes(void) {
     FILE *status = fopen("/proc/self/status", "r");
     long kilobytes = 0;

@@ -141,3 +141,12 @@ PAIR(half_a_pointer) {
     memset(opaque(user), 16, is_triggered ? 9 : 16);
     poke(user->note, 0);
 }
+
+APART static char *make_large(void) { return opaque(malloc(900 << 10)); }
+
+PAIR(flushed_quarantine) {
+    char *victim = make_large(), *other;
+    free(opaque(victim));
+    for (long left = is_triggered ? 20000 : 0; left && (other = make_large()) != victim; left--) free(other);
+    poke(victim, 0);
+}

@@ -112,6 +112,17 @@ fn each_stop_names_its_own_client_and_no_other_outcome_names_any() {
     assert_eq!(BTreeSet::from_iter(named.iter().map(|it| it.client)).len(), 20);
 }
 
+/// The agent counts a server as protected only if it has as many signatures as are in force.
+#[test]
+fn a_full_table_is_enforced_and_the_agent_hears_how_much_fitted() {
+    const ENTRIES_MAX: u64 = 1 << 17;
+    let host = Host::new();
+    let (mut server, mut agent) = host.linked("", &certified([name(1, 0)]));
+    agent.publish(&certified((1..=ENTRIES_MAX + 1).map(|site| name(site, 0))), false);
+    assert_eq!(u64::from(agent.armed().signatures), ENTRIES_MAX);
+    assert!(server.stops(write(1, 0)) && server.stops(write(ENTRIES_MAX, 0)));
+}
+
 #[test]
 fn a_server_that_only_observes_stops_nothing() {
     for (observed, switched_off) in [(true, false), (false, true)] {
@@ -460,6 +471,48 @@ fn a_server_that_may_start_no_process_keeps_its_signatures_without_a_sidecar() {
 
 mod known_bugs {
     use super::*;
+
+    /// Trips a new name, and returns whether it is stopped. The agent submits its report in any case.
+    fn is_stopped(server: &mut rig::Server, agent: &mut Agent, site: u64, is_signed: bool) -> bool {
+        server.trip(write(site, 0));
+        assert_eq!(agent.report().0, write(site, 0));
+        if is_signed {
+            agent.publish(&certified([name(site, 0)]), false);
+        }
+        agent.send(&ToSidecar::Answer { submitted: true });
+        server.line() == "stop"
+    }
+
+    #[test]
+    #[should_panic(expected = "K10: the fault goes ahead with no wait")]
+    fn a_fault_waits_for_its_signature_after_unconfirmed_ones() {
+        let host = Host::new();
+        let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
+        let mut trip = |site, is_signed| is_stopped(&mut server, &mut agent, site, is_signed);
+        // A busy machine may decide any one of these, but not all of them.
+        assert!((10..30).any(|site| trip(site, true)));
+        let is_each_stopped = (30..50).all(|site| {
+            assert!(!trip(site + 100, false));
+            trip(site, true)
+        });
+        assert!(is_each_stopped, "K10: the fault goes ahead with no wait");
+    }
+
+    #[test]
+    #[should_panic(expected = "K21: a short read is never reported")]
+    fn a_detector_reports_a_read_of_8_bytes_past_an_object() {
+        let is_reported = |extent| {
+            let host = Host::new();
+            let (mut server, mut agent) = host.linked("--detect always", &certified([]));
+            server.trip(read(3, 4, extent));
+            server.trip(write(5, 6));
+            let first = agent.report().0;
+            agent.send(&ToSidecar::Answer { submitted: false });
+            first == read(3, 4, extent)
+        };
+        assert!(is_reported(9));
+        assert!(is_reported(8), "K21: a short read is never reported");
+    }
 
     #[test]
     #[should_panic(expected = "sidecar-2: nothing links the server to its agent again")]
