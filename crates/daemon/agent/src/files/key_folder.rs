@@ -72,8 +72,9 @@ impl HeightMark {
             text => text?,
         };
         let height = Height(text.trim().parse().unwrap_or(0));
-        // Versions up to 0.2.0 wrote only the first line.
-        let is_intact = text == mark_text(height) || text == format!("{:020}\n", height.0);
+        // Versions up to 0.2.0 write the digits and a newline in place, and leave any earlier check behind them.
+        let is_intact =
+            text == mark_text(height) || text.starts_with(&format!("{:020}\n", height.0));
         (is_intact || text.is_empty()).then_some(height).ok_or(io::ErrorKind::InvalidData.into())
     }
 
@@ -93,12 +94,13 @@ impl HeightMark {
     }
 }
 
-/// The height, and a line with 32 bits of its hash. Those are spaces and tabs, which versions up to 0.2.0 skip.
+/// The height, and 32 bits of its hash. Those are spaces and tabs, which versions up to 0.2.0 skip. They are on the
+/// same line, so that the newline which those versions write shows that the check no longer applies.
 fn mark_text(height: Height) -> String {
     let check = Digest::of("cordon mark", &height).word(0);
     let blanks =
         String::from_iter((0..32).map(|bit| if check >> bit & 1 == 1 { '\t' } else { ' ' }));
-    format!("{:020}\n{blanks}\n", height.0)
+    format!("{:020} {blanks}\n", height.0)
 }
 
 impl KeyFolder {
@@ -360,6 +362,18 @@ mod tests {
             fs::write(&path, bytes)?;
             assert_eq!(mark.get(), Height(0), "bit {bit}");
         }
+        Ok(())
+    }
+
+    #[test]
+    fn a_mark_that_an_earlier_version_has_raised_in_place_is_believed() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let mark = KeyFolder::at(folder.path()).high_water;
+        mark.raise_unsynced(Height(7))?;
+        // This is how versions up to 0.2.0 read and write it.
+        assert_eq!(fs::read_to_string(&mark.note.path)?.trim().parse(), Ok(7));
+        mark.note.write_unsynced(b"00000000000000000009\n")?;
+        assert_eq!(mark.get(), Height(9));
         Ok(())
     }
 
