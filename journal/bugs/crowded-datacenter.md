@@ -8,7 +8,7 @@ An independent test of the core found it.
 
 **Cause.** Three datacenters cannot share 3f+1 seats with at most f each, and nothing gave the fourth its seats back before the term ended.
 
-**Fix.** Such a committee calls the hosts of the term's second draw each second. Once those that answer would crowd no datacenter, it votes to replace the crowded one's members, which uses up the substitutes and brings that draw. No rule of the log changes. `cordon status` says `CROWDED`, and `--wait` waits while the members are mending it.
+**Fix.** Such a committee calls the hosts of the term's second draw each second. Once those that answer would crowd no datacenter, it votes to replace the crowded one's members, which uses up the substitutes and brings that draw. No rule of the log changes. It costs the term [up to f+1 of its replacements](balancing-spends-substitutes.md). `cordon status` says `CROWDED`, and `--wait` waits while the members are mending it.
 
 **What is left.** A term has one second draw. If that is used, as by an earlier outage, the committee stays crowded until the term ends or an operator runs `cordon rotate`, which the status advises. Three other designs were worked out, and not built.
 

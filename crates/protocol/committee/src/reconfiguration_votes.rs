@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cordon_ledger::{Context, Entry, HostId, Seal, SecretKey, Statement, Time};
+use cordon_ledger::{Context, Entry, HostId, Seal, Seat, SecretKey, Statement, Time};
 
 use crate::config::{
     ACCEPT_WITHIN, EVICT_AFTER, HANDOVER_GRACE, REPEAT_DRAW_AFTER, reconfiguration_votes_max,
@@ -93,16 +93,12 @@ impl ReconfigurationVotes {
         let mut failed = BTreeSet::new();
         // A new committee waits before it replaces any member, which limits the rate of handovers.
         if cx.now >= self.seated + genesis.replace_after / 3 {
-            // Nominees refuse the seats if too few witnesses would be left. Asking them in vain would use up
-            // this term's substitutes and draws, so the dead keep their seats if the fleet's size shows that.
-            failed.extend(self.resigns(cx, peers).then_some(cx.me));
-            let is_absent = |&seat: &_| !peers.is_present(cx.now, seat) || peers.has_resigned(seat);
-            let absent = committee.seats().filter(is_absent).count();
-            let has_room =
-                cx.chain.fleet().count() >= committee.size() + absent + committee.weak_quorum();
+            let resigns = self.resigns(cx, peers);
+            failed.extend(resigns.then_some(cx.me));
+            let replaceable = replaceable_seats(cx, peers, resigns);
             let is_dead = |seat| {
                 let silent_since = peers.last_heard(seat).max(self.cut_off);
-                has_room
+                replaceable.contains(&seat)
                     && (cx.now >= silent_since + genesis.replace_after || peers.has_resigned(seat))
             };
             let has_lied =
@@ -140,4 +136,24 @@ impl ReconfigurationVotes {
         wait <= self.term_age.min(cx.chain.fleet().genesis().rotate_every / 4)
             && cx.chain.can_fill_seats()
     }
+}
+
+/// Those of the silent and the resigned seats for which the fleet has spare hosts. `resigns` is about this member.
+///
+/// Nominees refuse the seats if too few witnesses would be left, and asking them in vain would use up this term's
+/// substitutes and draws. So a fleet that is too small to fill them all fills only as many as it needs in order
+/// to confirm again. The silent go first, since a member that has resigned still helps to order entries.
+fn replaceable_seats(cx: Context, peers: &Peers, resigns: bool) -> Vec<Seat> {
+    let committee = cx.chain.committee();
+    let is_silent = |seat: &Seat| !peers.is_present(cx.now, *seat);
+    let has_resigned =
+        |&seat: &Seat| peers.has_resigned(seat) || (resigns && committee.host_of(seat) == cx.me);
+    let resigned = committee.seats().filter(|it| !is_silent(it) && has_resigned(it));
+    let mut seats = Vec::from_iter(committee.seats().filter(is_silent).chain(resigned));
+    let spare = cx.chain.fleet().count().saturating_sub(committee.size() + committee.weak_quorum());
+    if seats.len() > spare {
+        let needed = seats.len().saturating_sub(committee.size() - committee.quorum());
+        seats.truncate(if needed <= spare { needed } else { 0 });
+    }
+    seats
 }

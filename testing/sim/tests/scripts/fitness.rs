@@ -55,6 +55,41 @@ fn over_f_members_with_no_sandbox_say_so_and_are_replaced() -> Verdict {
 }
 
 #[test]
+fn one_spare_host_is_enough_to_resume_with_f_plus_one_useless_members() -> Verdict {
+    for (seats, dead) in [(4, 1), (4, 0), (7, 2)] {
+        let useless = usize::from(seats / 3 + 1);
+        let eligible = u32::from(seats + seats / 3 + 2);
+        let mut world = fleet(Plan { eligible, others: 0, ..impatient(seats, 0) })?;
+        let members = world.members();
+        members[dead..useless].iter().for_each(|&host| world.set_has_sandbox(host, false));
+        world.run_for(ms(3000))?;
+        members[..dead].iter().for_each(|&host| world.crash(host));
+        world.expect("one is replaced", PATIENCE, |world| world.members() != members)?;
+        let running = world.ordinary().into_iter().find(|it| !members.contains(it));
+        world.detect(running.unwrap(), 1);
+        world.expect("a bug is ordered", PATIENCE, |world| world.is_certified(1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_input_that_finds_no_witness_is_kept_and_is_no_stall_of_the_log() -> Verdict {
+    let mut world = fleet(Plan::new(4, 0))?;
+    let (members, ordinary) = (world.members(), world.ordinary());
+    ordinary.iter().for_each(|&host| world.set_has_sandbox(host, false));
+    for &member in &members {
+        world.detect(member, 1);
+    }
+    world.run_for(ms(10_000))?;
+    for &member in &members {
+        let status = world.host(member).unwrap().status();
+        assert_eq!((status.submitting, status.presence.stalled), (1, false));
+    }
+    ordinary.iter().for_each(|&host| world.set_has_sandbox(host, true));
+    world.expect("it is ordered", PATIENCE, |world| world.is_certified(1))
+}
+
+#[test]
 fn a_member_keeps_its_seat_through_a_short_failure_or_a_long_partition() -> Verdict {
     let mut world = fleet(impatient(4, 0))?;
     let members = world.members();
@@ -128,7 +163,31 @@ fn a_datacenter_that_returns_gets_its_seats_back() -> Verdict {
     Ok(())
 }
 
+/// Whether four members in turn are replaced in one term. Each returns before the next dies.
+fn replaces_four_members(datacenters: u8) -> Result<bool, Broken> {
+    let mut world = fleet(Plan { datacenters, eligible: 16, ..impatient(4, 0) })?;
+    for seat in (0..4).rev() {
+        let member = world.members()[seat];
+        world.crash(member);
+        world.run_for(ms(15_000))?;
+        if world.members().contains(&member) {
+            return Ok(false);
+        }
+        world.start_all()?;
+        world.run_for(ms(15_000))?;
+    }
+    Ok(true)
+}
+
 mod known_bugs {
+    #[test]
+    #[should_panic(expected = "core-31: balancing has used up the substitutes")]
+    fn balancing_leaves_a_term_its_replacements() {
+        assert!(super::replaces_four_members(1).unwrap(), "the control");
+        let replaces = super::replaces_four_members(4).unwrap();
+        assert!(replaces, "core-31: balancing has used up the substitutes");
+    }
+
     #[test]
     #[should_panic(expected = "core-3: the second outage of a term leaves a datacenter crowded")]
     fn a_second_datacenter_that_returns_gets_its_seats_back() {
