@@ -8,6 +8,6 @@ An independent test of the whole system found both.
 
 **Cause.** The body was read up to the newest build's limit, and the older build asked for it again. And an input that was too long for a build counted as tripping nothing there.
 
-**Fix.** The body is read up to the greatest limit of the enrolled builds. On a build for which it is too long, the host tries its ends and up to 64 parts in between, and submits the first that trips a bug. If none does, it logs a warning. That build could take no such evidence from any host, as a fresh detection would get 413.
+**Fix.** The body is read up to the greatest limit of the enrolled builds. On a build for which it is too long, the host cuts it to fit. The first way of doing so lost some bugs, and an exploit that cannot fit is still lost. Both are [core-32](cut-that-lost-the-bug.md).
 
 **Test.** The case `detections/longer_than_the_new_limit.py`.

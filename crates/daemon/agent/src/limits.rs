@@ -346,6 +346,8 @@ pub const REPEATED_ATTACKS_MAX: usize = 8;
 
 /// How many inner parts of an accepted input are tried on a build for which the whole is too long.
 pub const FITTING_PARTS_MAX: usize = 64;
+/// How many cuts are tried before those parts. Each halving of the input takes about two for each piece of the exploit.
+pub const FITTING_CUTS_MAX: usize = 256;
 
 /// Trimming starts no replay after this long, which leaves most of the deadline for confirmation.
 pub const TRIM_FOR: Duration = Duration::from_millis(250);

@@ -10,10 +10,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_ledger::{BugId, TRIMMED_BYTES};
-use cordon_replay::evidence::split;
-use cordon_sandbox::{Error, Program, TRIMMED_HEADER_BYTES, trimmed_header};
+use cordon_sandbox::{Program, TRIMMED_HEADER_BYTES, trimmed_header};
 
-use crate::limits::{FITTING_PARTS_MAX, TRIM_FOR};
+use crate::limits::TRIM_FOR;
 
 /// How much of an input is kept, so that it has [`TRIMMED_BYTES`] with its header.
 const KEPT_BYTES: usize = TRIMMED_BYTES - TRIMMED_HEADER_BYTES;
@@ -47,23 +46,6 @@ pub(crate) fn trim(program: &Program, input: &Bytes) -> Option<(Bytes, Duration)
     Some((Bytes::from(evidence(&shortest)), took?)).filter(|it| it.0.len() < input.len())
 }
 
-/// Cuts an input down to the `max_request_bytes` of a build other than its own, so that it still trips a bug that a
-/// guard would report. It tries both ends together, each end, and then some parts in between.
-pub(crate) fn cut_to_fit(program: &Program, input: &[u8]) -> Result<Option<Bytes>, Error> {
-    let (request, size) = (split(input).0, program.max_request_bytes());
-    let (header, excess) = (&input[..input.len() - request.len()], request.len() - size);
-    let ends = [header, &request[..size / 2], &request[size / 2 + excess..]];
-    let between = (0..excess).step_by(size.div_ceil(2).max(1)).skip(1).take(FITTING_PARTS_MAX);
-    let parts =
-        [0, excess].into_iter().chain(between).map(|at| [header, &request[at..at + size], &[]]);
-    for shorter in [ends].into_iter().chain(parts).map(|it| it.concat()) {
-        if !program.run(&shorter)?.reportable.is_empty() {
-            return Ok(Some(shorter.into()));
-        }
-    }
-    Ok(None)
-}
-
 /// The bug of each fault, and how far it reaches. A shorter overflow would pass for fixed on a build
 /// that has only a larger buffer, and the upgrade would then depend on the one host that has the whole input.
 fn faults(program: &Program, input: &[u8]) -> Option<BTreeSet<(BugId, bool, u64)>> {
@@ -71,15 +53,26 @@ fn faults(program: &Program, input: &[u8]) -> Option<BTreeSet<(BugId, bool, u64)
     Some(faults.map(|fault| (fault.bug, fault.write, fault.extent)).collect())
 }
 
-/// Returns the last input that `trips` accepted, or `input`. It stops when `trips` returns `None`.
-fn shrink(mut input: Bytes, mut trips: impl FnMut(&[u8]) -> Option<bool>) -> Bytes {
-    let without = |input: &[u8], start, end| Bytes::from([&input[..start], &input[end..]].concat());
+/// Shrinks an input that is too large to be sent as it is.
+fn shrink(input: Bytes, trips: impl FnMut(&[u8]) -> Option<bool>) -> Bytes {
     if input.len() <= TRIMMED_BYTES {
         return input;
     }
+    shrink_to(input, KEPT_BYTES, TRIMMED_BYTES / 4, trips)
+}
+
+/// Cuts parts of at least `cut_min` bytes out of an input of over `size` bytes, until it has no more than that.
+/// Returns the last input that `trips` accepted, or `input`. It stops when `trips` returns `None`.
+pub(crate) fn shrink_to(
+    mut input: Bytes,
+    size: usize,
+    cut_min: usize,
+    mut trips: impl FnMut(&[u8]) -> Option<bool>,
+) -> Bytes {
+    let without = |input: &[u8], start, end| Bytes::from([&input[..start], &input[end..]].concat());
     // Padding is usually one run at the end, at the start or in the middle, and these trials are cheap.
-    for start in [KEPT_BYTES, 0, KEPT_BYTES / 2] {
-        let shorter = without(&input, start, start + input.len() - KEPT_BYTES);
+    for start in [size, 0, size / 2] {
+        let shorter = without(&input, start, start + input.len() - size);
         match trips(&shorter) {
             Some(true) => return shorter,
             Some(false) => {}
@@ -88,9 +81,9 @@ fn shrink(mut input: Bytes, mut trips: impl FnMut(&[u8]) -> Option<bool>) -> Byt
     }
     // Cuts are powers of two, so that records of a fixed size usually stay aligned.
     let mut cut = input.len().next_power_of_two() / 2;
-    while cut >= TRIMMED_BYTES / 4 {
+    while cut >= cut_min {
         let mut start = 0;
-        while start < input.len() && input.len() > KEPT_BYTES {
+        while start < input.len() && input.len() > size {
             let shorter = without(&input, start, input.len().min(start + cut));
             match trips(&shorter) {
                 Some(true) => input = shorter,

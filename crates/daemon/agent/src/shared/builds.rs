@@ -11,8 +11,9 @@ use cordon_native::identity::Identity;
 use cordon_native::{BugName, TRANSCRIPT_FORMAT};
 use cordon_sandbox::{Elsewhere, Program};
 
-use crate::guard::trim::{cut_to_fit, trim};
+use crate::guard::trim::trim;
 use crate::shared::Agent;
+use crate::shared::fitting::cut_to_fit;
 
 pub(crate) struct Builds {
     /// The server's own build comes first, and then the others from the newest to the oldest.
@@ -56,14 +57,14 @@ impl Agent {
         let first = services.build(origin.build).map(|it| it.module.digest);
         let is_enrolled = services.live_build(origin.build).is_some();
         let loaded = first.and_then(|it| self.programs.get(it)).filter(|it| !it.is_retired());
-        match loaded.filter(|_| is_enrolled && program.check_size(&origin.input).is_ok()) {
-            Some(first) => self.compare_builds((origin, &first), (&mut detection, &program))?,
-            None => self.detect_afresh((origin, first), (&mut detection, &program))?,
-        }
         let own = submitted.iter().copied().filter_map(BugName::from_id);
         let mut known = Vec::from_iter(self.guard.decided_names(build).into_iter().chain(own));
+        match loaded.filter(|_| is_enrolled && program.check_size(&origin.input).is_ok()) {
+            Some(first) => self.compare_builds((origin, &first), (&mut detection, &program))?,
+            None => self.detect_afresh((origin, first), (&mut detection, &program), &known)?,
+        }
         detection.bugs.retain(|&bug| {
-            let new = BugName::from_id(bug).filter(|&name| !known.iter().any(|it| it.covers(name)));
+            let new = new_name(bug, &known);
             known.extend(new);
             new.is_some()
         });
@@ -103,6 +104,7 @@ impl Agent {
         &self,
         (origin, first): (&Detection, Option<Digest>),
         (found, program): (&mut Detection, &Program),
+        known: &[BugName],
     ) -> Option<()> {
         // A real server may have replaced a harness.
         let is_converted =
@@ -110,19 +112,19 @@ impl Agent {
         if is_converted {
             found.input = program.evidence_from_harness(&origin.input).ok()?;
         }
-        let is_too_long = program.check_size(&found.input).is_err();
-        if is_too_long {
-            let Some(shorter) = cut_to_fit(program, &found.input).ok()? else {
-                tracing::warn!(
+        if program.check_size(&found.input).is_err() {
+            let is_new = |&bug: &BugId| new_name(bug, known).is_some();
+            match cut_to_fit(program, &found.input, origin.has_reads, is_new).ok()? {
+                Some(cut) => (found.input, found.bugs) = cut,
+                None => tracing::warn!(
                     service = program.name(),
                     build = found.build.0,
-                    "an exploit is over this build's max_request_bytes, so it can get no signature there"
-                );
-                return Some(());
-            };
-            found.input = shorter;
+                    "an exploit is over this build's max_request_bytes, and no part that fits trips a new bug there"
+                ),
+            }
+            return Some(());
         }
-        if is_converted || is_too_long || origin.has_reads {
+        if is_converted || origin.has_reads {
             let outcome = program.run(&found.input).ok()?;
             found.bugs = if origin.has_reads { outcome.bugs } else { outcome.reportable };
             return Some(());
@@ -133,4 +135,9 @@ impl Agent {
         }
         Some(())
     }
+}
+
+/// The name of `bug`, unless one of the `known` names covers it.
+fn new_name(bug: BugId, known: &[BugName]) -> Option<BugName> {
+    BugName::from_id(bug).filter(|&name| !known.iter().any(|it| it.covers(name)))
 }

@@ -8,6 +8,7 @@ pub mod builds;
 pub mod checks;
 mod detections;
 pub mod event_lines;
+mod fitting;
 mod holding;
 
 use std::collections::{BTreeSet, VecDeque};

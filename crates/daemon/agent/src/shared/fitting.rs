@@ -1,0 +1,58 @@
+//! Cuts an accepted input down to the `max_request_bytes` of a build other than the one that it came for.
+
+use bytes::Bytes;
+use cordon_ledger::BugId;
+use cordon_replay::evidence::split;
+use cordon_sandbox::{Error, Program};
+
+use crate::guard::trim::shrink_to;
+use crate::limits::{FITTING_CUTS_MAX, FITTING_PARTS_MAX};
+
+/// Returns evidence that fits `program`, and the new bugs to submit for it. Faulting reads count only if the input
+/// was reported for some, which `has_reads` says, and only if the whole input makes them too.
+pub(super) fn cut_to_fit(
+    program: &Program,
+    input: &Bytes,
+    has_reads: bool,
+    is_new: impl Fn(&BugId) -> bool,
+) -> Result<Option<(Bytes, Vec<BugId>)>, Error> {
+    let (request, size) = (input.slice_ref(split(input).0), program.max_request_bytes());
+    let header = &input[..input.len() - request.len()];
+    // The guard's replay is not bound by the limit, so it can tell what the whole input does on this build.
+    let mut wanted = Vec::new();
+    if !program.takes_transcripts() {
+        let whole = program.screen(&request)?;
+        wanted = if has_reads { whole.bugs } else { whole.reportable };
+        wanted.retain(&is_new);
+    }
+    let mut cuts = 0..FITTING_CUTS_MAX;
+    let keeping = |bugs: &[BugId]| {
+        shrink_to(request.clone(), size, size.div_ceil(16).max(1), |shorter| {
+            cuts.next()?;
+            let tripped = program.screen(shorter).ok()?.bugs;
+            Some(bugs.iter().all(|it| tripped.contains(it)))
+        })
+    };
+    let (together, apart) = (wanted.chunks(usize::MAX), wanted.chunks(1));
+    let shrunk = together.chain(apart.filter(|_| wanted.len() > 1)).map(keeping);
+    for shorter in shrunk.filter(|it| it.len() <= size).chain(parts(&request, size)) {
+        let evidence = Bytes::from([header, &shorter].concat());
+        let outcome = program.run(&evidence)?;
+        let mut bugs = outcome.bugs;
+        bugs.retain(|it| wanted.contains(it) || (outcome.reportable.contains(it) && is_new(it)));
+        if !bugs.is_empty() {
+            return Ok(Some((evidence, bugs)));
+        }
+    }
+    Ok(None)
+}
+
+/// Both ends together, each end, and then some parts in between. These serve a build that ignores the whole
+/// request because of its length, or takes too long over it.
+fn parts(request: &Bytes, size: usize) -> impl Iterator<Item = Bytes> {
+    let excess = request.len() - size;
+    let ends = [&request[..size / 2], &request[size / 2 + excess..]].concat();
+    let between = (0..excess).step_by(size.div_ceil(2).max(1)).skip(1).take(FITTING_PARTS_MAX);
+    let starts = [0, excess].into_iter().chain(between);
+    [ends.into()].into_iter().chain(starts.map(move |at| request.slice(at..at + size)))
+}

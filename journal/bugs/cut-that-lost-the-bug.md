@@ -1,0 +1,15 @@
+# A kept exploit lost its bug when it was cut to fit a lower limit
+
+Ids: core-32. Partly fixed.
+
+An independent attack on the fix of record-12 found it.
+
+**How it showed.** A cut-off host answered `kept`, and an upgrade lowered `max_request_bytes` from 65,536 to 1,024. Three inputs got no signature: a faulting read, a write 40,000 bytes in, and a new write before a known attack.
+
+**Cause.** The host tried up to 67 parts of the input blindly, and took the first with any bug that a guard would report, even a decided one.
+
+**Fix.** The guard's replay has no such limit, so the host first learns which new bugs the whole input trips on that build. It then makes the cuts that keep them, as trimming does. Reads count if the input was reported for a read, and only those that the whole input makes. The blind parts remain for a build that shows nothing for the whole, and now pass over decided bugs. It costs up to 257 more replays for each such input and build.
+
+**What is left.** Members take no evidence over the build's limit. So an exploit that needs more bytes than that gets no signature there, and the host drops it with a warning. A recorded transcript that is too long is only cut blindly, and of several bugs that do not fit together only one is kept. Those two have no test. Closing this needs members to replay longer evidence than the build allows.
+
+**Tests.** The case `detections/cut_keeps_the_reported_bugs.py`, and the expected failure `detections/exploit_that_cannot_fit.py`.
