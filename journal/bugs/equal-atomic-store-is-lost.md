@@ -1,13 +1,13 @@
 # A rewind loses another thread's equal atomic store
 
-Ids: undo-54. Fixed.
+Ids: undo-54, undo-72, undo-73. Fixed.
 
 **Found by** an independent attack on the first fix.
 
-**How it showed.** The attack set a flag, another client set it too and was answered, and the rewind cleared it.
+**How it showed.** The attack set a flag, another client set it too and was answered, and the rewind cleared it. A second attack did the same with another process, and with a volatile word.
 
 **Cause.** An unchanged value was taken to mean that nobody else had stored.
 
-**The fix.** A table says which thread last stored to each variable. It costs one exchange for each atomic store in armed code. If two variables share an entry, the attack's store may stay.
+**The fix.** A table says which thread last stored to each variable. It costs one exchange for each atomic or volatile store in armed code with threads. Such a store to shared memory commits. If two variables share an entry, the attack's store may stay.
 
 **Test.** `another_threads_equal_atomic_store_stays`, in `containment/commits.c`.

@@ -1,6 +1,6 @@
 # A failed allocation reaches other requests
 
-Ids: undo-23, undo-30. Fixed.
+Ids: undo-23, undo-30, undo-79. Fixed.
 
 **Found by** an independent test of containment.
 
@@ -8,6 +8,6 @@ Ids: undo-23, undo-30. Fixed.
 
 **Cause.** The allocation's whole site was refused, and only a socket's read forgot the refusal.
 
-**The fix.** One numbered allocation is refused, and that is taken back if the fault recurs or the program gives up. Any wait forgets it, and `exit(0)` always goes ahead.
+**The fix.** One numbered allocation is refused, and that is taken back if the fault recurs or the program gives up. Any wait forgets it, and `exit(0)` always goes ahead. A later attack found that an uncaught `std::bad_alloc` aborted unreported, so that now ends the worker with status 86.
 
-**Test.** Four scenes of `containment/remedies.c`.
+**Test.** Four scenes of `containment/remedies.c`, and one of `objects.cpp`.

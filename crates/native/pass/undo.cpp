@@ -190,7 +190,7 @@ private:
         const DataLayout &layout = module.getDataLayout();
         if (auto *store = dyn_cast<StoreInst>(&instruction)) {
             if (isStrongerThanMonotonic(store->getOrdering())) commit();
-            if (store->isAtomic()) return logAtomicStore(*store);
+            if (store->isAtomic() || isSharedWord(*store)) return logAtomicStore(*store);
             save(store->getPointerOperand(), builder.getInt64(layout.getTypeStoreSize(store->getValueOperand()->getType())));
         } else if (auto *update = dyn_cast<AtomicRMWInst>(&instruction)) {
             logAtomicUpdate(*update);
@@ -210,6 +210,11 @@ private:
         const Value *pointer = getLoadStorePointerOperand(&access);
         if (!pointer || access.hasMetadata(LLVMContext::MD_nosanitize) || pointer->getName().starts_with("_ZGV")) return false;
         return (access.isAtomic() || access.isVolatile()) && needsEntry(pointer);
+    }
+
+    bool isSharedWord(const StoreInst &store) const {
+        Type *type = store.getValueOperand()->getType();
+        return mayBeShared(store) && (type->isPointerTy() || (!type->isVectorTy() && is_contained({8U, 16U, 32U, 64U}, type->getScalarSizeInBits())));
     }
 
     static bool isHarmless(const IntrinsicInst &intrinsic) {

@@ -45,7 +45,7 @@ const Row Rows[] = {
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "SSL_read_ex"}, "SSL_read_ex:pplp SSL_peek_ex:pplp"},
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p"},
     {{Effect::StandIn},
-     "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendmmsg:ipii sendfile:iipl SSL_write:ppi open:pi openat:ipi close:i shutdown:ii "
+     "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendmmsg:ipii sendfile:iipl SSL_write:ppi SSL_write_ex:pplp open:pi openat:ipi close:i shutdown:ii "
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
      "pthread_rwlock_rdlock:p pthread_rwlock_wrlock:p pthread_rwlock_unlock:p fopen:pp fclose:p fseek:pli "
      "pthread_mutex_timedlock:pp pthread_mutex_clocklock:pip pthread_rwlock_tryrdlock:p pthread_rwlock_trywrlock:p "

@@ -15,7 +15,7 @@ constexpr size_t ExtentsMax = 16;
 std::optional<Extent> extentOf(Instruction &instruction) {
     const DataLayout &layout = instruction.getDataLayout();
     Extent extent{};
-    if (auto *store = dyn_cast<StoreInst>(&instruction); store && !store->isAtomic()) {
+    if (auto *store = dyn_cast<StoreInst>(&instruction); store && store->isSimple()) {
         extent = {store->getPointerOperand(), 0, layout.getTypeStoreSize(store->getValueOperand()->getType())};
     } else if (auto *fill = dyn_cast<MemIntrinsic>(&instruction); fill && isa<ConstantInt>(fill->getLength())) {
         extent = {fill->getRawDest(), 0, cast<ConstantInt>(fill->getLength())->getZExtValue()};

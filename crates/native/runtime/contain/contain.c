@@ -16,11 +16,13 @@
  * 7. End the process.
  *
  * journal/decisions/containment.md has the reasons. */
+#include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include "cordon_runtime.h"
 #include "descriptors.h"
+#include "next.h"
 #include "undo.h"
 
 enum { WORKER_ENDED_STATUS = 86, ENLARGEMENT_BYTES_MIN = 1024, ENLARGEMENT_BYTES_MAX = 8 << 20 };
@@ -118,6 +120,8 @@ static void try_refusing_allocation(const struct cordon_fault *fault) {
     unsigned count = undo->enlargement.refusal_count;
     if (!undo->repeatable || !undo->latest_allocation || undo->enlargement.is_refusal_futile) return;
     if (count == REFUSALS_MAX || (count && undo->refusals[count - 1] == undo->latest_allocation)) return try_withdrawing_refusals();
+    /* The allocation may belong to acknowledged work, which would outlast this process. */
+    if (undo->checkpoint.kind != AT_READ && cordon_undo_has_stored_to(cordon_is_shared_memory)) return try_withdrawing_refusals();
     if (!cordon_prepare_rewind()) return;
     cordon_live_contained(fault, CORDON_REWOUND);
     drop_owner();
@@ -130,6 +134,13 @@ void cordon_undo_failing(void) {
     if (!cordon_undo.has_refused) return;
     try_withdrawing_refusals();
     cordon_end_worker(&recovering);
+}
+
+/* A library may give up too, as libstdc++ does if nobody catches `std::bad_alloc`. */
+WRAPPER void abort(void) {
+    cordon_undo_abandon();
+    cordon_undo_failing();
+    NEXT(abort)();
 }
 
 void cordon_undo_crashing(const struct cordon_fault *fault) {

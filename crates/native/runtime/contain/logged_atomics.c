@@ -1,4 +1,6 @@
-/* Relaxed atomic operations. Other threads use the same variables meanwhile, so a rewind must keep their changes. */
+/* Relaxed atomic operations, and volatile stores. Other threads use the same variables meanwhile, so a rewind must keep their changes. */
+#include <sys/single_threaded.h>
+
 #include "undo.h"
 
 struct operation {
@@ -65,6 +67,9 @@ static void put_back(void *noted) {
 }
 
 void cordon_undo_store(void *variable, uint64_t value, size_t size) {
+    /* Another process's stores cannot be known. */
+    if (cordon_undo_open() && cordon_is_shared_memory(variable)) return cordon_undo_commit();
+    if (__libc_single_threaded) return cordon_undo_save(variable, size);
     const void *earlier_storer = __atomic_exchange_n(storer_of(variable), &cordon_undo, __ATOMIC_RELAXED);
     if (!cordon_undo_open()) return;
     count(variable);

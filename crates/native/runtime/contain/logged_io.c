@@ -343,6 +343,7 @@ ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t l
 
 /* The pass calls this before `accept`. */
 void cordon_undo_accept(void) {
+    cordon_undo.accepts = true;
     cordon_undo_commit();
     cordon_end_request();
     cordon_undo.owned = false;

@@ -11,6 +11,7 @@ typedef int counting_reader(void *session, void *buffer, size_t capacity, size_t
 reader SSL_read, SSL_peek;
 counting_reader SSL_read_ex;
 int SSL_write(void *session, const void *bytes, int length);
+int SSL_write_ex(void *session, const void *bytes, size_t length, size_t *count);
 
 /* A module may have an OpenSSL that the program cannot see, so each caller says which functions it means. */
 static __thread void *meant;
@@ -84,12 +85,26 @@ int cordon_logged_SSL_read_ex(void *session, void *buffer, size_t capacity, size
     return 1;
 }
 
-int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
+/* Returns the session's descriptor. */
+static int before_write(void *session) {
     cordon_undo_pause();
     int descriptor = descriptor_of(session);
     cordon_undo_unpause();
     cordon_note_output(descriptor);
     cordon_undo_commit();
+    return descriptor;
+}
+
+int cordon_logged_SSL_write_ex(void *session, const void *bytes, size_t length, size_t *count) {
+    int descriptor = before_write(session);
+    int has_sent = MEANT(NEXT(SSL_write_ex))(session, bytes, length, count);
+    if (!cordon_reply_rewound(descriptor, has_sent, CALLER)) return has_sent;
+    errno = EPIPE;
+    return 0;
+}
+
+int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
+    int descriptor = before_write(session);
     int sent = MEANT(NEXT(SSL_write))(session, bytes, length);
     if (!cordon_reply_rewound(descriptor, sent > 0, CALLER)) return sent;
     errno = EPIPE;

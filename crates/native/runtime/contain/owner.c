@@ -32,8 +32,15 @@ void cordon_end_request(void) {
     if (!cordon_undo.enlargement.bytes && !cordon_undo.pauses) cordon_end_loans();
 }
 
-static void forget_refusal(void) { cordon_undo.has_refused = false; }
-__attribute__((constructor(101))) static void start_owners(void) { pthread_atfork(NULL, NULL, forget_refusal); }
+/* A child may go on with the request, or become a helper for every client. */
+static __thread bool is_owner_inherited;
+
+static void start_child(void) {
+    cordon_undo.has_refused = false;
+    is_owner_inherited = true;
+}
+
+__attribute__((constructor(101))) static void start_owners(void) { pthread_atfork(NULL, NULL, start_child); }
 
 /* The pass calls this before the thread changes stacks, or takes a message from a queue. */
 void cordon_undo_next_job(void) {
@@ -72,7 +79,7 @@ void cordon_note_lock(const void *queue) {
 
 void cordon_note_wait(const void *queue) {
     struct undo *undo = &cordon_undo;
-    if (undo->pauses || (undo->owned && !is_queue(queue))) return;
+    if (undo->pauses || (undo->owned && !is_owner_inherited && !is_queue(queue))) return;
     if (!is_queue(queue)) undo->queues[undo->queue_count++ % QUEUES_MAX] = queue;
     cordon_end_handler();
     cordon_end_request();
@@ -88,9 +95,9 @@ WRAPPER int sem_timedwait(sem_t *semaphore, const struct timespec *until) {
     return NEXT(sem_timedwait)(semaphore, until);
 }
 
-/* A semaphore that the thread also posts is a lock. */
+/* A semaphore is a lock if the thread posts it again with no input in between. */
 WRAPPER int sem_post(sem_t *semaphore) {
-    for (unsigned index = 0; index < QUEUES_MAX; index++)
+    for (unsigned index = 0; !cordon_undo.owned && index < QUEUES_MAX; index++)
         if (cordon_undo.queues[index] == semaphore) cordon_undo.queues[index] = NULL;
     return NEXT(sem_post)(semaphore);
 }
@@ -99,7 +106,7 @@ WRAPPER int sem_post(sem_t *semaphore) {
 void cordon_undo_sleep(void) {
     static const char any_sleep;
     cordon_undo_commit();
-    cordon_note_wait(&any_sleep);
+    if (!(cordon_undo.owned && cordon_undo.owner_awaits_reply) && !cordon_undo.accepts) cordon_note_wait(&any_sleep);
 }
 
 /* A library may have closed the connection, and another thread may have given its number to a new client. */
@@ -131,7 +138,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
     cordon_end_request();
     undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner) && owner_entry();
     undo->owned = undo->owner_awaits_reply = true;
-    undo->has_heard_back_end = undo->is_owner_dropped = false;
+    undo->has_heard_back_end = undo->is_owner_dropped = is_owner_inherited = false;
     undo->verdict = undo->redo.clears_inputs ? CLEARED : UNJUDGED;
     undo->owned_by_loop = is_loop(caller);
     undo->owner = descriptor;

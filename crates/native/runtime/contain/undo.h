@@ -229,6 +229,7 @@ struct undo {
     /* What the thread has waited on while it had no client, and so may get its work from. */
     const void *queues[QUEUES_MAX];
     unsigned queue_count;
+    bool accepts; /* It accepts its own clients. */
     int watcher; /* The epoll descriptor that it last waited on. */
 
     struct redo redo;

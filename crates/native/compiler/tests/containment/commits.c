@@ -1,6 +1,8 @@
 /* Scenes in which a rewind must not cross what others have seen. */
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 
 #include "cordon_undo.h"
 #include "scene.h"
@@ -216,6 +218,54 @@ SCENE(a_request_that_runs_at_the_end_of_its_stream_is_undone) {
             if (commits) commit();
         if (commits ? length == 0 : *input) crash();
     }
+}
+
+static long *map_file(bool is_grown) {
+    int file = open("balance", O_RDWR | O_CREAT, 0600);
+    ftruncate(file, 64 << 20);
+    long *start = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    close(file);
+    return is_grown ? (long *)mremap(start, 4096, 64 << 20, MREMAP_MAYMOVE) + 4096 : start;
+}
+
+static void deposit_after_reply(long *balance, bool allocates) {
+    static char *volatile receipt;
+    int own = client("\n!");
+    if (fork()) return wait(NULL), EXPECT(*balance == 100);
+    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++, *balance += 100) {
+        if (input[at] == '!') crash();
+        if (write(own, "ok", 2) < 0 || (allocates && !(receipt = malloc(8)))) break;
+    }
+    _exit(0);
+}
+
+SCENE(no_failed_allocation_undoes_answered_work_in_a_mapped_file) { deposit_after_reply(map_file(false), true); }
+SCENE(a_mapped_file_that_has_grown_is_still_shared) { deposit_after_reply(map_file(true), false); }
+
+SCENE(memory_that_has_been_unmapped_is_no_longer_shared) {
+    for (int pages = 0; pages < 300; pages++) munmap(map_file(false), 4096);
+    int own = client("\n!");
+    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++) input[at] == '!' ? crash() : (void)write(own, "ok", 2);
+}
+
+static void *store_seven(void *word) {
+    read(orders[0], (char[1]){0}, 1), *(volatile long *)word = 7, write(receipts[1], "x", 1);
+    return NULL;
+}
+
+static void store_and_await_visit(void) { *(volatile long *)visited = 7, await_visit(); }
+
+SCENE(another_threads_volatile_store_stays) {
+    pipe(orders), pipe(receipts), pthread_create(&(pthread_t){0}, NULL, store_seven, visited = &total);
+    attack(store_and_await_visit);
+    EXPECT(total == 7);
+}
+
+SCENE(an_equal_store_by_another_process_stays) {
+    pipe(orders), pipe(receipts), visited = map_file(false);
+    if (!fork()) store_seven(visited), _exit(0);
+    attack(store_and_await_visit);
+    EXPECT(*visited == 7);
 }
 
 static int second;

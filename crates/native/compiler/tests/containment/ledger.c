@@ -49,7 +49,9 @@ static struct client *postponed;
 static char transcript[CORDON_TRANSCRIPT_BYTES_MAX];
 
 static void reply(struct client *client, const char *text, int *failed) {
-#ifdef TLS
+#ifdef COUNTS
+    *failed |= !SSL_write_ex(client->session, text, strlen(text), &(size_t){0});
+#elif defined TLS
     *failed |= SSL_write(client->session, text, (int)strlen(text)) < 0;
 #else
     struct sockaddr *peer = client->peer.sin_port ? (struct sockaddr *)&client->peer : NULL;

@@ -1,5 +1,6 @@
 // Scenes in which a request calls the C++ library before its fault.
 #include <sys/mman.h>
+#include <sys/wait.h>
 
 #include <iostream>
 #include <locale>
@@ -52,6 +53,12 @@ SCENE(no_pointer_comes_back_to_a_block_that_another_allocator_has_freed) {
     kept = strcpy((char *)mmap(nullptr, 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), "live");
     attack([] { operator delete[](kept), kept = nullptr; });
     EXPECT(!kept || *kept);
+}
+
+SCENE(a_refused_new_that_nobody_catches_is_reported_as_an_ended_worker) {
+    int status = 0;
+    if (!fork()) kept = new char, crash();
+    EXPECT(wait(&status) > 0 && WIFEXITED(status) && WEXITSTATUS(status) == 86);
 }
 
 struct Reply {

@@ -1,5 +1,6 @@
 /* Scenes in which the client that was read last may not be the attacker. */
 #include <semaphore.h>
+#include <sys/wait.h>
 
 #include "scene.h"
 
@@ -74,6 +75,20 @@ SCENE(a_semaphore_that_serves_as_a_lock_ends_no_request) {
     EXPECT(is_dropped(own));
 }
 
+SCENE(a_sleep_inside_a_request_does_not_end_it) {
+    int own = client("attack");
+    usleep(1), receive(own), usleep(1), overrun();
+    EXPECT(is_dropped(own));
+}
+
+SCENE(a_worker_may_post_its_own_queues_semaphore) {
+    sem_t waiting;
+    int own = client("innocent");
+    sem_init(&waiting, 0, 1), sem_wait(&waiting), receive(own), write(own, "ok", 2), sem_post(&waiting);
+    sem_wait(&waiting), overrun();
+    EXPECT(!is_dropped(own));
+}
+
 SCENE(a_client_that_leaves_in_the_same_turn_does_not_shield_an_attack) {
     int attacker = client("attack"), leaver = client("");
     close(peers[leaver]), poll(&(struct pollfd){leaver, POLLIN, 0}, 1, -1);
@@ -85,14 +100,14 @@ SCENE(a_client_that_leaves_in_the_same_turn_does_not_shield_an_attack) {
     EXPECT(is_dropped(attacker));
 }
 
-SCENE(a_worker_does_not_blame_the_client_of_an_earlier_job) {
+static void *take_jobs(void *clients) {
     static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
     static pthread_cond_t arrival = PTHREAD_COND_INITIALIZER;
     sem_t semaphore;
     int jobs[2];
     sem_init(&semaphore, 0, 2), pipe(jobs), write(jobs[1], "12", 2);
     for (const char *queue = "cmspu"; *queue; queue++) {
-        int own = client("password");
+        int own = ((int *)clients)[total++];
         for (int job = 0; job < 2; job++) {
             if (*queue == 's') sem_wait(&semaphore);
             else if (*queue == 'u') usleep(1);
@@ -106,6 +121,23 @@ SCENE(a_worker_does_not_blame_the_client_of_an_earlier_job) {
         }
         EXPECT(!is_dropped(own) && !rig_named.ss_family);
     }
+    return NULL;
+}
+
+SCENE(a_worker_does_not_blame_the_client_of_an_earlier_job) {
+    int clients[5];
+    pthread_t worker;
+    for (int at = 0; at < 5; at++) clients[at] = client("password");
+    pthread_create(&worker, NULL, take_jobs, clients), pthread_join(worker, NULL);
+    EXPECT(total == 5);
+}
+
+SCENE(a_helper_does_not_blame_the_client_whose_request_forked_it) {
+    int own = client("innocent"), jobs[2];
+    receive(own), pipe(jobs), write(jobs[1], "!", 1);
+    if (!fork()) receive(jobs[0]), overrun(), _exit(0);
+    wait(NULL);
+    EXPECT(!is_dropped(own));
 }
 
 SCENE(a_worker_keeps_its_client_if_requests_take_the_queues_lock) {

@@ -95,6 +95,8 @@ fn attack_under_tls(mut server: Server) {
     };
     assert_eq!(exchange("add overrun ok"), "");
     assert_eq!(server.contained(), How::Rewound);
+    assert_eq!(exchange("ok\nadd overrun"), "ok\n");
+    assert_eq!(server.contained(), How::Rewound);
     assert!(exchange("add get").starts_with(&state(1)));
 }
 
