@@ -1,6 +1,6 @@
 # A stopped use after free that runs on is steered by the freed bytes
 
-Ids: contain-10. Open.
+Ids: contain-10, K3. Open.
 
 **Found by** a review of the design.
 

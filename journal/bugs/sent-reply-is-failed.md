@@ -1,6 +1,6 @@
 # Failing a reply that has arrived undoes the work that followed it
 
-Ids: contain-8, undo-50, undo-70, undo-71, undo-77. Partly fixed.
+Ids: contain-8, K2, undo-50, undo-70, undo-71, undo-77, undo-81, undo-82. Partly fixed.
 
 **Found by** a review of the design, and an independent attack on the first fix.
 
@@ -8,6 +8,11 @@ Ids: contain-8, undo-50, undo-70, undo-71, undo-77. Partly fixed.
 
 **Cause.** Where answered requests cannot run again, a rewind can reach only the last reply. Nothing says where the answered request ends and the attack begins.
 
-**The fix.** The attack now runs on if it can, and its client is dropped, so its own stores stay too. A reply is failed only if the worker would otherwise end, and never if shared memory has been written since. A second attack showed that the same must hold for a failed allocation, and after `mremap`, and that an unmapped range must be forgotten. So the loss is still there for a fault such as a null pointer, in private memory, which an ended worker would lose whole. Taking the handler's return for the boundary was rejected, since inlining hides it.
+**The fix.** The attack runs on if it can, and its client is dropped, so its own stores stay too. Otherwise the worker ends, unless nothing has been stored since the reply but on the thread's stack and in new blocks, and no lock or atomic variable has been used. Only then is the reply failed.
+Nor does a failed allocation go back to a reply, or an enlargement if a lock, an atomic variable or shared memory was written since.
+
+We first kept failing replies over all private memory, which an ended worker loses anyway. A second attack lost acknowledged work in four more ways: by a failed allocation, after `mremap`, by an enlargement, and by a failure that the server ignored. It also found that an unmapped range still counted as shared.
+
+What is left is acknowledged work that is kept in a local variable. Counting the stack too would end the worker at nearly every such fault. By reading, a checkpoint at an allocation can also repeat or fail work that follows a reply, in private memory.
 
 **Test.** `containment/differential.rs`. The expected failure is `work_that_follows_its_reply_stays`, in `containment/scenes.rs`.

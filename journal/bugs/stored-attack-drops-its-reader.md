@@ -1,6 +1,6 @@
 # A stored attack drops the clients that trip it
 
-Ids: contain-12. Open.
+Ids: contain-12, K11. Open.
 
 **Found by** a review of the design.
 

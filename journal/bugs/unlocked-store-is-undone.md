@@ -1,6 +1,6 @@
 # A rewind undoes a store that another thread has read with no lock
 
-Ids: contain-9. Open.
+Ids: contain-9, K2. Open.
 
 **Found by** a review of the design.
 

@@ -1,6 +1,6 @@
 # A stopped overrun with no known client is served
 
-Ids: contain-11. Open.
+Ids: contain-11, K4. Open.
 
 **Found by** a review of the design.
 

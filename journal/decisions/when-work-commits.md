@@ -11,9 +11,9 @@ Independent tests found that a rewind [ran answered requests on others' data](..
 1. **Unanswered work may be undone if nobody has seen it.** Others see it through a system call or a lock. Such a call commits. A released lock with stores under it is taken back, and its count must show that no conflicting thread has had it. The result is a run in which the read failed.
 2. **Answered work may run again if it is sealed.** It must have used no file, and no atomic or volatile variable if there are threads, and its process must have no shared mapping. Then others can reach its data only through its locks. The thread takes them all, even those under which it only looked, and none may have been had since. So the second run starts from the same data, gets the same clock readings, and ends before anyone can look. If it still answers otherwise, the worker ends, and only private memory is lost, as in any crash.
 3. **Otherwise the attack runs on,** and its client is dropped. That undoes nothing.
-4. **A reply that has arrived is failed only if the worker would otherwise end,** and no shared memory has been written since. What followed the reply may be acknowledged work, but ending the worker would lose that too.
+4. **A reply that has arrived is failed only if the worker would otherwise end, and nothing lasting has followed it:** no lock, no atomic operation, and no store but to the thread's stack and to new blocks. Anything else may be acknowledged work.
 
-Two gaps remain: step 4 [can lose that work](../bugs/sent-reply-is-failed.md), and step 1 misses [a read with no lock](../bugs/unlocked-store-is-undone.md).
+Two gaps remain: step 4 [can lose work that is kept on the stack](../bugs/sent-reply-is-failed.md), and step 1 misses [a read with no lock](../bugs/unlocked-store-is-undone.md).
 
 ## The options
 
@@ -32,12 +32,13 @@ Redis without its hook died 128 times in 3,000 attacks with 0.2.0, 138 with no s
 
 ## Wrong guesses
 
-- We first failed the last reply whenever the work was not sealed, and left work that follows its reply out of those cases of the test. An independent attack lost a deposit that way, so steps 3 and 4 changed places. The second design was measured before that, which would have mended its overruns but not its null pointers. With those cases in the test, 0.2.0 has 75 wrong and 163 ended, and today's code none and 80.
+- We first failed the last reply whenever the work was not sealed, and left work that follows its reply out of those cases of the test. An independent attack lost a deposit that way, so steps 3 and 4 changed places. The second design was measured before that, which would have mended its overruns but not its null pointers. With those cases in the test, 0.2.0 has 75 wrong and 163 ended, and that code none and 80.
+- We then failed replies over any private memory, since ending the worker loses that too. But that loss is silent, and a second attack found four more ways into it. Step 4 was narrowed, and work after a reply entered every case. The test now has none wrong, and 134 workers ended, where 0.2.0 has 90 and 170.
 - We hoped to let relaxed additions run again, as mere statistics. They can be votes.
 
 ## What it costs
 
 - Behind a reply that is long, encrypted or not sealed, an overrun now runs on where it used to be undone. Its client is dropped, but its stores stay.
-- There, a fault that cannot run on ends the worker if the server ignores a failed reply, or has written to shared memory since. Some of those servers used to live, though fewer workers end in all.
+- There, a fault that cannot run on ends the worker unless it comes before any lasting store and the server heeds a failed reply. Many such servers used to live, so most of the rise from 63 is this rule's cost, and not the new cases'.
 - An armed echo of 100 bytes over TCP took 0.34 to 0.44 s of user time for 200,000 requests, where it took 0.20 to 0.29 s, beside about 2 s in the kernel. That is five alternating runs, and includes [staging the input](../bugs/stopped-input-stays.md).
 - dnsmasq's worker ended once, in the first 600 attacks on an early build of this design. We did not find the cause. It did not recur in 10,600 more attacks with that bug, or in as many on 0.2.0.

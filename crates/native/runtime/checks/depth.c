@@ -72,6 +72,8 @@ bool cordon_is_shallow(const void *address, unsigned parts) {
     return own.bottom + own.bytes - (uintptr_t)address < own.bytes / parts;
 }
 
+bool cordon_is_in_own_stack(const void *address) { return cordon_is_shallow(address, 1); }
+
 /* Of the callers that repeat, returns one that a signature names, or else the one with the lowest key. */
 static uint64_t recursing_function(void) {
     uint64_t lowest = 0;

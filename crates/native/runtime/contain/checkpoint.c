@@ -180,7 +180,7 @@ static bool prepare(bool secure_locks(void)) {
 }
 
 bool cordon_prepare_rewind(void) {
-    if (!cordon_undo.checkpoint.is_spoiled && prepare(cordon_retake_locks)) return true;
+    if ((!cordon_undo.checkpoint.is_spoiled || cordon_redo_is_unseen()) && prepare(cordon_retake_locks)) return true;
     cordon_undo_abandon();
     return false;
 }

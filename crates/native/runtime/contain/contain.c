@@ -94,6 +94,7 @@ static void try_enlarging_object(const struct cordon_fault *fault) {
     if (fault->kind != CORDON_BOUNDS || !fault->object || fault->extent > ENLARGEMENT_BYTES_MAX) return;
     if (!undo->repeatable || !(*origin_word(fault->object) & origin_bit(fault->object))) return;
     if (undo->enlargement.refusal_count || undo->enlargement.is_refusal_futile) return;
+    if (undo->checkpoint.kind == AT_REPLY && cordon_undo_has_stored_to(cordon_is_shared_memory)) return;
     size_t bytes = 4 * undo->enlargement.bytes + fault->extent + ENLARGEMENT_BYTES_MIN;
     if (bytes > ENLARGEMENT_BYTES_MAX || !cordon_prepare_rewind()) return;
     cordon_live_contained(fault, CORDON_REWOUND);
@@ -119,6 +120,7 @@ static void try_refusing_allocation(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
     unsigned count = undo->enlargement.refusal_count;
     if (!undo->repeatable || !undo->latest_allocation || undo->enlargement.is_refusal_futile) return;
+    if (undo->checkpoint.kind == AT_REPLY) return;
     if (count == REFUSALS_MAX || (count && undo->refusals[count - 1] == undo->latest_allocation)) return try_withdrawing_refusals();
     /* The allocation may belong to acknowledged work, which would outlast this process. */
     if (undo->checkpoint.kind != AT_READ && cordon_undo_has_stored_to(cordon_is_shared_memory)) return try_withdrawing_refusals();
@@ -180,11 +182,11 @@ static void try_failing_read(const struct cordon_fault *fault) {
     if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_rewinding(fault);
 }
 
-/* The reply has arrived, and what followed it may be the rest of the request that it acknowledged. Undoing that is
- * better than ending the process only if that would lose it too. */
+/* The reply has arrived, and what followed it may be the rest of the request that it acknowledged. So it is failed
+ * only if nothing has been stored since but on the stack and in new blocks. */
 static void try_failing_reply(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
-    if (undo->checkpoint.kind != AT_REPLY || undo->redo.clears_inputs || cordon_undo_has_stored_to(cordon_is_shared_memory)) return;
+    if (undo->checkpoint.kind != AT_REPLY || undo->redo.clears_inputs || cordon_undo_has_stored_to(cordon_undo_is_lasting)) return;
     cordon_is_owner_certain() ? try_rewinding(fault) : cordon_try_blaming(fault);
 }
 

@@ -112,6 +112,7 @@ static bool is_stale(const struct lock *lock, uint64_t releases) { return lock->
 static struct lock *entry_for(void *address, enum lock_kind kind) {
     struct undo *undo = &cordon_undo;
     if (!cordon_undo_open()) return NULL;
+    spoil_reply();
     uint64_t releases = releases_of(address);
     struct lock *lock = find(address);
     if (!lock) {

@@ -259,6 +259,10 @@ bool cordon_undo_is_private_since(const char *cursor) {
     return true;
 }
 
+bool cordon_undo_is_lasting(const char *address) {
+    return !is_fresh(address) && !cordon_is_in_own_stack(address) && (uintptr_t)address - (uintptr_t)&cordon_undo >= sizeof cordon_undo;
+}
+
 bool cordon_undo_has_stored_to(bool matches(const char *)) {
     for (const char *at = cordon_undo_log.cursor; cordon_undo.valid && at > cordon_undo.checkpoint.cursor; at = entry_before(at).old)
         if (matches(entry_before(at).address)) return true;

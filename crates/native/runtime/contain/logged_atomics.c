@@ -35,10 +35,10 @@ static void note(void (*undo)(void *), struct operation operation) {
     cordon_undo_save(&scratch, sizeof scratch);
 }
 
-static void count(const void *variable) {
+static void count(void) {
     cordon_undo.atomic_count++;
     cordon_undo_log.has_used_atomics = true;
-    if (cordon_undo.checkpoint.kind == AT_REPLY && cordon_is_shared_memory(variable)) cordon_undo.checkpoint.is_spoiled = true;
+    spoil_reply();
 }
 
 static void subtract(void *noted) {
@@ -53,7 +53,7 @@ static void subtract_packed(void *packed) {
 }
 
 void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
-    count(counter);
+    count();
     if (size != sizeof(uint64_t) || (int64_t)amount != (int16_t)amount)
         return note(subtract, (struct operation){counter, size, amount, 0});
     cordon_undo_note(subtract_packed, (void *)((uintptr_t)counter << 16 | (uint16_t)amount), false);
@@ -72,7 +72,7 @@ void cordon_undo_store(void *variable, uint64_t value, size_t size) {
     if (__libc_single_threaded) return cordon_undo_save(variable, size);
     const void *earlier_storer = __atomic_exchange_n(storer_of(variable), &cordon_undo, __ATOMIC_RELAXED);
     if (!cordon_undo_open()) return;
-    count(variable);
+    count();
     struct operation it = {variable, size, value, 0, earlier_storer};
 #define LOAD(type) it.replaced = __atomic_load_n((type *)variable, __ATOMIC_RELAXED)
     BY_SIZE(size, LOAD)

@@ -262,6 +262,8 @@ bool cordon_undo_is_roomy(void);
 /* Whether every store since the log was at `cursor` went to memory that is newer than the checkpoint. No other
  * thread can know of such memory, unless a store to older memory has told it. */
 bool cordon_undo_is_private_since(const char *cursor);
+/* Whether this is neither in a new block nor on the thread's own stack. */
+bool cordon_undo_is_lasting(const char *address);
 /* Whether any store since the checkpoint went to an address that `matches`. */
 bool cordon_undo_has_stored_to(bool matches(const char *));
 /* Whether the thread has made only a few stores since the log was at `cursor`. */
@@ -300,6 +302,8 @@ _Noreturn void cordon_rewind(enum resumption resumption);
 
 static inline bool is_owner(int descriptor) { return cordon_undo.owned && cordon_undo.owner == descriptor; }
 static inline bool is_at_client(void) { return cordon_undo.checkpoint.kind == AT_READ || cordon_undo.checkpoint.kind == AT_REPLY; }
+/* What follows a reply may be acknowledged work, so it may not run again once it has used what others can change. */
+static inline void spoil_reply(void) { cordon_undo.checkpoint.is_spoiled |= cordon_undo.checkpoint.kind == AT_REPLY; }
 /* Whether the running code is known to work for the owner, with no search. */
 bool cordon_is_owner_certain(void);
 /* Follows a read, and returns whether that deserves a checkpoint. Mostly its source has then become the owner. */

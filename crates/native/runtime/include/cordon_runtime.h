@@ -56,6 +56,7 @@ bool cordon_cut_dangling(void);
 /* The lowest address of the thread's own stack, or the highest of all addresses if that is unknown. It neither
  * allocates nor waits, so any caller may use it. */
 const char *cordon_stack_bottom(void);
+bool cordon_is_in_own_stack(const void *address);
 
 /* Drops only the records of variables that lie below `stack_pointer`. */
 void cordon_stack_restore(const char *stack_pointer);

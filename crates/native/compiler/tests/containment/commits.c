@@ -115,6 +115,23 @@ static void *intrude(void *unused) {
     return unused;
 }
 
+static void *deposit(void *unused) {
+    read(orders[0], (char[1]){0}, 1);
+    pthread_mutex_lock(&account), total += 100, pthread_mutex_unlock(&account), write(receipts[1], "x", 1);
+    return unused;
+}
+
+SCENE(no_enlargement_repeats_what_followed_a_reply_under_a_lock) {
+    static char *volatile block;
+    static volatile size_t too_many = 25;
+    pipe(orders), pipe(receipts), pthread_create(&(pthread_t){0}, NULL, deposit, NULL);
+    int own = client("\n!");
+    read(own, input, 2), write(own, "ok", 2), pthread_mutex_lock(&account);
+    if (total) total = 0;
+    pthread_mutex_unlock(&account), await_visit(), fill(block = malloc(24), too_many);
+    EXPECT(total == 100);
+}
+
 SCENE(a_search_keeps_the_outer_lock_as_well_as_the_inner) {
     pipe(orders), pipe(receipts), pthread_create(&(pthread_t){0}, NULL, intrude, NULL);
     int own = client("\n!");

@@ -55,17 +55,10 @@ fn cases() -> Vec<Case> {
         let is_concurrent = ["threads", "forks"].contains(&shape)
             && lock != "recursive"
             && UNLOCKED_POINTS.contains(&point);
-        // A delivery is counted only if its reply succeeds. `known_bugs` has the case where that reply must be failed.
-        let may_deliver =
-            fault == 'o' || shape == "forks" || (habit != "long-replies" && !is_concurrent);
         let count = rng.random_range(0..4);
         Case {
             server: [shape, lock, habit],
-            answered: requests(
-                &mut rng,
-                if may_deliver { "aazzmgtndd" } else { "aazzzmgtn" },
-                count,
-            ),
+            answered: requests(&mut rng, "aazzmgtndd", count),
             attack: requests(&mut rng, "aaazmmn", 1).remove(0),
             fault,
             point,
@@ -141,8 +134,8 @@ fn compare(checked: &Path, plain: &Path, case: &Case) -> bool {
         (true, point) | (false, point @ AFTER_REPLY) => vec![point.min(3)],
         (false, _) => vec![0, 3],
     };
-    // Until it is answered, it may take effect after the other client's requests, as any slow request may.
-    let orders = |point| [(point, false), (point, case.point != AFTER_REPLY)];
+    // One that paused before its lock takes effect after the other client's requests.
+    let orders = |point| [(point, false), (point, case.point == 0)];
     let allowed = Vec::from_iter(points.into_iter().flat_map(orders));
     let explains =
         |&(point, is_late): &_| expected(plain, case, point, is_late, has_ended) == outcome;
@@ -176,5 +169,5 @@ fn an_attack_changes_nothing_that_anyone_else_was_told() {
         wrong.iter().map(|case| format!("wrong: {case:?}")).collect::<Vec<_>>().join("\n")
     );
     assert!(ended.iter().all(|case| case.fault == 'n'), "an overrun that had room ended a worker");
-    assert!(ended.len() <= 80, "more workers were ended than before");
+    assert!(ended.len() <= 134, "more workers were ended than before");
 }

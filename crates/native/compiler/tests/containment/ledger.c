@@ -217,6 +217,7 @@ static int run(struct client *client, char *steps) {
         else if (IS("pop")) pop();
         else if (IS("get")) describe(client, &failed);
         else if (IS("ok")) reply(client, "ok\n", &failed);
+        else if (IS("ok-overrun")) reply(client, "ok\n", &failed), failed = failed || trip("overrun");
         else if (IS("careless-ok")) reply(client, "ok\n", &(int){0});
         else if (IS("roll")) reply(client, (char[]){(char)('a' + rand() % 26), '\n', 0}, &failed);
         else if (IS("tick")) reply(client, ticks((char[24]){0}), &failed);

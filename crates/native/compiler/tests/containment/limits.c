@@ -11,12 +11,13 @@ __attribute__((constructor)) static void find_trigger(void) { is_triggered = get
 
 SCENE(work_that_follows_its_reply_stays) {
     static char reply[5000];
+    volatile long delivered = 0;
     int own = client("\n!");
-    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++, total++) {
+    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++, delivered++) {
         if (input[at] == '!') crash();
         if (write(own, reply, is_triggered ? sizeof reply : 2) < 0) break;
     }
-    SHOULD(is_dropped(own) && total == 1);
+    SHOULD(is_dropped(own) && delivered == 1);
 }
 
 static int orders[2], receipts[2];

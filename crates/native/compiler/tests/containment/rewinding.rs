@@ -67,10 +67,12 @@ fn a_connection_under_tls_is_dropped() {
 fn a_module_may_bring_an_openssl_that_the_program_cannot_see() {
     let host = build("host", Language::C, &["host.c", "-O1"]);
     let module = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-tls-ledger.so");
-    let object = &format!("{module}.o");
-    compile(Language::C, &["-c", "ledger.c", "-O1", "-DTLS", "-DCOUNTS", "-fPIC", "-o", object]);
-    for library in [&["-lssl"][..], &["-l:libssl.a", "-l:libcrypto.a", "-Wl,--exclude-libs=ALL"]] {
-        compile(Language::C, &[&[object, "-shared", "-o", module], library].concat());
+    let hidden = ["-l:libssl.a", "-l:libcrypto.a", "-Wl,--exclude-libs=ALL"];
+    for flags in [&["-lssl"][..], &hidden, &["-lssl", "-DCOUNTS"]] {
+        compile(
+            Language::C,
+            &[&["ledger.c", "-O1", "-DTLS", "-fPIC", "-shared", "-o", module], flags].concat(),
+        );
         attack_under_tls(Server::start(&host, &[module, "loop"]));
     }
 }
@@ -95,7 +97,7 @@ fn attack_under_tls(mut server: Server) {
     };
     assert_eq!(exchange("add overrun ok"), "");
     assert_eq!(server.contained(), How::Rewound);
-    assert_eq!(exchange("ok\nadd overrun"), "ok\n");
+    assert_eq!(exchange("ok-overrun"), "ok\n");
     assert_eq!(server.contained(), How::Rewound);
     assert!(exchange("add get").starts_with(&state(1)));
 }
@@ -130,7 +132,10 @@ fn answered_requests_in_the_same_read_are_done_again_exactly() {
         assert_eq!(server.attack(&attack), ("ok\nok\n".into(), How::Rewound), "{mode}");
         assert_eq!(server.connect().state(), state(2));
         // No prefix helps if the request that was answered is the one that faults.
-        assert_eq!(server.attack("add ok add overrun"), ("ok\n".into(), How::Rewound));
+        assert_eq!(server.attack("add ok-overrun"), ("ok\n".into(), How::Rewound));
+        // What it has stored since its reply may be acknowledged work, which no rewind may undo.
+        let acts_late = Server::ledger(mode).attack("add ok add overrun");
+        assert_eq!(acts_late, ("ok\n".into(), How::WorkerEnded));
         assert_eq!(server.connect().state(), state(3));
         assert_eq!(server.attack("roll roll roll\noverrun").1, How::Rewound);
         // This reply cannot be made true again.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "cordon_runtime.h"
+#include "cordon_undo.h"
 
 struct cordon_fault rig_first_fault;
 /* No rewind undoes this. */
@@ -12,7 +13,9 @@ uint64_t rig_latest_site;
 struct sockaddr_storage rig_named;
 
 enum cordon_decision rig_judge(const struct cordon_fault *fault) {
+    cordon_undo_pause(); /* The real judge logs nothing. */
     if (!rig_first_fault.site) rig_first_fault = *fault;
+    cordon_undo_unpause();
     if (!cordon_continues_attack(fault)) cordon_current_client(&rig_named);
     __asm__ volatile("mov %0, (%1)" : : "r"(fault->site), "r"(&rig_latest_site));
     return CORDON_STOP;
