@@ -244,16 +244,30 @@ impl Program {
         if BugName::id_covers(own.bug, like.bug) {
             return Ok(false);
         }
-        if own.function != like.function
+        let is_known_here = own.function != like.function
             && self.has_site_of(like.bug)
-            && self.has_object_of(like.bug)
-        {
+            && self.has_object_of(like.bug);
+        let (before, end) = self.bugs_past_writes(ours)?;
+        // Only a replay that runs to its end shows that no twin lay behind the bug.
+        if is_known_here && !(matches!(end, End::Finished(_)) && self.are_twins(own, other, like)) {
             return Ok(true);
         }
-        let before = overruns(own, self.bugs_past_writes(ours)?.0);
+        let before = overruns(own, before);
         let after = overruns(like, other.bugs_past_writes(theirs)?.0);
         Ok(in_place_of(own, &missing(&before, &after), &missing(&after, &before))
             .is_none_or(|it| it.bug != like.bug))
+    }
+
+    /// Whether two functions seem to have traded names: the `other` build still has the name of `own`, and its fault
+    /// `like` it overruns a variable of the same name by as much.
+    fn are_twins(&self, own: &Fault, other: &Program, like: &Fault) -> bool {
+        let variable = |build: &Program, fault: &Fault| {
+            build.native()?.bundle().sites().get(BugName::from_id(fault.bug)?.object)?.variable
+        };
+        (own.kind, own.extent) == (like.kind, like.extent)
+            && variable(self, own).is_some_and(|it| Some(it) == variable(other, like))
+            && other.has_site_of(own.bug)
+            && other.has_object_of(own.bug)
     }
 
     /// A replay of evidence leaves out a crash that a missed file, or other bytes beside an object, might avoid.

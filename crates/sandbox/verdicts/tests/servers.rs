@@ -144,3 +144,22 @@ fn the_bug_that_a_fix_uncovers_is_not_taken_for_the_fixed_one() {
         .map(|it| old.follow(bug, &evidence, &common::load_server(&it).0).unwrap().0);
     assert!(matches!(found, [Elsewhere::OtherBug(_), Elsewhere::OtherBug(_)]), "{found:?}");
 }
+
+#[test]
+fn a_bug_is_followed_to_a_name_that_its_twin_had() {
+    let after_swap = |array: &str| {
+        let functions = format!(
+            "static void one(int at) {{ volatile char slots[20]; slots[at] = 1; }}
+            static void two(int at) {{ volatile char {array}[20]; {array}[at] = 1; }}
+            static void serve("
+        );
+        let source = include_str!("cases/tiny_server.c").replace("static void serve(", &functions);
+        let [old, new] = [("one(at)", "two(at)"), ("two(at)", "one(at)")]
+            .map(|(a, b)| source.replace("store(first, at)", a).replace("store(second, at)", b))
+            .map(|it| common::load_server(&it).0);
+        let (outcome, bug) = overflow(&old, b'a');
+        old.follow(bug, &outcome.evidence(b"").unwrap().into(), &new).unwrap().0
+    };
+    let found = ["slots", "unrelated"].map(after_swap);
+    assert!(matches!(found, [Elsewhere::Named(_), Elsewhere::OtherBug(_)]), "{found:?}");
+}
