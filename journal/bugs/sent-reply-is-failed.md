@@ -13,6 +13,8 @@ Nor does a failed allocation go back to a reply, or an enlargement if a lock, an
 
 We first kept failing replies over all private memory, which an ended worker loses anyway. A second attack lost acknowledged work in four more ways: by a failed allocation, after `mremap`, by an enlargement, and by a failure that the server ignored. It also found that an unmapped range still counted as shared.
 
+The price is ended workers: a pipelined null pointer behind a TLS reply, or an overrun of a new block behind work under a lock, now mostly ends one.
+
 What is left is acknowledged work that is kept in a local variable. Counting the stack too would end the worker at nearly every such fault. By reading, a checkpoint at an allocation can also repeat or fail work that follows a reply, in private memory.
 
 **Test.** `containment/differential.rs`. The expected failure is `work_that_follows_its_reply_stays`, in `containment/scenes.rs`.

@@ -67,6 +67,9 @@ static void put_back(void *noted) {
 }
 
 void cordon_undo_store(void *variable, uint64_t value, size_t size) {
+    /* A rewind discards such a frame. */
+    if (cordon_undo_open() && (const char *)variable < cordon_undo.fresh_stack_end && cordon_is_in_own_stack(variable))
+        return cordon_undo_save(variable, size);
     /* Another process's stores cannot be known. */
     if (cordon_undo_open() && cordon_is_shared_memory(variable)) return cordon_undo_commit();
     if (__libc_single_threaded) return cordon_undo_save(variable, size);
