@@ -16,12 +16,19 @@ static bool describesFrame(const Use &use) {
     return call->isLifetimeStartOrEnd() || call->getCalledOperand()->getName().starts_with("cordon_stack_");
 }
 
+// A byte that is given a computed value is data, and its address is stored so that other code can read it.
+static bool isMarker(const AllocaInst &variable) {
+    return variable.getAllocatedType()->isIntegerTy(8) && none_of(variable.users(), [&](const User *user) {
+               auto *store = dyn_cast<StoreInst>(user);
+               return store && store->getPointerOperand() == &variable && !isa<Constant>(store->getValueOperand());
+           });
+}
+
 static bool isOnlyMeasured(const AllocaInst &variable) {
     return !variable.getAllocatedType()->isAggregateType() && variable.isStaticAlloca() &&
-           any_of(variable.uses(), [](const Use &use) {
+           any_of(variable.uses(), [&](const Use &use) {
                const bool isStored = isa<StoreInst>(use.getUser()) && use.getOperandNo() == 0;
-               return isa<PtrToIntInst, ICmpInst, ReturnInst>(use.getUser()) ||
-                      (isStored && cast<AllocaInst>(use.get())->getAllocatedType()->isIntegerTy(8));
+               return isa<PtrToIntInst, ICmpInst, ReturnInst>(use.getUser()) || (isStored && isMarker(variable));
            }) &&
            none_of(variable.users(), IsaPred<LoadInst>);
 }

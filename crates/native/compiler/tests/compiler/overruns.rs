@@ -91,3 +91,18 @@ fn no_disguise_slips_past_a_signature() {
         }
     }
 }
+
+/// A program that measures its stack gets no such room, and an overrun there may end its worker.
+#[test]
+fn arrays_get_room_although_a_byte_of_data_is_lent_by_its_address() {
+    let folder = Folder::new();
+    folder.write(
+        "lender.c",
+        r#"#include "probe.h"
+        void cordon_contain_enable(bool);
+        void encode(char **field, char kind) { char byte = kind; *field = &byte; opaque(field); }
+        APART static long depth_under(const char *top) { char name[32]; return opaque(name), top - probe_stack_pointer(); }
+        CASE(has_room) { cordon_contain_enable(true); EXPECT(depth_under(probe_stack_pointer()) > 32 << 10); }"#,
+    );
+    assert_eq!(folder.build("-O2 lender.c").run("has_room", Armed::Fully), None);
+}
