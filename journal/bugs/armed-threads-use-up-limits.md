@@ -1,6 +1,6 @@
 # A signature used up a threaded server's limits
 
-Ids: public-6, public-7. Partly fixed.
+Ids: public-6. Fixed. Ids: public-7. Open.
 
 An independent test that recreated other projects' bug reports found it. Under `ulimit -d` of 2 GB, a server took 400 clients while dormant and 179 when armed (public-6). An armed thread has twice the mappings, so a server with over 10,000 threads can reach `vm.max_map_count` (public-7).
 

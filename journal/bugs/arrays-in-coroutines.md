@@ -1,6 +1,6 @@
 # Stack arrays in coroutines lost their bounds
 
-Ids: cc-5, cc-7. Partly fixed.
+Ids: cc-7. Fixed. Ids: cc-5. Partly fixed.
 
 An independent test of the compiler and the checks found it. A confirmed exploit passed if the client paused once, so that its coroutine yielded (cc-5). On a stack from `malloc`, no array was ever checked (cc-7).
 

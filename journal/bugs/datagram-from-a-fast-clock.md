@@ -1,6 +1,6 @@
 # A restarted host accepted a datagram twice if its sender's clock was ahead
 
-Ids: network-14. Fixed.
+Ids: network-14. Fixed. Ids: K41. Open.
 
 **How it showed.** A sender's clock was 2 s ahead. The receiver accepted a datagram, restarted a second later, and accepted the recorded datagram again. With the clock half a second ahead it did not.
 Each such datagram was accepted at most once for each restart. No wrong answer or lost data is known to follow.

@@ -1,6 +1,6 @@
 # 2f+1 members that keep their term keys can later make a host with an old disk ready
 
-Ids: network-13. Fixed as far as it can be, and a stated limit.
+Ids: network-13. Fixed as far as it can be, and a stated limit. Ids: K38. Open.
 
 **How it shows.** A host starts with a disk and an anchor from some term. 2f+1 members of that term, who did not erase their keys, give it a freshness certificate for the old log.
 It is ready, and allows the attacks that have been confirmed since. With 2f keys it is not. Its polls fetch the longer log from any correct host that they reach.

@@ -1,6 +1,6 @@
 # One bug had two names, or two had one
 
-Ids: cc-42, public-3, cc-25. Partly fixed.
+Ids: cc-42, public-3. Fixed. Ids: cc-25. Partly fixed.
 
 Two independent tests, of the checks and of other projects' bug reports, found it. Every `atoi` in an optimised program was one site, so revoking one bug unblocked the others (cc-42). A function with `target_clones` had other names on each kind of processor (public-3). A rebuild with `-Os` or `-save-temps` renamed bugs (cc-25).
 

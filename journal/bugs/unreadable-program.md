@@ -1,6 +1,6 @@
 # A read error on a page of its own program killed the agent
 
-Ids: agent-38. Fixed.
+Ids: agent-38. Fixed. Ids: K40. Open.
 
 **How it showed.** An agent ran from a loop device, which then failed every read. Once the kernel had dropped the program's pages, the agent died of SIGBUS, so its services had no guard.
 

@@ -17,7 +17,7 @@ use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{Fault, TRANSCRIPT_BYTES_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, memfd_create};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
@@ -43,22 +43,25 @@ impl Mailbox {
         Ok(Self { file, shared, told, starter_end })
     }
 
-    /// Until that process has ended, it may be restarting through a shell, and must then find the lock free.
-    fn has_starter_ended(&self, patience: Option<&Timespec>) -> bool {
-        let has_ended =
-            |end| retry_on_intr(|| poll(&mut [PollFd::new(end, PollFlags::IN)], patience)) != Ok(0);
-        self.starter_end.as_ref().is_none_or(has_ended)
+    /// While that process has this table, it may be restarting through a shell, and must then find the lock free.
+    fn may_be_restarting(&self) -> bool {
+        self.starter_end.is_some() && processes::has_this_table(self.starter())
     }
 
     /// Waits until no process of the server is left. `cordon run` locked the server's own opening
     /// of the file, and the kernel keeps that lock until the last descriptor and mapping are gone.
     pub fn wait_for_server_to_end(&self) {
-        self.has_starter_ended(None);
+        while let Some(end) = self.starter_end.as_ref().filter(|_| self.may_be_restarting()) {
+            let second = Timespec { tv_sec: 1, tv_nsec: 0 };
+            if poll(&mut [PollFd::new(end, PollFlags::IN)], Some(&second)) == Ok(1) {
+                break;
+            }
+        }
         while self.file.lock().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
     }
 
     pub fn has_server_ended(&self) -> bool {
-        self.has_starter_ended(Some(&Timespec::default())) && self.file.try_lock().is_ok()
+        !self.may_be_restarting() && self.file.try_lock().is_ok()
     }
 
     pub fn rings(&self) -> u32 {

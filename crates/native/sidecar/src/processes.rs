@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::MetadataExt;
 
+use crate::layout::{SPARE_DESCRIPTOR, TABLE_DESCRIPTOR};
+
 /// The field of `/proc/PID/stat` that is `at` places after the process's name.
 fn field(pid: u32, at: usize) -> Option<String> {
     let status = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
@@ -19,4 +21,11 @@ pub fn parent(pid: u32) -> Option<u32> {
 
 pub fn program_inode(pid: u32) -> Option<u64> {
     Some(std::fs::metadata(format!("/proc/{pid}/exe")).ok()?.ino())
+}
+
+/// Whether the process has the spare copy of this sidecar's table.
+pub fn has_this_table(pid: u32) -> bool {
+    let file = |path| std::fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+    let own = file(format!("/proc/self/fd/{TABLE_DESCRIPTOR}"));
+    own.is_some() && own == file(format!("/proc/{pid}/fd/{SPARE_DESCRIPTOR}"))
 }
