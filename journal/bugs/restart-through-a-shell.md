@@ -10,6 +10,6 @@ Ids: clients-62, clients-63, clients-71. Fixed. Ids: clients-28. Partly fixed.
 
 **Fix.** At first the table passed through the shell, and the new runtime started a new sidecar. A server that then confined itself got none (clients-62). A container's first process adopted it (clients-63), and it missed what had been saved meanwhile (clients-71).
 
-So the sidecar now stays for as long as the process of `cordon run` has the table, and the new runtime opens its mailbox again. Meanwhile the server counts as having no signature. A daemon that has left that process behind still loses its sidecar in this way. It keeps its last table, and leaves the status. That has no test.
+So the sidecar now stays for as long as the process of `cordon run` has the table, and the new runtime opens its mailbox again. Meanwhile the server counts as having no signature. A daemon that has left that process behind still loses its sidecar in this way. It starts another at its next input, unless it has confined itself by then. That case has no test.
 
 **Test.** `a_server_that_restarts_through_a_shell_keeps_its_sidecar`, in `crates/tools/cordon/tests/sidecar`.

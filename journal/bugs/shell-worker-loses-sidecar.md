@@ -1,13 +1,13 @@
-# A worker behind a shell starts no new sidecar
+# A worker or a successor behind a shell started no new sidecar
 
-Ids: clients-81. Open.
+Ids: clients-80, clients-81. Fixed.
 
 **Found by** an independent test of the fixes to arming.
 
-**How it showed.** After its sidecar and standby were killed together, such a worker served a newly confirmed exploit.
+**How it showed.** Once its sidecar had gone, such a program served a newly confirmed exploit, and went on blocking a revoked request.
 
-**Cause.** Nothing tells it from [a job that has outlived its server](job-becomes-a-server.md).
+**Cause.** Nothing told it from [a job that has outlived its server](job-becomes-a-server.md).
 
-**Left to try.** Have a sidecar that ends on purpose say so in the table, and let a guest replace any other.
+**Fix.** A guest that has bound a socket or accepted a client replaces a lost sidecar, and is a server from then on. A job that binds a socket counts too.
 
-**Test.** [`shell_worker_loses_sidecar.py`](../../testing/known-bugs/cases/arming/shell_worker_loses_sidecar.py).
+**Test.** [`shell_worker_loses_sidecar.py`](../../testing/known-bugs/cases/arming/shell_worker_loses_sidecar.py) and [`successor_behind_a_shell.py`](../../testing/known-bugs/cases/arming/successor_behind_a_shell.py).

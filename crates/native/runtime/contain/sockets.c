@@ -38,6 +38,7 @@ static struct descriptor *change_role(int descriptor, enum role role) {
 }
 
 WRAPPER int bind(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
+    cordon_live_serves = true;
     int result = NEXT(bind)(descriptor, address, bytes);
     if (result || !is_network(address.__sockaddr__->sa_family) || cordon_socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
     struct descriptor *entry = change_role(descriptor, ROLE_DATAGRAM);
@@ -55,6 +56,7 @@ WRAPPER int listen(int descriptor, int backlog) {
 }
 
 static int accepted(int listener, int client) {
+    cordon_live_serves = true;
     struct descriptor *entry = cordon_descriptor_reset(client, ROLE_CLIENT);
     if (!entry) return client;
     const struct descriptor *source = cordon_descriptor(listener);

@@ -116,6 +116,8 @@ extern __thread uint32_t cordon_origin;
 
 enum cordon_decision { CORDON_PROCEED, CORDON_STOP };
 
+/* Whether the program has bound a socket, or tried to accept a client. */
+extern bool cordon_live_serves;
 /* Runs once, before the program's constructors. */
 void cordon_live_start(void);
 /* Reads the agent's signatures, calls `cordon_arm`, and returns the generation that it read. */

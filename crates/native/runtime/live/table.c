@@ -30,8 +30,9 @@ static _Atomic uint64_t armed_generation;
 /* The id of the thread that is arming the checks, or 0. */
 static _Atomic long arming_thread;
 /* A guest is a program that a running server has started through a shell. It may be a worker, or any job that outlives
- * the server. So it obeys the table, but never stands for the server, and starts no sidecar. */
+ * the server. So it obeys the table, but does not stand for the server, and replaces a lost sidecar only if it serves. */
 static bool is_guest, has_private_mailbox;
+bool cordon_live_serves;
 
 bool cordon_is_detector(const struct cordon_rules *rules) { return rules->flags & CORDON_DETECTOR && !has_private_mailbox; }
 
@@ -83,6 +84,7 @@ static void take_new_files(const int files[2]) {
     if (mailbox && page && has_own_format(table) && table->generation >> 32) {
         for (int at = 0; at < 2; at++) cordon_keep_instead(CORDON_TABLE_DESCRIPTOR + at, files[at]);
         cordon_keep_instead(CORDON_SPARE_DESCRIPTOR, files[0]);
+        is_guest = has_private_mailbox = false;
         move(mailbox, cordon_mailbox, sizeof *mailbox);
         move(table, cordon_table, sizeof *table);
         return move(page, cordon_generation_page, sizeof cordon_generation_page);
@@ -96,7 +98,8 @@ static void relink(void) {
     /* A child may inherit its parent's id here, from a thread that it lacks. */
     static _Atomic long relinking_process;
     static uint64_t retry_at_ns, pause_ns;
-    if (is_guest || !has_lost_sidecar(cordon_table->generation) || cordon_table->standby & FUTEX_TID_MASK) return;
+    if (is_guest && !cordon_live_serves) return;
+    if (!has_lost_sidecar(cordon_table->generation) || cordon_table->standby & FUTEX_TID_MASK) return;
     long process = kernel(SYS_getpid, 0, 0, 0, 0);
     if (atomic_exchange(&relinking_process, process) == process) return;
     if (has_lost_sidecar(cordon_table->generation) && now_ns() >= retry_at_ns) {

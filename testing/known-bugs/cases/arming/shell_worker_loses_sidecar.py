@@ -2,7 +2,7 @@
 
 Trigger: both get SIGKILL, and a bug is then signed. The worker has neither confined itself nor changed its user.
 Control: a worker that the master executes itself starts a new sidecar, and stops the exploit.
-Expected failure: the shell's worker serves the exploit.
+Without the fix: the shell's worker serves the exploit.
 """
 
 import os
@@ -11,7 +11,7 @@ import signal
 from rig.names import TOWN, helpers, names_fleet, signatures
 from rig.program import wait_for
 from rig.servers import MAIN, Server
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 MASTER = r"""
     if (count == 2 && !atoi(words[1])) {
@@ -22,7 +22,7 @@ MASTER = r"""
     struct sockaddr_in"""
 
 
-@open_bug("clients-81")
+@fixed_bug("clients-81")
 def case():
     fleet, folder = names_fleet(MAIN.replace("\n    struct sockaddr_in", MASTER))
     control = Server(fleet.hosts[0], folder)
