@@ -17,3 +17,5 @@ A staged member could also give a few claimants leave once its candidate is stuc
 A gap of 300 ms between blocks, in place of 450, made the first case's test pass. It was not kept, because every host would check half as many blocks again in a stream.
 
 **Tests.** `testing/sim/src/adversary/known_bugs/lying_aggregators.rs`, which is expected to fail. It bounds the first case at 1.2 s, and `racy_input.rs` the second at 3 s.
+
+**In a random run.** At a6269a2e, `cordon-sim trace --seats 4 --seed 21000771209` fails for this reason. Three lying aggregators said `Adopted`, so the detector waited 445 ms before its claim. The bug was confirmed after 0.72 s. A stream of the liars' own bugs had lengthened the gap between blocks to 450 ms, and its entry came after 1.06 s. The seed passes at later commits, which have no fix for this.

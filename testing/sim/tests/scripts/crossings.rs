@@ -83,6 +83,40 @@ fn a_signature_confirmed_during_a_handover_outlives_the_old_committee() -> Verdi
     Ok(())
 }
 
+/// Its reports would be no evidence if the signature crossed a second handover, and the other members refuse them.
+#[test]
+fn a_member_gives_up_an_inherited_candidate_whose_reporter_has_a_seat() -> Verdict {
+    let runs = AtomicU32::new(0);
+    (0..12).into_par_iter().try_for_each(|seed| -> Verdict {
+        let mut world = fleet(Plan { eligible: 9, others: 0, ..Plan::new(4, seed) })?;
+        world.command_rotation();
+        world.expect("a draw", ms(2000), |world| world.all_have(Height(1)))?;
+        stop_at(&mut world, Stuck::Locked);
+        world.run_for(ms(300))?;
+        let reporter = world.ordinary().into_iter().find(|&it| world.chain().is_nominee(it));
+        world.detect(reporter.expect("a seat changes hands"), 1);
+        world.expect("enforced", ms(1000), |world| world.all_enforce(1))?;
+        world.set_network_conditions(NetworkConditions::default());
+        world.expect("a handover", PATIENCE, |it| it.chain().committee().epoch() > Epoch(0))?;
+        if world.is_certified(1) {
+            return Ok(());
+        }
+        runs.fetch_add(1, Relaxed);
+        world.stop_ordering();
+        world.run_for(ms(3000))?;
+        world.set_network_conditions(NetworkConditions::default());
+        world.expect("ordered", PATIENCE, |world| world.is_certified(1))?;
+        world.expect_evidence(PATIENCE)?;
+        for member in world.members() {
+            let evidence = world.evidence(member, 1).unwrap();
+            assert!(evidence.check_reporters(world.chain()).is_ok(), "seed {seed}, h{member}");
+        }
+        Ok(())
+    })?;
+    assert!(runs.into_inner() >= 6, "too few signatures crossed the handover");
+    Ok(())
+}
+
 /// No copy can be made, so the checker objects if there is both a certificate and a handover.
 #[test]
 fn members_that_cannot_reach_the_nominees_do_not_both_confirm_and_hand_over() -> Verdict {

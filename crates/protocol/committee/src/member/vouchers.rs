@@ -29,7 +29,7 @@ impl Member {
         self.pool.senders.add(signature, from);
         self.pool.candidates.on_checked(&Entry::Signature(signature));
         if !self.pool.has_fresh(signature) {
-            self.pool.attach(replayed.candidate().clone());
+            self.pool.attach(cx, replayed.candidate().clone());
             self.vouching.stage(cx, replayed, out);
         } else if self.pool.admit_candidate(cx, replayed, out) {
             self.confirmer.on_pooled(signature);
@@ -76,7 +76,7 @@ impl Member {
             return;
         }
         if let Some(replayed) = self.vouching.replayed(signature) {
-            self.pool.attach(replayed.candidate().clone());
+            self.pool.attach(cx, replayed.candidate().clone());
         }
         if self.pool.has_fresh(signature) {
             self.vouching.take(signature);
@@ -98,7 +98,7 @@ impl Member {
             if is_old {
                 self.pool.mark_inherited(signature);
             }
-            candidate.iter().for_each(|it| _ = self.pool.attach(it.clone()));
+            candidate.iter().for_each(|it| _ = self.pool.attach(cx, it.clone()));
             if self.pool.has_fresh(signature) {
                 self.confirmer.on_restored(signature);
             } else if let Some(Ok(backed)) =

@@ -38,6 +38,9 @@ struct PoolEntry {
     saved: bool,
     /// Whether this host has replayed the signature, even if it had no room to keep the candidate.
     is_replayed: bool,
+    /// Whether its candidate is from the last term, and has a reporter that may report no longer. That would
+    /// not be evidence if the next committee ordered the signature, so the member takes a newer one.
+    is_outdated: bool,
     /// See [`Pool::inherited`].
     is_inherited: bool,
     /// See [`cordon_ledger::Chain::expiry`].
@@ -211,17 +214,24 @@ impl Pool {
         is_new
     }
 
-    /// Keeps a candidate that this host has replayed beside its voucher, if there is room. Returns whether it had none.
-    pub fn attach(&mut self, candidate: Candidate) -> bool {
+    /// Keeps a candidate that this host has replayed beside its voucher, if there is room. Returns whether it had none,
+    /// or only an outdated one.
+    pub fn attach(&mut self, cx: Context, candidate: Candidate) -> bool {
         let (entry, bytes) = (Entry::Signature(candidate.signature), candidate.input.len());
         let Some(pooled) = self.checked.get_mut(&entry) else { return false };
-        let Proof::Vouched(_, place @ None) = &mut pooled.proof else { return false };
+        let Proof::Vouched(_, place) = &mut pooled.proof else { return false };
+        let is_outdated = candidate.check_reporters(cx.chain).is_err();
+        if place.is_some() && (is_outdated || !pooled.is_outdated) {
+            return false;
+        }
         self.candidates.on_checked(&entry);
         self.awaited.remove(&candidate.signature);
-        let total = &mut self.bytes[size_class(bytes)];
-        pooled.is_replayed = true;
-        if *total < self.limits.bytes.saturating_mul(POOLED_BYTES_FACTOR) {
-            (*total, *place, pooled.saved) = (*total + bytes, Some(candidate), false);
+        (pooled.is_replayed, pooled.is_outdated) = (true, is_outdated);
+        if self.bytes[size_class(bytes)] < self.limits.bytes.saturating_mul(POOLED_BYTES_FACTOR) {
+            let freed = place.replace(candidate).map_or(0, |old| old.input.len());
+            self.bytes[size_class(freed)] -= freed;
+            self.bytes[size_class(bytes)] += bytes;
+            pooled.saved = false;
         }
         true
     }
@@ -234,7 +244,7 @@ impl Pool {
         out: &mut Vec<Output>,
     ) -> bool {
         let candidate = replayed.into_candidate();
-        let is_new = self.attach(candidate.clone());
+        let is_new = self.attach(cx, candidate.clone());
         if is_new && self.candidate(candidate.signature).is_none() {
             out.push(Output::Stage(cx.chain.committee().epoch(), candidate));
         }
@@ -243,7 +253,9 @@ impl Pool {
 
     /// Whether the pool has the signature, and has no use for another replay of it.
     pub fn has_replayed(&self, signature: Signature) -> bool {
-        self.checked.get(&Entry::Signature(signature)).is_some_and(|it| it.is_replayed)
+        self.checked
+            .get(&Entry::Signature(signature))
+            .is_some_and(|it| it.is_replayed && !it.is_outdated)
     }
 
     /// Whether this member still waits for its own replay of `signature`, before it abstains.
@@ -295,7 +307,16 @@ impl Pool {
         let (since, saved, is_replayed, is_inherited) = (cx.chain.height(), false, false, false);
         self.checked.insert(
             entry,
-            PoolEntry { proof, due, since, saved, is_replayed, is_inherited, expires },
+            PoolEntry {
+                proof,
+                due,
+                since,
+                saved,
+                is_replayed,
+                is_outdated: false,
+                is_inherited,
+                expires,
+            },
         );
     }
 
