@@ -8,27 +8,11 @@ Before the fix: the import succeeds, and changes nothing.
 import shutil
 
 from rig.fleet import FoundedFleet
-from rig.host import Host
-from rig.program import WORK, each
+from rig.lost_end import back_up, restore, while_stopped
+from rig.program import WORK
 from rig.services import bug
 from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
-
-
-def while_stopped(fleet, action):
-    each(Host.stop, fleet.hosts)
-    for host in fleet.hosts:
-        action(host)
-        host.start()
-    fleet.settle()
-
-
-def restore(host):
-    shutil.rmtree(host.data)
-    (host.home / "backup").rename(host.data)
-    for name in "high-water", "anchors", "unordered", "last-lift", "revoked-*":
-        for file in host.keys.glob(name):
-            file.unlink()
 
 
 @fixed_bug("tools-53")
@@ -45,7 +29,7 @@ def case():
     sign_again(3)
     fleet.command("observe", "toy", "on", "--entry", entries[1])
     with_approvals(fleet, "observe", "toy", "on")
-    while_stopped(fleet, lambda host: shutil.copytree(host.data, host.home / "backup"))
+    while_stopped(fleet, back_up)
 
     fleet.command("observe", "toy", "off")
     fleet.command("observe", "toy", "off", "--entry", entries[1])

@@ -135,10 +135,13 @@ const FOREIGN: u64 = 1 << 52;
 /// The number by which another fleet links an `entry` of `log`. An import links each revocation that was undone, so that
 /// an earlier export of that log cannot bring it back.
 pub(super) fn foreign(log: &History, entry: LogIndex) -> LogIndex {
-    let digest = Digest::of(
+    foreign_number(Digest::of(
         "cordon foreign entry",
         &(log.chain.fleet().id(), entry, log.signature_at(entry)),
-    );
+    ))
+}
+
+pub(super) fn foreign_number(digest: Digest) -> LogIndex {
     LogIndex(FOREIGN + u64::from_le_bytes(std::array::from_fn(|at| digest.0[at])) % FOREIGN)
 }
 
