@@ -122,14 +122,26 @@ static void *deposit(void *unused) {
 }
 
 SCENE(no_enlargement_repeats_what_followed_a_reply_under_a_lock) {
-    static char *volatile block;
     static volatile size_t too_many = 25;
     pipe(orders), pipe(receipts), pthread_create(&(pthread_t){0}, NULL, deposit, NULL);
     int own = client("\n!");
     read(own, input, 2), write(own, "ok", 2), pthread_mutex_lock(&account);
-    if (total) total = 0;
-    pthread_mutex_unlock(&account), await_visit(), fill(block = malloc(24), too_many);
+    if (total) fill((char *)&total, 1);
+    pthread_mutex_unlock(&account), await_visit(), fill(malloc(24), too_many);
     EXPECT(total == 100);
+}
+
+APART void use_volatile_local(void) {
+    char *volatile local = input;
+    fill((char[8]){0}, local != NULL);
+}
+
+SCENE(a_volatile_local_does_not_keep_a_reply_from_being_failed) {
+    static char reply[5000];
+    start_visitor(&total);
+    int own = client("!");
+    if (read(own, input, 1) > 0 && write(own, reply, sizeof reply) > 0) use_volatile_local(), crash();
+    EXPECT(is_dropped(own));
 }
 
 SCENE(a_search_keeps_the_outer_lock_as_well_as_the_inner) {
