@@ -9,6 +9,9 @@ use flate2::read::MultiGzDecoder;
 
 pub type Text = Box<dyn BufRead>;
 
+/// The extensions of the other compressors that logrotate can be told to use.
+const UNREADABLE: [&str; 9] = ["xz", "zst", "bz2", "lz4", "lzma", "lz", "lzo", "Z", "zip"];
+
 /// The files such as `LOG.1` and `LOG-20270102.gz`, newest first.
 pub fn copies(log: &Path) -> Vec<PathBuf> {
     let Ok(log) = std::path::absolute(log) else { return Vec::new() };
@@ -30,6 +33,9 @@ fn is_compressed(path: &Path) -> bool {
 }
 
 pub fn open(path: &Path) -> io::Result<Text> {
+    if path.extension().is_some_and(|own| UNREADABLE.iter().any(|it| own == *it)) {
+        return Err(io::Error::other("it is compressed, and not by gzip"));
+    }
     let file = File::open(path)?;
     Ok(match is_compressed(path) {
         true => Box::new(BufReader::new(MultiGzDecoder::new(file))),
@@ -48,4 +54,19 @@ pub fn rest(log: &Path, start: &[u8], position: u64) -> Option<Text> {
     };
     // The copy may be replaced by its compressed form during the first search.
     (0..2).find_map(|_| copies(log).into_iter().find_map(resume))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_from_another_compressor_is_not_read_as_text() {
+        let folder = tempfile::tempdir().unwrap();
+        let opens = |name| {
+            fs::write(folder.path().join(name), "{}\n").unwrap();
+            open(&folder.path().join(name)).is_ok()
+        };
+        assert_eq!(["eve.1", "eve.1.xz", "eve.1.zst"].map(opens), [true, false, false]);
+    }
 }
