@@ -8,6 +8,7 @@
 #include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <time.h>
 
@@ -180,7 +181,7 @@ int main(int count, char **arguments) {
         client->descriptor = accept(listener, NULL, NULL);
         if (shape == 't') pthread_create(&(pthread_t){0}, NULL, serve, client);
         else if (fork()) close(client->descriptor);
-        else serve(client), _exit(0);
+        else prctl(PR_SET_PDEATHSIG, SIGKILL), serve(client), _exit(0);
     }
 }
 // NOLINTEND
