@@ -15,6 +15,8 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Spacing](spacing.md): gaps between blocks keep a stream of true bugs from overloading the fleet. *Superseded in part.*
 - [Electing leaders at random](leaders.md): a secret election against traitors who lead in a row.
 - [Intake without feedback: silence never authorises a replay](intake-without-feedback.md).
+- [One owner for an input](one-owner-for-an-input.md): a host keeps each input until it is settled on every build.
+- [Queues bounded in time](queues-bounded-in-time.md): what an overloaded member drops.
 
 ## Choosing the committee, and joining the fleet
 
@@ -25,6 +27,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Real networks](real-networks.md): a peer is known by its key, and is answered at a new address once that has echoed a challenge.
 - [The recovery key](recovery-key.md): it is an ordinary operator, in a folder of its own.
 - [Half a million hosts](half-a-million-hosts.md): how to simulate them, and what a start, the roster and `status` needed at that size.
+- [What a host can do](what-a-host-can-do.md): one judgement of fitness for seats, witnesses and detectors.
 
 ## Gossip and the network
 
@@ -38,6 +41,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [The link](link.md): hosts exchange encrypted datagrams with parity, and open no connections. *Superseded in part.*
 - [The size of a datagram](datagram-size.md): 1,200 bytes cross any tunnel, and a certificate is split evenly.
 - [Replayed datagrams](replays.md): rising timestamps refuse a recorded datagram without a handshake.
+- [Fetching lost shards](fetching-lost-shards.md): how a long message crosses a slow or lossy link.
 
 ## Restarts, disks and catching up
 
@@ -89,6 +93,11 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Containing a fault inside the server](containment.md): rewinding to the read, five narrower means, and an optional hook.
 - [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
+- [Behind a lifted write](behind-lifted-writes.md): how a replay finds the bug that a revoked one hides.
+- [Missing files](missing-files.md): which faults rest on a file that the build lacks.
+- [The minimiser](minimiser.md): what may leave in a transcript when time is short.
+- [When work is committed](when-work-commits.md): what a rewind may undo, and what that costs in workers.
+- [Exact stack records](exact-stack-records.md): keeping variables' bounds through jumps, exceptions and coroutines.
 
 ## Real programs
 
@@ -108,6 +117,7 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Monitoring](monitoring.md): where events, descriptions of faults and times come from.
 - [Saying whether servers are protected](servers-in-status.md): gaps beside health, and records of stopped attacks.
 - [Failing open in nginx](nginx-fails-open.md): why the application is not a `backup` server.
+- [Carrying a bug's standing](carrying-a-standing.md): one way for upgrades, imports and new enrolments.
 
 ## What the manual leaves out
 
