@@ -1,0 +1,13 @@
+# A harmless request that divides by a number from `/proc` is unchecked
+
+Ids: verdict-113. Open.
+
+**Found by** an independent attack on the sandbox's last fixes.
+
+**How it showed.** A request worked out the share of free memory from `/proc/meminfo`, and did without if the file was absent. `check` answered `unchecked` with `over_budget`. Release 0.2.0 allowed it.
+
+**Cause.** A clean request is now [played again](second-missing-thing.md) with an empty file for each that it missed in `/proc`. No kernel's is empty. The server divides by zero, and that crash is taken for a sign that the file hides something.
+
+**Left to try.** Give the common files in `/proc` fixed, plausible contents, and give a missing file a reason of its own.
+
+**Test.** The case `empty_file_of_the_kernel.py`, an expected failure.
