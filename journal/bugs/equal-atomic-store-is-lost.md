@@ -8,6 +8,6 @@ Ids: undo-54, undo-72, undo-73. Fixed.
 
 **Cause.** An unchanged value was taken to mean that nobody else had stored.
 
-**The fix.** A table says which thread last stored to each variable. It costs one exchange for each atomic or volatile store in armed code with threads. Such a store to shared memory commits. If two variables share an entry, the attack's store may stay.
+**The fix.** A table says which thread last stored to each variable. It costs one exchange for each atomic or volatile store in armed code with threads. Such a store to shared memory commits, [which has a price](shared-volatile-store-commits.md). At first, [variables could share an entry](unrelated-store-halves-a-rewind.md).
 
 **Test.** `another_threads_equal_atomic_store_stays`, in `containment/commits.c`.

@@ -8,14 +8,40 @@ struct operation {
     size_t size;
     uint64_t operand;
     uint64_t replaced;
-    const void *earlier_storer;
+    uint64_t *slot;
+    uint64_t earlier_mark;
 };
 
-/* The thread that last stored to each variable, since the value cannot show an equal store. */
-static const void **storer_of(const void *variable) {
-    enum { BITS = 16 };
-    static const void *storers[1 << BITS];
-    return &storers[(uintptr_t)variable * 0x9e3779b97f4a7c15 >> (64 - BITS)];
+/* A value cannot show another thread's equal store. So while a variable's latest store may be undone, the variable
+ * has a mark. The mark and its row give the whole address and the thread, and no other variable displaces it. */
+enum { ROWS = 8191, COLUMNS = 8, THREAD_BITS = 24 };
+static _Alignas(64) uint64_t marks[ROWS][COLUMNS];
+
+static uint64_t *row_of(const void *variable) { return marks[(uintptr_t)variable % ROWS]; }
+static uint64_t key_of(const void *variable) { return (uintptr_t)variable / ROWS + 1; }
+
+/* Logs do not overlap, so a log's address numbers its thread. */
+static uint64_t own_mark(const void *variable) { return key_of(variable) << THREAD_BITS | (uintptr_t)cordon_undo.memory / LOG_BYTES; }
+
+/* Replaces a mark that has this key, which is zero for a free slot. */
+static bool replace_mark(struct operation *it, uint64_t key) {
+    uint64_t *row = row_of(it->variable);
+    for (it->slot = row; it->slot < row + COLUMNS; it->slot++)
+        while ((it->earlier_mark = __atomic_load_n(it->slot, __ATOMIC_RELAXED)) >> THREAD_BITS == key)
+            if (__sync_bool_compare_and_swap(it->slot, it->earlier_mark, own_mark(it->variable))) return true;
+    return false;
+}
+
+static void clear_marks(const void *variable, const uint64_t *spared) {
+    for (uint64_t *row = row_of(variable), *slot = row, mark; slot < row + COLUMNS; slot++)
+        while (slot != spared && (mark = __atomic_load_n(slot, __ATOMIC_RELAXED)) >> THREAD_BITS == key_of(variable))
+            __sync_bool_compare_and_swap(slot, mark, 0);
+}
+
+static void clear_own_mark(void *variable) {
+    const uint64_t mark = own_mark(variable);
+    for (uint64_t *row = row_of(variable), *slot = row; slot < row + COLUMNS; slot++)
+        if (__atomic_load_n(slot, __ATOMIC_RELAXED) == mark) __sync_bool_compare_and_swap(slot, mark, 0);
 }
 
 #define BY_SIZE(size, step)                  \
@@ -61,7 +87,7 @@ void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
 
 static void put_back(void *noted) {
     const struct operation *it = noted;
-    if (!__sync_bool_compare_and_swap(storer_of(it->variable), &cordon_undo, it->earlier_storer)) return;
+    if (!__sync_bool_compare_and_swap(it->slot, own_mark(it->variable), it->earlier_mark)) return;
 #define PUT_BACK(type) __sync_bool_compare_and_swap((type *)it->variable, (type)it->operand, (type)it->replaced)
     BY_SIZE(it->size, PUT_BACK)
 }
@@ -73,11 +99,15 @@ void cordon_undo_store(void *variable, uint64_t value, size_t size) {
     /* Another process's stores cannot be known. */
     if (cordon_undo_open() && cordon_is_shared_memory(variable)) return cordon_undo_commit();
     if (__libc_single_threaded) return cordon_undo_save(variable, size);
-    const void *earlier_storer = __atomic_exchange_n(storer_of(variable), &cordon_undo, __ATOMIC_RELAXED);
-    if (!cordon_undo_open()) return;
+    if (!cordon_undo_open()) return clear_marks(variable, NULL);
+    struct operation it = {variable, size, value, 0};
+    /* With no room for a mark, a rewind could not tell whether to undo this store. */
+    if (!replace_mark(&it, key_of(variable)) && !replace_mark(&it, 0)) return cordon_undo_commit();
+    clear_marks(variable, it.slot); /* Another thread may have taken a free slot at the same moment. */
+    const bool is_new = it.earlier_mark != own_mark(variable);
+    if (is_new && !cordon_undo_note(clear_own_mark, variable, true)) return clear_own_mark(variable);
     count();
-    struct operation it = {variable, size, value, 0, earlier_storer};
 #define LOAD(type) it.replaced = __atomic_load_n((type *)variable, __ATOMIC_RELAXED)
     BY_SIZE(size, LOAD)
-    if (it.replaced != value || earlier_storer != &cordon_undo) note(put_back, it);
+    if (it.replaced != value || is_new) note(put_back, it);
 }
