@@ -1,6 +1,6 @@
 # A harmless request is signed if its key picks one of several missing files
 
-Ids: verdict-110. Open.
+Ids: verdict-110. Fixed.
 
 **Found by** an independent attack on the sandbox's last fixes.
 
@@ -8,6 +8,8 @@ Ids: verdict-110. Open.
 
 **Cause.** To learn whether the client chose a path, the replay changes the input's longest word. That led to another shard, and `is_renamed` takes any missing path of the same length for one that no machine has.
 
-**Left to try.** Provide the renamed file too, and ask for many different paths from many renamings before believing that the client can choose freely.
+**Fix.** A path counts as renamed only if it differs from a provided one in the very letters that were put into the input. The longest word is no longer tried, nor is a word of under three bytes, unless it is the file's whole name.
 
-**Test.** The case `key_that_picks_a_shard.py`, an expected failure.
+**Cost.** A real fault for want of a file whose name the server hashes or decodes [gets no signature again](client-chosen-path-hides-a-bug.md).
+
+**Test.** The case `key_that_picks_a_shard.py`.

@@ -1,6 +1,6 @@
 # A build's own benign sample is signed if a health port comes first
 
-Ids: verdict-114. Open.
+Ids: verdict-114. Fixed.
 
 **Found by** an independent attack on the sandbox's last fixes.
 
@@ -8,6 +8,8 @@ Ids: verdict-114. Open.
 
 **Cause.** A health port answers any bytes, so `build` takes the sample to be [meant for it](sample-excuses-another-port.md). It then only warns of the write at the main port, and does not tolerate it.
 
-**Left to try.** Refuse such a build until the sample names its port, or compare the ports' replies to see which one understood it.
+**Fix.** The guess from the order of the ports is gone. Every fault of a sample that the server survives is tolerated, at any port.
 
-**Test.** The case `long_write_behind_a_health_port.py`, an expected failure.
+**Cost.** A sample that overflows a buffer at another port [excuses that bug again](sample-excuses-another-port.md).
+
+**Test.** The case `long_write_behind_a_health_port.py`.

@@ -1,6 +1,6 @@
 # A harmless request that opens over 16 missing files is signed
 
-Ids: verdict-111. Open.
+Ids: verdict-111. Fixed.
 
 **Found by** an independent attack on the sandbox's last fixes.
 
@@ -8,6 +8,8 @@ Ids: verdict-111. Open.
 
 **Cause.** Each [further replay](second-missing-thing.md) finds one more missing file. After 16 of them the last crash counts as real, although that replay has just missed another file.
 
-**Left to try.** Count a fault as doubtful if the rounds run out, unless renaming shows that the client chose the files.
+**Fix.** A replay that has missed a file which it was not given confirms no fault.
 
-**Test.** The case `many_missing_files.py`, an expected failure.
+**Cost.** A request that opens files until one is missing [hides a real fault behind it](client-chosen-path-hides-a-bug.md).
+
+**Test.** The case `many_missing_files.py`.

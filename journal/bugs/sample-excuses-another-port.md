@@ -1,6 +1,6 @@
 # A benign sample for one port makes another port's bug tolerated
 
-Ids: verdict-61. Fixed.
+Ids: verdict-61. Partly fixed.
 
 **Who found it.** An independent attack on the sandbox's fixes.
 
@@ -8,8 +8,8 @@ Ids: verdict-61. Fixed.
 
 **Cause.** Since [samples reach every port](only-the-first-listener.md), `build` took each for benign at all of them.
 
-**Fix.** If some port takes a sample unharmed, a port that it crashes teaches nothing, and nor does a later port at which it writes over 8 bytes outside an object. `build` warns of each. Dropping every fault at such ports would bring back the false signatures behind a health port, which takes any bytes.
+**Fix.** If some port takes a sample unharmed, a port that it crashes teaches nothing, and `build` warns of that.
 
-**Cost.** Raw bytes cannot say where they belong. A read or a short write at the wrong port is still tolerated, with a warning, and a legitimate long write at a later port needs a sample that is a transcript.
+**What remains.** Raw bytes cannot say where they belong, so a fault that the wrong port survives is still tolerated, with a warning. Leaving out long writes at later ports was tried, and [signed a benign sample](long-write-behind-a-health-port.md). A sample that is a transcript names its port.
 
-**Test.** `a_benign_sample_excuses_no_damage_at_a_port_that_it_need_not_be_meant_for`.
+**Test.** `a_benign_sample_excuses_all_but_a_crash_behind_a_port_that_takes_any_bytes`. The expected failure is `a_benign_sample_excuses_no_overflow_at_another_port`.

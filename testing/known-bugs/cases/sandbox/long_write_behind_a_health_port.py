@@ -8,7 +8,7 @@ Expected failure: the guard blocks the sample, and the fleet signs it.
 from rig.fleet import LabFleet
 from rig.program import cordon
 from rig.servers import Server, command_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 SOURCE = r"""
 void do_name(const char *text) {
@@ -60,7 +60,7 @@ def guarding_host(main_port):
     return host
 
 
-@open_bug("verdict-114")
+@fixed_bug("verdict-114")
 def case():
     assert guarding_host(0).verdict(SAMPLE, report=True)["verdict"] == "allow"
     host = guarding_host(1)

@@ -8,7 +8,7 @@ Expected failure: the guard blocks the request, and the fleet signs it.
 from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.servers import Server, command_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 SOURCE = r"""
 #include <stdio.h>
@@ -29,7 +29,7 @@ void do_name(const char *text) {
 ATTACK = b"name " + b"A" * 40
 
 
-@open_bug("verdict-111")
+@fixed_bug("verdict-111")
 def case():
     (data := WORK / "data").mkdir()
     for shard in range(32):

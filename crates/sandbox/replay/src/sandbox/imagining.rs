@@ -123,11 +123,15 @@ impl Inquiry<'_> {
             return Ok(Vec::new());
         }
         let (files, again) = self.play_providing(&missed, |_, lack| lack >= least, false)?;
-        faults.retain(|it| !self.has(again.as_ref(), *it));
         let files = borrowed(&files);
-        // A changed input may lead to another file that every machine has. Its fault then shows nothing.
-        let is_renamed = |path: &&str| files.iter().any(|it| it.len() == path.len());
+        // If the rounds ran out, the last replay has missed yet another file, and its faults show nothing.
+        let has_all =
+            |it: &Outcome| at_least(&it.heard.lacks, least).iter().all(|it| files.contains(it));
+        let again = again.filter(has_all);
+        faults.retain(|it| !self.has(again.as_ref(), *it));
         for renaming in renamings(self.transcript, &missed) {
+            // A changed input may lead to another file that every machine has. Its fault then shows nothing.
+            let is_renamed = |path: &&str| files.iter().any(|it| renaming.turns(it, path));
             let play = |places| self.play(self.snapshot, &renaming.of_first(places), &files);
             // A later copy of the name may be a part of the attack, so this seeks the fewest changes that will do.
             let (mut too_few, mut enough, mut places) = (0, renaming.places(), renaming.places());

@@ -1,6 +1,6 @@
 //! Changes an input so that it names other files.
 //!
-//! A client that chose any part of a path can choose one that no machine has, so a fault on that path is real. The
+//! A client that spelt out a part of a path can choose one that no machine has, so a fault on that path is real. The
 //! changes here are only guesses at which bytes those were. A replay shows whether one was right.
 
 use std::collections::BTreeSet;
@@ -11,6 +11,7 @@ use cordon_native::{Event, Transcript};
 /// How many of a path's words are tried, from its end.
 const WORDS_MAX: usize = 6;
 /// A server may join its own letters to the client's, so each end of a word is also sought by itself.
+/// No shorter word is sought, since a machine may well have a file for every letter.
 const END_BYTES: usize = 3;
 /// The most copies of one part that are changed in one event.
 const PLACES_MAX: usize = 4096;
@@ -18,6 +19,7 @@ const PLACES_MAX: usize = 4096;
 /// The places at which an input has a part of some path.
 pub struct Renaming<'a> {
     transcript: &'a Transcript,
+    sought: BTreeSet<&'a [u8]>,
     /// Each is an event's position, and an offset in its bytes.
     places: BTreeSet<(usize, usize)>,
 }
@@ -27,26 +29,23 @@ pub fn renamings<'a>(
     transcript: &'a Transcript,
     paths: &'a [&str],
 ) -> impl Iterator<Item = Renaming<'a>> {
-    let mut parts: Vec<_> = paths.iter().map(|it| parts_of(it.as_bytes())).collect();
+    let parts: Vec<_> = paths.iter().map(|it| parts_of(it.as_bytes())).collect();
     let ranks = parts.iter().map(Vec::len).max().unwrap_or(0);
-    // A server may decode or hash the name, so the input's longest word is the last guess.
-    parts.push([vec![&[][..]; ranks], vec![longest_word(transcript)]].concat());
     let mut tried = Vec::new();
-    (0..=ranks).filter_map(move |rank| {
+    (0..ranks).filter_map(move |rank| {
         let sought = BTreeSet::from_iter(
-            parts.iter().filter_map(|it| it.get(rank)).filter(|it| !it.is_empty()),
+            parts.iter().filter_map(|it| it.get(rank).copied()).filter(|it| !it.is_empty()),
         );
         let mut places = BTreeSet::new();
         for (position, event) in transcript.events.iter().enumerate() {
             let bytes = bytes_of(event);
-            let offsets = sought
-                .iter()
-                .flat_map(|it| memchr::memmem::find_iter(bytes, **it).take(PLACES_MAX));
+            let offsets =
+                sought.iter().flat_map(|it| memchr::memmem::find_iter(bytes, *it).take(PLACES_MAX));
             places.extend(offsets.map(|at| (position, at)));
         }
         (!tried.contains(&places)).then(|| {
             tried.push(places.clone());
-            Renaming { transcript, places }
+            Renaming { transcript, sought, places }
         })
     })
 }
@@ -55,16 +54,13 @@ fn bytes_of(event: &Event) -> &[u8] {
     if let Event::Data { bytes, .. } | Event::Datagram { bytes, .. } = event { bytes } else { &[] }
 }
 
-fn longest_word(transcript: &Transcript) -> &[u8] {
-    let words = transcript
-        .events
-        .iter()
-        .flat_map(|it| bytes_of(it).split(|it| !it.is_ascii_alphanumeric()));
-    words.max_by_key(|it| it.len()).unwrap_or_default()
+fn other_letter(letter: u8) -> u8 {
+    if letter == b'q' { b'z' } else { b'q' }
 }
 
 fn parts_of(path: &[u8]) -> Vec<&[u8]> {
-    let words = path.rsplit(u8::is_ascii_punctuation).filter(|it| !it.is_empty()).take(WORDS_MAX);
+    let words =
+        path.rsplit(u8::is_ascii_punctuation).filter(|it| it.len() >= END_BYTES).take(WORDS_MAX);
     let ends =
         words.clone().flat_map(|it| [it.rchunks(END_BYTES).next(), it.chunks(END_BYTES).next()]);
     path.rsplit(|it| *it == b'/').take(1).chain(words).chain(ends.flatten()).collect()
@@ -73,6 +69,16 @@ fn parts_of(path: &[u8]) -> Vec<&[u8]> {
 impl Renaming<'_> {
     pub fn places(&self) -> usize {
         self.places.len()
+    }
+
+    /// Whether the paths differ in nothing but the very letters that this puts into the input.
+    pub fn turns(&self, old: &str, new: &str) -> bool {
+        let (old, new) = (old.as_bytes(), new.as_bytes());
+        let is_ours = |at: usize| {
+            new[at] == other_letter(old[at])
+                && self.sought.iter().any(|it| old[at..].starts_with(it))
+        };
+        old.len() == new.len() && (0..old.len()).all(|at| old[at] == new[at] || is_ours(at))
     }
 
     /// The input with a letter changed at each of its first `count` places.
@@ -85,7 +91,7 @@ impl Renaming<'_> {
             {
                 let mut copy = bytes.to_vec();
                 for &&(_, at) in places {
-                    copy[at] = if copy[at] == b'q' { b'z' } else { b'q' };
+                    copy[at] = other_letter(copy[at]);
                 }
                 *bytes = Bytes::from(copy);
             }

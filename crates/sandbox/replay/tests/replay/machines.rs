@@ -54,9 +54,7 @@ fn a_request_that_turns_back_for_want_of_a_file_or_folder_is_not_clean() {
 #[test]
 fn a_fault_for_want_of_a_file_is_real_if_the_client_chose_any_part_of_the_path() {
     let server = Running::shaped("epoll");
-    for exploit in
-        ["mail ada", "plan ada", "session 51ac07", "cached lovelace", "/var/mail/ada.box\nmail ada"]
-    {
+    for exploit in ["mail ada", "plan ada", "session 51ac07", "/var/mail/ada.box\nmail ada"] {
         assert!(server.trips(exploit), "{exploit}");
     }
 }
@@ -137,6 +135,35 @@ mod known_bugs {
     use std::os::unix::fs::FileExt;
 
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "verdict-60: the exploit is no fault")]
+    fn a_fault_is_real_if_the_missing_path_is_computed_from_the_clients_name() {
+        let server = Running::shaped("epoll");
+        assert!(server.trips("mail lovelace"));
+        let verdict = server.request("cached lovelace");
+        assert!(server.functions(&verdict) == ["overflow"], "verdict-60: the exploit is no fault");
+    }
+
+    #[test]
+    #[should_panic(expected = "verdict-70: the exploit is no fault")]
+    fn an_endless_row_of_missing_files_hides_no_real_fault() {
+        let server = Running::shaped("epoll");
+        assert!(server.trips("unconfigured 0\nboom"));
+        let verdict = server.request("count-pages\nboom");
+        assert!(server.functions(&verdict) == ["overflow"], "verdict-70: the exploit is no fault");
+    }
+
+    #[test]
+    #[should_panic(expected = "verdict-61: the overflow is tolerated")]
+    fn a_benign_sample_excuses_no_overflow_at_another_port() {
+        let faults = |sample| {
+            let server = Service::new("port-reader", "").with("benign/a", sample).run();
+            server.functions(&server.request("poke 12"))
+        };
+        assert_eq!(faults("peek 2"), ["over_write"]);
+        assert!(faults("poke 12") == ["over_write"], "verdict-61: the overflow is tolerated");
+    }
 
     #[test]
     #[should_panic(expected = "verdict-66: the recursion is no fault")]

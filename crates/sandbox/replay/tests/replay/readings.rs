@@ -62,13 +62,13 @@ fn a_raw_request_and_a_benign_sample_reach_every_port() {
 }
 
 #[test]
-fn a_benign_sample_excuses_no_damage_at_a_port_that_it_need_not_be_meant_for() {
+fn a_benign_sample_excuses_all_but_a_crash_behind_a_port_that_takes_any_bytes() {
     let service = Service::new("port-reader", "").with("benign/a", "poke 12");
     let built = service.with("benign/b", "crash exit").with("benign/c", "peek 2").build().unwrap();
-    assert_eq!(built.warnings.iter().filter(|it| it.contains("another port")).count(), 2);
+    assert_eq!(built.warnings.iter().filter(|it| it.contains("another port")).count(), 1);
     let server = Running::new(built.bundle);
-    assert_eq!(server.functions(&server.request("poke 12")), ["over_write"]);
-    assert!(!server.trips("peek 2"));
+    assert_eq!(server.functions(&server.request("crash exit")), ["crash"]);
+    assert!(!server.trips("poke 12") && !server.trips("peek 2"));
     assert!(!Service::new("port-thread", "").with("benign/a", "poke 12").run().trips("poke 12"));
 }
 

@@ -302,6 +302,11 @@ static bool lacks_file(const char *before, const char *name, const char *after) 
     return snprintf(path, sizeof path, "%s%s%s", before, name, after), open(path, O_RDONLY) < 0;
 }
 
+static void count_pages(void) {
+    char name[16];
+    for (int it = 0; snprintf(name, sizeof name, "%d", it), !lacks_file("/srv/", name, "");) it++;
+}
+
 /* Each of these is true on a real machine. */
 static bool finds(long which) {
     struct stat status;
@@ -373,6 +378,7 @@ void run_command(char *line) {
     if (!strcmp(line, "crash")) crash(argument);
     if (!strcmp(line, "weigh")) (void)*weights;
     if (!strcmp(line, "unlocked") && !is_locked && !getenv("READ_ONLY")) crash("exit");
+    if (!strcmp(line, "count-pages")) count_pages();
     if (!strcmp(line, "assume")) take_for_granted(number);
     for (int it = strcmp(line, "tidy") ? 0 : getdtablesize(); it > 900; it--) fcntl(it, F_SETFD, FD_CLOEXEC), close(it);
     if (!strcmp(line, "zone")) (void)*zone;

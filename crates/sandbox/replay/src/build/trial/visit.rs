@@ -6,19 +6,15 @@ use std::ops::ControlFlow::{Break, Continue};
 use bytes::Bytes;
 use cordon_native::Fault;
 
-use crate::sandbox::{
-    BENIGN_PROCESSOR, Entrance, Outcome, Snapshot, Stop, each_reading, may_damage,
-};
+use crate::sandbox::{BENIGN_PROCESSOR, Entrance, Outcome, Snapshot, Stop, each_reading};
 
 pub struct Visit {
-    is_at_first_port: bool,
     /// There is one for each reading.
     pub outcomes: Vec<Outcome>,
 }
 
 impl Visit {
     pub fn new(snapshot: &Snapshot, entrance: Entrance, request: &Bytes) -> io::Result<Self> {
-        let (Entrance::Listener { position, .. } | Entrance::Datagrams { position }) = entrance;
         let mut outcomes = Vec::new();
         let end = each_reading(&[entrance], request, |transcript| {
             let outcome =
@@ -27,7 +23,7 @@ impl Visit {
             outcomes.push(outcome);
             Continue(outlook)
         });
-        end.break_value().map_or(Ok(Self { is_at_first_port: position == 0, outcomes }), Err)
+        end.break_value().map_or(Ok(Self { outcomes }), Err)
     }
 
     /// Whether the port takes the sample, and comes to no harm.
@@ -35,15 +31,10 @@ impl Visit {
         self.misfit().is_none() && self.outcomes.iter().any(|it| it.outlook.has_sent)
     }
 
-    /// A fault that suggests that the sample is meant for another port. The first port is usually the main one, so
-    /// only a crash speaks against that.
+    /// A crash, which suggests that the sample is meant for another port. A fault that the server survives does not,
+    /// since the port that takes the sample unharmed may be a health port, which takes any bytes.
     pub fn misfit(&self) -> Option<&Fault> {
-        self.outcomes.iter().find_map(|outcome| {
-            let mut faults = outcome.heard.faults.iter();
-            match outcome.stop {
-                Some(Stop::Faulted) => faults.next_back(),
-                _ => faults.find(|it| !self.is_at_first_port && !it.far && may_damage(it)),
-            }
-        })
+        let mut crashed = self.outcomes.iter().filter(|it| matches!(it.stop, Some(Stop::Faulted)));
+        crashed.find_map(|it| it.heard.faults.last())
     }
 }
