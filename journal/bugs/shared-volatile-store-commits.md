@@ -8,6 +8,6 @@ Ids: undo-101. Open.
 
 **Cause.** A regression from [the fix for equal stores](equal-atomic-store-is-lost.md). An atomic or volatile store to shared memory commits, because another process's equal store cannot be seen.
 
-**Why it is open.** Undoing that fix would lose another process's acknowledged store in silence, which is worse. Not tried: keeping the table of stores in memory that forked workers share.
+**Why it is open.** Undoing that fix would lose another process's acknowledged store in silence, which is worse. Not tried: no commit while an anonymous mapping has seen no fork, or keeping the table of stores in memory that forked workers share.
 
 **Test.** `testing/known-bugs/cases/servers/scoreboard_ends_the_worker.py`, an expected failure.

@@ -68,7 +68,8 @@ fn a_module_may_bring_an_openssl_that_the_program_cannot_see() {
     let host = build("host", Language::C, &["host.c", "-O1"]);
     let module = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-tls-ledger.so");
     let hidden = ["-l:libssl.a", "-l:libcrypto.a", "-Wl,--exclude-libs=ALL"];
-    for flags in [&["-lssl"][..], &hidden, &["-lssl", "-DCOUNTS"]] {
+    let counting = [&hidden[..], &["-DCOUNTS"]].concat();
+    for flags in [&["-lssl"][..], &hidden, &["-lssl", "-DCOUNTS"], &counting] {
         compile(
             Language::C,
             &[&["ledger.c", "-O1", "-DTLS", "-fPIC", "-shared", "-o", module], flags].concat(),
@@ -100,6 +101,9 @@ fn attack_under_tls(mut server: Server) {
     assert_eq!(exchange("ok-overrun"), "ok\n");
     assert_eq!(server.contained(), How::Rewound);
     assert!(exchange("add get").starts_with(&state(1)));
+    // A store that follows a reply may be acknowledged work, which no rewind may undo.
+    assert_eq!(exchange("ok\nadd overrun"), "ok\n");
+    assert_eq!(server.contained(), How::WorkerEnded);
 }
 
 #[test]
