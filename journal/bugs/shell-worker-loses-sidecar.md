@@ -8,6 +8,6 @@ Ids: clients-80, clients-81. Fixed.
 
 **Cause.** Nothing told it from [a job that has outlived its server](job-becomes-a-server.md).
 
-**Fix.** A guest that has bound a socket or accepted a client replaces a lost sidecar, and is a server from then on. A job that binds a socket counts too.
+**Fix.** A guest that has bound a datagram port or accepted a client replaces a lost sidecar, and is a server from then on.
 
 **Test.** [`shell_worker_loses_sidecar.py`](../../testing/known-bugs/cases/arming/shell_worker_loses_sidecar.py) and [`successor_behind_a_shell.py`](../../testing/known-bugs/cases/arming/successor_behind_a_shell.py).

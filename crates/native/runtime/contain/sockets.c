@@ -2,6 +2,7 @@
  * dormant too, because a connection may outlive that. Each costs a few stores beside a system call. */
 #include <errno.h>
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <stdarg.h>
 #include <unistd.h>
 
@@ -38,9 +39,9 @@ static struct descriptor *change_role(int descriptor, enum role role) {
 }
 
 WRAPPER int bind(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t bytes) {
-    cordon_live_serves = true;
     int result = NEXT(bind)(descriptor, address, bytes);
     if (result || !is_network(address.__sockaddr__->sa_family) || cordon_socket_option(descriptor, SO_TYPE) != SOCK_DGRAM) return result;
+    if (address.__sockaddr_in__->sin_port) cordon_live_serves = true;
     struct descriptor *entry = change_role(descriptor, ROLE_DATAGRAM);
     if (entry) entry->listener = __atomic_fetch_add(&datagram_sockets, 1, __ATOMIC_RELAXED) % CORDON_UNBOUND;
     return result;

@@ -116,7 +116,7 @@ extern __thread uint32_t cordon_origin;
 
 enum cordon_decision { CORDON_PROCEED, CORDON_STOP };
 
-/* Whether the program has bound a socket, or tried to accept a client. */
+/* Whether the program has bound a datagram socket to a port of its choice, or tried to accept a client. */
 extern bool cordon_live_serves;
 /* Runs once, before the program's constructors. */
 void cordon_live_start(void);
