@@ -11,17 +11,23 @@ void *SSL_get_ciphers(const void *tls);
 void *SSL_SESSION_new(void);
 int SSL_SESSION_set_cipher(void *session, const void *cipher);
 void *d2i_X509(void **reused, const uint8_t **bytes, long length);
+void *X509_new(void), *SSL_get_certificate(const void *tls);
 int X509_up_ref(void *certificate);
 void *OPENSSL_sk_new_null(void);
 int OPENSSL_sk_push(void *list, const void *item);
 void *OPENSSL_sk_value(const void *list, int index);
 
 typedef int name_callback(void *tls, int *alert, void *argument);
+typedef int certificate_callback(void *tls, void *argument);
 typedef int protocol_callback(void *tls, const uint8_t **chosen, uint8_t *length, const uint8_t *offer, unsigned size, void *argument);
 
 /* OpenSSL has no way to ask a context for its callbacks. */
 static struct callbacks {
     const void *context;
+    name_callback *on_hello;
+    void *hello_argument;
+    certificate_callback *on_certificate;
+    void *certificate_argument;
     name_callback *on_name;
     void *name_argument;
     protocol_callback *on_protocol;
@@ -57,18 +63,38 @@ EXPORTED void SSL_CTX_set_alpn_select_cb(void *context, protocol_callback *callb
     REAL(SSL_CTX_set_alpn_select_cb)(context, callback, argument);
 }
 
+EXPORTED void SSL_CTX_set_client_hello_cb(void *context, name_callback *callback, void *argument) {
+    struct callbacks *callbacks = callbacks_of(context);
+    callbacks->on_hello = callback, callbacks->hello_argument = argument;
+    REAL(SSL_CTX_set_client_hello_cb)(context, callback, argument);
+}
+
+EXPORTED void SSL_CTX_set_cert_cb(void *context, certificate_callback *callback, void *argument) {
+    struct callbacks *callbacks = callbacks_of(context);
+    callbacks->on_certificate = callback, callbacks->certificate_argument = argument;
+    REAL(SSL_CTX_set_cert_cb)(context, callback, argument);
+}
+
+/* OpenSSL makes these calls for every client, even one that names no server. The first and the last may look for the
+ * name in the client's hello, which a replay lacks, so their refusal counts only if there is no name. */
+static bool is_welcome(void *tls, bool has_name) {
+    const struct callbacks *server = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
+    if (server->on_hello && server->on_hello(tls, &(int){0}, server->hello_argument) != 1 && !has_name) return false;
+    const struct callbacks *chosen = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
+    if (chosen->on_name) server = chosen;
+    if (server->on_name && server->on_name(tls, &(int){0}, server->name_argument) == CALLBACK_FATAL) return false;
+    server = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
+    return !server->on_certificate || server->on_certificate(tls, server->certificate_argument) == 1 || has_name;
+}
+
 /* A note may be a liar's, so the replay ends if no real handshake could have led to it. */
 void imitate_handshake(void *tls, struct virtual_socket *connection) {
     const struct bytes name = note_of(connection, CORDON_NOTE_SERVER_NAME);
     const struct bytes protocol = note_of(connection, CORDON_NOTE_PROTOCOL);
     struct bytes certificate = note_of(connection, CORDON_NOTE_CERTIFICATE);
     if (name.length > NAME_BYTES_MAX || protocol.length > NAME_BYTES_MAX) give_up("imitate a TLS handshake");
-    if (name.length) {
-        connection->tls.name = strndup((const char *)name.start, name.length);
-        const struct callbacks *server = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
-        if (server->on_name && server->on_name(tls, &(int){0}, server->name_argument) == CALLBACK_FATAL)
-            give_up("agree on a TLS server's name");
-    }
+    if (name.length) connection->tls.name = strndup((const char *)name.start, name.length);
+    if (!connection->dialled && !is_welcome(tls, name.length)) give_up("agree on a TLS server's name");
     if (protocol.length) {
         uint8_t offer[1 + NAME_BYTES_MAX] = {protocol.length};
         memcpy(offer + 1, protocol.start, protocol.length);
@@ -99,11 +125,14 @@ EXPORTED void SSL_get0_alpn_selected(const void *tls, const uint8_t **name, unsi
     *name = protocol.start, *length = protocol.length;
 }
 
-/* A server that demands a certificate may take one for granted, and so may a back end's client. */
+/* A server that demands a certificate may take one for granted, and so may a back end's client. So a fault
+ * that follows a missing one counts only if it also comes with a stand-in. */
 static void *certificate_of(const void *tls, const struct virtual_socket *connection) {
     const bool is_demanded = (REAL(SSL_get_verify_mode)(tls) & DEMANDS_CERTIFICATE) == DEMANDS_CERTIFICATE;
-    if (!connection->tls.certificate && (is_demanded || connection->dialled)) give_up("show a peer's certificate");
-    return connection->tls.certificate;
+    const bool is_missing = !connection->tls.certificate && (is_demanded || connection->dialled);
+    if (!is_missing || !may_refuse()) return connection->tls.certificate;
+    void *own = REAL(SSL_get_certificate)(tls);
+    return own ? own : REAL(X509_new)();
 }
 
 EXPORTED void *SSL_get0_peer_certificate(const void *tls) {

@@ -11,6 +11,8 @@ use memchr::memmem;
 const HEADERS: [&str; 3] = ["PRIVATE KEY-----", "PRIVATE KEY BLOCK-----", "<InverseQ>"];
 /// Quotes, indentation and lines such as `Proc-Type` may put this much between a header and the digits.
 const PREAMBLE_BYTES_MAX: usize = 320;
+/// Comments may put this much before a key that is in plain lines.
+const BLOCK_BYTES_MAX: usize = 64 << 10;
 const LINE_DIGITS_MIN: usize = 32;
 /// The length in base64 of the shortest key in DER form.
 const KEY_DIGITS_MIN: usize = 64;
@@ -33,6 +35,7 @@ pub fn is_fleet_secret(source: &Path, bytes: &[u8]) -> bool {
     }
     text.len() == 64
         && text.iter().all(u8::is_ascii_hexdigit)
+        && source.extension().is_none_or(|it| it != "sha256")
         && (source.extension().is_some_and(|it| it == "key")
             || source.metadata().is_ok_and(|it| it.mode() & 0o004 == 0))
 }
@@ -52,10 +55,16 @@ fn runs_of_base64(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
 /// A program that merely parses keys has the headers too, but no line of a key follows them there.
 fn has_headed_key(bytes: &[u8]) -> bool {
     let has_digits = |rest: &[u8]| {
-        let near = &rest[..rest.len().min(PREAMBLE_BYTES_MAX)];
+        let near = &rest[..rest.len().min(BLOCK_BYTES_MAX)];
         let ends = [memmem::find(near, b"-----"), memchr::memchr(0, near)];
         let end = ends.into_iter().flatten().min().unwrap_or(near.len());
-        runs_of_base64(&near[..end]).any(|run| run.len() >= LINE_DIGITS_MIN)
+        // A long path or URL is such a run too, but seldom has capitals.
+        let is_key =
+            |run: &[u8]| run.len() >= LINE_DIGITS_MIN && run.iter().any(u8::is_ascii_uppercase);
+        let lines = near[..end].split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii);
+        let plain = lines.filter(|line| runs_of_base64(line).nth(1).is_none()).map(<[u8]>::len);
+        runs_of_base64(&near[..end.min(PREAMBLE_BYTES_MAX)]).any(is_key)
+            || (near[end..].starts_with(b"-----END") && plain.sum::<usize>() >= KEY_DIGITS_MIN)
     };
     HEADERS.iter().any(|header| {
         memmem::find_iter(bytes, header).any(|at| has_digits(&bytes[at + header.len()..]))

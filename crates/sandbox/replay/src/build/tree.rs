@@ -112,7 +112,8 @@ impl<'a> Tree<'a> {
         let real = source.canonicalize().map_err(Error::file(source))?;
         let listed = self.config.files.values().chain(&self.config.throwaway_keys);
         let mut roots = listed.filter_map(|it| self.folder.join(it).canonicalize().ok());
-        if real.starts_with(self.folder) || roots.any(|root| real.starts_with(root)) {
+        let is_shown = real.starts_with(self.folder) && self.is_in_plain_view(source);
+        if is_shown || roots.any(|root| real.starts_with(root)) {
             return Ok(true);
         }
         let place = absolute(self.folder, path)?;
@@ -120,7 +121,10 @@ impl<'a> Tree<'a> {
         if self.config.files.keys().any(is_here) {
             return Ok(false);
         }
-        let problem = format!("it is a link to {}, outside the folder. {UNLISTED}", real.display());
+        let problem = format!(
+            "it is a link to {}, which is hidden or outside the folder. {UNLISTED}",
+            real.display()
+        );
         Err(Error::service(source, problem))
     }
 

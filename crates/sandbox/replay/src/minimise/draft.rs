@@ -1,6 +1,6 @@
 //! A recording, with whose each event is, from which any choice of events can be made into a transcript.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cordon_native::{Clock, Event, Transcript};
 
@@ -123,12 +123,18 @@ impl Draft {
     }
 
     pub fn set_manner(&mut self, manner: Manner) {
+        self.set_manner_between(manner, &BTreeSet::new());
+    }
+
+    /// No read in `answered` is joined to the next.
+    pub fn set_manner_between(&mut self, manner: Manner, answered: &BTreeSet<usize>) {
         self.is_ticking = manner == Manner::Ticking;
         for events in self.by_owner.values() {
             let length = |at: usize| self.input(at).map(bytes::Bytes::len);
             let longest = events.iter().filter_map(|at| length(*at)).max();
             let is_joined = |pair: &[usize]| match manner {
                 _ if self.is_pause(pair[0]) && self.is_pause(pair[1]) => true,
+                _ if answered.contains(&pair[0]) => false,
                 Manner::AsRead | Manner::Ticking => false,
                 Manner::FullReadsJoined if length(pair[0]) != longest => false,
                 _ => self.runs_on(pair[0], pair[1]),

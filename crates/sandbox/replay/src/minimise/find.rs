@@ -22,6 +22,8 @@ const FEW_CLIENTS: usize = 4;
 const GREETING_READS_MAX: usize = 4;
 /// How many events a set of clients may lose because the budget ran out at them.
 const COSTLY_EVENTS_MAX: usize = 2;
+/// The most joined events that are replayed one by one, to learn where their requests end.
+const PARTED_EVENTS_MAX: usize = 4096;
 
 type Found = Result<Option<Kept>, GaveUp>;
 
@@ -132,11 +134,27 @@ impl Search<'_> {
                 && let Trial::Reproduced(last) = self.play(&transcript, &positions)?
             {
                 kept.retain(|at| *at <= last);
+                if matches!(manner, Manner::FullReadsJoined | Manner::Joined) {
+                    self.part_requests(&kept, manner)?;
+                }
                 return Ok(Some(kept));
             }
         }
         self.draft.set_manner(Manner::AsRead);
         Ok(None)
+    }
+
+    /// Joined reads may span several clients' requests, which can be dropped only if their ends are known.
+    fn part_requests(&mut self, kept: &[usize], manner: Manner) -> Result<(), GaveUp> {
+        self.draft.set_manner(Manner::AsRead);
+        if kept.len() <= PARTED_EVENTS_MAX && self.reproduces(kept)? {
+            self.draft.set_manner_between(manner, &self.answered);
+            if self.reproduces(kept)? {
+                return Ok(());
+            }
+        }
+        self.draft.set_manner(manner);
+        Ok(())
     }
 
     fn find_company(&mut self, recent: &[Owner], reach: Reach) -> Found {

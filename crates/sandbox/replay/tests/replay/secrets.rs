@@ -24,6 +24,8 @@ fn a_private_key_is_refused_in_each_usual_form_and_in_a_library() {
     output_of(make, &outside);
     for form in [
         r#"sed 's/.*/  "&\\n"/' key"#,
+        r"sed '/-----/!s/.\{16\}/&\n/g' key",
+        "head -1 key; yes 'Comment: made up' | head -30; tail -n +2 key",
         "printf 'tls.key: '; base64 -w0 key",
         "(printf a; cat cert key) | base64",
         "openssl pkey -in key -outform der | base64",
@@ -37,6 +39,9 @@ fn a_private_key_is_refused_in_each_usual_form_and_in_a_library() {
     }
     let public = output_of("openssl x509 -in cert -outform der; cat cert; base64 cert", &outside);
     Service::new("epoll", "").with("tls", public).build().unwrap();
+
+    let prose = "-----BEGIN PRIVATE KEY-----\nroot = /var/lib/harborline/storage/objects\n";
+    Service::new("epoll", "").with("notes", prose).build().unwrap();
 
     let key = fs::read_to_string(outside.path().join("key")).unwrap();
     let library = outside.path().join("libkey.so").display().to_string();
@@ -75,6 +80,10 @@ fn an_outside_or_hidden_file_is_packed_only_if_it_is_listed() {
         let listed = service(&format!("files = {{ '{path}' = 'page' }}"));
         assert!(listed.run().trips(&format!("exists {path}")));
     }
+
+    let hidden = Service::new("epoll", "").with(".env", "");
+    symlink(".env", hidden.path().join("settings")).unwrap();
+    assert_refused(&hidden, "settings: it is a link");
 
     let linked = |files| {
         let service = Service::new("epoll", files).with("samples/row", "");

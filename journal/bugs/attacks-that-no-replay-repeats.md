@@ -1,0 +1,13 @@
+# Some attacks cannot be replayed
+
+Ids: K7. Open.
+
+**Found by** a review of the journal and the manual.
+
+**How it showed.** An attack gets no signature if it first uses up a replay's processor time, or needs a race, a static OpenSSL, memory BIOs, input before `STARTTLS` or a wide stream.
+
+**Cause.** A replay has a budget and one order of threads, and the recorder does not follow those ways to read.
+
+**Fix.** None was tried.
+
+**Test.** `recordings/costly_attack.py` in `testing/known-bugs/cases` shows the first. The others have no test.

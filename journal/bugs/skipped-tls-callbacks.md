@@ -1,0 +1,13 @@
+# A replay skips a handshake's callbacks
+
+Ids: verdict-93. Fixed.
+
+**Found by** an independent attack on the fixes to recordings and builds.
+
+**How it showed.** A server set a connection's state in its callback for the name, the hello or the certificate. A harmless `check` crashed the replay, and was signed.
+
+**Cause.** The first was called only with a recorded name, and the others never.
+
+**Fix.** All three are called for every client. A replay has no hello to show them, so if one refuses a client with no recorded name, the replay gives no verdict. With a name, only the name's callback can refuse.
+
+**Test.** None in the project yet. The finder's scripts pass.
