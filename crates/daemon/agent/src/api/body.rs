@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use crate::guard::body::Body;
 use crate::limits::{CHECK_QUEUE_TIMEOUT, LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
@@ -27,8 +27,9 @@ pub(crate) async fn read_body(
     stalls: impl Future<Output = ()>,
 ) -> Result<Option<(Body, Option<Room>)>> {
     let (mut kept, mut bytes, mut room) = (Some(Vec::new()), 0, None);
-    let (mut stalls, mut deadline) = (pin!(stalls), None);
-    let declared = body.size_hint().lower().min(bytes_max as u64) as usize;
+    let mut stalls = pin!(stalls);
+    // A body takes all that it may need at once, since those that wait while holding a part can deadlock.
+    let needed = body.size_hint().upper().unwrap_or(u64::MAX).min(bytes_max as u64) as u32;
     loop {
         let frame = match room {
             Some(_) => timeout(LARGE_BODY_STALL_TIMEOUT, body.frame()).await?,
@@ -44,31 +45,14 @@ pub(crate) async fn read_body(
         bytes += data.len();
         if bytes > bytes_max {
             (kept, room) = (None, None);
-        } else if bytes > SMALL_BODY_BYTES_MAX && kept.is_some() {
-            let deadline = *deadline.get_or_insert_with(|| Instant::now() + CHECK_QUEUE_TIMEOUT);
-            room = enlarge(room, bytes.max(declared), memory, deadline).await;
+        } else if bytes > SMALL_BODY_BYTES_MAX && kept.is_some() && room.is_none() {
+            let taken = timeout(CHECK_QUEUE_TIMEOUT, memory.clone().acquire_many_owned(needed));
+            room = taken.await.ok().and_then(Result::ok);
             kept = kept.filter(|_| room.is_some());
         }
         kept.iter_mut().for_each(|kept| kept.extend_from_slice(&data));
     }
+    let room = room.and_then(|mut room: Room| room.split(bytes));
     let dropped = (bytes > bytes_max).then_some(Body::Dropped { bytes });
     Ok(dropped.or(kept.map(|kept| Body::Whole(kept.into()))).map(|body| (body, room)))
-}
-
-/// Returns room for `bytes` in all, unless that would mean waiting beyond `deadline`.
-async fn enlarge(
-    room: Option<Room>,
-    bytes: usize,
-    memory: &Arc<Semaphore>,
-    deadline: Instant,
-) -> Option<Room> {
-    let lacking = bytes.saturating_sub(room.as_ref().map_or(0, Room::num_permits)) as u32;
-    let mut more = match memory.clone().try_acquire_many_owned(lacking) {
-        Ok(more) => more,
-        Err(_) => {
-            timeout_at(deadline, memory.clone().acquire_many_owned(lacking)).await.ok()?.ok()?
-        }
-    };
-    room.into_iter().for_each(|room| more.merge(room));
-    Some(more)
 }
