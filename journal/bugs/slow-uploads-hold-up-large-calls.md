@@ -4,6 +4,8 @@ Ids: clients-8. Fixed.
 
 **Found by** an independent test of the clients.
 
+**Still open.** [Four slow uploads that declare 16 MiB keep out every large check](slow-uploads-reserve-all-memory.md) (stress-33).
+
 **How it showed.** Beside four uploads at 9 KB a second, a check or a detection of 297 KB got no answer in 20 s.
 
 **Cause.** A large body held one of four turns while it was being read, and the wait for a turn had no limit.

@@ -1,0 +1,11 @@
+# Four slow uploads that declare 16 MiB keep out every large check
+
+Ids: stress-33. Open.
+
+**Found by** an independent test of [the fix for slow uploads](slow-uploads-hold-up-large-calls.md), which left this out.
+
+**How it shows.** Four uploads each declare 16 MiB, send 300 KB, and go on with a byte a second. A confirmed exploit padded to 297 KB was then `unchecked` and `busy` on an idle host, in 12 checks of 12. If they declare 1 MiB, it is blocked. Version 0.2.0 gives no answer at all.
+
+**Cause, from reading the code.** `api/body.rs` reserves memory for what a body declares, not for what has arrived, and an upload has no deadline as a whole. Reserving only what has arrived is not enough, since bodies that each hold a part of the memory then wait for each other (stress-30).
+
+**Test.** `testing/known-bugs/run stress-33` is an expected failure.
