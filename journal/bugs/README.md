@@ -8,28 +8,124 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | Ids | Bug |
 |---|---|
 | agent-37 | [A fault that only the sandbox's guess causes could get a signature](guesses-that-are-signed.md) |
+| agent-38, K40 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
+| cc-7, cc-5 | [Stack arrays in coroutines lost their bounds](arrays-in-coroutines.md) |
+| cc-8 | [Five ordinary ways to execute a worker left it unarmed](executed-worker-is-unarmed.md) |
+| cc-13 | [The heap had limits that no document gave](hidden-limits-of-the-heap.md) |
+| cc-31 | [`fread` on an unbuffered connection reads a byte at a time](unbuffered-connection-is-read-bytewise.md) |
+| cc-34 | [Room for armed arrays tripped a server's own guard of depth](rooms-trip-a-stack-guard.md) |
+| cc-35 | [Small differences from a plain build](small-differences-while-dormant.md) |
+| cc-37 | [A large `main` is never armed while it runs](large-main-is-never-armed.md) |
+| cc-42, public-3, cc-25 | [One bug had two names, or two had one](names-that-depend-on-the-build.md) |
+| cc-45 | [Slips that the C library forgives corrupted a dormant server's data](less-room-than-the-c-library.md) |
+| cc-46 | [One tolerated copy into a `std::string` excuses all the others](tolerated-copy-excuses-others.md) |
+| cc-47 | [A listed arena that is saved whole loses its data](listed-arena-lacks-its-data.md) |
+| cc-49 | [`--gc-sections` drops no function](unused-functions-stay-linked.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
+| clients-5, K25 | [Attacks that were stopped while the agent was down are lost if the server restarts](counts-end-with-their-server.md) |
+| clients-16 | [Only 40 bugs of a host were counted](only-forty-tallies.md) |
+| clients-21 | [Two restarts of a cut-off agent hide its attacks](attacks-between-restarts.md) |
+| clients-29 | [A record of an attack names a later entry, and another build's line](record-names-later-entry.md) |
+| clients-41 | [A burst of checks makes a host skip its samples](burst-skips-samples.md) |
+| clients-62, clients-63, clients-71, clients-28 | [A server that restarted itself through a shell came back unarmed](restart-through-a-shell.md) |
+| clients-65, clients-68 | [A detector counts as protection although its worker can detect nothing](detector-with-useless-worker.md) |
+| clients-67 | [Attacks lose their client if a server and its sidecar are of different versions](mixed-versions-name-no-client.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
 | contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | contain-6 | [An attack drops the last client of a batch](bystander-of-a-batch.md) |
+| contain-8, K2, undo-50, undo-70, undo-71, undo-77, undo-81, undo-82 | [Failing a reply that has arrived undoes the work that followed it](sent-reply-is-failed.md) |
+| contain-10, K3 | [A stopped use after free that runs on is steered by the freed bytes](freed-block-steers-a-request.md) |
+| contain-11, K4 | [A stopped overrun with no known client is served](unowned-attack-is-served.md) |
+| contain-12, K11 | [A stored attack drops the clients that trip it](stored-attack-drops-its-reader.md) |
+| core-3 | [Substitutes gave one datacenter over f seats](crowded-datacenter.md) |
+| core-7 | [On a hung disk, a revocation stopped the agent's engine](lift-on-a-hung-disk.md) |
+| core-12 | [A full disk and a slow clock together cut a host off](full-disk-and-slow-clock.md) |
+| core-20 | [If only pruned hosts survive, an operator with no cache can give no command](only-pruned-hosts-survive.md) |
+| core-31 | [Giving a datacenter its seats back uses up a term's substitutes](balancing-spends-substitutes.md) |
+| core-32 | [A kept exploit lost its bug when it was cut to fit a lower limit](cut-that-lost-the-bug.md) |
+| K2, contain-9 | [A rewind undoes a store that another thread has read with no lock](unlocked-store-is-undone.md) |
+| K5, K8, K9, K10, K20, K21 | [Some variants lie outside what a signature arms](variants-that-a-signature-misses.md) |
+| K6 | [An attacker can keep its attack from being signed](pushed-out-of-the-recording.md) |
+| K7 | [Some attacks cannot be replayed](attacks-that-no-replay-repeats.md) |
+| K12 | [`check` vouches for a request that depends on a server's state](check-lacks-server-state.md) |
+| K14, K13 | [An input that takes over its replay can forge its verdict](replay-taken-over.md) |
+| K15, K22 | [A legitimate request can trip a real fault, or need more stack when armed](real-faults-in-legitimate-requests.md) |
+| K16 | [A server can start with an old table](table-saved-late.md) |
+| K23 | [A member that cannot reproduce some evidence is copying for ever](copying-for-ever.md) |
+| K24 | [A detection that is kept just before its host leaves is lost](kept-by-a-host-that-leaves.md) |
+| K26 | [A submission can take 16 s to resume](submission-is-slow-to-resume.md) |
+| K27 | [Liars with thousands of real bugs can pause confirmation](liars-fill-the-pool.md) |
+| K28 | [Among 40,000 real hosts, some outbreaks were late under all faults at once](late-among-forty-thousand.md) |
+| K29 | [A handover waits while over f nominees are down](handover-waits-for-dead-nominees.md) |
+| K30 | [A lying host can get an exploit, with the customers' data in it](any-host-may-see-an-exploit.md) |
+| K31 | [An attacker who silences the drawn hosts stops rotation](draws-can-be-silenced.md) |
+| K32 | [No attack is stopped during the move from 0.1.0](gap-in-the-move-from-the-first-version.md) |
+| K33 | [A damaged byte in an unpacked build lasts until a reboot](rotten-bit-in-unpacked-build.md) |
+| K34 | [The status misses an ordinary host's failing disk, and two approvals can share an entry](status-misses-a-failing-disk.md) |
+| K35 | [An old pulse gives a lease if the members' clocks have gained](old-pulse-after-clocks-gain.md) |
+| K36 | [The loss of over f disks can fork the log, or strand a confirmed signature](beyond-f-lost-disks.md) |
+| K37 | [`host leave --now` of a correct member stops a committee that has f traitors](expulsion-among-traitors.md) |
+| lab-2 | [The lab says that a covered bug was never confirmed](lab-misses-covered-bug.md) |
+| liars-2, K1 | [One lying host can leave a service without a detector](forged-beacon.md) |
+| liars-5 | [One lying host can make many servers detectors](forged-withdrawal.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
 | network-6 | [Liars' candidates go ahead of a real outbreak](liars-candidates-go-first.md) |
 | network-7 | [Silent hosts delayed or stopped an attack that f+1 correct hosts had reported](silent-witnesses.md) |
+| network-13, K38 | [2f+1 members that keep their term keys can later make a host with an old disk ready](kept-term-keys.md) |
+| network-14, K41 | [A restarted host accepted a datagram twice if its sender's clock was ahead](datagram-from-a-fast-clock.md) |
 | network-31 | [A member that restarted was never ready while nearly all ordinary hosts were down](member-waits-for-ordinary-hosts.md) |
 | network-42 | [A lone detector whose aggregators lie has no time for a second delay](lying-aggregators-and-more.md) |
 | network-44 | [A host can copy a liar's evidence of 0.1.0](liars-old-evidence.md) |
-| outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md), and [starved members nearly stop confirming](starved-members.md) |
+| outside-7 | [A new outbreak waits behind the backlog of a partition that has healed](outbreak-behind-backlog.md) |
+| outside-7 | [Members that get too little processor time nearly stop confirming](starved-members.md) |
 | outside-9, crowded-1 | [Hosts that share a core take far more than 5 s to catch up on 10,000 signatures](crowded-catch-up.md) |
 | outside-13 | [On saturated cores, a backlog of true bugs makes connected hosts call themselves isolated](backlog-isolates-hosts.md) |
 | outside-20 | [An exploit of megabytes that cannot be trimmed misses the deadlines](large-exploit-is-late.md) |
 | outside-23 | [Thirty bugs at once overload a crowded fleet, and it does not recover](overload-does-not-end.md) |
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
+| outside-33, K39 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
+| public-6, public-7 | [A signature used up a threaded server's limits](armed-threads-use-up-limits.md) |
 | replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
-| sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
+| sandbox-43, sandbox-44 | [An exploit is allowed behind a system call that the sandbox refuses](refused-calls.md) |
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
+| stress-7 | [Every outbreak in a harness that is slow to start misses the deadlines](slow-starting-harness-is-late.md) |
+| stress-9 | [A padded exploit that needs 0.35 s misses the deadline](slow-padded-exploit-is-late.md) |
+| stress-31 | [An exploit of 34 KB does not cross a link that carries one of 60 KB](one-group-is-never-repaired.md) |
+| stress-32 | [Starved members drop shards that they need](starved-members-drop-needed-shards.md) |
+| stress-33 | [Four slow uploads that declare 16 MiB keep out every large check](slow-uploads-reserve-all-memory.md) |
+| tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |
+| tools-29 | [An override does not cover another entry of its bug](override-misses-another-entry.md) |
+| tools-37, K17 | [An upgrade calls a bug fixed if its evidence is only a part of the attack](evidence-is-only-a-part.md) |
+| tools-54 | [A waiting import has new signatures only observed](import-suspends-new-signatures.md) |
+| tools-70 | [An earlier export revokes a bug that a later one had only allowed](earlier-export-bars-an-allowed-bug.md) |
+| tools-71 | [Of two exports of a lost end, the earlier one won](two-exports-of-a-lost-end.md) |
+| undo-12, undo-80 | [Some ways to read take no checkpoint](reads-with-no-checkpoint.md) |
+| undo-18 | [For a minute after a fault or a signature, threads wait for free locks](threads-wait-for-free-locks.md) |
+| undo-27 | [A back end is dropped, and runs one request thousands of times](back-end-is-blamed.md) |
+| undo-101 | [A volatile store to shared memory keeps an attack from being undone](shared-volatile-store-commits.md) |
+| undo-102 | [A newline in a variable takes the room from a program's arrays](newline-takes-the-room.md) |
+| user-3 | [A login that another process reads is missing from the transcript](login-in-another-process.md) |
+| user-9 | [An idle datagram server did not name its first attacker](idle-datagram-server-names-nobody.md) |
+| verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |
+| verdict-7 | [A bug on a connection's error path gets no signature](connection-errors-not-replayed.md) |
+| verdict-11, verdict-40 | [A server that misses a file or a variable gets no warning and no doubt](server-misses-a-file.md) |
+| verdict-13 | [Input from `stdin` is not recorded](stdin-is-not-recorded.md) |
+| verdict-21 | [Hosts give one input different verdicts if the server seeds from an address](hosts-differ-in-addresses.md) |
+| verdict-41 | [A bug that local clients do not reach is never signed](replayed-client-is-local.md) |
+| verdict-60, verdict-70 | [A file that the client names hides a real bug](client-chosen-path-hides-a-bug.md) |
+| verdict-61 | [A benign sample for one port makes another port's bug tolerated](sample-excuses-another-port.md) |
+| verdict-64, verdict-65 | [A replay is judged with only the first thing that it missed](second-missing-thing.md) |
+| verdict-66 | [Endless recursion gets no signature in a server with a very large stack](recursion-on-a-vast-stack.md) |
+| verdict-72 | [A witness of 0.2.0 takes a true report of a bug behind a revoked write for a lie](old-witness-blames-a-true-report.md) |
+| verdict-90 | [Requests that a fault needs only for their number leave the host](counted-requests-leave-the-host.md) |
+| verdict-92 | [An attack that fills a table gets no signature](padding-unlike-its-last-request.md) |
+| verdict-96 | [A folder with no secret is refused](ordinary-folder-is-refused.md) |
+| verdict-98 | [An attack just after a stopped one gets no signature](dropped-client-stalls-the-replay.md) |
+| verdict-112 | [An exploit is allowed if it first asks about a folder and a file](exploit-behind-a-folder-and-a-file.md) |
+| verdict-113 | [A harmless request that divides by a number from `/proc` is unchecked](empty-file-of-the-kernel.md) |
 
 ## Fixed
 
@@ -65,7 +161,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-34 | [Clients that starved some proxies let an exploit pass another in spite of `block_unchecked`](starved-proxies-fail-open.md) |
 | agent-35, sandbox-25 | [The guard takes an unknown byte to stay the same between two reads](byte-that-changes.md) |
 | agent-36 | [A taint run did not pay for the ranges that the host copied](taint-run-copies-for-free.md) |
-| agent-38 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](offer-dropped-on-reload.md) |
@@ -120,8 +215,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | network-10 | [Two lying aggregators made an outbreak late if its replay was slow](lying-aggregators.md) |
 | network-11 | [A stranger made a searching host accept a datagram twice](datagram-accepted-twice.md) |
 | network-12 | [A retired committee could make one of its members ready on an old log, with no term key](old-member-made-ready.md) |
-| network-13 | [2f+1 members that keep their term keys can later make a host with an old disk ready](kept-term-keys.md) |
-| network-14 | [A restarted host accepted a datagram twice if its sender's clock was ahead](datagram-from-a-fast-clock.md) |
 | network-18 | [A backlog of large detections with dead witnesses was confirmed slowly](backlog-behind-dead-witnesses.md) |
 | network-19 | [An upgrade replayed a peer's input, and not the host's own](own-input-not-carried-over.md) |
 | network-20 | [A late tick made a host with a backlog spin](late-tick-spins.md) |
@@ -210,7 +303,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](stand-in-for-a-capture.md) |
 | outside-29, outside-31, storage-30 | [The agent counted blocks that it was holding back](status-ahead-of-guard.md) |
 | outside-32 | [The check of the promises reported two breaches that were its own faults](check-blamed-the-product.md) |
-| outside-33 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](proxy-evicts-the-wrong-client.md) |
 | proxy-4, proxy-8 | [`cordon watch` lost inputs, and one slow input stopped it](watch-loses-inputs.md) |
@@ -303,3 +395,206 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | storage-31 | [Lost evidence was never restored, and the fleet was called healthy](lost-evidence.md) |
 | upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
 | revoke-1 | [`cordon revoke` refused the name of a bug that was in force](revoke-by-name-refused.md) |
+| cc-1 | [A server whose sockets a library read was never armed while it ran](library-event-loop.md) |
+| cc-2 | [A program's own `operator delete` got legitimate requests signed](own-operator-delete.md) |
+| cc-3, cc-17, cc-15, cc-21 | [Calls that fill a buffer took effect before they were judged](input-judged-too-late.md) |
+| cc-4 | [A frame was the sum of its scopes, so a correct server overflowed its stack](frames-are-the-sum-of-their-scopes.md) |
+| cc-6 | [Deep nesting hid a confirmed stack overflow](deep-nesting-hides-an-overflow.md) |
+| cc-9 | [Two threads that spawned at once started unarmed workers](racing-spawns.md) |
+| cc-10 | [A program's own `signal` was left out if it lay in an archive](own-function-in-an-archive.md) |
+| cc-11 | [A version script hid the runtime](version-script-hides-the-runtime.md) |
+| cc-12 | [Three kinds of plug-in broke a dormant server](plug-ins-break-a-dormant-server.md) |
+| cc-14, cc-29 | [A fork could hang a server with threads](locks-during-a-fork.md) |
+| cc-18 | [A thread that blocks all signals died of a signed wild access](blocked-crash-signals.md) |
+| cc-19 | [Any signature killed every server with a seccomp allow-list](signature-kills-a-confined-server.md) |
+| cc-22, cc-20, cc-28, cc-36 | [Frames that ended without returning caused false faults, and hid real ones](frames-that-end-without-returning.md) |
+| cc-23, cc-33, cc-43, cc-44 | [Several overruns by library calls were missed or misjudged](overruns-that-no-check-saw.md) |
+| cc-24 | [A negative array size passed the signature for a huge one](negative-array-size.md) |
+| cc-26 | [A server with its own `malloc` deadlocked after any signature](runtime-enters-own-allocator.md) |
+| cc-27 | [Armed code made no tail calls, so a legitimate request was signed](tail-calls-became-recursion.md) |
+| cc-30 | [A listed pool's block lost its alignment](pool-block-alignment.md) |
+| cc-32, clients-70 | [A worker that was forked after a signature started dormant](forked-worker-is-dormant.md) |
+| cc-39 | [A library's global was unchecked in a position-dependent program](copied-global-is-unchecked.md) |
+| cc-41 | [Labels' addresses were small numbers](labels-were-small-numbers.md) |
+| cc-48 | [A time-out's jump out of a check turned a signature off](jump-out-of-a-check.md) |
+| cc-60 | [A call of the C library with no prototype was not checked](calls-with-no-prototype.md) |
+| cc-62, cc-63, cc-64, cc-65, cc-66, cc-67 | [Flaws in the first fixes of the checks](flaws-in-the-fixes-of-the-checks.md) |
+| cc-68 | [A signature that arrived inside a `catch` made the next one fail](arming-inside-a-catch.md) |
+| checks-70 | [One byte of data took the room from all of OpenSSL's arrays](byte-taken-for-a-stack-guard.md) |
+| clients-1 | [`cordon run` un-ignored SIGPIPE, so a client that left killed the server](run-resets-sigpipe.md) |
+| clients-2, verdict-19 | [A host that could not replay kept the only detector's post](detector-that-cannot-replay.md) |
+| clients-3 | [A cleared override went on lifting its signature](cleared-override-stays.md) |
+| clients-4 | [A user's 129th server got no signatures, and the status said protected](too-many-servers.md) |
+| clients-6, liars-4 | [`cordon events` printed old events, and dropped new ones](events-are-old-or-dropped.md) |
+| clients-7, clients-66 | [An agent with an empty `data` threw away its servers' attacks](attacks-before-the-log.md) |
+| clients-8 | [Four slow uploads hold up every large check and detection](slow-uploads-hold-up-large-calls.md) |
+| clients-9 | [A server that executed its next version kept its old build](executed-version-keeps-its-build.md) |
+| clients-10 | [In a container, a master that waited for its children never ended](sidecar-is-the-servers-child.md) |
+| clients-11, clients-64 | [The sidecar made a restart under systemd take 30 s](sidecar-delays-restart.md) |
+| clients-12 | [A server did not start if its warning could not be written](unwritable-warning.md) |
+| clients-13 | [A clock that was set back silenced the log of attacks](clock-step-silences-lines.md) |
+| clients-14 | [Records and log lines name the wrong client](records-name-the-wrong-client.md) |
+| clients-15 | [A hardened unit killed the sidecar for ever](filter-kills-sidecar.md) |
+| clients-17, clients-20 | [One large post ended the webhook, and an outage lost attacks](large-post-ends-the-webhook.md) |
+| clients-19 | [A detector that could not receive was never replaced](deaf-detector.md) |
+| clients-22 | [An agent with an empty `data` ignored its override](override-without-a-log.md) |
+| clients-23, clients-24 | [The Ansible role restarted too many agents](role-goes-on-after-a-failure.md) |
+| clients-25 | [A new container could not move its host](new-container-cannot-move.md) |
+| clients-26, clients-27 | [`CordonPaused` ended early, and `CordonBlockingMuch` paged falsely](two-alerts-were-wrong.md) |
+| clients-31, clients-32 | [`cordon watch` skipped some crashes and alerts](watch-skips-inputs.md) |
+| clients-33, record-6 | [A full disk and one revocation disarmed a new server](full-disk-loses-table.md) |
+| clients-34 | [A paused detector was never replaced, and counted as protection](paused-detector.md) |
+| clients-35 | [The status gave a worker's id for a daemon with many workers](daemon-with-many-workers.md) |
+| clients-36 | [`check` allowed a compressed exploit](compressed-check-is-allowed.md) |
+| clients-37 | [A brief shortage cut an agent off from all its servers](shortage-at-first-server.md) |
+| clients-38 | [The sidecar undid a revocation while its host lacked the module](revocation-without-module.md) |
+| clients-39, clients-40 | [`cordon watch` lost the alerts in rotated logs](watch-misses-rotated-copies.md) |
+| clients-60 | [A daemon was shown under its helper's build](daemon-is-taken-for-its-helper.md) |
+| clients-61 | [A program of 0.2.0 exited with 126 if a new server ran it through a shell](older-helper-cannot-start.md) |
+| clients-69, clients-72 | [A job that outlived its server was shown as one, and took the detector's post](job-becomes-a-server.md) |
+| clients-80, clients-81 | [A worker or a successor behind a shell started no new sidecar](shell-worker-loses-sidecar.md) |
+| clients-82 | [A restart through the start script left a sidecar behind](restart-through-start-script.md) |
+| clients-83 | [A rotated log in xz was read as text](xz-log-read-as-text.md) |
+| core-1 | [Hosts with a full disk took seats](seat-with-a-full-disk.md) |
+| core-2, stress-8, clients-18, stress-12 | [Hosts with no sandbox took seats and volunteered as witnesses](seat-without-a-sandbox.md) |
+| core-4, stress-10 | [A second input for one bug was called kept, and never saved](second-input-not-kept.md) |
+| core-5, tools-10, tools-19 | [The steps for a lost end of the log left hosts unready or disarmed](steps-for-a-lost-end.md) |
+| core-6 | [A host on another, longer log was ready](ready-on-another-log.md) |
+| core-8, record-11 | [A member that could not sync said that it voted](hung-disk-counts-as-voting.md) |
+| core-9 | [`status --wait` passed while a new committee had no evidence](wait-passes-while-copying.md) |
+| core-10 | [After an upgrade, a detection no longer restored lost evidence](evidence-not-restored-after-upgrade.md) |
+| core-11, record-1, stress-5, stress-11 | [A detection was settled by an old entry, or on one build alone](input-settled-by-a-stale-log.md) |
+| core-13 | [One flipped bit in `keys/high-water` kept a host unready for good](flipped-bit-in-high-water.md) |
+| core-15 | [After a state transfer, a host could not read its own log without a snapshot](whole-log-without-a-snapshot.md) |
+| core-16 | [A member that was removed with `--now` kept its term key](expelled-member-keeps-its-key.md) |
+| core-17, core-19 | [A host that has moved does not come back from a lost disk](moved-host-loses-its-data.md) |
+| core-18 | [A member that heard nobody kept its seat](deaf-member-keeps-its-seat.md) |
+| core-30 | [A member that had resigned kept a dead one from being replaced](resigned-member-blocked-a-replacement.md) |
+| core-33 | [A mark that 0.2.0 had raised counted as damaged](marks-after-going-back.md) |
+| core-34 | [An input that found no witness made the status say that the log had stalled](unwitnessed-input-called-a-stall.md) |
+| core-35 | [A member kept a candidate whose reports had lapsed](candidate-across-two-handovers.md) |
+| K18 | [Each entry of a bug needed its own `revoke` and `allow`](one-bug-with-several-entries.md) |
+| K19 | [A detection could wait for ever for its host's replay](detection-without-a-deadline.md) |
+| lab-1 | [An agent aborted if it could not start a thread](abort-without-a-thread.md) |
+| liars-3 | [Ordinary liars got a correct member voted out](convicted-for-a-racy-input.md) |
+| public-1 | [A preloaded allocator disarmed every `new`](preloaded-allocator.md) |
+| public-5 | [`[[gnu::no_sanitize_address]]` was lost](standard-spelling-of-an-exemption.md) |
+| public-8, public-9, user-8 | [`cordon cc` misread some flags, and refused older C](flags-that-the-driver-misread.md) |
+| public-10 | [`cordon run` failed if SIGCHLD was ignored](run-with-sigchld-ignored.md) |
+| public-12 | [A compiler's cache kept the old `allocators`](cache-keeps-old-allocators.md) |
+| public-13 | [A program's own `dprintf` got a legitimate request signed](own-function-with-a-library-name.md) |
+| record-2 | [A pause of 0.1 s makes a host allow a confirmed exploit](paused-replay-is-clean.md) |
+| record-3, verdict-32, clients-42 | [A replay that was killed or cut short counts as clean](unfinished-replay-is-clean.md) |
+| record-4, verdict-26 | [Deleting the code cache gets a harmless request signed, and an exploit allowed](deleted-cache-changes-verdicts.md) |
+| record-5 | [An agent that had not caught up threw its server's report away](report-judged-by-a-stale-agent.md) |
+| record-8, record-9 | [Hosts whose addresses have changed cannot find each other, and operators cannot find them](renumbered-hosts-never-meet.md) |
+| record-10, record-12 | [An upgrade to a lower `max_request_bytes` stranded longer exploits](longer-than-the-new-limit.md) |
+| stress-1 | [After a one-way cut, members refuse a host's detections for the rest of the term](charge-outlives-its-candidate.md) |
+| stress-2, stress-6, stress-13, core-14, liars-1 | [A long message never crosses a slow, lossy or reordering path](long-message-never-arrives.md) |
+| stress-3 | [A true detection waits half a minute behind junk, with no busy reply](detection-waits-behind-junk.md) |
+| stress-4 | [Trimming made an exploit that no witness could replay](trimmed-beyond-witnesses.md) |
+| stress-30 | [Large chunked checks deadlocked on the API's memory](chunked-checks-deadlock.md) |
+| tools-1, tools-31 | [An import skipped older builds, and some services](import-skips-builds.md) |
+| tools-2 | [An import enforced what was only observed](import-enforces-observed.md) |
+| tools-3, tools-15, tools-22 | [A command trusted a check that was made for an earlier state](check-for-an-earlier-state.md) |
+| tools-4, tools-5, tools-18 | [A retirement forgot a bar, and an upgrade undid its `allow`](bars-are-forgotten.md) |
+| tools-6, tools-34 | [`explain` allowed a request that was blocked](explain-allows-a-blocked-request.md) |
+| tools-7, tools-8, tools-11 | [An upgrade called a bug fixed that was not](upgrade-calls-a-live-bug-fixed.md) |
+| tools-9, tools-20 | [A request before an import or an enrolment undid a revocation](traffic-overrules-revocation.md) |
+| tools-12, tools-36 | [After `allow`, a rollback lost overrides, observations and revocations](rollback-unlinks-entry.md) |
+| tools-13, clients-30 | [After an upgrade of only a library, old servers passed for new ones](old-library-passes-for-new.md) |
+| tools-14 | [An import dropped a revocation whose own request no longer tripped anything](quiet-revocation-is-dropped.md) |
+| tools-16, tools-30, tools-38, tools-39 | [A repeated join, a renewal or a second token could harm a host](repeated-join-harms-a-host.md) |
+| tools-21 | [An export replaced a symbolic link](export-replaces-a-link.md) |
+| tools-23 | [An unfinished upgrade counted as protection](unfinished-upgrade-is-protected.md) |
+| tools-24 | [`cordon upgrade .` packs its own draft, and never finishes](draft-in-the-build.md) |
+| tools-25 | [A second `observe on --new` lifted earlier signatures](observing-new-lifts-earlier.md) |
+| tools-26 | [`audit` called evidence missing when its own sandbox could not run](audit-blames-the-evidence.md) |
+| tools-28 | [`upgrade` takes a stale harness for the new one](stale-harness.md) |
+| tools-32, verdict-4, verdict-20 | [A build packs secrets that its owner never listed](secrets-in-builds.md) |
+| tools-33 | [A rewritten bug lost its overrides and observations](rewritten-bug-is-unlinked.md) |
+| tools-35 | [An interrupted `init` left no usable recovery folder](interrupted-init-has-no-recovery.md) |
+| tools-50, tools-51 | [A bug that a fix uncovered was taken for the fixed one](uncovered-bug-takes-a-revocation.md) |
+| tools-52 | [An upgrade made an enforcing service observe-only](upgrade-makes-service-observed.md) |
+| tools-53 | [After the end of the log was lost, an import dropped its decisions](import-of-a-lost-end.md) |
+| tools-55 | [An approved enrolment brought no decision back](approved-enrolment-lacks-decisions.md) |
+| tools-56 | [The approval that an import asked for was refused](import-draft-is-refused.md) |
+| tools-57 | [An earlier export revoked what a later one had in force](earlier-export-revokes-again.md) |
+| tools-58 | [A request during an import lost a revocation](request-during-import.md) |
+| tools-59 | [A bug whose function traded names with another was taken for a second bug](traded-names-look-like-two-bugs.md) |
+| traitors-1 | [Restarts behind a slow link stretched the lease](slow-link-stretches-the-lease.md) |
+| traitors-2 | [Hosts stayed ready while one cut-off member had a certificate](ready-without-a-lone-certificate.md) |
+| undo-1, undo-2, undo-53, undo-55 | [An answered request runs again on data that others have changed](answered-request-runs-again.md) |
+| undo-3, undo-10 | [A pipelined attack deadlocks two threads, or leaves a recursive mutex locked](search-mishandles-locks.md) |
+| undo-4, undo-13, undo-37 | [A rewind frees memory that a library keeps](rewind-frees-kept-memory.md) |
+| undo-5, undo-31, undo-52, undo-57, undo-61, undo-62, undo-74, undo-75, undo-76 | [The client that was read last is dropped and named for another's attack](last-reader-is-blamed.md) |
+| undo-6 | [A rewind overwrites a writer's acknowledged work](rewind-crosses-read-lock.md) |
+| undo-7, undo-25 | [An attack fails its connection's previous request, and idle clients pin memory](earlier-reply-is-failed.md) |
+| undo-8, undo-51 | [The search cuts a request short, and keeps what the stump did](request-is-cut-short.md) |
+| undo-9, undo-42, undo-43 | [A dropped datagram blocks its loop, cuts the next one short, or is answered](dropped-datagram-disturbs-the-next.md) |
+| undo-11 | [Signals stay blocked after a stopped wild access](signals-stay-blocked.md) |
+| undo-14, undo-60 | [A loop that reads in one function and runs in the next serves the attack](read-in-its-own-function.md) |
+| undo-15, undo-24, cc-16 | [An armed server's reads end early, and leave requests unanswered](armed-reads-end-early.md) |
+| undo-16, undo-33, undo-41 | [Calls whose effects outlast a rewind](calls-with-unlogged-effects.md) |
+| undo-17, undo-32 | [A rewind crosses a journal, a named pipe or a locked file](rewind-crosses-files.md) |
+| undo-19, undo-40 | [A dropped connection kills or hangs its server](dropped-connection-is-unlike-a-reset.md) |
+| undo-20, cc-40 | [A batch mishandles a departure, and a signal's handler](batch-meets-departure-or-signal.md) |
+| undo-21, cc-38 | [Any signature kills a server whose TLS is in a module](tls-in-a-module.md) |
+| undo-22 | [One attack turns a signature off until the server restarts](array-stays-enlarged.md) |
+| undo-23, undo-30, undo-79 | [A failed allocation reaches other requests](refusal-outlives-its-request.md) |
+| undo-26 | [The undo log itself touches a wild address](log-touches-wild-address.md) |
+| undo-28 | [A timed lock keeps the hook from being called](timed-lock-disables-hook.md) |
+| undo-29 | [A rewind puts back other threads' data in an array of variable length](shared-array-is-restored.md) |
+| undo-34, undo-35 | [A stopped request stays in its buffer](stopped-input-stays.md) |
+| undo-36 | [A rewind brings back a block that another allocator has freed](rewind-crosses-foreign-free.md) |
+| undo-38 | [With `_FORTIFY_SOURCE`, a contained attack aborted the server](fortified-call-after-containment.md) |
+| undo-39 | [A rewind goes into frames that an exception has left](rewind-into-unwound-frames.md) |
+| undo-54, undo-72, undo-73 | [A rewind loses another thread's equal atomic store](equal-atomic-store-is-lost.md) |
+| undo-56, undo-58, undo-59 | [Staged and shortened reads change what a server with no attacker sees](staging-changes-reads.md) |
+| undo-78 | [A version script gave the program two heaps](version-script-splits-the-heap.md) |
+| undo-100 | [Another thread's unrelated stores make a rewind undo half a request](unrelated-store-halves-a-rewind.md) |
+| undo-103 | [A job that binds a socket is shown as a server](job-that-binds.md) |
+| user-1 | [A `memcpy` to or from a local variable was not checked](copy-to-a-local-variable.md) |
+| user-2 | [A server that limits its own memory served nobody](own-limit-on-memory.md) |
+| user-4, user-6, user-10 | [A daemon that checks its user, enters a new root or looks at a device is never signed](ordinary-daemon-is-never-signed.md) |
+| user-5, cc-61 | [A harmless read after a variable's scope ended every server](harmless-read-after-scope.md) |
+| user-7 | [`unreproduced` named another bug than `block`](unreproduced-names-another-bug.md) |
+| verdict-1, record-7 | [A revoked write hides every bug behind it](revoked-write-hides-bugs.md) |
+| verdict-2, verdict-12, public-2 | [Answers that Linux never gives earn false signatures](made-up-answers.md) |
+| verdict-3 | [Raw requests reach only the first listener](only-the-first-listener.md) |
+| verdict-5 | [A skipped TLS handshake leaves an empty session](skipped-tls-handshake.md) |
+| verdict-9 | [A recorded pause is one tick, however long](pause-is-one-tick.md) |
+| verdict-10 | [A mapped file goes stale in a replay](stale-mapped-file.md) |
+| verdict-14, public-11 | [A folder's descriptor stops working in a replay, and `/proc/self/fd` is missing](folder-descriptor-forgotten.md) |
+| verdict-15, verdict-16 | [One send is replayed in pieces](one-send-in-pieces.md) |
+| verdict-17 | [A forking server with much shared memory gets no signatures](fork-pays-for-shared-memory.md) |
+| verdict-18 | [A paused host brought a dead detector's beacon back](beacon-from-a-paused-host.md) |
+| verdict-22 | [A child's files escape the replay's limit on memory](childs-files-escape-the-limit.md) |
+| verdict-23 | [Behind a database connection, a transcript holds every client's data](replies-keep-every-client.md) |
+| verdict-24 | [An attack late in a long connection is slow to be signed, or never is](attack-late-in-a-connection.md) |
+| verdict-25 | [Ordinary traffic makes a detector lose an attack](attack-behind-other-clients.md) |
+| verdict-27 | [The sandbox hands out descriptors beyond its stated limit](descriptors-beyond-the-limit.md) |
+| verdict-28 | [A harness's request is clean while its thread is still at work](harness-thread-cut-off.md) |
+| verdict-30 | [An innocent request becomes the evidence in place of the attack](short-read-as-evidence.md) |
+| verdict-31 | [A blocking lock on a file never waits in a replay](blocking-lock-never-waits.md) |
+| verdict-33 | [A fault that comes 2 s after the last read gets no signature](wait-before-the-fault.md) |
+| verdict-34, verdict-29, verdict-8 | [An attack on a later worker, a later listener or a data port is never signed](ports-that-no-replay-reaches.md) |
+| verdict-35 | [A replay delivers a datagram that UDP cannot carry](impossible-datagram.md) |
+| verdict-36 | [The victim of a stored attack has its other requests sent out](victim-of-a-stored-attack.md) |
+| verdict-37 | [A child's ids in a replay do not match its parent's](inconsistent-process-ids.md) |
+| verdict-38, tools-27 | [Samples in a subfolder of `benign/` are ignored in silence](benign-subfolders-ignored.md) |
+| verdict-39 | [A server that enlarges its stack gets a deep request signed](stack-limit-ignored.md) |
+| verdict-42, public-4 | [`sendto` with an address fails on TCP in a replay, and a datagram lacks most control messages](replayed-sockets-differ.md) |
+| verdict-43 | [A known attack hides a new one whose fault comes from a timer](known-attack-hides-a-delayed-one.md) |
+| verdict-62, verdict-63 | [A replay keeps a lock that Linux has released](stale-lock-in-a-replay.md) |
+| verdict-67 | [With a second thread, `setuid` and `pthread_cancel` never finish in a replay](setuid-hangs-with-threads.md) |
+| verdict-68 | [Closing every possible descriptor uses up a replay's budget](closing-every-descriptor.md) |
+| verdict-69 | [A signalfd gives a child's real id](signalfd-gives-a-real-id.md) |
+| verdict-71 | [A crash after a long revoked write hides the exploit behind it](guessed-crash-hides-an-exploit.md) |
+| verdict-91 | [Joined reads keep a proxy's other clients](joined-reads-keep-other-clients.md) |
+| verdict-93 | [A replay skips a handshake's callbacks](skipped-tls-callbacks.md) |
+| verdict-94, verdict-97 | [A look at a missing certificate ends a replay](missing-certificate-ends-replay.md) |
+| verdict-95 | [A build packs keys in odd layouts, and a link to a hidden file](keys-in-odd-layouts.md) |
+| verdict-110 | [A harmless request is signed if its key picks one of several missing files](key-that-picks-a-shard.md) |
+| verdict-111 | [A harmless request that opens over 16 missing files is signed](many-missing-files.md) |
+| verdict-114 | [A build's own benign sample is signed if a health port comes first](long-write-behind-a-health-port.md) |
