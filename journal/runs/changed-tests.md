@@ -866,6 +866,64 @@ A third reader checked the two repairs. `a_sandbox_dies_with_its_agent` is stric
 | `export_and_import` uses a copy of `fresh` under another name, since an import leaves `fresh` out | As strict |
 | `bugs_that_are_renamed` allows each of a bug's two entries once | The test was wrong. Our first repair no longer used the bug's current name, so we took the reader's: use it, and then allow the entry that it did not name. The reader also saw that `cordon allow` does not warn of that other entry, which is not fixed |
 
+## Since 8c539b8b
+
+The second readers were the models that [attacked the fixes](testing-after-0.2.0.md). They read the changes, and did not run them. Pure additions are left out. Some of these tests were themselves written after 8c539b8b.
+
+**The simulator was changed to keep its random stream, after a deadline test failed.** Two new records drew more random numbers, and `a_whole_gap_and_then_three_rounds...` then measured 980 ms against its limit of 900 (Censor, seed 26; the promise is 1,000). `daemon/flush.rs` now draws nothing for those records, so the test passes, but it depends on its random stream. The reader accepted the change because a record that flushes follows each `Unsettled`. That verdict does not mention the failure.
+
+**The ceiling on ended workers in `containment/differential.rs` rose from 63 to 134,** of 600 attacks. 0.2.0 ends 170. One reader rejected the step to 80 as it was described: most of the rise was the fix's cost, and not the wider workload's. Another called the step to 134 an eased limit, which cannot be split between the fix and a harder workload. Both accept it only as [a recorded cost](../decisions/when-work-commits.md).
+
+### Rejected, and restored
+
+| Change | Why it was rejected |
+|---|---|
+| `differential.rs` had a wider oracle | It let an ended worker leave other files than a crash would, which hid undo-81 |
+| The test of a module's own OpenSSL, in `rewinding.rs`, took `SSL_read_ex` for `SSL_read` | The old case was not wrong. The first repair lost the `-DCOUNTS` variant, which is back too |
+| The TLS input of `rewinding.rs` became `ok-overrun` | A pipelined attack with a store lost its assertion. `ok\nadd overrun` is back, and **now expects an ended worker** |
+| `sidecar_delays_restart.py` sent SIGQUIT for SIGTERM | It no longer tested clients-11's signal. It now tests SIGTERM as well |
+
+### Accepted
+
+| Change, and why | Verdict |
+|---|---|
+| `differential.rs` has a wider workload, with work after replies | Wider. But in the reader's port, at d6780111, 11 of 6,000 cases met the open contain-8, so **it passed by its seed** |
+| `rewinding.rs`: `roll` must be rewound, `tick` keeps the ended worker, and the test of `rand` must pass | Accepted |
+| `rewinding.rs`: `add ok add overrun` must end the worker, since it had asserted a loss of work | Accepted. The old input stays |
+| `ledger.c` counts plainly with threads, and `journal_bytes` is not volatile, since undo-53 and undo-55 forbid those redos | Accepted. `loop` keeps the atomic |
+| `neighbours.c` hides its own atomics, and makes its volatile store earlier, to reach the redo still | Accepted, with a reservation: the old workload's path was undo-50's, and needed its own test |
+| `blocks.c` frees through a function, to cover a tail call | Accepted, though the scene no longer calls `free` directly |
+| `owners.c` runs its worker in its own thread | Accepted, though a thread that both accepts and sleeps is no longer covered |
+| `limits.c` keeps contain-8's count in a local. `rig.c` does not log the judge's store | Accepted. `acts_late` covers the global |
+| The rigs of the compiler and containment tests, `probe.c`, `saving.h`, `ordinary.cpp` and `confined.c`: helpers, an alarm, and records for by-value structs | Accepted |
+| `large_main.py` tests each value. `library_event_loop.py` judges by a changed neighbour. `forked_worker.py` is a superset | Accepted |
+| `attack_counts_once.py` counts only lines since the server started. Under load it counted the rig's own, and failed 5 of 6 times on 0.2.0 | Accepted. It still demands exactly 3 |
+| `attacks_before_the_log.py` is harder | Accepted, though the variant with a living server is gone |
+| The sidecar's `rig.rs` reads on after a signal, and skips signs of life. `master.c` and `workers.rs` follow a sidecar that outlasts a restart | Accepted. No limit is eased |
+| The verdicts' tests and `fixtures/tests/signatures.rs` use `is_clean()`, since a default outcome is now unfinished | Accepted. It demands a finished replay, but **no longer compares** `date`, `guesses`, `reportable` or `transcript`. One reader suggests adding `guesses.is_empty()` |
+| `fidelity/system.c` (`flock`) and `replay/servers.rs` (14 and 15) expect Linux's exact answer | Stricter |
+| `replay/building.rs` lists its outside file, since it had asserted verdict-4. Unlisted paths must be inconclusive | As strict |
+| `replay/minimising.rs`: replay-11's case with lines must pass, and the rest stays open | Accepted, though the control with two reads is gone |
+| `budget.md` and `audit/safety.py` take `unchecked`, since `not_an_exploit` was the bug | As strict |
+| The host's `detections.rs` expects no `Reported` before a lease, since that was core-11 | Stricter |
+| The host's `upgrades.rs` and `fixed_bug.rs` use `Action::Follow` | The same assertions. "Between two replays", in one name, is outdated |
+| The simulator has `start_follow` | Accepted. But no worker is charged for those replays, and its filter copies the agent's, so it could not see core-32 or core-34 |
+| The planted `upgrade-drops-detections` and `last-witnesses-seated` follow the new code | They plant the same bugs |
+| `status_of_stuck_engine.py` and `stuck_engine_grows.py` hang a read, since their trigger was core-7 | Accepted. Only the trigger changed |
+| `servers/upgrades.rs` and the audit's `sequences.py`: one `revoke` must lift both entries | Stricter |
+| `rig/versions.py` runs an approval as printed. `restore_keeps_lifts.py` expects exit 1 and advice (tools-55) | Accepted |
+| `formats.rs` adds 0.2.0, and `monitoring.md` checks more | Stricter |
+| `samples.sh` does not compare `version`, which is a host's running version | Accepted, though skipping every key of that name is wider than needed |
+| `rescue.md`, `heirs.rs`, `link/src/tests.rs`, and the replay tests' `common.rs`, `confinement.rs` and servers: new words, types and names | As strict |
+
 ## Unread
 
-None.
+No second reader has checked these.
+
+- f0a4d6dd, in the replay tests: `cached lovelace` in `machines.rs` became an expected failure (verdict-60). `a_benign_sample_excuses_no_damage_*` in `readings.rs` is renamed, and expects `poke 12` to be tolerated (verdict-114). Its old assertion is an expected failure (verdict-61). The cases of verdict-110, 111 and 114 must now pass.
+- 8a99f8a2 and e41079d8, which restore the TLS input, `-DCOUNTS` and SIGTERM.
+- 7856c45d: `no_enlargement_repeats_what_followed_a_reply_under_a_lock`, in `commits.c`, stores differently, to show what it guards.
+- 5d8ae8a8: the workers of `bank.c` end with their parent.
+- 0f6969df: the helpers of `import_of_a_lost_end.py` moved to `rig/lost_end.py`.
+- 2f6b28b3: the audit's list of bugs, `promises/bugs.py`.
+- The unit tests of the operator's `plan.rs` use new types, and `command_server` in `rig/servers.py` takes flags.

@@ -130,3 +130,45 @@ Each has a line here that says what became of it. One that reproduced is a bug, 
 - A host that copies evidence discards an answer once it has made 128 later requests, and a discarded answer does not slow its asking. With a round trip of over about 2 s, the copying could stand still while it fills the network. This was read, and not run. It would delay copies, and delete none.
 - An agent whose disk is failing, and which has too much unwritten, drops every record but blocks. It could so drop the record of a loss and later write the block that shows it, as in [seeds-8](../bugs/crash-ends-survey.md).
   That needs more than f members to have lost their disks and their notes as well. This was read, and not run.
+
+## Milder leads after 0.2.0
+
+These continue [the leads from testing after 0.2.0](testing-after-0.2.0.md#leads-that-nobody-has-followed). Nobody has followed them. Each comes from reading, unless marked as seen.
+
+### Sandbox
+
+- Another process's open descriptor of a packed file goes stale after a write.
+- `/dev/urandom` ends after 1 MiB.
+- What start-up misses is imagined only once, so a second missing thing behind it is not.
+- A server that falls back to a default file whose name is as long (`de.txt`, `en.txt`) was not tried against verdict-110's fix.
+
+### Checks and arming
+
+- Calls with no prototype (cc-60) may also be missing from arming, transcripts and the undo log.
+- Crash signals (cc-18) may still be blocked through `sa_mask`, `sigsuspend` or `pthread_attr_setsigmask_np`. `SECCOMP_MODE_STRICT` was not tried either.
+- Seen: with no hook, a server that reads through its own `streambuf` serves every overrun. The manual's advice on the hook omitted that.
+- A thread that joins a hold never looks at the budget, so holds can chain (S6).
+- After an execution a server's identity has no libraries, so it counts as the oldest build with that executable.
+- Seen: Csmith's seed 1059 takes 0.2 s in a plain build, and over 15 s on a detector, in `cordon_stack_scope`.
+
+### Protocol and network
+
+- A host that was cut off throughout the loss of the log's end, and returns at exactly the fleet's height, stays ready until the next block (core-6).
+- traitors-1 remains if those members' dates are also behind. record-5's fix misses a report from an unknown build within 5 s of a cut.
+- A member that gets no newer candidate in two whole terms still has core-35.
+- If every host has left its logged address and no seed resolves, a restarted host or an operator finds nobody.
+- False `WhoIsAway` hints share a host's one challenge in 500 ms, and may delay a true one. `net/held.rs` has no share for each sender.
+- A module's chunks are about one group of shards, so stress-31's short queue may stop modules too.
+- Seen once each: 4 MB at 50 Mbit/s with 1% loss took 4.9 s, against 0.2.0's 3.0 s. 1 MiB at 10 Mbit/s with 20 ms of queue took 25 s.
+- Seen once: wiping all four members among ten hosts lost an entry's evidence, since its six replicas are drawn with repeats.
+- Untried: memory while serving many pages; two programs that fetch large evidence under one operator key; changed addresses in a fleet of both versions.
+- The simulator's random runs lack its new faults, a missing sandbox and a slow link.
+
+### Operator's tools
+
+- `watch` skips `crashes/zoom-1`, since that name contains `oom-`.
+- One server silences `CordonBlockingMuch` for its whole service. `CordonPaused` probably fires for a Prometheus that scrapes no member.
+- `audit --export` replaced a FIFO or a device in 0.2.0. That was not tried after tools-21's fix.
+- Seen once: `init` with two services of one name fails only after the founders have applied, and they go on waiting.
+- Seen once: `allow` and `explain` do not take the name that `cordon log` shows for a `bar`.
+- Seen once: `cordon events` goes on after its key is removed, and blames the members.
