@@ -10,4 +10,4 @@ Ids: verdict-90. Open.
 
 **Fix.** None was tried. Stand-ins would have to keep each reply's number, so they must be made word by word.
 
-**Test.** None in the project yet.
+**Test.** [`numbered_queries.py`](../../testing/known-bugs/cases/recordings/numbered_queries.py), an expected failure. It depends on real time, so it does not gate CI.

@@ -10,4 +10,4 @@ Ids: verdict-91. Fixed.
 
 **Fix.** It replays them once one by one, and joins no read that drew an answer. That costs two replays. It is skipped for over 4,096 events, and does not help if the fault comes only when they are joined.
 
-**Test.** None in the project yet. The finder's script now finds none of the 20 tokens.
+**Test.** [`joined_reads.py`](../../testing/known-bugs/cases/recordings/joined_reads.py). It depends on real time, so it does not gate CI.

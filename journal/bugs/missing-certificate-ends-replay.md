@@ -10,4 +10,4 @@ Ids: verdict-94, verdict-97. Fixed.
 
 **Fix.** The replay shows no certificate, and notes a doubt. A fault counts only if it comes again with a stand-in certificate, which costs a second replay.
 
-**Test.** None in the project yet. The finder's scripts pass.
+**Test.** [`large_client_certificate.py`](../../testing/known-bugs/cases/recordings/large_client_certificate.py) and [`back_end_certificate.py`](../../testing/known-bugs/cases/recordings/back_end_certificate.py).

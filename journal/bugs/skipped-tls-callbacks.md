@@ -10,4 +10,4 @@ Ids: verdict-93. Fixed.
 
 **Fix.** All three are called for every client. A replay has no hello to show them, so if one refuses a client with no recorded name, the replay gives no verdict. With a name, only the name's callback can refuse.
 
-**Test.** None in the project yet. The finder's scripts pass.
+**Test.** [`handshake_callbacks.py`](../../testing/known-bugs/cases/recordings/handshake_callbacks.py).
