@@ -122,10 +122,13 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-72 | [A witness of 0.2.0 takes a true report of a bug behind a revoked write for a lie](old-witness-blames-a-true-report.md) |
 | verdict-90 | [Requests that a fault needs only for their number leave the host](counted-requests-leave-the-host.md) |
 | verdict-92 | [An attack that fills a table gets no signature](padding-unlike-its-last-request.md) |
+| verdict-93 | [A replay skips a handshake's callbacks](skipped-tls-callbacks.md) |
 | verdict-96 | [A folder with no secret is refused](ordinary-folder-is-refused.md) |
 | verdict-98 | [An attack just after a stopped one gets no signature](dropped-client-stalls-the-replay.md) |
 | verdict-112 | [An exploit is allowed if it first asks about a folder and a file](exploit-behind-a-folder-and-a-file.md) |
 | verdict-113 | [A harmless request that divides by a number from `/proc` is unchecked](empty-file-of-the-kernel.md) |
+| verdict-132 | [A name of two letters hides a bug behind a missing file](short-name-hides-a-bug.md) |
+| verdict-133 | [A stand-in certificate gets a harmless request signed](stand-in-certificate-is-no-client.md) |
 
 ## Fixed
 
@@ -592,9 +595,10 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-69 | [A signalfd gives a child's real id](signalfd-gives-a-real-id.md) |
 | verdict-71 | [A crash after a long revoked write hides the exploit behind it](guessed-crash-hides-an-exploit.md) |
 | verdict-91 | [Joined reads keep a proxy's other clients](joined-reads-keep-other-clients.md) |
-| verdict-93 | [A replay skips a handshake's callbacks](skipped-tls-callbacks.md) |
 | verdict-94, verdict-97 | [A look at a missing certificate ends a replay](missing-certificate-ends-replay.md) |
 | verdict-95 | [A build packs keys in odd layouts, and a link to a hidden file](keys-in-odd-layouts.md) |
 | verdict-110 | [A harmless request is signed if its key picks one of several missing files](key-that-picks-a-shard.md) |
 | verdict-111 | [A harmless request that opens over 16 missing files is signed](many-missing-files.md) |
 | verdict-114 | [A build's own benign sample is signed if a health port comes first](long-write-behind-a-health-port.md) |
+| verdict-130 | [A callback that reads the client's hello gets harmless requests signed](callback-reads-a-missing-hello.md) |
+| verdict-131 | [A callback that refuses old TLS clients hides attacks](callback-refuses-a-missing-hello.md) |

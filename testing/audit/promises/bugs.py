@@ -149,10 +149,13 @@ ROWS_OF = {
     "verdict-72": "S7",
     "verdict-90": "S11",
     "verdict-92": "S7 S1",
+    "verdict-93": "B2 B4",
     "verdict-96": "",
     "verdict-98": "S7",
     "verdict-112": "",
     "verdict-113": "",
+    "verdict-132": "D2",
+    "verdict-133": "B2 B4",
 }
 
 

@@ -24,8 +24,6 @@ typedef int protocol_callback(void *tls, const uint8_t **chosen, uint8_t *length
 /* OpenSSL has no way to ask a context for its callbacks. */
 static struct callbacks {
     const void *context;
-    name_callback *on_hello;
-    void *hello_argument;
     certificate_callback *on_certificate;
     void *certificate_argument;
     name_callback *on_name;
@@ -63,23 +61,17 @@ EXPORTED void SSL_CTX_set_alpn_select_cb(void *context, protocol_callback *callb
     REAL(SSL_CTX_set_alpn_select_cb)(context, callback, argument);
 }
 
-EXPORTED void SSL_CTX_set_client_hello_cb(void *context, name_callback *callback, void *argument) {
-    struct callbacks *callbacks = callbacks_of(context);
-    callbacks->on_hello = callback, callbacks->hello_argument = argument;
-    REAL(SSL_CTX_set_client_hello_cb)(context, callback, argument);
-}
-
 EXPORTED void SSL_CTX_set_cert_cb(void *context, certificate_callback *callback, void *argument) {
     struct callbacks *callbacks = callbacks_of(context);
     callbacks->on_certificate = callback, callbacks->certificate_argument = argument;
     REAL(SSL_CTX_set_cert_cb)(context, callback, argument);
 }
 
-/* OpenSSL makes these calls for every client, even one that names no server. The first and the last may look for the
- * name in the client's hello, which a replay lacks, so their refusal counts only if there is no name. */
+/* OpenSSL makes these calls for every client, even one that names no server. The last may look for the name in the
+ * client's hello, which a replay lacks, so its refusal counts only if there is no name. For the same reason, the
+ * callback for the hello itself is not called. */
 static bool is_welcome(void *tls, bool has_name) {
     const struct callbacks *server = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
-    if (server->on_hello && server->on_hello(tls, &(int){0}, server->hello_argument) != 1 && !has_name) return false;
     const struct callbacks *chosen = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
     if (chosen->on_name) server = chosen;
     if (server->on_name && server->on_name(tls, &(int){0}, server->name_argument) == CALLBACK_FATAL) return false;
