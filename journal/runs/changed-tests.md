@@ -916,14 +916,18 @@ The second readers were the models that [attacked the fixes](testing-after-0.2.0
 | `samples.sh` does not compare `version`, which is a host's running version | Accepted, though skipping every key of that name is wider than needed |
 | `rescue.md`, `heirs.rs`, `link/src/tests.rs`, and the replay tests' `common.rs`, `confinement.rs` and servers: new words, types and names | As strict |
 
+A later reader accepted these, the first only as fixes that were undone, since the old assertions were right.
+
+- f0a4d6dd, in the replay tests: `cached lovelace` in `machines.rs` became an expected failure (verdict-60). `a_benign_sample_excuses_no_damage_*` in `readings.rs` is renamed, and expects `poke 12` to be tolerated (verdict-114). Its old assertion is an expected failure (verdict-61). The cases of verdict-110, 111 and 114 must now pass.
+- 0f6969df: the helpers of `import_of_a_lost_end.py` moved to `rig/lost_end.py`.
+
 ## Unread
 
 No second reader has checked these.
 
-- f0a4d6dd, in the replay tests: `cached lovelace` in `machines.rs` became an expected failure (verdict-60). `a_benign_sample_excuses_no_damage_*` in `readings.rs` is renamed, and expects `poke 12` to be tolerated (verdict-114). Its old assertion is an expected failure (verdict-61). The cases of verdict-110, 111 and 114 must now pass.
 - 8a99f8a2 and e41079d8, which restore the TLS input, `-DCOUNTS` and SIGTERM.
 - 7856c45d: `no_enlargement_repeats_what_followed_a_reply_under_a_lock`, in `commits.c`, stores differently, to show what it guards.
 - 5d8ae8a8: the workers of `bank.c` end with their parent.
-- 0f6969df: the helpers of `import_of_a_lost_end.py` moved to `rig/lost_end.py`.
 - 2f6b28b3: the audit's list of bugs, `promises/bugs.py`.
 - The unit tests of the operator's `plan.rs` use new types, and `command_server` in `rig/servers.py` takes flags.
+- The request for the hello in `handshake_callbacks.py` became an expected failure, when that part of verdict-93's fix was undone.

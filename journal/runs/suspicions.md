@@ -172,3 +172,5 @@ These continue [the leads from testing after 0.2.0](testing-after-0.2.0.md#leads
 - Seen once: `init` with two services of one name fails only after the founders have applied, and they go on waiting.
 - Seen once: `allow` and `explain` do not take the name that `cordon log` shows for a `bar`.
 - Seen once: `cordon events` goes on after its key is removed, and blames the members.
+
+On the server of verdict-90's case, a second attack after a stopped one went unsigned in four runs. It was not diagnosed, and may be verdict-98.
