@@ -107,6 +107,15 @@ impl Table {
         self.switched_off |= later.switched_off;
     }
 
+    /// Lets through all that `later` does, and takes its other signatures.
+    pub fn extend_as(&mut self, later: &Self) {
+        self.lift_as(later);
+        self.certified.extend(&later.certified - &self.revoked);
+        if let Some(tolerated) = &later.tolerated {
+            self.tolerated.get_or_insert_default().extend(tolerated);
+        }
+    }
+
     /// A table that has no signature which `later` lifts, and no more names than this one.
     #[must_use]
     pub fn without_lifts_of(mut self, later: &Self) -> Self {

@@ -14,10 +14,11 @@ impl Link {
         let read = |folder: PathBuf| Table::decode(&fs::read(folder.join(&self.name)).ok()?);
         // The agent removes the first only after it has replaced the second.
         let unsaved = read(link::unsaved_path(&self.api));
+        let follow = if last.is_some() { Table::lift_as } else { Table::extend_as };
         let Some(mut table) = last.or_else(|| read(link::tables_path(&self.api))) else {
             return unsaved;
         };
-        unsaved.inspect(|it| table.lift_as(it));
+        unsaved.inspect(|it| follow(&mut table, it));
         Some(table)
     }
 

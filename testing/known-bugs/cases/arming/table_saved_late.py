@@ -9,10 +9,10 @@ from rig.host import Host
 from rig.names import TOWN, names_fleet
 from rig.program import each, wait_for
 from rig.servers import Server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("K16", alone=True)
+@fixed_bug("K16", alone=True)
 def case():
     fleet, folder = names_fleet(hosts=150)
     assert fleet.split()[1][0].keeps(TOWN)

@@ -91,7 +91,7 @@ pub(crate) struct Servers {
     saving: Mutex<()>,
     /// Signalled when one of those has been replaced.
     saves: watch::Sender<()>,
-    /// The tables that lift more than those do.
+    /// The tables that lift or block more than those do.
     unsaved: Mutex<BTreeMap<String, Arc<Table>>>,
     pub election: Mutex<Election>,
     pub stops: Mutex<stops::Stops>,

@@ -43,7 +43,7 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<Identity>) -
     let saved = lock_mutex(&agent.servers.saved).get(service).cloned();
     let mut saved = saved.unwrap_or_default();
     if let Some(unsaved) = lock_mutex(&agent.servers.unsaved).get(service) {
-        Arc::make_mut(&mut saved).lift_as(unsaved);
+        Arc::make_mut(&mut saved).extend_as(unsaved);
     }
     if lacks_module && standing.has_log() && standing.may_block {
         // A missing module casts no doubt on what the log has lifted.
@@ -58,7 +58,7 @@ pub(super) fn current(agent: &Agent, service: &str, program: Option<Identity>) -
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Changes {
     All,
-    /// Until a server has connected, new signatures are left out. A lift always comes with a [review](super::Servers::review).
+    /// New signatures are left out unless the host [may run a server](may_run_a_server). A lift always comes with a [review](super::Servers::review).
     Urgent,
 }
 
@@ -74,10 +74,17 @@ pub(super) async fn follow<F: Future<Output = ()>>(
         others.mark_unchanged();
         update().await;
         tokio::select! {
-            _ = guard.changed(), if changes == Changes::All || agent.servers.has_seen_one.load(SeqCst) => {}
+            _ = guard.changed(), if changes == Changes::All || may_run_a_server(agent) => {}
             _ = others.changed() => {}
         }
     }
+}
+
+/// Whether a server has connected, or some service is enrolled as one.
+fn may_run_a_server(agent: &Agent) -> bool {
+    let is_server = |name: &str| agent.program(name).is_some_and(|it| it.takes_transcripts());
+    agent.servers.has_seen_one.load(SeqCst)
+        || agent.guard.services().iter().any(|(name, _)| is_server(name))
 }
 
 /// Sends each server its table whenever that changes, until the process ends.

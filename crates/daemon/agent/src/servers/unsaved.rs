@@ -1,11 +1,12 @@
-//! Notes beside the socket what a service's saved table does not yet lift.
+//! Notes beside the socket what a service's saved table does not yet lift or block.
 //!
 //! That folder is normally in memory. So a server that starts with no agent obeys a revocation, even if
-//! the disk has hung or become read-only.
+//! the disk has hung or become read-only, and has the signatures whose saving was put off.
 
 use std::sync::Arc;
 use std::{fs, io};
 
+use cordon_native::Table;
 use cordon_native::link::unsaved_path;
 
 use crate::guard::lanes::Lane;
@@ -45,7 +46,10 @@ fn note(agent: &Agent, service: String) -> io::Result<()> {
     let saved = lock_mutex(&agent.servers.saved).get(&service).cloned();
     let noted = lock_mutex(&agent.servers.unsaved).get(&service).cloned();
     let folder = unsaved_path(&agent.config.api);
-    if saved.is_some_and(|saved| table.lifts_more_than(&saved)) {
+    let is_behind = |saved: &Table| {
+        table.lifts_more_than(saved) || !table.certified.is_subset(&saved.certified)
+    };
+    if saved.as_deref().is_some_and(is_behind) {
         if noted.as_ref() != Some(&table) {
             tables::write(&folder, &service, &table, false)?;
             lock_mutex(&agent.servers.unsaved).insert(service, table);
