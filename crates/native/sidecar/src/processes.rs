@@ -1,8 +1,9 @@
 //! What `/proc` says of the server's processes.
 
+use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 
-use crate::layout::{SPARE_DESCRIPTOR, TABLE_DESCRIPTOR};
+use crate::layout::{MAILBOX_DESCRIPTOR, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR};
 
 /// The field of `/proc/PID/stat` that is `at` places after the process's name.
 fn field(pid: u32, at: usize) -> Option<String> {
@@ -10,9 +11,20 @@ fn field(pid: u32, at: usize) -> Option<String> {
     Some(String::from_utf8_lossy(&status).rsplit_once(')')?.1.split_whitespace().nth(at)?.into())
 }
 
-/// Whether a signal has stopped the process.
-pub fn is_stopped(pid: u32) -> bool {
-    field(pid, 0).is_some_and(|state| state == "T")
+/// Whether a signal or a debugger has stopped the process, or it has the runtime and no mailbox.
+fn cannot_report(pid: u32) -> bool {
+    field(pid, 0).is_some_and(|state| state.eq_ignore_ascii_case("t"))
+        || (has_own_file(pid, TABLE_DESCRIPTOR, TABLE_DESCRIPTOR)
+            && !has_own_file(pid, MAILBOX_DESCRIPTOR, MAILBOX_DESCRIPTOR))
+}
+
+/// Whether the server's main process can report a fault. If it has workers, one of those must be able to as well.
+pub fn can_detect(main: u32) -> bool {
+    let children = std::fs::read_to_string(format!("/proc/{main}/task/{main}/children"));
+    let (children, program) = (children.unwrap_or_default(), program_inode(main));
+    let children = children.split_whitespace().filter_map(|it| it.parse().ok());
+    let mut workers = children.filter(|&it| program_inode(it) == program).peekable();
+    !cannot_report(main) && (workers.peek().is_none() || !workers.all(cannot_report))
 }
 
 pub fn parent(pid: u32) -> Option<u32> {
@@ -25,7 +37,12 @@ pub fn program_inode(pid: u32) -> Option<u64> {
 
 /// Whether the process has the spare copy of this sidecar's table.
 pub fn has_this_table(pid: u32) -> bool {
+    has_own_file(pid, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR)
+}
+
+/// Whether the process's descriptor `its` is the file that this sidecar has at `own`.
+fn has_own_file(pid: u32, its: RawFd, own: RawFd) -> bool {
     let file = |path| std::fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
-    let own = file(format!("/proc/self/fd/{TABLE_DESCRIPTOR}"));
-    own.is_some() && own == file(format!("/proc/{pid}/fd/{SPARE_DESCRIPTOR}"))
+    let own = file(format!("/proc/self/fd/{own}"));
+    own.is_some() && own == file(format!("/proc/{pid}/fd/{its}"))
 }

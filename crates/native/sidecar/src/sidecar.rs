@@ -514,7 +514,7 @@ impl Shared {
         if has_ended || has_read_all(&stream) {
             let counts = self.mailbox.new_counts();
             messages.extend((!counts.is_empty()).then_some(ToAgent::Counts(counts)));
-            if owes_sign_of_life && !processes::is_stopped(pid) {
+            if owes_sign_of_life && processes::can_detect(pid) {
                 messages.push(ToAgent::Counts(Vec::new()));
             }
         }

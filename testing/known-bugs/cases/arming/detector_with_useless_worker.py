@@ -10,9 +10,9 @@ import signal
 from pathlib import Path
 
 from rig.names import TOWN, names_fleet
-from rig.program import wait_for, within
+from rig.program import wait_for
 from rig.servers import MAIN, Server
-from rig.verdict import expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 MASTER = r"""
     if (count == 2 && !atoi(words[1])) {
@@ -26,7 +26,7 @@ def detects(host):
     return wait_for(lambda: host.status().get("servers"))[0]["detector"]
 
 
-@open_bug("clients-65", "clients-68")
+@fixed_bug("clients-65", "clients-68")
 def case():
     fleet, folder = names_fleet(MAIN.replace("\n    struct sockaddr_in", MASTER))
     master = Server(fleet.hosts[0], folder, "always").process.pid
@@ -34,5 +34,5 @@ def case():
     assert Server(fleet.hosts[1], folder, "always").serves(TOWN)
     wait_for(lambda: fleet.query("status")["protected"])
     os.kill(int(Path(f"/proc/{master}/task/{master}/children").read_text()), signal.SIGSTOP)
-    expect(within(15, lambda: not detects(fleet.hosts[0])), "a server whose worker is paused is no detector")
-    expect(not detects(fleet.hosts[1]), "nor is one whose worker can report nothing")
+    expect(eventually(lambda: not detects(fleet.hosts[0])), "a server whose worker is paused is no detector")
+    expect(eventually(lambda: not detects(fleet.hosts[1])), "nor is one whose worker can report nothing")
