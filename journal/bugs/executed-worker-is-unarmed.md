@@ -8,8 +8,10 @@ Ids: cc-8. Partly fixed.
 
 **Cause.** The table passed only through a few wrapped calls, and only straight to a program with the runtime.
 
-**Fix.** Every program now inherits a spare copy of the table, which cannot be written and holds no input. The wrappers search the `PATH`, cover `execveat`, and keep a spawn's actions, `fcntl` and `syscall` from closing these descriptors. A runtime that lacks the mailbox opens the sidecar's through `/proc`. That needs the sidecar's user, so after a change of user a worker behind a shell enforces the table, but does not detect or count. A wrapper that was built without the runtime can still close the table, and nothing shows that. Looking for the table in the worker's ancestors is left to try.
+**Fix.** Every program now inherits a spare copy of the table, which cannot be written and holds no input. The wrappers search the `PATH`, cover `execveat`, and keep a spawn's actions, `fcntl` and `syscall` from closing these descriptors. A runtime that lacks the mailbox opens the sidecar's through `/proc`. That needs the sidecar's user, so after a change of user a worker behind a shell enforces the table, but does not detect or count. If a wrapper has closed the table, the runtime opens the copy of its nearest ancestor.
 
-**Cost.** Every program that a server starts has one more descriptor.
+**The limit.** Linux hides that copy from a worker that has also changed its user, as behind `sudo`. Nothing shows that. The sidecar could look for such descendants, which is left to try.
+
+**Cost.** Every program that a server starts has one more descriptor. A program with the runtime and no table makes four system calls for each ancestor as it starts.
 
 **Test.** `a_server_that_executes_itself_stays_protected_and_no_other_program_gets_its_mailbox`, and the tests in `crates/tools/cordon/tests/sidecar/workers.rs`, of which one is an expected failure.

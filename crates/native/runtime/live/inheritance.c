@@ -71,6 +71,37 @@ static char *append_number(char *end, unsigned number) {
     return end;
 }
 
+/* Returns 0 if the process has no parent, or /proc does not say. */
+static unsigned parent_of(unsigned process) {
+    char path[32], status[128] = "";
+    stpcpy(append_number(stpcpy(path, "/proc/"), process), "/stat");
+    long file = kernel(SYS_openat, AT_FDCWD, (long)path, O_RDONLY | O_CLOEXEC, 0);
+    if (file < 0) return 0;
+    kernel(SYS_read, file, (long)status, sizeof status - 1, 0);
+    kernel(SYS_close, file, 0, 0, 0);
+    const char *name_end = strrchr(status, ')');
+    return name_end ? (unsigned)strtoul(name_end + strlen(") S"), NULL, 10) : 0;
+}
+
+void cordon_reopen_spare(void) {
+    enum { ANCESTORS_MAX = 64 };
+    static const char table_name[] = "/memfd:cordon-table (deleted)";
+    if (kernel(SYS_fcntl, LAST, F_GETFD, 0, 0) >= 0) return;
+    unsigned ancestor = (unsigned)kernel(SYS_getppid, 0, 0, 0, 0);
+    for (int count = 0; ancestor && count < ANCESTORS_MAX; count++, ancestor = parent_of(ancestor)) {
+        char path[32], name[sizeof table_name + 1] = "";
+        append_number(stpcpy(append_number(stpcpy(path, "/proc/"), ancestor), "/fd/"), LAST);
+        /* Opening any other file, such as a pipe or a device, could have an effect. */
+        kernel(SYS_readlinkat, AT_FDCWD, (long)path, (long)name, sizeof table_name);
+        if (strcmp(name, table_name) != 0) continue;
+        long file = kernel(SYS_openat, AT_FDCWD, (long)path, O_RDWR | O_CLOEXEC, 0);
+        if (file < 0 || file == LAST) return;
+        copy_if_free(file, LAST);
+        kernel(SYS_close, file, 0, 0, 0);
+        return;
+    }
+}
+
 /* The sidecar has both files under the same numbers. Its id may name another process here, which would lack the table. */
 void cordon_reopen_mailbox(const struct cordon_table *table) {
     char path[32];

@@ -29,6 +29,8 @@ void cordon_keep(int descriptor);
 void cordon_keep_instead(int descriptor, int file);
 /* The same for the table, which is at its own descriptor or the spare one, and will be at both. */
 void cordon_keep_table(int descriptor);
+/* If the spare descriptor is closed, opens that of the nearest ancestor which has a table there. */
+void cordon_reopen_spare(void);
 /* If the mailbox's descriptor is closed, opens the sidecar's file there. Only the sidecar's user may do so. */
 void cordon_reopen_mailbox(const struct cordon_table *table);
 /* The second makes a new table and mailbox, and waits for their sidecar to start. It does not try if the process has

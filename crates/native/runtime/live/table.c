@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <stdatomic.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -36,12 +37,20 @@ bool cordon_live_serves;
 
 bool cordon_is_detector(const struct cordon_rules *rules) { return rules->flags & CORDON_DETECTOR && !has_private_mailbox; }
 
+/* The table names a command to run, and the mailbox gets the program's input. So a set-id program takes neither from
+ * the user who started it. */
+static bool may_trust(uid_t owner) {
+    bool is_set_id = getauxval(AT_UID) != getauxval(AT_EUID) || getauxval(AT_GID) != getauxval(AT_EGID);
+    return !is_set_id || owner == 0 || cordon_table;
+}
+
 /* Returns null unless the descriptor is a file of this size that cannot shrink. */
 static void *map_sealed(int descriptor, size_t bytes, int protection) {
     struct stat file = {0};
     long seals = kernel(SYS_fcntl, descriptor, F_GET_SEALS, 0, 0);
     if (seals < 0 || !(seals & F_SEAL_SHRINK)) return NULL;
     if (kernel(SYS_fstat, descriptor, (long)&file, 0, 0) < 0 || (size_t)file.st_size != bytes) return NULL;
+    if (!may_trust(file.st_uid)) return NULL;
     void *start = cordon_map_unnoted(NULL, bytes, protection, MAP_SHARED, descriptor, 0);
     if (start == MAP_FAILED) return NULL;
     kernel(SYS_madvise, (long)start, (long)bytes, MADV_DONTDUMP, 0);
@@ -146,6 +155,7 @@ void cordon_live_start(void) {
     }
     int descriptor = CORDON_TABLE_DESCRIPTOR;
     const struct cordon_table *table = map_sealed(descriptor, sizeof *table, PROT_READ);
+    if (!table) cordon_reopen_spare();
     if (!table) table = map_sealed(descriptor = CORDON_SPARE_DESCRIPTOR, sizeof *table, PROT_READ);
     if (!has_own_format(table)) return;
     cordon_keep_table(descriptor);

@@ -16,6 +16,7 @@ use cordon_native::identity::{hash_libraries, loader_of};
 use object::{Object, ObjectSection};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
+use rustix::process::{getgid, getuid};
 
 use crate::layout::{
     FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, MailboxFile, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR,
@@ -63,6 +64,7 @@ impl Run {
         let program = which::which(name)
             .with_context(|| format!("cannot find an executable named {}", name.display()))?;
         let (digest, loader) = check_program(&program)?;
+        check_ids(&program)?;
 
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let table = File::from(memfd_create("cordon-table", flags)?);
@@ -120,6 +122,19 @@ pub(crate) fn check_program(path: &Path) -> Result<(blake3::Hash, Option<PathBuf
              `make CC=\"cordon cc\"`, or if it is a script or a wrapper, have it call `cordon run`"
         ),
     }
+}
+
+/// The runtime of a program that gains an id obeys only root's table.
+fn check_ids(program: &Path) -> Result<()> {
+    let (file, user, group) = (program.metadata()?, getuid(), getgid());
+    let gains_id = (file.mode() & libc::S_ISUID != 0 && file.uid() != user.as_raw())
+        || (file.mode() & libc::S_ISGID != 0 && file.gid() != group.as_raw());
+    ensure!(
+        user.is_root() || !gains_id,
+        "{} is setuid or setgid, so only root may start it with `cordon run`",
+        program.display()
+    );
+    Ok(())
 }
 
 #[expect(unsafe_code)]

@@ -44,7 +44,8 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "race")) return race(), 0;
     for (int descriptor = 3; descriptor < 1024; descriptor++) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
     if (!strcmp(way, "shell")) return spawn((char *[]){"/bin/sh", "-c", "./master worker", NULL}, NULL), 0;
-    if (!strcmp(way, "wrapper")) return spawn((char *[]){"/bin/bash", "-c", "./master worker 222<&-", NULL}, NULL), 0;
+    if (!strcmp(way, "wrapper"))
+        return spawn((char *[]){"/bin/bash", "-c", "exec ./master worker 222<&-", NULL}, NULL), 0;
     if (!strcmp(way, "close_range")) syscall(SYS_close_range, 3, ~0U, 0);
     if (!strcmp(way, "path")) return setenv("PATH", "/absent:.", 1) || execvp("other-name", worker);
     return execveat(AT_FDCWD, worker[0], worker, environ, 0);

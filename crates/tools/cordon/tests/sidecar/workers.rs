@@ -72,14 +72,21 @@ fn a_daemon_is_not_taken_for_its_older_helper() {
     assert_eq!(agent.armed().pid.to_string(), daemon);
 }
 
+#[test]
+fn a_worker_is_armed_behind_a_wrapper_that_closes_its_descriptors() {
+    let run = master();
+    assert_eq!(run("shell"), "table mailbox\n");
+    assert_eq!(run("wrapper"), "table mailbox\n");
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
     #[should_panic(expected = "cc-8: the worker has no table")]
-    fn a_worker_is_armed_behind_a_wrapper_that_closes_its_descriptors() {
+    fn another_users_worker_is_armed_behind_a_wrapper_that_closes_its_descriptors() {
         let run = master();
-        assert_eq!(run("shell"), "table mailbox\n");
-        assert!(run("wrapper").starts_with("table"), "cc-8: the worker has no table");
+        assert!(run("shell as-nobody").starts_with("table"));
+        assert!(run("wrapper as-nobody").starts_with("table"), "cc-8: the worker has no table");
     }
 }
