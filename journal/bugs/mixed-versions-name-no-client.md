@@ -8,6 +8,6 @@ Ids: clients-67. Open.
 
 **Cause.** The two versions keep clients in different places of the mailbox, and 0.2.0 keeps only the latest, which is [not certain for the others](records-name-the-wrong-client.md).
 
-**Left to try.** Compiling the server again, and restarting it, ends both. A new server could also fill in the old place.
+**Why it stays.** A server of 0.2.0 has not kept the other clients, so nothing can name them. A new server could fill in the old place, but a sidecar of 0.2.0 would then blame that client for the whole batch, which is the worse bug. Compiling the server again, and restarting it, ends both.
 
 **Test.** It has none.

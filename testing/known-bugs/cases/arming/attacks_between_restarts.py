@@ -9,7 +9,7 @@ from rig.names import NAME, TOWN, attack_feed, names_fleet, signatures
 from rig.network import cut, heal
 from rig.program import wait_for
 from rig.servers import armed_server
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
 def restart(host):
@@ -18,7 +18,7 @@ def restart(host):
     wait_for(lambda: signatures(host) == [2])
 
 
-@open_bug("clients-21", needs=["nftables"])
+@fixed_bug("clients-21", needs=["nftables"])
 def case():
     fleet, folder = names_fleet()
     fleet.confirm(NAME)

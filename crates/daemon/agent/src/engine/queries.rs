@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cordon_host::{Message, Query, Timeline};
+use cordon_host::{Message, Query, Stop, Timeline};
 use cordon_ledger::{Chain, Height, LogIndex};
 
 use crate::guard::programs::chunk_of;
@@ -31,8 +31,10 @@ pub(super) fn answer(agent: &Agent, chain: &Chain, query: Query) -> Option<Messa
         }
         Query::Census(nonce, None) => Some(Message::Census(nonce, census(agent))),
         Query::Stops { started_us, first } => {
-            let stops =
-                lock_mutex(&agent.servers.stops).page(agent.started.elapsed(), (started_us, first));
+            let records = lock_mutex(&agent.servers.stops);
+            let next = records.first_after(started_us).filter(|_| first == Stop::NEXT_START);
+            let (started_us, first) = next.unwrap_or((started_us, first));
+            let stops = records.page(agent.started.elapsed(), (started_us, first));
             Some(Message::Stops { started_us, first, stops })
         }
         Query::Times(first) => Some(times(agent, chain, first)),

@@ -117,6 +117,15 @@ impl Stops {
         self.next.1 - self.kept.iter().rev().take_while(|it| it.closes > now).count() as u64
     }
 
+    /// The first record of the agents that came after this one. The clock may have gone back between them.
+    pub fn first_after(&self, started_us: u64) -> Option<Id> {
+        let mut ids = self.kept.iter().map(|it| it.id);
+        match ids.clone().rposition(|id| id.0 == started_us) {
+            Some(last) => ids.nth(last + 1),
+            None => ids.find(|id| id.0 > started_us),
+        }
+    }
+
     /// One agent's closed records from `first` on, or none if that one has been dropped.
     pub fn page(&self, now: Time, first: Id) -> Vec<Stop> {
         let from_first = self.kept.iter().skip_while(|it| it.id != first);

@@ -44,6 +44,8 @@ pub struct Stop {
 }
 
 impl Stop {
+    /// To ask for this number is to ask for the first records of the next agent that made any.
+    pub const NEXT_START: u64 = u64::MAX;
     /// The most records in one answer.
     pub const PAGE_MAX: usize = 64;
     /// Each text is cut to this many bytes.

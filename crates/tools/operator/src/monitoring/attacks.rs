@@ -79,16 +79,21 @@ impl Attack {
         session.chain().fleet().get(id.host).context("that id is of no enrolled host")?;
         let name = session.history().name(id.host);
         let page = fetch(session, &[id], limits::THOROUGH_PASSES).remove(&id.host);
-        let page =
+        let (first, page) =
             page.with_context(|| format!("{name} keeps that record, and does not answer"))?;
         page.first()
+            .filter(|_| first.started_us == id.started_us)
             .and_then(|stop| Self::new(session, id, stop))
             .with_context(|| format!("{name} has no such record; it keeps only its latest"))
     }
 }
 
-/// Asks each host for a page of records, from its one of `firsts` on.
-fn fetch(session: &mut Session, firsts: &[AttackId], passes: u32) -> BTreeMap<HostId, Vec<Stop>> {
+/// Asks each host for a page of records, from its one of `firsts` on. Each page comes with its first id.
+fn fetch(
+    session: &mut Session,
+    firsts: &[AttackId],
+    passes: u32,
+) -> BTreeMap<HostId, (AttackId, Vec<Stop>)> {
     let asks = Vec::from_iter(firsts.iter().map(|it| (it.host, 0)));
     let patience = (passes, session.reply_timeout());
     let asked = BTreeMap::from_iter(firsts.iter().map(|it| (it.host, (it.started_us, it.number))));
@@ -100,7 +105,10 @@ fn fetch(session: &mut Session, firsts: &[AttackId], passes: u32) -> BTreeMap<Ho
         patience,
         |host, message| match message {
             Message::Stops { started_us, first, stops } if stops.len() <= Stop::PAGE_MAX => {
-                (asked.get(&host) == Some(&(started_us, first))).then_some((0, stops))
+                let asked = *asked.get(&host)?;
+                let is_next = asked.1 == Stop::NEXT_START && asked.0 != started_us;
+                let id = AttackId { host, started_us, number: first };
+                (asked == (started_us, first) || is_next).then_some((0, (id, stops)))
             }
             _ => None,
         },
@@ -128,7 +136,7 @@ impl AttackFeed {
             self.0
                 .extend((end.number == 0 || end.started_us >= self.1).then_some((end.host, next)));
             let number = next.number.max(end.number.saturating_sub(Stop::PAGE_MAX as u64));
-            // An agent that has restarted is first asked for the last records of the one before.
+            // An agent that has restarted is first asked for the records of those before it.
             let has_restarted = next.started_us != end.started_us;
             let newer = (number < end.number).then_some(AttackId { number, ..next });
             has_restarted.then_some(next).or(newer)
@@ -137,20 +145,22 @@ impl AttackFeed {
         let firsts = firsts.sample(&mut rand::rng(), limits::ATTACKED_HOSTS_PER_POLL);
         let pages = fetch(session, &firsts, limits::QUICK_PASSES);
         let (mut attacks, mut omitted) = (Vec::new(), 0_u64);
-        for mut id in firsts {
-            let Some(page) = pages.get(&id.host) else { continue };
+        for (mut id, page) in pages.into_values() {
             // A host that missed the first survey gives old records too.
-            let next = self.0.get(&id.host).map(|it| it.number);
-            let is_new = |stop: &Stop| next.is_some() || stop.at_us >= self.1;
+            let is_followed = self.0.contains_key(&id.host);
+            let is_new = |stop: &Stop| is_followed || stop.at_us >= self.1;
             if page.first().is_none_or(is_new) {
-                omitted = omitted.saturating_add(id.number - next.unwrap_or(0));
+                let next = self.0.get(&id.host).filter(|it| it.started_us == id.started_us);
+                omitted = omitted.saturating_add(id.number - next.map_or(0, |it| it.number));
             }
-            for stop in page {
+            for stop in &page {
                 attacks.extend(Attack::new(session, id, stop).filter(|_| is_new(stop)));
                 id.number = id.number.saturating_add(1);
             }
-            if id.started_us != ends[&id.host].started_us && page.len() < Stop::PAGE_MAX {
+            if id.number == Stop::NEXT_START {
                 id = AttackId { number: 0, ..ends[&id.host] };
+            } else if id.started_us != ends[&id.host].started_us && page.len() < Stop::PAGE_MAX {
+                id.number = Stop::NEXT_START;
             }
             self.0.insert(id.host, id);
         }
