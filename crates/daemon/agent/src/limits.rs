@@ -297,8 +297,8 @@ pub const SMALL_BODY_BYTES_MAX: usize = 256 << 10;
 /// This many large checks are replayed at once.
 pub const LARGE_BODIES_MAX: usize = 4;
 
-/// Large checks may take this much memory, and so may the large detections that are being read. A further body
-/// waits in its socket for [`CHECK_QUEUE_TIMEOUT`], and is then answered as busy.
+/// Large checks may take this much memory, and reserve as much again. So may the large detections that are being read.
+/// A further body waits in its socket for [`CHECK_QUEUE_TIMEOUT`], and is then answered as busy.
 pub const LARGE_BODIES_BYTES_MAX: usize = LARGE_BODIES_MAX * cordon_sandbox::REQUEST_BYTES_MAX;
 
 /// A client that sends nothing of a large body for this long is refused, which frees its permit.

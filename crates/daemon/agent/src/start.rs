@@ -197,7 +197,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
             config.api_threads.unwrap_or_else(threads::default_count),
         ),
         large_checks: Lane::at(Urgency::Check, LARGE_BODIES_MAX),
-        check_memory: Semaphore::new(crate::limits::LARGE_BODIES_BYTES_MAX).into(),
+        check_memory: crate::guard::body_memory::BodyMemory::new(),
         views: Lane::new(1),
         api_is_full: false.into(),
         stalled_clients: Semaphore::new(STALLED_CLIENTS_MAX),

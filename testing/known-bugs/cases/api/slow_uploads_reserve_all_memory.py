@@ -12,7 +12,7 @@ from rig.clients import send
 from rig.fleet import FoundedFleet
 from rig.lengths import CHECKS_LENGTH, untrimmable_bug
 from rig.services import changed_toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
 def blocks_beside_uploads(host, declared):
@@ -33,7 +33,7 @@ def blocks_beside_uploads(host, declared):
     return all(reply.get("verdict") == "block" for reply in replies)
 
 
-@open_bug("stress-33", alone=True)
+@fixed_bug("stress-33", alone=True)
 def case():
     fleet = FoundedFleet(hosts=6, service=changed_toy(0, CHECKS_LENGTH))
     fleet.confirm(untrimmable_bug(0, 8))

@@ -1,19 +1,15 @@
 //! Reads a request's body, and limits the memory that large bodies take.
 
 use std::pin::pin;
-use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::guard::body::Body;
-use crate::limits::{CHECK_QUEUE_TIMEOUT, LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
-
-/// The memory that a large body has been given, with a permit for each byte.
-pub(crate) type Room = OwnedSemaphorePermit;
+use crate::guard::body_memory::{BodyMemory, Room};
+use crate::limits::{LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
 
 /// Reads a body to its end. A large one needs room in `memory`, which is returned with it, and the result is `None`
 /// if no room came in time. Such a body, and one over `bytes_max`, is read too but not kept, so that the client gets
@@ -23,12 +19,11 @@ pub(crate) type Room = OwnedSemaphorePermit;
 pub(crate) async fn read_body(
     mut body: Incoming,
     bytes_max: usize,
-    memory: &Arc<Semaphore>,
+    memory: &BodyMemory,
     stalls: impl Future<Output = ()>,
 ) -> Result<Option<(Body, Option<Room>)>> {
     let (mut kept, mut bytes, mut room) = (Some(Vec::new()), 0, None);
     let mut stalls = pin!(stalls);
-    // A body takes all that it may need at once, since those that wait while holding a part can deadlock.
     let needed = body.size_hint().upper().unwrap_or(u64::MAX).min(bytes_max as u64) as u32;
     loop {
         let frame = match room {
@@ -45,9 +40,8 @@ pub(crate) async fn read_body(
         bytes += data.len();
         if bytes > bytes_max {
             (kept, room) = (None, None);
-        } else if bytes > SMALL_BODY_BYTES_MAX && kept.is_some() && room.is_none() {
-            let taken = timeout(CHECK_QUEUE_TIMEOUT, memory.clone().acquire_many_owned(needed));
-            room = taken.await.ok().and_then(Result::ok);
+        } else if bytes > SMALL_BODY_BYTES_MAX && kept.is_some() {
+            room = memory.grow(room, bytes, needed).await;
             kept = kept.filter(|_| room.is_some());
         }
         kept.iter_mut().for_each(|kept| kept.extend_from_slice(&data));

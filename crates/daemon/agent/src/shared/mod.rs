@@ -31,6 +31,7 @@ use crate::files::disk::FileDisk;
 use crate::files::key_writes::KeyWrite;
 use crate::files::overrides::Overrides;
 use crate::guard::Guard;
+use crate::guard::body_memory::BodyMemory;
 use crate::guard::detection::DetectionQueue;
 use crate::guard::lanes::Lane;
 use crate::guard::programs::Programs;
@@ -73,7 +74,7 @@ pub(crate) struct Agent {
     pub small_checks: Lane,
     pub large_checks: Lane,
     /// Bounds the bytes of the large checks.
-    pub check_memory: Arc<Semaphore>,
+    pub check_memory: BodyMemory,
     /// Where the API's calls for the status, the log and the metrics wait for `protocol`.
     pub views: Lane,
     /// Whether the API has as many connections as it may, so that further clients wait.
