@@ -8,6 +8,6 @@ Ids: verdict-130. Fixed.
 
 **Cause.** A regression from [calling the callbacks](skipped-tls-callbacks.md). A replay has no hello, so `SSL_client_hello_get0_random` gives no bytes, which never happens in a real callback. The crash that follows counts as real.
 
-**Fix.** That part of the earlier fix is undone, and a replay does not call the callback for the hello. A part of [verdict-93](skipped-tls-callbacks.md) is therefore open again.
+**Fix.** That part of the earlier fix was undone. The callback is now called with [a made-up hello](skipped-tls-callbacks.md).
 
 **Test.** The case `callback_reads_the_hello.py`.

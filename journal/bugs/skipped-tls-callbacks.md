@@ -1,6 +1,6 @@
 # A replay skips a handshake's callbacks
 
-Ids: verdict-93. Partly fixed.
+Ids: verdict-93. Fixed.
 
 **Found by** an independent attack on the fixes to recordings and builds.
 
@@ -8,8 +8,8 @@ Ids: verdict-93. Partly fixed.
 
 **Cause.** The first was called only with a recorded name, and the others never.
 
-**Fix.** All three are called for every client. A replay has no hello to show them, so if one refuses a client with no recorded name, the replay gives no verdict. With a name, only the name's callback can refuse.
+**Fix.** All three are called for every client. `SSL_client_hello_*` answer from a made-up hello of an ordinary client, with the recorded name and protocol. If the callback for the hello refuses that, the replay goes on, but no later crash counts, since the connection may be half prepared. If the callback for the certificate refuses a client with no recorded name, the replay gives no verdict.
 
-**Test.** [`handshake_callbacks.py`](../../testing/known-bugs/cases/recordings/handshake_callbacks.py).
+**Tried.** Calling the callback with no hello [signed harmless requests too](callback-reads-a-missing-hello.md).
 
-**Still open.** Calling the callback for the hello, with no hello, [signed harmless requests too](callback-reads-a-missing-hello.md), so that part is undone. Recording the hello, or answering `SSL_client_hello_*` from a stand-in, is left to try. The case `skipped_hello_callback.py` is its expected failure.
+**Tests.** `handshake_callbacks.py` and `skipped_hello_callback.py` in `testing/known-bugs/cases/recordings`.

@@ -1,6 +1,6 @@
 # A stand-in certificate gets a harmless request signed
 
-Ids: verdict-133. Open.
+Ids: verdict-133. Fixed.
 
 **Found by** an independent attack on the last fixes to replays.
 
@@ -8,6 +8,8 @@ Ids: verdict-133. Open.
 
 **Cause.** A fault counts if it comes both with no certificate and [with a stand-in](missing-certificate-ends-replay.md). The stand-in is the server's own, which no real handshake would have accepted from a client.
 
-**Left to try.** Count no crash that follows a look at a certificate that was not recorded.
+**Fix.** No crash counts that follows a look at a certificate that was not recorded. Other faults still count if they come both ways. A back end's certificate is now recorded as a client's is, so a crash after a look at that is still signed.
 
-**Test.** The case `stand_in_certificate_is_no_client.py`, an expected failure.
+**Cost.** A crash after a look at a certificate of over 4 KB gets no signature. The evidence of a crash after a look at a smaller one holds that certificate.
+
+**Tests.** The cases `stand_in_certificate_is_no_client.py` and `back_end_certificate_field.py`.

@@ -230,7 +230,7 @@ static void note_plaintext(void *session, void *buffer, size_t length, uint8_t k
         entry->connection = cordon_new_connection_number();
         entry->forgotten = false;
         entry->kept_weight = 0;
-        if (entry->role == ROLE_CLIENT) cordon_record_handshake(descriptor, session);
+        cordon_record_handshake(descriptor, session);
     }
     serve(descriptor, entry);
     cordon_serving.has_peeked = kind == RECORD_PEEKED;

@@ -54,7 +54,7 @@ static __attribute__((noinline)) void record_certificate(int descriptor, const v
         record_note(descriptor, CORDON_NOTE_CERTIFICATE, bytes, length);
 }
 
-void cordon_record_handshake(int descriptor, const void *session) {
+static void record_hello(int descriptor, const void *session) {
     cordon_record_origin(descriptor);
     const char *name = NEXT(SSL_get_servername)(session, 0);
     if (name) record_note(descriptor, CORDON_NOTE_SERVER_NAME, name, strlen(name));
@@ -62,6 +62,10 @@ void cordon_record_handshake(int descriptor, const void *session) {
     unsigned length = 0;
     NEXT(SSL_get0_alpn_selected)(session, &protocol, &length);
     record_note(descriptor, CORDON_NOTE_PROTOCOL, protocol, length);
+}
+
+void cordon_record_handshake(int descriptor, const void *session) {
+    if (has_role(descriptor, ROLE_CLIENT)) record_hello(descriptor, session);
     void *agreement = NEXT(SSL_get_session)(session);
     const void *certificate = agreement ? NEXT(SSL_SESSION_get0_peer)(agreement) : NULL;
     if (certificate) record_certificate(descriptor, certificate);

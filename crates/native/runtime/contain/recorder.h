@@ -63,7 +63,7 @@ static inline struct record *record_at(const struct records *records, size_t off
 
 /* Records an event on a descriptor, whose payload is the first `length` bytes of `parts`. */
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
-/* These record a client's notes. */
+/* These record a connection's notes. */
 void cordon_record_origin(int descriptor);
 void cordon_record_handshake(int descriptor, const void *session);
 /* These come before and after a read through OpenSSL's filter for a chain of BIOs. */

@@ -13,7 +13,7 @@ enum cordon_note_kind {
     CORDON_NOTE_ORIGIN = 'o',      /* One byte, an `enum cordon_origin`. */
     CORDON_NOTE_SERVER_NAME = 'n', /* The host that the client asked TLS for. */
     CORDON_NOTE_PROTOCOL = 'p',    /* What ALPN agreed on. */
-    CORDON_NOTE_CERTIFICATE = 'c', /* The client's, in DER form. */
+    CORDON_NOTE_CERTIFICATE = 'c', /* The client's or the back end's, in DER form. */
 };
 
 /* A transcript holds no address, so a replay makes up one of the same kind. */

@@ -41,9 +41,19 @@ static enum novelty { KNOWN, FARTHER, NEW } remember(const struct cordon_fault *
     return same ? FARTHER : NEW;
 }
 
+/* A fault after a doubt counts only if a second replay reports it too. */
+static bool hides_crashes;
+
+void doubt_crashes(void) { hides_crashes = may_refuse(); }
+
+static bool is_hidden(const struct cordon_fault *fault) {
+    return hides_crashes && (fault->kind == CORDON_WILD || fault->kind == CORDON_DIVISION);
+}
+
 EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
     start();
     if (fault->kind == CORDON_STACK_OVERFLOW && stack_is_short && virtual_thread == virtual_process) give_up("give it so large a stack");
+    if (is_hidden(fault)) give_up("tell whether a real server would crash");
     const bool changes_nothing = cordon_write_is_harmless;
     cordon_write_is_harmless = false;
     const bool tolerated = replaying && is_tolerated(fault);
@@ -67,7 +77,7 @@ EXPORTED void cordon_replay_fault(const struct cordon_fault *fault) {
 }
 
 EXPORTED void cordon_replay_crash(const struct cordon_fault *fault, bool has_recovered) {
-    if (!replaying) return;
+    if (!replaying || is_hidden(fault)) return;
     if (is_undoable()) RAW(exit_group, 0);
     const struct message message = {
         .kind = has_recovered ? MESSAGE_RECOVERED : MESSAGE_CRASHING, .id = has_used_unknown(), .fault = *fault};

@@ -177,6 +177,7 @@ static long answer_connect(const struct call *call) {
         } while (!__atomic_compare_exchange_n(&world->dials, &dials, dials - 1, true, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
         /* Nobody could answer a real handshake with a back end. */
         socket->plaintext = socket->dialled = true;
+        take_notes(socket);
         tell(MESSAGE_DIALLED, 0, socket->inode, -1);
     }
     socket->mapped = ((const struct sockaddr *)call->args[1])->sa_family == AF_INET;

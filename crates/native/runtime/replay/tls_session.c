@@ -2,20 +2,20 @@
 #include "tls.h"
 
 /* These are OpenSSL's values. */
-enum { SET_NAME_CALLBACK = 53, SET_NAME_ARGUMENT = 54, DEMANDS_CERTIFICATE = 3, CALLBACK_OK = 0, CALLBACK_FATAL = 2 };
-enum { CONTEXTS_MAX = 4096, NAME_BYTES_MAX = 255 };
+enum { SET_NAME_CALLBACK = 53, SET_NAME_ARGUMENT = 54, CALLBACK_OK = 0, CALLBACK_FATAL = 2 };
+enum { HANDSHAKE_START = 0x10, HANDSHAKE_DONE = 0x20, SESSION_ID_BYTES = 32, MASTER_KEY_BYTES = 48 };
+enum { CONTEXTS_MAX = 4096 };
 
-void *SSL_get_SSL_CTX(const void *tls);
-int SSL_get_verify_mode(const void *tls);
+typedef void progress_callback(const void *tls, int step, int result);
+
+progress_callback *SSL_get_info_callback(const void *tls), *SSL_CTX_get_info_callback(void *context);
 void *SSL_get_ciphers(const void *tls);
+int SSL_version(const void *tls);
 void *SSL_SESSION_new(void);
-int SSL_SESSION_set_cipher(void *session, const void *cipher);
-void *d2i_X509(void **reused, const uint8_t **bytes, long length);
-void *X509_new(void), *SSL_get_certificate(const void *tls);
-int X509_up_ref(void *certificate);
-void *OPENSSL_sk_new_null(void);
-int OPENSSL_sk_push(void *list, const void *item);
-void *OPENSSL_sk_value(const void *list, int index);
+int SSL_SESSION_up_ref(void *session), SSL_SESSION_set_protocol_version(void *session, int version);
+int SSL_SESSION_set_cipher(void *session, const void *cipher), SSL_SESSION_set1_hostname(void *session, const char *name);
+int SSL_SESSION_set1_id(void *session, const uint8_t *id, unsigned length);
+int SSL_SESSION_set1_master_key(void *session, const uint8_t *key, size_t length);
 
 typedef int name_callback(void *tls, int *alert, void *argument);
 typedef int certificate_callback(void *tls, void *argument);
@@ -24,6 +24,10 @@ typedef int protocol_callback(void *tls, const uint8_t **chosen, uint8_t *length
 /* OpenSSL has no way to ask a context for its callbacks. */
 static struct callbacks {
     const void *context;
+    name_callback *on_hello;
+    void *hello_argument;
+    chain_callback *on_chain;
+    void *chain_argument;
     certificate_callback *on_certificate;
     void *certificate_argument;
     name_callback *on_name;
@@ -67,25 +71,45 @@ EXPORTED void SSL_CTX_set_cert_cb(void *context, certificate_callback *callback,
     REAL(SSL_CTX_set_cert_cb)(context, callback, argument);
 }
 
-/* OpenSSL makes these calls for every client, even one that names no server. The last may look for the name in the
- * client's hello, which a replay lacks, so its refusal counts only if there is no name. For the same reason, the
- * callback for the hello itself is not called. */
+EXPORTED void SSL_CTX_set_client_hello_cb(void *context, name_callback *callback, void *argument) {
+    struct callbacks *callbacks = callbacks_of(context);
+    callbacks->on_hello = callback, callbacks->hello_argument = argument;
+    REAL(SSL_CTX_set_client_hello_cb)(context, callback, argument);
+}
+
+EXPORTED void SSL_CTX_set_cert_verify_callback(void *context, chain_callback *callback, void *argument) {
+    struct callbacks *callbacks = callbacks_of(context);
+    callbacks->on_chain = callback, callbacks->chain_argument = argument;
+    REAL(SSL_CTX_set_cert_verify_callback)(context, callback, argument);
+}
+
+static void report_progress(const void *tls, int step) {
+    progress_callback *callback = REAL(SSL_get_info_callback)(tls);
+    if (!callback) callback = REAL(SSL_CTX_get_info_callback)(REAL(SSL_get_SSL_CTX)(tls));
+    if (callback) callback(tls, step, 1);
+}
+
+/* OpenSSL makes these calls for every client, even one that names no server. The first and the last may want something
+ * that the real client's hello had. So the replay goes on if they refuse, with a connection that may be half prepared. */
 static bool is_welcome(void *tls, bool has_name) {
     const struct callbacks *server = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
+    if (server->on_hello && server->on_hello(tls, &(int){0}, server->hello_argument) != 1) doubt_crashes();
     const struct callbacks *chosen = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
     if (chosen->on_name) server = chosen;
     if (server->on_name && server->on_name(tls, &(int){0}, server->name_argument) == CALLBACK_FATAL) return false;
     server = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
-    return !server->on_certificate || server->on_certificate(tls, server->certificate_argument) == 1 || has_name;
+    if (!server->on_certificate || server->on_certificate(tls, server->certificate_argument) == 1) return true;
+    doubt_crashes();
+    return has_name;
 }
 
 /* A note may be a liar's, so the replay ends if no real handshake could have led to it. */
 void imitate_handshake(void *tls, struct virtual_socket *connection) {
     const struct bytes name = note_of(connection, CORDON_NOTE_SERVER_NAME);
     const struct bytes protocol = note_of(connection, CORDON_NOTE_PROTOCOL);
-    struct bytes certificate = note_of(connection, CORDON_NOTE_CERTIFICATE);
     if (name.length > NAME_BYTES_MAX || protocol.length > NAME_BYTES_MAX) give_up("imitate a TLS handshake");
     if (name.length) connection->tls.name = strndup((const char *)name.start, name.length);
+    report_progress(tls, HANDSHAKE_START);
     if (!connection->dialled && !is_welcome(tls, name.length)) give_up("agree on a TLS server's name");
     if (protocol.length) {
         uint8_t offer[1 + NAME_BYTES_MAX] = {protocol.length};
@@ -95,11 +119,12 @@ void imitate_handshake(void *tls, struct virtual_socket *connection) {
                                                         server->protocol_argument) != CALLBACK_OK)
             give_up("agree on a protocol over TLS");
     }
-    if (certificate.length && REAL(SSL_get_verify_mode)(tls))
-        connection->tls.certificate = REAL(d2i_X509)(NULL, &certificate.start, (long)certificate.length);
+    const struct callbacks *chosen = callbacks_of(REAL(SSL_get_SSL_CTX)(tls));
+    imitate_verification(tls, connection, chosen->on_chain, chosen->chain_argument);
+    report_progress(tls, HANDSHAKE_DONE);
 }
 
-static struct virtual_socket *established(const void *tls) {
+struct virtual_socket *established(const void *tls) {
     struct virtual_socket *connection = tls ? skipped(tls) : NULL;
     return connection && connection->handshaken ? connection : NULL;
 }
@@ -117,45 +142,6 @@ EXPORTED void SSL_get0_alpn_selected(const void *tls, const uint8_t **name, unsi
     *name = protocol.start, *length = protocol.length;
 }
 
-/* A server that demands a certificate may take one for granted, and so may a back end's client. So a fault
- * that follows a missing one counts only if it also comes with a stand-in. */
-static void *certificate_of(const void *tls, const struct virtual_socket *connection) {
-    const bool is_demanded = (REAL(SSL_get_verify_mode)(tls) & DEMANDS_CERTIFICATE) == DEMANDS_CERTIFICATE;
-    const bool is_missing = !connection->tls.certificate && (is_demanded || connection->dialled);
-    if (!is_missing || !may_refuse()) return connection->tls.certificate;
-    void *own = REAL(SSL_get_certificate)(tls);
-    return own ? own : REAL(X509_new)();
-}
-
-EXPORTED void *SSL_get0_peer_certificate(const void *tls) {
-    const struct virtual_socket *connection = established(tls);
-    return connection ? certificate_of(tls, connection) : REAL(SSL_get0_peer_certificate)(tls);
-}
-
-EXPORTED void *SSL_get1_peer_certificate(const void *tls) {
-    void *certificate = SSL_get0_peer_certificate(tls);
-    if (certificate) REAL(X509_up_ref)(certificate);
-    return certificate;
-}
-
-/* The client's certificate stands for its whole chain. */
-static void *chain_of(const void *tls, const struct virtual_socket *connection) {
-    const void *certificate = certificate_of(tls, connection);
-    void *chain = certificate ? REAL(OPENSSL_sk_new_null)() : NULL;
-    if (chain) REAL(OPENSSL_sk_push)(chain, certificate);
-    return chain;
-}
-
-EXPORTED void *SSL_get_peer_cert_chain(const void *tls) {
-    const struct virtual_socket *connection = established(tls);
-    return connection ? chain_of(tls, connection) : REAL(SSL_get_peer_cert_chain)(tls);
-}
-
-EXPORTED void *SSL_get0_verified_chain(const void *tls) {
-    const struct virtual_socket *connection = established(tls);
-    return connection ? chain_of(tls, connection) : REAL(SSL_get0_verified_chain)(tls);
-}
-
 /* A client may offer only the cipher that the server likes best. */
 EXPORTED const void *SSL_get_current_cipher(const void *tls) {
     return established(tls) ? REAL(OPENSSL_sk_value)(REAL(SSL_get_ciphers)(tls), 0) : REAL(SSL_get_current_cipher)(tls);
@@ -166,15 +152,47 @@ static THREAD_LOCAL struct {
     const void *session;
 } shown;
 
+/* Each connection's session has an id and a key of its own, which are the same on every host. */
+static void *new_session(const void *tls, const struct virtual_socket *connection) {
+    uint8_t bytes[MASTER_KEY_BYTES];
+    for (size_t at = 0; at < sizeof bytes; at++) bytes[at] = 'a' + (connection->peer_port >> at % 4 * 4) % 16;
+    void *session = REAL(SSL_SESSION_new)();
+    if (!session) give_up("make a TLS session");
+    REAL(SSL_SESSION_set1_id)(session, bytes, SESSION_ID_BYTES);
+    REAL(SSL_SESSION_set1_master_key)(session, bytes, sizeof bytes);
+    REAL(SSL_SESSION_set_protocol_version)(session, REAL(SSL_version)(tls));
+    REAL(SSL_SESSION_set1_hostname)(session, connection->tls.name);
+    return session;
+}
+
 EXPORTED void *SSL_get_session(const void *tls) {
     struct virtual_socket *connection = established(tls);
     if (!connection) return REAL(SSL_get_session)(tls);
-    if (!connection->tls.session) connection->tls.session = REAL(SSL_SESSION_new)();
+    if (!connection->tls.session) connection->tls.session = new_session(tls, connection);
     REAL(SSL_SESSION_set_cipher)(connection->tls.session, SSL_get_current_cipher(tls));
     shown.tls = tls, shown.session = connection->tls.session;
     return connection->tls.session;
 }
 
+EXPORTED void *SSL_get1_session(void *tls) {
+    if (!established(tls)) return REAL(SSL_get1_session)(tls);
+    void *session = SSL_get_session(tls);
+    REAL(SSL_SESSION_up_ref)(session);
+    return session;
+}
+
 EXPORTED void *SSL_SESSION_get0_peer(void *session) {
     return session == shown.session ? SSL_get0_peer_certificate(shown.tls) : REAL(SSL_SESSION_get0_peer)(session);
 }
+
+/* Only a real handshake gives these an answer. */
+#define UNANSWERED(type, name, parameters, ...) \
+    EXPORTED type name parameters {             \
+        if (established(tls)) doubt_crashes();  \
+        return REAL(name)(tls, __VA_ARGS__);    \
+    }
+UNANSWERED(size_t, SSL_get_finished, (const void *tls, void *bytes, size_t size), bytes, size)
+UNANSWERED(size_t, SSL_get_peer_finished, (const void *tls, void *bytes, size_t size), bytes, size)
+UNANSWERED(int, SSL_export_keying_material,
+           (void *tls, void *bytes, size_t size, const char *label, size_t length, const void *salt, size_t salt_size, int is_salted),
+           bytes, size, label, length, salt, salt_size, is_salted)

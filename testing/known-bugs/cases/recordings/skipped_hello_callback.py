@@ -2,12 +2,12 @@
 
 Trigger: the guard is asked about a harmless request that needs what the callback did.
 Control: the real server answers it, and the guard blocks an attack.
-Expected failure: the replay skips that callback and faults, so the request is blocked.
+Before the fix: the replay skips that callback and faults, so the request is blocked.
 """
 
 from rig.program import wait_for
 from rig.recordings import FreshDetector
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 SOURCE = r"""
 static int visits, *volatile counter;
@@ -27,7 +27,7 @@ static void serve(int client) {
 """
 
 
-@open_bug("verdict-93")
+@fixed_bug("verdict-93")
 def case():
     detector = FreshDetector("hello", SOURCE)
     assert not detector.serves_tls(b"!" * 40) and detector.serves_tls(b"visit")

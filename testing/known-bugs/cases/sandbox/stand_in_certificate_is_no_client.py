@@ -2,7 +2,7 @@
 
 Trigger: the server trusts one client's certificate, and uses its unit. The replay's stand-in has none.
 Control: the real server serves that client, and the planted bug is signed.
-Expected failure: the guard blocks the harmless request, and the fleet signs it.
+Before the fix: the guard blocks the harmless request, and the fleet signs it.
 """
 
 import os
@@ -12,7 +12,7 @@ from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.servers import Server
 from rig.tls import ATTACK, IDENTITY, serves, tls_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 DEMANDS = f"""
 SSL_CTX_load_verify_file(SSL_get_SSL_CTX(tls), "{WORK}/id.pem");
@@ -27,7 +27,7 @@ sink = strstr(subject, "/OU=")[4];
 """
 
 
-@open_bug("verdict-133", needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-133", needs=["libssl-dev", "openssl"])
 def case():
     subprocess.run(IDENTITY.replace("/CN=app", "/OU=sales/CN=ada").split(), cwd=WORK, check=True, capture_output=True)
     folder = tls_server("app", DEMANDS, USES_UNIT)

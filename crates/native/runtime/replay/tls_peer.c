@@ -1,0 +1,111 @@
+/* The peer's certificate and its chain, after a handshake that was skipped. */
+#include "tls.h"
+
+/* These are OpenSSL's values. */
+enum { ASKS_FOR_CERTIFICATE = 1, DEMANDS_CERTIFICATE = 3, IGNORE_DATES = 0x200000 };
+
+typedef int link_callback(int is_valid, void *verification);
+
+int SSL_get_verify_mode(const void *tls), SSL_get_ex_data_X509_STORE_CTX_idx(void);
+link_callback *SSL_get_verify_callback(const void *tls);
+void *d2i_X509(void **reused, const uint8_t **bytes, long length);
+void *X509_new(void), *SSL_get_certificate(const void *tls), *SSL_CTX_get_cert_store(const void *context);
+int X509_up_ref(void *certificate), ERR_set_mark(void), ERR_pop_to_mark(void);
+void *OPENSSL_sk_new_null(void), *OPENSSL_sk_shift(void *list);
+int OPENSSL_sk_push(void *list, const void *item), OPENSSL_sk_num(const void *list);
+void *X509_STORE_CTX_new(void), *X509_STORE_CTX_get0_chain(const void *verification);
+int X509_STORE_CTX_init(void *verification, void *trusted, void *certificate, void *others);
+int X509_STORE_CTX_set_ex_data(void *verification, int index, const void *data), X509_verify_cert(void *verification);
+void X509_STORE_CTX_set_flags(void *verification, unsigned long flags);
+void X509_STORE_CTX_set_error(void *verification, int error), X509_STORE_CTX_set_error_depth(void *verification, int depth);
+void X509_STORE_CTX_set_current_cert(void *verification, void *certificate);
+
+static bool is_demanded(const void *tls) {
+    return (REAL(SSL_get_verify_mode)(tls) & DEMANDS_CERTIFICATE) == DEMANDS_CERTIFICATE;
+}
+
+/* A replay's date need not be that of the recording. */
+static void *new_verification(const void *tls, void *certificate) {
+    void *verification = REAL(X509_STORE_CTX_new)();
+    void *trusted = REAL(SSL_CTX_get_cert_store)(REAL(SSL_get_SSL_CTX)(tls));
+    if (!verification || !REAL(X509_STORE_CTX_init)(verification, trusted, certificate, NULL)) give_up("verify a certificate");
+    REAL(X509_STORE_CTX_set_ex_data)(verification, REAL(SSL_get_ex_data_X509_STORE_CTX_idx)(), tls);
+    REAL(X509_STORE_CTX_set_flags)(verification, IGNORE_DATES);
+    return verification;
+}
+
+/* Only the peer's own certificate is recorded, so its chain is whole only if the build has all the others. */
+static void *verified(const void *tls, void *certificate) {
+    void *verification = new_verification(tls, certificate);
+    REAL(ERR_set_mark)();
+    if (REAL(X509_verify_cert)(verification) != 1) doubt_crashes();
+    REAL(ERR_pop_to_mark)();
+    REAL(X509_STORE_CTX_set_error)(verification, 0);
+    return verification;
+}
+
+void imitate_verification(void *tls, struct virtual_socket *connection, chain_callback *on_chain, void *argument) {
+    struct bytes note = note_of(connection, CORDON_NOTE_CERTIFICATE);
+    if (!connection->dialled && !(REAL(SSL_get_verify_mode)(tls) & ASKS_FOR_CERTIFICATE)) return;
+    void *certificate = note.length ? REAL(d2i_X509)(NULL, &note.start, (long)note.length) : NULL;
+    link_callback *on_link = REAL(SSL_get_verify_callback)(tls);
+    connection->tls.certificate = certificate;
+    if (!on_link && !on_chain) return;
+    if (!certificate) {
+        if (connection->dialled || is_demanded(tls)) doubt_crashes();
+        return;
+    }
+    if (on_chain && on_chain(new_verification(tls, certificate), argument) != 1) doubt_crashes();
+    if (!on_link) return;
+    void *verification = verified(tls, certificate);
+    const void *chain = REAL(X509_STORE_CTX_get0_chain)(verification);
+    for (int depth = REAL(OPENSSL_sk_num)(chain) - 1; depth >= 0; depth--) {
+        REAL(X509_STORE_CTX_set_error_depth)(verification, depth);
+        REAL(X509_STORE_CTX_set_current_cert)(verification, REAL(OPENSSL_sk_value)(chain, depth));
+        if (!on_link(1, verification)) doubt_crashes();
+    }
+}
+
+/* A server that demands a certificate may take one for granted, and so may a back end's client. So a fault that follows
+ * a missing one counts only if it also comes with a stand-in. A crash does not count even then, because the server may
+ * take for granted a field that the stand-in lacks. */
+static void *certificate_of(const void *tls, const struct virtual_socket *connection) {
+    const bool is_missing = !connection->tls.certificate && (is_demanded(tls) || connection->dialled);
+    if (!is_missing || !may_refuse()) return connection->tls.certificate;
+    doubt_crashes();
+    void *own = REAL(SSL_get_certificate)(tls);
+    return own ? own : REAL(X509_new)();
+}
+
+EXPORTED void *SSL_get0_peer_certificate(const void *tls) {
+    const struct virtual_socket *connection = established(tls);
+    return connection ? certificate_of(tls, connection) : REAL(SSL_get0_peer_certificate)(tls);
+}
+
+EXPORTED void *SSL_get1_peer_certificate(const void *tls) {
+    void *certificate = SSL_get0_peer_certificate(tls);
+    if (certificate) REAL(X509_up_ref)(certificate);
+    return certificate;
+}
+
+static void *chain_of(const void *tls, const struct virtual_socket *connection) {
+    if (connection->tls.certificate) return REAL(X509_STORE_CTX_get0_chain)(verified(tls, connection->tls.certificate));
+    const void *stand_in = certificate_of(tls, connection);
+    void *chain = stand_in ? REAL(OPENSSL_sk_new_null)() : NULL;
+    if (chain) REAL(OPENSSL_sk_push)(chain, stand_in);
+    return chain;
+}
+
+/* OpenSSL leaves a client's own certificate out of this list, but not a server's. */
+EXPORTED void *SSL_get_peer_cert_chain(const void *tls) {
+    const struct virtual_socket *connection = established(tls);
+    if (!connection) return REAL(SSL_get_peer_cert_chain)(tls);
+    void *chain = chain_of(tls, connection);
+    if (connection->tls.certificate && !connection->dialled) REAL(OPENSSL_sk_shift)(chain);
+    return chain;
+}
+
+EXPORTED void *SSL_get0_verified_chain(const void *tls) {
+    const struct virtual_socket *connection = established(tls);
+    return connection ? chain_of(tls, connection) : REAL(SSL_get0_verified_chain)(tls);
+}
