@@ -9,8 +9,8 @@
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
  *    in its variable's padding.
- * 5. Fail the last reply, a read that cannot be searched, or a back end's. That peer may be innocent, but it would be
- *    lost anyway in the last step.
+ * 5. Fail a read that cannot be searched, or a back end's. That peer may be innocent, but it would be lost anyway in the
+ *    last step. A reply that has been sent is never failed, since the program would skip work that it has acknowledged.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
  *    Or let a read end in a global's padding, or a write in a heap block's.
  * 7. End the process.
@@ -120,7 +120,7 @@ static void try_refusing_allocation(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
     unsigned count = undo->enlargement.refusal_count;
     if (!undo->repeatable || !undo->latest_allocation || undo->enlargement.is_refusal_futile) return;
-    if (undo->checkpoint.kind == AT_REPLY) return;
+    if (undo->checkpoint.kind == AT_REPLY || undo->has_replied) return;
     if (count == REFUSALS_MAX || (count && undo->refusals[count - 1] == undo->latest_allocation)) return try_withdrawing_refusals();
     /* The allocation may belong to acknowledged work, which would outlast this process. */
     if (undo->checkpoint.kind != AT_READ && cordon_undo_has_stored_to(cordon_is_shared_memory)) return try_withdrawing_refusals();
@@ -182,14 +182,6 @@ static void try_failing_read(const struct cordon_fault *fault) {
     if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_rewinding(fault);
 }
 
-/* The reply has arrived, and what followed it may be the rest of the request that it acknowledged. So it is failed
- * only if nothing has been stored since but on the stack and in new blocks. */
-static void try_failing_reply(const struct cordon_fault *fault) {
-    const struct undo *undo = &cordon_undo;
-    if (undo->checkpoint.kind != AT_REPLY || undo->redo.clears_inputs || cordon_undo_has_stored_to(cordon_undo_is_lasting)) return;
-    cordon_is_owner_certain() ? try_rewinding(fault) : cordon_try_blaming(fault);
-}
-
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
@@ -204,7 +196,6 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     try_abandoning_attempt(fault);
     if (is_absorbed(fault, false)) return let_pass(fault);
     bool has_one_read = undo->checkpoint.kind == AT_READ && !cordon_batch_count();
-    try_failing_reply(fault);
     if (has_one_read && undo->verdict == UNJUDGED) try_rewinding(fault);
     if (undo->checkpoint.kind == AT_BACK_END && !undo->is_owner_dropped) try_rewinding(fault);
     try_refusing_allocation(fault);

@@ -13,9 +13,10 @@
 
 _Noreturn void __chk_fail(void);
 
-/* These take a checkpoint after a read or a reply. After a rewind they drop the client, and return true. */
+/* Takes a checkpoint after a read. After a rewind it drops the client, and returns true. */
 bool cordon_input_rewound(int descriptor, bool received, struct frame *caller);
-bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller);
+/* Takes a checkpoint after a reply. */
+void cordon_after_reply(int descriptor, bool sent, struct frame *caller);
 /* A line in the server's own log acknowledges nothing to a client. */
 bool cordon_is_own_log(int descriptor);
 /* Follows the opening of a file. It commits unless a rewind may close the file, and a repeated run read it again. */
@@ -53,8 +54,6 @@ ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length);
 size_t cordon_redo_allowance(size_t index, size_t bytes);
 /* Ends the search, if there is one. */
 void cordon_redo_finish(void);
-/* Follows a reply's checkpoint, and returns whether this run tries out its failure. */
-bool cordon_redo_fails_reply(int descriptor);
 /* If the reply is the next of those that were sent before a rewind, returns its length. Otherwise returns -1. */
 ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count);
 /* Whether the last run, on the whole input, has just given its last reply. */

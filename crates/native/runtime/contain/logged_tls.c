@@ -85,28 +85,35 @@ int cordon_logged_SSL_read_ex(void *session, void *buffer, size_t capacity, size
     return 1;
 }
 
-/* Returns the session's descriptor. */
-static int before_write(void *session) {
+/* Exactly one of the two functions is given. It returns a count, or else OpenSSL's own result. */
+static ssize_t reply(__typeof__(SSL_write) *plain, __typeof__(SSL_write_ex) *counting, void *session, struct iovec text,
+                     struct frame *caller) {
     cordon_undo_pause();
     int descriptor = descriptor_of(session);
     cordon_undo_unpause();
     cordon_note_output(descriptor);
-    cordon_undo_commit();
-    return descriptor;
+    ssize_t sent = cordon_redo_swallow(descriptor, &text, text.iov_len != 0);
+    if (sent >= 0 && !cordon_redo_is_over()) return sent;
+    if (sent < 0) {
+        size_t count = 0;
+        bool keeps = cordon_redo_can_keep(descriptor, &text, text.iov_len != 0);
+        keeps ? cordon_undo_pause() : cordon_undo_commit();
+        if (plain) sent = plain(session, text.iov_base, (int)text.iov_len);
+        if (counting && counting(session, text.iov_base, text.iov_len, &count)) sent = (ssize_t)count;
+        if (keeps) cordon_undo_unpause();
+        if (keeps && !cordon_redo_keep(&text, 1, sent)) cordon_undo_commit();
+    }
+    cordon_after_reply(descriptor, sent > 0, caller);
+    return sent;
 }
 
 int cordon_logged_SSL_write_ex(void *session, const void *bytes, size_t length, size_t *count) {
-    int descriptor = before_write(session);
-    int has_sent = MEANT(NEXT(SSL_write_ex))(session, bytes, length, count);
-    if (!cordon_reply_rewound(descriptor, has_sent, CALLER)) return has_sent;
-    errno = EPIPE;
-    return 0;
+    ssize_t sent = reply(NULL, MEANT(NEXT(SSL_write_ex)), session, (struct iovec){(void *)bytes, length}, CALLER);
+    cordon_undo_save(count, sizeof *count);
+    *count = sent < 0 ? 0 : sent;
+    return sent >= 0;
 }
 
 int cordon_logged_SSL_write(void *session, const void *bytes, int length) {
-    int descriptor = before_write(session);
-    int sent = MEANT(NEXT(SSL_write))(session, bytes, length);
-    if (!cordon_reply_rewound(descriptor, sent > 0, CALLER)) return sent;
-    errno = EPIPE;
-    return -1;
+    return (int)reply(MEANT(NEXT(SSL_write)), NULL, session, (struct iovec){(void *)bytes, length}, CALLER);
 }

@@ -53,6 +53,7 @@ void cordon_undo_waiting(struct frame *frame) {
     struct undo *undo = &cordon_undo;
     cordon_end_handler();
     cordon_watch_return(NULL);
+    undo->has_replied = false;
     for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
         undo->loop_frames[undo->loop_frame_count] = frame;
         undo->loop_returns[undo->loop_frame_count++] = frame->return_address;
@@ -81,6 +82,7 @@ void cordon_note_wait(const void *queue) {
     struct undo *undo = &cordon_undo;
     if (undo->pauses || (undo->owned && !is_owner_inherited && !is_queue(queue))) return;
     if (!is_queue(queue)) undo->queues[undo->queue_count++ % QUEUES_MAX] = queue;
+    undo->has_replied = false;
     cordon_end_handler();
     cordon_end_request();
 }
@@ -138,7 +140,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
     cordon_end_request();
     undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner) && owner_entry();
     undo->owned = undo->owner_awaits_reply = true;
-    undo->has_heard_back_end = undo->is_owner_dropped = is_owner_inherited = false;
+    undo->has_replied = undo->has_heard_back_end = undo->is_owner_dropped = is_owner_inherited = false;
     undo->verdict = undo->redo.clears_inputs ? CLEARED : UNJUDGED;
     undo->owned_by_loop = is_loop(caller);
     undo->owner = descriptor;
@@ -149,6 +151,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
 
 void cordon_note_output(int descriptor) {
     struct undo *undo = &cordon_undo;
+    undo->has_replied |= has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM);
     if (undo->pauses) return;
     if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;
     if (undo->owner != descriptor) return;

@@ -1,7 +1,7 @@
 /* Runs a checkpoint's input again in part, to find the request or the client that caused a fault.
  *
- * A request may arrive in the same read as others, which have been answered. Failing the last reply is second best,
- * because a program may ignore that and carry on, or leave undone what it had just acknowledged. So the log stays open
+ * A request may arrive in the same read as others, which have been answered. Their last reply must not be failed,
+ * because the program would leave undone what it had just acknowledged. So the log stays open
  * across short replies, and the thread goes back to the read, which then returns only a prefix of its bytes, as any read
  * from a stream may. The replies are not sent again, but compared. A binary search finds the shortest prefix that gives
  * them all. That is extended to the end of any text that it cuts, and a last run confirms that it has no fault.
@@ -12,9 +12,8 @@
  *
  * If no prefix will do, a run on the whole input takes an ordinary checkpoint at the last reply.
  *
- * Or the work may be another client's than the one that was read last. The same search then withholds whole inputs, or
- * fails a reply, to find what the fault needs. Each such run is undone at the fault or before its first commit, so
- * nobody sees it. */
+ * Or the work may be another client's than the one that was read last. The same search then withholds whole inputs, to
+ * find what the fault needs. Each such run is undone at the fault or before its first commit, so nobody sees it. */
 #include <errno.h>
 #include <pthread.h>
 #include <sched.h>
@@ -58,13 +57,11 @@ static bool is_blaming(void) { return !cordon_undo.redo.acknowledged && cordon_u
 static void blame(void) {
     struct undo *undo = &cordon_undo;
     struct redo *redo = &undo->redo;
-    bool is_reply = undo->checkpoint.kind == AT_REPLY;
     redo->too_long = 0;
     redo->clears_inputs = redo->too_short == 0;
-    /* The program may just have ignored the failed reply. */
-    if (redo->clears_inputs) return (void)(undo->verdict = is_reply && undo->verdict != CLEARED ? SUSPECTED : CLEARED);
-    /* A fault may need several inputs of a batch, and the handling of a failed reply may skip another client's work. */
-    if (redo->input_count > 1 || is_reply)
+    if (redo->clears_inputs) return (void)(undo->verdict = CLEARED);
+    /* A fault may need several inputs of a batch. */
+    if (redo->input_count > 1)
         cordon_live_contained(&redo->fault, CORDON_REWOUND);
     else
         cordon_accuse(&redo->fault, redo->source);
@@ -107,7 +104,7 @@ static void prepare_next_run(void) {
 static _Noreturn void continue_blaming(bool has_fault) {
     struct redo *redo = &cordon_undo.redo;
     prepare_next_run();
-    redo->leaves_a_byte = !has_fault && !redo->leaves_a_byte && !redo->has_reached_wait && cordon_undo.checkpoint.kind == AT_READ;
+    redo->leaves_a_byte = !has_fault && !redo->leaves_a_byte && !redo->has_reached_wait;
     if (!redo->leaves_a_byte) *(has_fault ? &redo->too_long : &redo->too_short) = redo->prefix;
     run_again();
 }
@@ -163,7 +160,7 @@ void cordon_redo_forget_read(void) {
 
 void cordon_try_blaming(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
-    if ((undo->redo.input_bytes || undo->checkpoint.kind == AT_REPLY) && undo->repeatable) try_searching(fault);
+    if (undo->redo.input_bytes && undo->repeatable) try_searching(fault);
 }
 
 /* The kept locks break the program's order of locking, so this may be a deadlock. A rewind gives up those of an unseen run. */
@@ -202,8 +199,6 @@ static bool starts_run(int descriptor) {
     redo->source = descriptor;
     return true;
 }
-
-bool cordon_redo_fails_reply(int descriptor) { return starts_run(descriptor); }
 
 ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
     struct redo *redo = &cordon_undo.redo;
@@ -278,7 +273,7 @@ bool cordon_redo_can_keep(int descriptor, const struct iovec *parts, size_t coun
 
 bool cordon_redo_keep(const struct iovec *parts, size_t count, ssize_t sent) {
     struct redo *redo = &cordon_undo.redo;
-    if (sent != (ssize_t)total_bytes(parts, count)) return false;
+    if (!cordon_undo_open() || sent != (ssize_t)total_bytes(parts, count)) return false;
     for (size_t index = 0; index < count; redo->replied += parts[index++].iov_len)
         memcpy(replies() + redo->replied, parts[index].iov_base, parts[index].iov_len);
     return true;

@@ -21,7 +21,7 @@ enum {
     LOG_SLACK_BYTES = 4096,
     REWIND_STACK_BYTES = 128 << 10,
     REPLIES_OFFSET = LOG_BYTES + LOG_SLACK_BYTES + REWIND_STACK_BYTES,
-    REPLIES_BYTES_MAX = 4096,
+    REPLIES_BYTES_MAX = 64 << 10,
     READINGS_OFFSET = REPLIES_OFFSET + REPLIES_BYTES_MAX,
     READINGS_BYTES_MAX = 64 << 10,
     DISPLACED_OFFSET = READINGS_OFFSET + READINGS_BYTES_MAX,
@@ -40,7 +40,7 @@ enum {
 
 enum checkpoint_kind {
     AT_READ,       /* A read from the owner. After a rewind, that call fails. */
-    AT_REPLY,      /* A reply to the owner, likewise. */
+    AT_REPLY,      /* Just after a reply to the owner. It is only ever repeated. */
     AT_BACK_END,   /* A read from a back end, on the owner's behalf. */
     AT_ATTEMPT,    /* The start of the program's hook. */
     AT_ALLOCATION, /* The first allocation since the log closed. It is only ever repeated. */
@@ -239,6 +239,8 @@ struct undo {
     uint64_t refusals[REFUSALS_MAX];
     /* An allocation has been made to fail, and its request has not ended. */
     bool has_refused;
+    /* A reply has been sent since the last input or wait, so the work that follows may have been acknowledged. */
+    bool has_replied;
     sigset_t signal_mask;
     /* While a crash is judged in its signal's handler, the mask of the code that crashed. */
     const sigset_t *crash_mask;
