@@ -11,9 +11,9 @@ Independent tests found that a rewind [ran answered requests on others' data](..
 1. **Unanswered work may be undone if nobody has seen it.** Others see it through a system call or a lock. Such a call commits. A released lock with stores under it is taken back, and its count must show that no conflicting thread has had it. The result is a run in which the read failed.
 2. **Answered work may run again if it is sealed.** It must have used no file, and no atomic or volatile variable if there are threads, and its process must have no shared mapping. Then others can reach its data only through its locks. The thread takes them all, even those under which it only looked, and none may have been had since. So the second run starts from the same data, gets the same clock readings, and ends before anyone can look. If it still answers otherwise, the worker ends, and only private memory is lost, as in any crash.
 3. **Otherwise the attack runs on,** and its client is dropped. That undoes nothing.
-4. **A reply that has arrived is failed only if the worker would otherwise end, and nothing lasting has followed it:** no lock, no atomic operation, and no store but to the thread's stack and to new blocks. Anything else may be acknowledged work.
+4. **A reply that has arrived is failed only if the worker would otherwise end, the search has shown it to be [the attack's own](../bugs/sent-reply-is-failed.md), and nothing lasting has followed it:** no lock, no atomic operation, and no store but to the thread's stack and to new blocks. Anything else may be acknowledged work.
 
-Two gaps remain: step 4 [can lose work that is kept on the stack](../bugs/sent-reply-is-failed.md), and step 1 misses [a read with no lock](../bugs/unlocked-store-is-undone.md).
+One gap remains: step 1 misses [a read with no lock](../bugs/unlocked-store-is-undone.md).
 
 ## The options
 
@@ -38,7 +38,7 @@ Redis without its hook died 128 times in 3,000 attacks with 0.2.0, 138 with no s
 
 ## What it costs
 
-- Behind a reply that is long, encrypted or not sealed, an overrun now runs on where it used to be undone. Its client is dropped, but its stores stay.
+- Behind a reply that is long or not sealed, an overrun now runs on where it used to be undone. Its client is dropped, but its stores stay.
 - There, a fault that cannot run on ends the worker unless it comes before any lasting store and the server heeds a failed reply. Many such servers used to live, so most of the rise from 63 is this rule's cost, and not the new cases'.
 - An armed echo of 100 bytes over TCP took 0.34 to 0.44 s of user time for 200,000 requests, where it took 0.20 to 0.29 s, beside about 2 s in the kernel. That is five alternating runs, and includes [staging the input](../bugs/stopped-input-stays.md).
 - dnsmasq's worker ended once, in the first 600 attacks on an early build of this design. We did not find the cause. It did not recur in 10,600 more attacks with that bug, or in as many on 0.2.0.

@@ -107,6 +107,7 @@ __attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind
     uint64_t current_arming = __atomic_load_n(&arming, __ATOMIC_ACQUIRE);
     int saved_errno = errno;
     if (!cordon_undo_wanted() || !(current_arming & 1)) return FIRST_TIME;
+    const bool answers_attack = undo->redo.stage == REDO_RUNNING && undo->redo.answers_attack;
     if (kind == AT_REPLY && undo->redo.replied && undo->redo.stage == REDO_IDLE && undo->valid && undo->arming == current_arming) {
         extend_read_checkpoint();
         cordon_undo_save(&undo->saved_frame, sizeof undo->saved_frame);
@@ -118,6 +119,7 @@ __attribute__((noinline)) enum resumption cordon_checkpoint(enum checkpoint_kind
     undo->repeatable = true;
     undo->resumption = FIRST_TIME;
     undo->checkpoint.kind = kind;
+    undo->checkpoint.answers_attack = answers_attack;
     undo->checkpoint.frame = frame;
     undo->checkpoint.attempt = undo->attempt;
     copy_holdings(&undo->checkpoint.holdings, &undo->holdings);

@@ -9,8 +9,8 @@
  *    enlarge the overrun array, if it is on the stack with room after it.
  * 4. Let the hook recover with nothing undone, if it agrees and no lock is in the way. Or let a write end
  *    in its variable's padding.
- * 5. Fail a read that cannot be searched, or a back end's. That peer may be innocent, but it would be lost anyway in the
- *    last step. A reply that has been sent is never failed, since the program would skip work that it has acknowledged.
+ * 5. Fail the attack's own reply, a read that cannot be searched, or a back end's. That peer may be innocent, but it would
+ *    be lost anyway in the last step.
  * 6. Rewind, and run again with the latest allocation failing, so that the program gives up the request itself.
  *    Or let a read end in a global's padding, or a write in a heap block's.
  * 7. End the process.
@@ -182,6 +182,15 @@ static void try_failing_read(const struct cordon_fault *fault) {
     if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_rewinding(fault);
 }
 
+/* A program that is told that its reply has failed skips the work which that reply has acknowledged. That is harmless
+ * only if the search has shown the answered request to be the attack. To all others, the write might really have failed. */
+static void try_failing_reply(const struct cordon_fault *fault) {
+    const struct checkpoint *checkpoint = &cordon_undo.checkpoint;
+    if (checkpoint->kind != AT_REPLY || !checkpoint->answers_attack) return;
+    if (!cordon_undo.owned || cordon_undo.is_handler_shared || cordon_has_returned_to_loop()) return;
+    if (!cordon_undo_has_stored_to(cordon_undo_is_lasting)) try_rewinding(fault);
+}
+
 void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
@@ -196,6 +205,7 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     try_abandoning_attempt(fault);
     if (is_absorbed(fault, false)) return let_pass(fault);
     bool has_one_read = undo->checkpoint.kind == AT_READ && !cordon_batch_count();
+    try_failing_reply(fault);
     if (has_one_read && undo->verdict == UNJUDGED) try_rewinding(fault);
     if (undo->checkpoint.kind == AT_BACK_END && !undo->is_owner_dropped) try_rewinding(fault);
     try_refusing_allocation(fault);

@@ -11,6 +11,7 @@
 #include <errno.h>
 #include <sched.h>
 #include <string.h>
+#include <sys/single_threaded.h>
 
 /* The bits of glibc's `__kind` that mark a mutex as robust, prioritised or shared between processes. */
 enum { SPECIAL_MUTEX_KINDS = 0xf0 };
@@ -300,6 +301,9 @@ static void set_depth(struct lock *lock, uint8_t depth) {
     for (; lock->depth < depth; lock->depth++) try_taking(lock->address, lock->kind);
 }
 
+/* With no other thread, nobody can come between a reader's release and its return as a writer. */
+static bool can_become_writer(const struct lock *lock) { return __libc_single_threaded && lock->depth == 1 && !lock->depth_at_start; }
+
 /* Takes the released locks that the rewind needs, in the order in which the work first took them, or else none.
  * A thread that has had one lock may have freed a later one, so each is checked before the next is touched. */
 static bool take_back(bool takes_all) {
@@ -317,7 +321,8 @@ static bool take_back(bool takes_all) {
             lock->kind = kind;
             retaken[count++] = lock;
         }
-        if (lock->depth && !(is_exclusive && lock->kind == READ_LOCK) && !is_lost(lock, releases_of(lock->address))) continue;
+        bool admits_readers = is_exclusive && lock->kind == READ_LOCK && !(takes_all && can_become_writer(lock));
+        if (lock->depth && !admits_readers && !is_lost(lock, releases_of(lock->address))) continue;
         for (; count--; retaken[count]->depth = 0) give_back(retaken[count]->address, retaken[count]->kind);
         return false;
     }
@@ -341,6 +346,7 @@ bool cordon_keep_locks(void) {
     if (cordon_undo.has_forgotten_lock || !take_back(true)) return false;
     for (EACH_LOCK(lock)) {
         bool is_kept = !cordon_undo_is_newer(lock->address);
+        if (lock->was_exclusive && lock->kind == READ_LOCK) give_back(lock->address, READ_LOCK), try_lock(lock->address, lock->kind = WRITE_LOCK);
         cancel_release(lock);
         set_depth(lock, lock->depth_at_start ?: is_kept);
         if (is_kept) redo->kept[redo->kept_count++] = (struct kept_lock){lock->address, lock->kind, lock->depth_at_start};

@@ -1,7 +1,7 @@
 /* What code that logs its stores calls in place of the functions that read, write and wait.
  *
- * A read from a client is a checkpoint, because the program must already cope with its failure. So is a reply to that
- * client, but only for running again what follows it. Other input and output commits the log. */
+ * A read from a client is a checkpoint, and so is a reply to that client, because the program must already cope
+ * with either failing. Other input and output commits the log. */
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -25,7 +25,7 @@ static bool take_checkpoint(enum checkpoint_kind kind, int descriptor, struct fr
     uint64_t input_ns = kind == AT_BACK_END ? cordon_serving.recorded_ns : undo->owner_input_ns;
     bool is_rewound = cordon_checkpoint(kind, caller) == RESUME_FAILING;
     undo->owned = true;
-    if (kind == AT_READ) undo->owner_awaits_reply = !is_rewound;
+    if (kind != AT_BACK_END) undo->owner_awaits_reply = kind == AT_READ && !is_rewound;
     if (!is_rewound) return false;
     cordon_redo_finish();
     cordon_drop(descriptor, input_ns);
@@ -38,13 +38,9 @@ bool cordon_input_rewound(int descriptor, bool received, struct frame *caller) {
 }
 
 /* Many clients share a datagram socket or a back end. */
-void cordon_after_reply(int descriptor, bool sent, struct frame *caller) {
-    struct undo *undo = &cordon_undo;
-    if (sent && is_owner(descriptor) && is_live_client(descriptor)) {
-        cordon_checkpoint(AT_REPLY, caller);
-        undo->owned = undo->has_replied = true;
-    }
-    if (undo->owner == descriptor) undo->owner_awaits_reply = false;
+bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller) {
+    if (cordon_undo.owner == descriptor) cordon_undo.owner_awaits_reply = false;
+    return sent && is_owner(descriptor) && is_live_client(descriptor) && take_checkpoint(AT_REPLY, descriptor, caller);
 }
 
 bool cordon_before_write(int descriptor) {
@@ -276,8 +272,9 @@ int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned co
 }
 
 static ssize_t after_write(int descriptor, ssize_t sent, struct frame *caller) {
-    cordon_after_reply(descriptor, sent >= 0, caller);
-    return sent;
+    if (!cordon_reply_rewound(descriptor, sent >= 0, caller)) return sent;
+    errno = EPIPE;
+    return -1;
 }
 
 /* A datagram has no connection to cut, so its reply is lost, as any may be. A null address means the connected peer. */

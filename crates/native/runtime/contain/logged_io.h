@@ -13,10 +13,9 @@
 
 _Noreturn void __chk_fail(void);
 
-/* Takes a checkpoint after a read. After a rewind it drops the client, and returns true. */
+/* These take a checkpoint after a read or a reply. After a rewind they drop the client, and return true. */
 bool cordon_input_rewound(int descriptor, bool received, struct frame *caller);
-/* Takes a checkpoint after a reply. */
-void cordon_after_reply(int descriptor, bool sent, struct frame *caller);
+bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller);
 /* A line in the server's own log acknowledges nothing to a client. */
 bool cordon_is_own_log(int descriptor);
 /* Follows the opening of a file. It commits unless a rewind may close the file, and a repeated run read it again. */

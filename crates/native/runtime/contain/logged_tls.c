@@ -103,8 +103,9 @@ static ssize_t reply(__typeof__(SSL_write) *plain, __typeof__(SSL_write_ex) *cou
         if (keeps) cordon_undo_unpause();
         if (keeps && !cordon_redo_keep(&text, 1, sent)) cordon_undo_commit();
     }
-    cordon_after_reply(descriptor, sent > 0, caller);
-    return sent;
+    if (!cordon_reply_rewound(descriptor, sent > 0, caller)) return sent;
+    errno = EPIPE;
+    return -1;
 }
 
 int cordon_logged_SSL_write_ex(void *session, const void *bytes, size_t length, size_t *count) {

@@ -17,6 +17,8 @@ bool cordon_ends_handler(const struct frame *frame) {
     return is_loop(frame->caller) && (!cordon_undo.owned || !cordon_undo.owned_by_loop || is_loop(frame));
 }
 
+bool cordon_has_returned_to_loop(void) { return is_loop(cordon_undo.saved_frame.frame); }
+
 void cordon_save_ownership(void) {
     cordon_undo_save(&cordon_undo.owned, (char *)cordon_undo.loop_frames - (char *)&cordon_undo.owned);
 }

@@ -88,7 +88,10 @@ static _Noreturn void run_again(void) {
     if (is_blaming() && !has_middle) blame();
     redo->has_reached_wait = false;
     redo->text_end = redo->prefix;
-    if (redo->acknowledged && !has_middle && redo->too_short + 1 == redo->input_bytes) clear_doubtful_owner();
+    if (redo->acknowledged && !has_middle && redo->too_short + 1 == redo->input_bytes) {
+        redo->answers_attack = true;
+        clear_doubtful_owner();
+    }
     cordon_rewind(RESUME_REPEATING);
 }
 
@@ -132,7 +135,7 @@ static void try_searching(const struct cordon_fault *fault) {
     redo->acknowledged = redo->replied;
     redo->too_short = redo->stalls = 0;
     redo->too_long = redo->replied ? redo->input_bytes : redo->input_count + 1;
-    redo->leaves_a_byte = false;
+    redo->leaves_a_byte = redo->answers_attack = false;
     redo->boundary = redo->input_bytes;
     redo->readings_known = redo->readings_used;
     redo->fault = *fault;
@@ -147,8 +150,12 @@ static void try_searching(const struct cordon_fault *fault) {
 }
 
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
-    const struct redo *redo = &cordon_undo.redo;
-    if (redo->stage == REDO_RUNNING && redo->is_confirming && !is_blaming()) clear_doubtful_owner();
+    struct redo *redo = &cordon_undo.redo;
+    if (redo->stage == REDO_RUNNING && redo->is_confirming && !is_blaming()) {
+        /* A prefix that was extended to the end of its text may hold a further request. */
+        redo->answers_attack = redo->boundary == redo->too_long;
+        clear_doubtful_owner();
+    }
     if (redo->stage == REDO_RUNNING) is_blaming() ? continue_blaming(fault->site == redo->fault.site) : run_whole_input();
     if (!intact && redo->replied) try_searching(fault);
 }

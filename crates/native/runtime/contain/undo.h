@@ -40,7 +40,7 @@ enum {
 
 enum checkpoint_kind {
     AT_READ,       /* A read from the owner. After a rewind, that call fails. */
-    AT_REPLY,      /* Just after a reply to the owner. It is only ever repeated. */
+    AT_REPLY,      /* A reply to the owner, likewise. */
     AT_BACK_END,   /* A read from a back end, on the owner's behalf. */
     AT_ATTEMPT,    /* The start of the program's hook. */
     AT_ALLOCATION, /* The first allocation since the log closed. It is only ever repeated. */
@@ -131,6 +131,7 @@ struct checkpoint {
     struct attempt *attempt;
     struct holdings holdings;
     bool is_spoiled; /* No rewind may end here, though one may pass on its way to the read. */
+    bool answers_attack; /* It is at a reply, and the fault needs no more input than that reply did. */
 };
 
 /* See redo.c. */
@@ -154,6 +155,7 @@ struct redo {
     bool leaves_a_byte;  /* Of each input that is withheld. */
     bool clears_inputs; /* The fault comes without any of them. */
     bool is_confirming; /* This run has the shortest prefix that gives every reply. */
+    bool answers_attack; /* That prefix has the fault too. */
     /* Where the text ends that this run's prefix cuts, and the same for that shortest prefix. */
     size_t text_end, boundary;
     bool has_reached_wait;
@@ -319,6 +321,8 @@ void cordon_undo_waiting(struct frame *frame);
 /* Whether this frame's return is the end of an event handler. */
 bool cordon_ends_handler(const struct frame *frame);
 void cordon_end_handler(void);
+/* Whether the event loop itself has run since the checkpoint, and so may have gone on to other work. */
+bool cordon_has_returned_to_loop(void);
 void cordon_save_ownership(void);
 /* Ends the remedies under which a request has run on. */
 void cordon_end_request(void);

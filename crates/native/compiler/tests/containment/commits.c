@@ -9,7 +9,12 @@
 
 // NOLINTBEGIN: a call that fails shows in the scene's result.
 static char input[256];
-static long total;
+static long total, final_total;
+
+static void check_total(void) { EXPECT(total == final_total), _exit(0); }
+
+/* Nothing shows where the answered request ends, so the worker must end, with its memory as the fault found it. */
+static void expect_end_with(long expected) { final_total = expected, rig_at_end = check_total; }
 
 SCENE(the_next_request_does_not_fail_a_long_reply) {
     static char reply[5000];
@@ -26,6 +31,7 @@ SCENE(the_next_request_does_not_fail_a_long_reply) {
 }
 
 static void pay(int own, bool answers_stumps) {
+    expect_end_with(1234567);
     for (ssize_t length; (length = recv(own, input, sizeof input - 1, MSG_DONTWAIT)) > 0;) {
         long amount;
         input[length] = 0;
@@ -36,7 +42,7 @@ static void pay(int own, bool answers_stumps) {
         total += amount;
         if (write(own, "ok", 2) > 0 && strchr(input, '!')) crash();
     }
-    EXPECT(total == 1234567);
+    EXPECT(false);
 }
 
 SCENE(a_message_is_not_cut_short) { pay(client_of(AF_UNIX, SOCK_SEQPACKET, "pay order 1234567 !"), true); }
@@ -95,14 +101,14 @@ SCENE(another_threads_part_of_an_array_of_variable_length_stays) {
 }
 
 SCENE(an_answered_request_does_not_run_again_on_an_atomic_variable) {
-    start_visitor(&total);
+    start_visitor(&total), expect_end_with(1);
     int own = client("\n!");
     for (ssize_t length = read(own, input, 2), at = 0; at < length; at++) {
         if (input[at] == '!') await_visit(), crash();
         if (__atomic_load_n(&total, __ATOMIC_ACQUIRE)) total = 0;
         if (write(own, "ok", 2) < 0) break;
     }
-    EXPECT(is_dropped(own) && total == 1);
+    EXPECT(false);
 }
 
 static pthread_mutex_t directory = PTHREAD_MUTEX_INITIALIZER, account = PTHREAD_MUTEX_INITIALIZER;
@@ -168,30 +174,34 @@ SCENE(another_threads_equal_atomic_store_stays) {
     EXPECT(total == 1);
 }
 
-SCENE(an_answered_request_that_changed_an_atomic_or_volatile_variable_runs_once) {
+static int runs[2];
+static void check_runs(void) { EXPECT(read(runs[0], input, sizeof input) == 1), _exit(0); }
+
+static void run_once(bool is_atomic) {
     static volatile long pushed;
-    start_visitor(&total);
-    for (int is_atomic = 0, runs[2]; is_atomic < 2; is_atomic++) {
-        int own = client("\n!");
-        pipe(runs);
-        for (ssize_t length = read(own, input, 2), at = 0; at < length; at++) {
-            if (input[at] == '!') crash();
-            is_atomic ? (void)__atomic_add_fetch(&total, 1, __ATOMIC_RELAXED) : (void)pushed++;
-            unseen(SYS_write, runs[1], "x", 1);
-            if (write(own, "ok", 2) < 0) break;
-        }
-        EXPECT(is_dropped(own) && read(runs[0], input, sizeof input) == 1);
+    start_visitor(&total), pipe(runs), rig_at_end = check_runs;
+    int own = client("\n!");
+    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++) {
+        if (input[at] == '!') crash();
+        is_atomic ? (void)__atomic_add_fetch(&total, 1, __ATOMIC_RELAXED) : (void)pushed++;
+        unseen(SYS_write, runs[1], "x", 1);
+        if (write(own, "ok", 2) < 0) break;
     }
+    EXPECT(false);
 }
 
+SCENE(an_answered_request_that_changed_an_atomic_variable_runs_once) { run_once(true); }
+SCENE(an_answered_request_that_changed_a_volatile_variable_runs_once) { run_once(false); }
+
 SCENE(an_answered_request_does_not_run_again_on_a_file) {
+    expect_end_with(0);
     int own = client("\n!");
     for (ssize_t length = read(own, input, 2), at = 0; at < length; at++) {
         if (input[at] == '!') unseen(SYS_mkdir, (long)"later", NULL, 0), crash();
         total += !access("later", F_OK);
         if (write(own, "ok", 2) < 0) break;
     }
-    EXPECT(is_dropped(own) && total == 0);
+    EXPECT(false);
 }
 
 SCENE(a_dropped_datagram_leaves_nothing_in_the_buffer) {

@@ -9,17 +9,6 @@ static long total;
 
 __attribute__((constructor)) static void find_trigger(void) { is_triggered = getenv("TRIGGER"); }
 
-SCENE(work_that_follows_its_reply_stays) {
-    static char reply[5000];
-    volatile long delivered = 0;
-    int own = client("\n!");
-    for (ssize_t length = read(own, input, 2), at = 0; at < length; at++, delivered++) {
-        if (input[at] == '!') crash();
-        if (write(own, reply, is_triggered ? sizeof reply : 2) < 0) break;
-    }
-    SHOULD(is_dropped(own) && delivered == 1);
-}
-
 static int orders[2], receipts[2];
 static long seen, yields;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;

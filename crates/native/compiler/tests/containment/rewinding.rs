@@ -101,8 +101,11 @@ fn attack_under_tls(mut server: Server) {
     assert_eq!(exchange("ok-overrun"), "ok\n");
     assert_eq!(server.contained(), How::Rewound);
     assert!(exchange("add get").starts_with(&state(1)));
+    assert_eq!(exchange("add ok\nadd overrun"), "ok\n");
+    assert_eq!(server.contained(), How::Rewound);
+    assert!(exchange("get").starts_with(&state(2)));
     // A store that follows a reply may be acknowledged work, which no rewind may undo.
-    assert_eq!(exchange("ok\nadd overrun"), "ok\n");
+    assert_eq!(exchange("save ok\nadd overrun"), "ok\n");
     assert_eq!(server.contained(), How::WorkerEnded);
 }
 
@@ -310,17 +313,17 @@ static TOKENS: std::sync::LazyLock<std::path::PathBuf> = std::sync::LazyLock::ne
 });
 
 #[test]
-fn an_attack_is_undone_behind_a_reply_from_a_file_that_changes() {
-    let mut server = Server::start(&TOKENS, &[]);
+fn a_reply_from_a_file_that_changes_is_neither_repeated_nor_failed() {
     for requests in ["fw", "ow", "sfw", "fsw"] {
-        let (replies, how) = server.attack(requests);
-        assert_eq!((replies.len(), how), (8 * (requests.len() - 1), How::Rewound), "{requests}");
+        let (replies, how) = Server::start(&TOKENS, &[]).attack(requests);
+        let expected = (8 * (requests.len() - 1), How::WorkerEnded);
+        assert_eq!((replies.len(), how), expected, "{requests}");
     }
 }
 
 #[test]
 fn an_attack_is_undone_behind_a_reply_with_a_random_number() {
     let mut server = Server::start(&TOKENS, &[]);
-    assert_eq!(server.attack("sw"), ("the same".into(), How::Rewound));
-    assert_eq!(server.attack("rw").1, How::Rewound);
+    assert_eq!(server.attack("s\nw"), ("the same".repeat(2), How::Rewound));
+    assert_eq!(server.attack("r\nw").1, How::Rewound);
 }

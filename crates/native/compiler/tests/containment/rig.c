@@ -11,6 +11,8 @@ struct cordon_fault rig_first_fault;
 uint64_t rig_latest_site;
 /* The client that a record would name. */
 struct sockaddr_storage rig_named;
+/* It runs just before the worker would end. */
+void (*rig_at_end)(void);
 
 enum cordon_decision rig_judge(const struct cordon_fault *fault) {
     cordon_undo_pause(); /* The real judge logs nothing. */
@@ -24,6 +26,7 @@ enum cordon_decision rig_judge(const struct cordon_fault *fault) {
 /* This file is compiled like the server, so a call of the C library here would close the undo log. */
 void rig_contained(const struct cordon_fault *fault, enum cordon_containment how) {
     (void)fault;
+    if (how == CORDON_WORKER_ENDED && rig_at_end) rig_at_end();
     cordon_current_client(&rig_named);
     long result = SYS_write;
     __asm__ volatile("syscall" : "+a"(result) : "D"(STDOUT_FILENO), "S"(&"0\n1\n2\n3\n4\n"[2 * how]), "d"(2) : "rcx", "r11");

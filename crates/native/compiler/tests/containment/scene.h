@@ -20,6 +20,7 @@ extern "C" {
 extern struct cordon_fault rig_first_fault;
 extern struct sockaddr_storage rig_named;
 extern uint64_t rig_latest_site;
+extern void (*rig_at_end)(void);
 #ifdef __cplusplus
 }
 #endif

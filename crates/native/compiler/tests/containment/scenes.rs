@@ -30,6 +30,11 @@ fn a_rewind_crosses_nothing_that_others_have_seen() {
 }
 
 #[test]
+fn work_that_follows_its_reply_is_never_lost() {
+    play_all(Language::C, "replies.c");
+}
+
+#[test]
 fn a_call_of_the_c_library_is_undone_or_commits() {
     compile(Language::C, &["module.c", "-O1", "-shared", "-fPIC", "-o", MODULE]);
     play_all(Language::C, "calls.c");
@@ -67,15 +72,6 @@ mod known_bugs {
         let triggered = status("TRIGGER");
         assert!(matches!(triggered.code(), Some(0 | 2)), "{triggered}");
         triggered.success()
-    }
-
-    #[test]
-    #[should_panic(expected = "contain-8: acknowledged work is lost")]
-    fn work_that_follows_its_reply_stays() {
-        assert!(
-            survives_trigger("work_that_follows_its_reply_stays"),
-            "contain-8: acknowledged work is lost"
-        );
     }
 
     #[test]
