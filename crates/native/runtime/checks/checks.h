@@ -340,6 +340,11 @@ void cordon_clear_marks(struct slot slot, size_t from);
 void cordon_mark_surroundings(struct slot slot);
 bool cordon_find_block(const char *address, struct object *found);
 
+/* ---- shrunk.c */
+
+/* Whether a live block that shrinks to `bytes` may stay in its slot. */
+bool cordon_may_keep_slot(struct slot slot, size_t bytes);
+
 /* ---- one_way.c */
 
 /* A size may stay full for good, so this takes no lock. */

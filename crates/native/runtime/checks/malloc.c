@@ -140,7 +140,7 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
         set_tag(slot, bytes, cordon_origin, BLOCK_LIVE);
         return block;
     }
-    if (cordon_mode && cordon_resize_in_place(slot, bytes, cordon_origin)) return block;
+    if (cordon_resize_in_place(slot, bytes, cordon_origin)) return block;
     void *moved = allocate(bytes);
     if (!moved) return NULL;
     memcpy(moved, block, smaller(bytes, block_bytes(slot)));

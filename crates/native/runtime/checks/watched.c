@@ -170,7 +170,24 @@ static void log_tag(struct slot slot, bool changes_marks) {
     cordon_undo_save(slot_tag(slot), slot.region->tag_words * sizeof(uint32_t));
 }
 
+/* A harness is as strict as AddressSanitizer, since it speaks for programs with any allocator. */
+static bool shrink_in_place(struct slot slot, size_t bytes, uint32_t origin) {
+    if (bytes > block_bytes(slot) || !is_live(slot_state(slot)) || cordon_harness) return false;
+    if ((cordon_mode && cordon_undo_enlargement(origin_key(origin))) || !cordon_may_keep_slot(slot, bytes)) return false;
+    const bool had_marks = cordon_mode && *shadow_of(slot_start(slot) + usable_bytes(slot));
+    const bool needs_marks = in_watched_region(slot) || (cordon_mode && is_watched(origin));
+    cordon_forget_loan(slot_start(slot));
+    cordon_forget_spill(slot_start(slot));
+    if (cordon_undo_open()) log_tag(slot, had_marks || needs_marks);
+    if (had_marks && !needs_marks) cordon_clear_marks(slot, usable_bytes(slot));
+    set_tag(slot, bytes, origin, needs_marks ? BLOCK_MARKED : slot_state(slot));
+    if (needs_marks) cordon_mark_surroundings(slot);
+    return true;
+}
+
 bool cordon_resize_in_place(struct slot slot, size_t bytes, uint32_t origin) {
+    if (shrink_in_place(slot, bytes, origin)) return true;
+    if (!cordon_mode) return false;
     /* A small block moves if anyone could be watching for a pointer to its old place. A large one stays, or else
      * growing it a little at a time would take quadratic time. */
     bool watched = is_watched(origin), large = bytes >= PAGE_BYTES && bytes <= BLOCK_BYTES_MAX;

@@ -79,7 +79,7 @@ fn a_block_may_have_16_gb() {
 
 #[test]
 #[should_panic(expected = "cc-45: a shrunk block moves")]
-fn a_block_that_shrinks_stays_where_it_is() {
+fn any_number_of_shrunk_blocks_stay_where_they_are() {
     expect_to_pass("shrunk_block", Armed::Not, "cc-45: a shrunk block moves");
 }
 

@@ -85,3 +85,14 @@ fn a_program_may_rely_on_room_alignment_and_time_outs() {
     }
     assert!(program.run("a_global_is_overrun_after_time_outs", Armed::Fully).is_some());
 }
+
+#[test]
+fn a_block_that_shrinks_stays_where_it_is() {
+    let program = Program::build("-O2 -D_GNU_SOURCE slips.c");
+    let signed = Armed::For(program.name_of("a_shrunk_block_is_overrun"));
+    assert!(program.run("a_shrunk_block_is_overrun", signed).is_some());
+    for armed in [Armed::Not, Armed::Fully, signed] {
+        assert_eq!(program.run("shrunk_blocks_stay", armed), None);
+        assert_eq!(program.run("a_cache_of_shrunk_blocks_stays_small", armed), None);
+    }
+}

@@ -60,8 +60,10 @@ PAIR(own_stack) {
 PAIR(huge_block) { EXPECT(opaque(malloc((is_triggered ? 16L : 12L) << 30))); }
 
 PAIR(shrunk_block) {
-    char *block = opaque(malloc(256));
-    EXPECT(opaque(realloc(block, is_triggered ? 16 : 255)) == block);
+    for (long left = is_triggered ? 1000 : 100; left; left--) {
+        char *block = opaque(malloc(64 << 10));
+        EXPECT(opaque(realloc(block, 16)) == block);
+    }
 }
 
 APART void *pool_alloc(char *pool, size_t bytes) { return opaque(pool + number((long)bytes)); }

@@ -1,4 +1,5 @@
 /* Programs that rely on what a plain build happens to give them. */
+#include <malloc.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdint.h>
@@ -15,6 +16,26 @@ CASE(blocks_are_overrun_as_far_as_the_c_library_allows) {
         memset(first, 1, usable);
         EXPECT(!*second);
     }
+}
+
+static char *shrink_and_keep_old_pointer(long from, long to) {
+    char *block = opaque(malloc(from));
+    EXPECT(opaque(realloc(opaque(block), to)) == block);
+    return memset(block, 1, to);
+}
+
+/* These add up to far more than may be wasted at one time. */
+CASE(shrunk_blocks_stay) {
+    for (long bytes = 16; bytes <= 16 << 20; bytes *= 4) {
+        for (int turn = 0; turn < 200; turn++) free(shrink_and_keep_old_pointer(bytes, 13));
+    }
+}
+
+CASE(a_shrunk_block_is_overrun) { ((volatile char *)shrink_and_keep_old_pointer(5000, 13))[number(13)] = 1; }
+
+CASE(a_cache_of_shrunk_blocks_stays_small) {
+    for (int turn = 0; turn < 100000; turn++) opaque(realloc(opaque(malloc(4000)), 16));
+    EXPECT(mallinfo2().uordblks < 64 << 20);
 }
 
 APART void *pool_alloc(char *pool, size_t bytes) { return opaque(pool + number((long)bytes)); }
