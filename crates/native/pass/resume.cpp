@@ -1,5 +1,6 @@
 // The values that are live at a point go to the copy through a thread-local buffer, and the original's variables
 // stay where they are. A dormant function therefore pays one comparison for each point, and keeps its registers.
+// A function that needs more than that buffer has one in its own frame.
 #include "resume.h"
 
 #include "llvm/Analysis/TargetLibraryInfo.h"
@@ -134,10 +135,10 @@ public:
         }
         for (Argument &parameter : original.args()) noteWhereLive(parameter, nullptr);
         for (Instruction &instruction : instructions(original)) {
-            if (!frame.contains(&instruction)) noteWhereLive(instruction, instruction.getParent());
+            if (isFixedAddress(instruction)) fixedAddresses.push_back(&instruction);
+            else if (!frame.contains(&instruction)) noteWhereLive(instruction, instruction.getParent());
         }
-        points.remove_if([&](auto &point) { return bytesFor(point.second) > CORDON_RESUME_BYTES; });
-        if (points.empty()) return {};
+        for (auto &point : points) bufferBytes = std::max(bufferBytes, bytesFor(point.second));
         Resumed resumed = copy();
         divert(*resumed.function);
         for (auto &point : points) resumed.points.push_back(callBefore[point.first]);
@@ -145,6 +146,12 @@ public:
     }
 
 private:
+    // The copy works these out for itself. Each padded variable has one, which would otherwise be passed at every point.
+    bool isFixedAddress(Instruction &instruction) const {
+        auto *step = dyn_cast<GetElementPtrInst>(&instruction);
+        return step && step->hasAllConstantIndices() && frame.contains(step->getPointerOperand());
+    }
+
     void noteWhereLive(Value &value, const BasicBlock *home) {
         Blocks liveAtStart;
         for (const Use &use : value.uses()) {
@@ -167,10 +174,16 @@ private:
         return bytes;
     }
 
+    Value *threadBuffer() {
+        return builder.CreateThreadLocalAddress(
+            runtime.threadLocal("cordon_resume_values", ArrayType::get(builder.getInt8Ty(), CORDON_RESUME_BYTES)));
+    }
+
+    // The thread's buffer then holds only the address of the function's own.
+    bool needsOwnBuffer() const { return bufferBytes > CORDON_RESUME_BYTES; }
+
     Value *place(uint64_t offset) {
-        GlobalVariable *buffer =
-            runtime.threadLocal("cordon_resume_values", ArrayType::get(builder.getInt8Ty(), CORDON_RESUME_BYTES));
-        return builder.CreateConstGEP1_64(builder.getInt8Ty(), builder.CreateThreadLocalAddress(buffer), offset);
+        return builder.CreateConstGEP1_64(builder.getInt8Ty(), ownBuffer ? ownBuffer : threadBuffer(), offset);
     }
 
     Value *load(Type *type, uint64_t offset) {
@@ -202,11 +215,14 @@ private:
         Resumed resumed;
         Function *function = resumed.function = cloneBody();
         builder.SetInsertPoint(BasicBlock::Create(original.getContext(), "", function, &function->front()));
+        if (needsOwnBuffer()) ownBuffer = load(builder.getPtrTy(), 0);
         for (auto [number, entry] : enumerate(frame)) {
             Value *storage = load(builder.getPtrTy(), number * sizeof(void *)), *stale = clones[entry.first];
             stale->replaceAllUsesWith(storage);
             resumed.frame[storage] = entry.second;
         }
+        for (Instruction *address : fixedAddresses)
+            cast<Instruction>(clones[address])->moveBefore(function->front(), function->front().end());
         adaptToOwnFrame(*function);
 
         // Everything leaves the buffer before any call of the program's could use it again.
@@ -234,6 +250,11 @@ private:
         Value *ownStack = nullptr;
         for (Instruction &instruction : make_early_inc_range(instructions(function))) {
             instruction.dropDbgRecords();
+            // The copy starts in the middle of its variables' scopes, so it cannot follow them.
+            if (instruction.isLifetimeStartOrEnd()) {
+                instruction.eraseFromParent();
+                continue;
+            }
             auto *call = dyn_cast<CallInst>(&instruction);
             if (call && call->isMustTailCall()) call->setTailCallKind(CallInst::TCK_Tail);
             if (!call || call->getIntrinsicID() != Intrinsic::stackrestore) continue;
@@ -259,6 +280,11 @@ private:
         if (DISubprogram *scope = original.getSubprogram())
             builder.SetCurrentDebugLocation(DILocation::get(context, 0, 0, scope));
         PHINode *chosen = builder.CreatePHI(builder.getInt32Ty(), points.size());
+        if (needsOwnBuffer()) {
+            IRBuilder<> entry(&original.front().front());
+            ownBuffer = bookkeeping(entry.CreateAlloca(ArrayType::get(builder.getInt8Ty(), bufferBytes)));
+            bookkeeping(builder.CreateAlignedStore(ownBuffer, threadBuffer(), Align(1)));
+        }
         for (auto [number, entry] : enumerate(frame)) store(entry.first, number * sizeof(void *));
         Value *result = builder.CreateCall(&resumed, {chosen});
         builder.CreateRet(original.getReturnType()->isVoidTy() ? nullptr : result);
@@ -285,6 +311,10 @@ private:
     Runtime runtime;
     IRBuilder<> builder;
     ValueToValueMapTy clones;
+    SmallVector<Instruction *> fixedAddresses;
+    uint64_t bufferBytes = 0;
+    // Its address in the function that is being written, which is first the copy and then the original.
+    Value *ownBuffer = nullptr;
     // The block that follows each point, with the values that are live there.
     MapVector<BasicBlock *, SmallVector<Value *>> points;
 };

@@ -378,7 +378,7 @@ void publishFrame(Instruction *start, Variables &variables, Sites &sites, Unit &
     SmallVector<Instruction *> exits;
     for (Instruction *instruction : all) {
         if (auto *variable = dyn_cast<AllocaInst>(instruction); variable && !variables.contains(variable)) {
-            publisher.addSized(*variable);
+            if (!variable->hasMetadata(LLVMContext::MD_nosanitize)) publisher.addSized(*variable);
         } else if (auto *call = dyn_cast<CallBase>(instruction)) {
             publisher.followStack(*call);
         } else if (isa<ReturnInst>(instruction)) {

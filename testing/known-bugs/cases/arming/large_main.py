@@ -1,14 +1,14 @@
-"""A `main` with over 512 variables is never armed while it runs.
+"""A `main` with over 512 variables is armed while it runs.
 
 Trigger: the bug is in the loop of such a `main`.
 Control: a server that starts after the signature stops the exploit.
-Expected failure: the running server serves it. Its variables do not fit the buffer that leads to the checked copy.
+Before the fix: the running server served it. Its variables did not fit the buffer that leads to the checked copy.
 """
 
 from rig.names import LISTENING, names_fleet, signatures
 from rig.program import wait_for
 from rig.servers import Server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SETTINGS = "".join(f"int s{n} = {n};" for n in range(600))
 ARE_INTACT = " && ".join(f"s{n} == {n}" for n in range(600))
@@ -24,7 +24,7 @@ LOOP = """
 EXPLOIT = b"x" * 12
 
 
-@open_bug("cc-37")
+@fixed_bug("cc-37")
 def case():
     fleet, folder = names_fleet(LISTENING + SETTINGS + LOOP, ["-O0"])
     running = Server(host := fleet.hosts[0], folder)
