@@ -279,12 +279,12 @@ void readBytes(CallBase &call) {
 }
 
 // A fortified call would end the process for a request that the checks can stop, and can name.
-void liftFortifiedBound(CallBase &call, Value *buffer, const Runtime &runtime) {
+void liftFortifiedBound(CallBase &call, Value *site, Value *buffer, const Runtime &runtime) {
     const StringRef callee = calleeOf(call);
     const unsigned at = callee.starts_with("__f") ? 1 : callee.starts_with("recv") ? 3 : call.arg_size() - 1;
     IRBuilder<> builder(&call);
     Value *bound = call.getArgOperand(at);
-    call.setArgOperand(at, runtime.call(builder, "cordon_limit_fortified", {buffer, bound}, bound->getType()));
+    call.setArgOperand(at, runtime.call(builder, "cordon_limit_fortified", {site, buffer, bound}, bound->getType()));
 }
 
 // Returns the argument that says where `recv` and its kin store, or null for a call that only discards its input.
@@ -306,7 +306,7 @@ void surround(const FillRule &rule, CallBase &call, Checker &checker) {
     IRBuilder<> builder(&call);
     if (rule.limit == "input") {
         Value *buffer = before.values[0], *start[] = {after.site(), buffer, limit, after.values.back()};
-        if (isFortified(call)) liftFortifiedBound(call, buffer, checker.runtime);
+        if (isFortified(call)) liftFortifiedBound(call, after.site(), buffer, checker.runtime);
         if (rule.check == "input" && takesInput(call)) {
             place = checker.runtime.call(builder, "cordon_check_place", start, buffer->getType());
             call.setArgOperand(rule.limitArguments[1] - '0', place);

@@ -31,44 +31,97 @@ static const char *base_of(const struct cordon_site *site, const char *pointer) 
     return pointer;
 }
 
-/* Returns the width or precision at `*format`, and steps over it. */
-static long read_number(const char **format, va_list *arguments) {
-    if (**format == '*') {
-        ++*format;
-        return va_arg(*arguments, int);
-    }
+/* One conversion of `printf`. Each of its arguments is given by a number that counts from 1, or by one of these. */
+enum { NO_ARGUMENT = -1, NEXT_ARGUMENT = 0 };
+enum argument_type { WORD, DOUBLE, LONG_DOUBLE, TEXT, WIDE_TEXT };
+struct directive {
+    long value_at, width_at, precision_at, precision;
+    enum argument_type type;
+};
+
+static long read_number(const char **format) {
     long number = 0;
     for (; **format >= '0' && **format <= '9'; ++*format) number = (number * 10 + (**format - '0')) & INT32_MAX;
     return number;
 }
 
-/* It stops at anything that it does not know, including numbered arguments. */
+static long read_position(const char **format) {
+    const char *end = *format;
+    const long position = read_number(&end);
+    if (!position || *end != '$') return NEXT_ARGUMENT;
+    *format = end + 1;
+    return position;
+}
+
+static long read_star(const char **format) { return **format == '*' ? (++*format, read_position(format)) : NO_ARGUMENT; }
+
+/* It returns false at the end, and at anything that it does not know. */
+static bool next_directive(const char **rest, struct directive *found) {
+    const char *format = strchr(*rest, '%');
+    if (!format) return false;
+    format++;
+    *found = (struct directive){.value_at = read_position(&format), .precision_at = NO_ARGUMENT, .precision = -1};
+    format += strspn(format, "#0- +'I");
+    if ((found->width_at = read_star(&format)) == NO_ARGUMENT) read_number(&format);
+    if (*format == '.') {
+        format++;
+        if ((found->precision_at = read_star(&format)) == NO_ARGUMENT) found->precision = read_number(&format);
+    }
+    const bool is_long = *format == 'l', is_longest = *format == 'L' || *format == 'q' || (is_long && format[1] == 'l');
+    format += strspn(format, "hlLqjzZt");
+    if (!*format) return false;
+    *rest = format + 1;
+    if (strchr("sS", *format)) found->type = is_long || *format == 'S' ? WIDE_TEXT : TEXT;
+    else if (strchr("eEfFgGaA", *format)) found->type = is_longest ? LONG_DOUBLE : DOUBLE;
+    else if (strchr("%m", *format)) found->value_at = NO_ARGUMENT;
+    else return strchr("diouxXcCpn", *format);
+    return true;
+}
+
+/* Steps over an argument, and returns it if it is an integer or a pointer. */
+static long take_argument(va_list *arguments, enum argument_type type) {
+    if (type == DOUBLE) return (void)va_arg(*arguments, double), 0;
+    if (type == LONG_DOUBLE) return (void)va_arg(*arguments, long double), 0;
+    return va_arg(*arguments, long);
+}
+
+static void check_text(const struct cordon_site *site, enum argument_type type, long value, long precision) {
+    const char *text = (const char *)value;
+    const size_t limit = precision < 0 ? SIZE_MAX : (size_t)precision;
+    if (text && type == TEXT) cordon_check_string(site, text, limit, base_of(site, text));
+    /* The precision counts bytes of output, so only this many wide characters are sure to be read. */
+    if (text && type == WIDE_TEXT)
+        cordon_check_wide_string(site, (const wchar_t *)text, precision < 0 ? limit : limit / MB_CUR_MAX, base_of(site, text));
+}
+
+/* Only the format says what type an argument has, so this gets no further than the first that it leaves out. */
+static __attribute__((noinline)) void check_numbered_strings(const struct cordon_site *site, const char *format, va_list *arguments) {
+    enum { NUMBERED_MAX = 64, UNUSED = -1 };
+    int8_t types[NUMBERED_MAX + 1];
+    long values[NUMBERED_MAX + 1] = {0}, count = 0;
+    memset(types, UNUSED, sizeof types);
+    struct directive each;
+    for (const char *rest = format; next_directive(&rest, &each);) {
+        const long positions[] = {each.value_at, each.width_at, each.precision_at};
+        for (size_t at = 0; at < sizeof positions / sizeof *positions; at++) {
+            if (positions[at] == NEXT_ARGUMENT) return;
+            if (positions[at] > 0 && positions[at] <= NUMBERED_MAX) types[positions[at]] = (int8_t)(at ? WORD : each.type);
+        }
+    }
+    for (; count < NUMBERED_MAX && types[count + 1] != UNUSED; count++) values[count + 1] = take_argument(arguments, types[count + 1]);
+    while (next_directive(&format, &each)) {
+        if (each.value_at < 1 || each.value_at > count || each.precision_at > count) continue;
+        check_text(site, each.type, values[each.value_at], each.precision_at > 0 ? (int)values[each.precision_at] : each.precision);
+    }
+}
+
 static void check_strings(const struct cordon_site *site, const char *format, va_list *arguments) {
-    while ((format = strchr(format, '%'))) {
-        format += 1 + strspn(format + 1, "#0- +'I");
-        if (*format == '*' && format[1] >= '0' && format[1] <= '9') return;
-        read_number(&format, arguments);
-        long precision = -1;
-        if (*format == '.') {
-            format++;
-            precision = read_number(&format, arguments);
-        }
-        bool is_long = *format == 'l', is_long_double = *format == 'L';
-        format += strspn(format, "hlLqjzZt");
-        char conversion = *format++;
-        if (!conversion) return;
-        if (conversion == 's') {
-            const char *text = va_arg(*arguments, const char *);
-            if (text && !is_long) cordon_check_string(site, text, precision < 0 ? SIZE_MAX : (size_t)precision, base_of(site, text));
-        } else if (strchr("diouxXcpn", conversion)) { // NOLINT(bugprone-branch-clone): the types differ.
-            (void)va_arg(*arguments, long);
-        } else if (strchr("eEfFgGaA", conversion) && is_long_double) {
-            (void)va_arg(*arguments, long double);
-        } else if (strchr("eEfFgGaA", conversion)) {
-            (void)va_arg(*arguments, double);
-        } else if (conversion != '%' && conversion != 'm') {
-            return;
-        }
+    struct directive each;
+    for (const char *rest = format; next_directive(&rest, &each);) {
+        if (each.value_at > 0 || each.width_at > 0 || each.precision_at > 0) return check_numbered_strings(site, format, arguments);
+        if (each.width_at == NEXT_ARGUMENT) take_argument(arguments, WORD);
+        if (each.precision_at == NEXT_ARGUMENT) each.precision = (int)take_argument(arguments, WORD);
+        if (each.value_at == NEXT_ARGUMENT) check_text(site, each.type, take_argument(arguments, each.type), each.precision);
     }
 }
 
@@ -150,9 +203,10 @@ static size_t number_bytes(const char *modifier, char conversion) {
  * To learn how long each string will be, this scans the text with a format that stores nothing.
  * It returns whether it could follow the whole format. */
 static bool foresee_scan(const struct cordon_site *site, const char *text, const char *format, va_list arguments) {
-    enum { FORMAT_BYTES_MAX = 256 };
-    if (strlen(format) > FORMAT_BYTES_MAX) return false;
-    char trial[2 * FORMAT_BYTES_MAX + 16], *end = trial, conversion;
+    const size_t trial_bytes = 2 * strlen(format) + 16;
+    char short_trial[528], conversion;
+    char *trial = trial_bytes <= sizeof short_trial ? short_trial : cordon_thread_scratch(), *end = trial;
+    if (!trial || trial_bytes > THREAD_SCRATCH_BYTES) return false;
     int saved_errno = errno;
     bool has_wide_text = false;
     while (*format) {

@@ -50,10 +50,14 @@ void cordon_check_delivery(char *buffer, const char *place, long result, size_t 
     memcpy(buffer, place, smaller(result, limit));
 }
 
-/* A bound that ends before the object does is that of a field, which only the C library checks. */
-size_t cordon_limit_fortified(const char *buffer, size_t bound) {
+/* A bound that ends before the object does is that of a field, which only the C library checks. It also keeps
+ * the bound wherever an overrun would go unseen. */
+size_t cordon_limit_fortified(const struct cordon_site *site, const char *buffer, size_t bound) {
     struct object object;
-    return cordon_find_object(buffer, &object) && bound == (size_t)(object.start + object.bytes - buffer) ? SIZE_MAX : bound;
+    if (!cordon_find_object(buffer, &object) || bound != (size_t)(object.start + object.bytes - buffer)) return bound;
+    const bool is_watched = cordon_mode & WATCHES_EVERYTHING || roles_of(named_site(site)->key) & SITE_OF_BOUNDS ||
+                            roles_of(object.key) & NAMED_FOR_BOUNDS;
+    return is_watched ? SIZE_MAX : bound;
 }
 
 /* On TCP, this flag makes a call drop the bytes that it receives. */

@@ -106,3 +106,37 @@ fn arrays_get_room_although_a_byte_of_data_is_lent_by_its_address() {
     );
     assert_eq!(folder.build("-O2 lender.c").run("has_room", Armed::Fully), None);
 }
+
+#[test]
+fn another_bugs_signature_leaves_a_fortified_read_its_bound() {
+    let program = Folder::new().build("-O2 -D_FORTIFY_SOURCE=2 disguises.c");
+    for armed in [Armed::Not, Armed::For(program.name_of("item_plainly"))] {
+        assert!(!program.passes("fortified_and_long", armed), "{armed:?}");
+    }
+}
+
+#[test]
+fn a_large_function_is_armed_while_it_runs() {
+    let settings = r#"settings["key"] = std::string("value") + std::to_string(number(7));"#;
+    let source = format!(
+        r#"#include <map>
+        #include <string>
+        #include "probe.h"
+        APART static void serve(long at) {{
+            std::map<std::string, std::string> settings;
+            char name[24] = "ada";
+            {}
+            probe_arm();
+            EXPECT(name[number(1)] == 'd' && settings["key"] == "value7");
+            static_cast<volatile char *>(opaque(name))[at] = 0;
+        }}
+        LATE_CASE(fits) {{ serve(number(23)); }}
+        LATE_CASE(overruns) {{ serve(number(24)); }}"#,
+        settings.repeat(140)
+    );
+    let folder = Folder::new();
+    folder.write("large.cpp", &source);
+    let program = folder.build("-O0 large.cpp");
+    assert_eq!(program.run("fits", Armed::Fully), None);
+    assert!(program.run("overruns", Armed::For(program.name_of("overruns"))).is_some());
+}

@@ -122,3 +122,32 @@ CASE(scalar_plainly) {
     const char flags = (char)number(1);
     memcpy(opaque(malloc(64)), &flags, number(64));
 }
+
+/* The name has no end. */
+APART static void greet(const char *format) {
+    char reply[200];
+    number(snprintf(reply, sizeof reply, opaque(format), 1.0, 8, (long double)2, memset(opaque(malloc(8)), 'a', 8), 9));
+}
+
+CASE(greeting_plainly) { greet("%f %d %Lf %s %d"); }
+CASE(greeting_with_numbered_arguments) { greet("%4$s %% %3$Lf %2$d %1$f"); }
+CASE(greeting_with_a_numbered_precision) { greet("%4$*2$.*5$s %3$Lf %1$f"); }
+CASE(greeting_rightly) { greet("%4$*5$.*2$s %3$Lf %1$f"), greet("%4$.8s %3$Lf %2$d %1$f"), greet("%f %d %llf %.8s"); }
+
+APART static void greet_widely(const char *format) {
+    char reply[200];
+    number(snprintf(reply, sizeof reply, opaque(format), memcpy(opaque(malloc(8)), L"ab", 8)));
+}
+
+CASE(wide_plainly) { greet_widely("%ls"); }
+CASE(wide_rightly) { greet_widely("%.2ls"); }
+
+APART static void scan_after_spaces(int spaces, const char *text) {
+    char format[1000];
+    (void)snprintf(format, sizeof format, "%*s%%s", spaces, "");
+    number(sscanf(text, format, opaque(malloc(8))));
+}
+
+CASE(scan_plainly) { scan_after_spaces(1, "12345678"); }
+CASE(scan_with_a_long_format) { scan_after_spaces(900, "12345678"); }
+CASE(scan_rightly) { scan_after_spaces(900, "1234567"); }
