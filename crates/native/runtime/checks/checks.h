@@ -17,6 +17,8 @@
 #ifndef CORDON_CHECKS_H
 #define CORDON_CHECKS_H
 
+#include <ucontext.h>
+
 #include "annexes.h"
 #include "cordon_runtime.h"
 #include "cordon_units.h"
@@ -28,6 +30,7 @@
 void cordon_check_read(const struct cordon_site *site, const char *address, size_t bytes, const char *base);
 void cordon_check_write(const struct cordon_site *site, const char *address, size_t bytes, const char *base);
 void cordon_check_string(const struct cordon_site *site, const char *text, size_t limit, const char *base);
+void cordon_check_wide_string(const struct cordon_site *site, const wchar_t *text, size_t limit, const char *base);
 /* How many of `count` items fit in the buffer and its padding. */
 size_t cordon_limit_input(const char *buffer, size_t count, size_t item_bytes);
 COLD_ENTRY void cordon_stack_add(const struct cordon_variable *layout, const char *storage, size_t bytes,
@@ -345,6 +348,15 @@ bool cordon_find_block(const char *address, struct object *found);
 /* Whether a live block that shrinks to `bytes` may stay in its slot. */
 bool cordon_may_keep_slot(struct slot slot, size_t bytes);
 
+/* ---- huge.c */
+
+#define HUGE_BYTES_MIN (1UL << 33)
+/* Takes a request that no slot can meet. It fails as `malloc` does, and always below that size. */
+void *cordon_huge_allocate(size_t bytes, size_t alignment);
+/* For any other address than such a block's, the first returns 0 and the second does nothing. */
+size_t cordon_huge_bytes(const void *block);
+void cordon_huge_release(void *block);
+
 /* ---- one_way.c */
 
 /* A size may stay full for good, so this takes no lock. */
@@ -391,6 +403,8 @@ void cordon_globals_remove(const struct cordon_unit *unit);
 
 extern __thread bool cordon_switches_stacks;
 extern cordon_lock cordon_coroutines_lock;
+/* Comes before `swapcontext`. `frame` is the address of that call's return address. */
+void cordon_stack_switch(const ucontext_t *saved, const ucontext_t *next, const char *const *frame);
 
 /* ---- gaps.c */
 

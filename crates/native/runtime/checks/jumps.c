@@ -55,7 +55,7 @@ WRAPPER int setcontext(const ucontext_t *context) {
 WRAPPER int swapcontext(ucontext_t *restrict saved, const ucontext_t *restrict context) {
     cordon_switches_stacks = true;
     cordon_check_recovery(NULL);
-    cordon_stack_forget();
+    cordon_stack_switch(saved, context, (const char *const *)__builtin_frame_address(0) + 1);
     __attribute__((musttail)) return NEXT(swapcontext)(saved, context);
 }
 

@@ -59,7 +59,7 @@ static inline bool is_refused(const void *block) {
 
 /* Anything but a live block is ignored. */
 static inline void release(void *block) {
-    if (!in_heap(block)) return;
+    if (!in_heap(block)) return cordon_huge_release(block);
     struct slot slot = slot_at(block);
     if (UNLIKELY(!slot.index || slot_start(slot) != block)) return;
     if (LIKELY(slot_state(slot) == BLOCK_LIVE && !cordon_mode)) {
@@ -117,10 +117,18 @@ REPLACES_LIBC void *calloc(size_t count, size_t size) {
 bool cordon_is_on_heap(const void *address) { return in_heap(address); }
 
 REPLACES_LIBC size_t malloc_usable_size(void *block) {
-    if (!in_heap(block)) return has_own_malloc ? NEXT(malloc_usable_size)(block) : 0;
+    if (!in_heap(block)) return has_own_malloc ? NEXT(malloc_usable_size)(block) : cordon_huge_bytes(block);
     struct slot slot = slot_at(block);
     cordon_forget_loan(block);
     return slot.index ? block_bytes(slot) : 0;
+}
+
+static inline void *move(void *block, size_t old_bytes, size_t bytes) {
+    void *moved = allocate(bytes);
+    if (!moved) return NULL;
+    memcpy(moved, block, smaller(bytes, old_bytes));
+    release(block);
+    return moved;
 }
 
 REPLACES_LIBC void *realloc(void *block, size_t bytes) {
@@ -132,6 +140,8 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
         release(block);
         return NULL;
     }
+    const size_t huge_bytes = in_heap(block) ? 0 : cordon_huge_bytes(block);
+    if (UNLIKELY(huge_bytes)) return bytes <= huge_bytes && bytes >= huge_bytes / 2 ? block : move(block, huge_bytes, bytes);
     struct slot slot = in_heap(block) ? slot_at(block) : (struct slot){NULL, 0};
     if (slot.index && slot_state(slot) == BLOCK_HELD) block = slot_start(slot);
     if (!slot.index || slot_start(slot) != block) cordon_give_up("realloc(): invalid pointer\n");
@@ -141,11 +151,7 @@ REPLACES_LIBC void *realloc(void *block, size_t bytes) {
         return block;
     }
     if (cordon_resize_in_place(slot, bytes, cordon_origin)) return block;
-    void *moved = allocate(bytes);
-    if (!moved) return NULL;
-    memcpy(moved, block, smaller(bytes, block_bytes(slot)));
-    release(block);
-    return moved;
+    return move(block, block_bytes(slot), bytes);
 }
 
 REPLACES_LIBC struct mallinfo2 mallinfo2(void) {

@@ -118,7 +118,7 @@ static bool is_recycled(struct slot slot, struct allocation parent, const char *
 
 static FLAT __attribute__((noinline)) void *stand_in_for(char *block, size_t bytes, uint32_t origin, bool is_plain,
                                                          bool has_contents) {
-    if (!bytes || bytes > BLOCK_BYTES_MAX || (uintptr_t)block < NULL_BYTES) return block;
+    if (!bytes || bytes >= HUGE_BYTES_MIN / 2 || (uintptr_t)block < NULL_BYTES) return block;
     size_t kept = bytes;
     char *copy = NULL;
     if (LIKELY(in_heap(block))) {

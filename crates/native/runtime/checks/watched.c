@@ -1,6 +1,5 @@
 /* What happens to heap blocks while the program is armed. A block whose origin is watched is padded, its
  * surroundings are marked in the shadow, and once freed it waits in quarantine, marked all over. */
-#include <errno.h>
 #include <string.h>
 
 #include "checks.h"
@@ -87,10 +86,7 @@ static FLAT __attribute__((noinline)) void *allocate_any(size_t bytes, size_t al
     bytes += added;
     size_t space = UNLIKELY(cordon_harness) && bytes <= BLOCK_BYTES_MAX ? space_for(origin) : 0;
     struct slot slot = slot_for(bytes + space, alignment, origin, watched);
-    if (!slot.index) {
-        errno = ENOMEM;
-        return NULL;
-    }
+    if (!slot.index) return cordon_huge_allocate(bytes, alignment);
     /* The padding before a watched slot is never cleared, and a one-way slot starts out marked all over. */
     bool is_first_use = !is_one_way(slot) && !*slot_tag(slot);
     char *block = slot_start(slot);

@@ -80,18 +80,14 @@ __attribute__((constructor(101))) static void start_log(void) { pthread_key_crea
 
 static bool reserve(void) {
     int saved_errno = errno;
-    /* The log is mapped as a stack is, because `ulimit -d` would count all its untouched pages for each thread. */
-    const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_GROWSDOWN;
-    char *memory = mmap(NULL, MEMORY_BYTES, PROT_READ | PROT_WRITE, flags, -1, 0);
-    if (memory != MAP_FAILED) {
-        /* With huge pages, every thread would hold megabytes. */
-        madvise(memory, MEMORY_BYTES, MADV_NOHUGEPAGE);
+    char *memory = cordon_undo_map_log(MEMORY_BYTES);
+    if (memory) {
         cordon_undo.memory = memory;
         cordon_undo.actions = (struct action *)(memory + ACTIONS_OFFSET);
         pthread_setspecific(memory_key, memory);
     }
     errno = saved_errno;
-    return memory != MAP_FAILED;
+    return memory;
 }
 
 bool cordon_undo_begin(void) {

@@ -255,6 +255,8 @@ extern __thread struct undo cordon_undo;
 void cordon_undo_abandon(void);
 /* Commits, and starts an empty log. It returns false if there is no memory for one. */
 bool cordon_undo_begin(void);
+/* Null if there is no memory. `bytes` is the same in every call. The caller unmaps the log. */
+char *cordon_undo_map_log(size_t bytes);
 /* Opens the log for a checkpoint at its present position. */
 void cordon_undo_open_here(void);
 /* Returns null, and gives up the checkpoint, if the log is closed or full. */

@@ -72,12 +72,6 @@ fn a_correct_jump_goes_ahead_at_a_named_site() {
 }
 
 #[test]
-#[should_panic(expected = "cc-13: a huge block is refused")]
-fn a_block_may_have_16_gb() {
-    expect_to_pass("huge_block", Armed::Not, "cc-13: a huge block is refused");
-}
-
-#[test]
 #[should_panic(expected = "cc-45: a shrunk block moves")]
 fn any_number_of_shrunk_blocks_stay_where_they_are() {
     expect_to_pass("shrunk_block", Armed::Not, "cc-45: a shrunk block moves");
@@ -128,7 +122,7 @@ fn a_harmless_overrun_is_no_fault() {
 
 #[test]
 #[should_panic(expected = "cc-5: the yield hides the overrun")]
-fn an_array_is_checked_after_a_yield_in_a_library() {
+fn an_array_is_checked_after_a_yield_by_longjmp() {
     expect_to_be_stopped("unseen_yield", "cc-5: the yield hides the overrun");
 }
 
@@ -160,17 +154,6 @@ fn a_variant_that_spoils_half_a_pointer_is_stopped() {
 #[should_panic(expected = "K22: armed frames overflow it")]
 fn arming_does_not_overflow_a_programs_own_stack() {
     expect_to_pass("own_stack", Armed::Fully, "K22: armed frames overflow it");
-}
-
-#[test]
-#[should_panic(expected = "public-7: each thread has more mappings")]
-fn arming_adds_no_mappings_to_a_thread() {
-    let program = Program::build("-O2 open_bugs.c");
-    assert!(program.passes("mappings_of_threads", Armed::Not));
-    assert!(
-        program.passes("mappings_of_threads", Armed::Fully),
-        "public-7: each thread has more mappings"
-    );
 }
 
 #[test]

@@ -96,3 +96,16 @@ fn a_block_that_shrinks_stays_where_it_is() {
         assert_eq!(program.run("a_cache_of_shrunk_blocks_stays_small", armed), None);
     }
 }
+
+#[test]
+fn a_block_may_have_16_gb() {
+    let program = Program::build("-O2 -D_GNU_SOURCE slips.c");
+    for armed in [Armed::Not, Armed::Fully] {
+        assert_eq!(program.run("huge_blocks", armed), None);
+    }
+}
+
+#[test]
+fn arming_adds_no_mappings_to_a_thread() {
+    never_faults(&Program::build("-O2 many_threads.c"));
+}

@@ -47,6 +47,34 @@ static void run_on(void *stack) {
 CASE(array_after_a_yield) { run_on(mmap(nullptr, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)); }
 CASE(array_on_a_stack_from_the_heap) { run_on(malloc(1 << 20)); }
 
+// The pass sees no more of a call through this than of one inside a library.
+static int (*volatile switch_in_a_library)(ucontext_t *, const ucontext_t *) = swapcontext;
+
+static void start_in_a_library(void (*run)()) {
+    static void *stack = mmap(nullptr, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    getcontext(&task);
+    task.uc_stack = {stack, 0, 1 << 20};
+    task.uc_link = &scheduler;
+    makecontext(&task, run, 0);
+    switch_in_a_library(&scheduler, &task);
+}
+
+static void yield_and_overrun() { overrun_after([] { switch_in_a_library(&task, &scheduler); }); }
+
+CASE(array_after_a_yield_in_a_library) {
+    start_in_a_library(yield_and_overrun);
+    switch_in_a_library(&scheduler, &task);
+}
+
+CASE(array_of_an_abandoned_task_is_covered_rightly) {
+    start_in_a_library(yield_and_overrun);
+    start_in_a_library([] {
+        probe_cover([](volatile char *array, size_t bytes) {
+            while (bytes--) array[bytes] = 0;
+        });
+    });
+}
+
 APART static void lend_from_afar(char *name, long depth) {
     long level[3];
     opaque(level);

@@ -1,6 +1,7 @@
 /* The cases of known_bugs.rs. Each pair is a control, and the same with the trigger. */
 #include <fcntl.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -30,17 +31,21 @@ static void start_task(void (*run)(void), size_t bytes) {
     swapcontext(&scheduler, &task);
 }
 
-static int (*volatile switch_in_a_library)(ucontext_t *, const ucontext_t *);
+static volatile bool switches_by_jumps;
+static jmp_buf in_scheduler, in_task;
 
 static void overrun_after_yield(void) {
     char name[24];
-    switch_in_a_library ? switch_in_a_library(&task, &scheduler) : swapcontext(&task, &scheduler);
+    if (!switches_by_jumps) swapcontext(&task, &scheduler);
+    else if (!setjmp(in_task)) longjmp(in_scheduler, 1);
     poke(name, number(24));
+    _exit(0);
 }
 
 PAIR(unseen_yield) {
-    switch_in_a_library = is_triggered ? swapcontext : NULL;
-    start_task(overrun_after_yield, 1 << 20);
+    switches_by_jumps = is_triggered;
+    if (!setjmp(in_scheduler)) start_task(overrun_after_yield, 1 << 20);
+    if (switches_by_jumps) longjmp(in_task, 1);
     swapcontext(&scheduler, &task);
 }
 
@@ -56,8 +61,6 @@ PAIR(own_stack) {
     depth = is_triggered ? 3000 : 300;
     start_task(descend, 128 << 10);
 }
-
-PAIR(huge_block) { EXPECT(opaque(malloc((is_triggered ? 16L : 12L) << 30))); }
 
 PAIR(shrunk_block) {
     for (long left = is_triggered ? 1000 : 100; left; left--) {
@@ -84,34 +87,6 @@ APART static size_t depth_under(const char *top, bool has_array) {
 PAIR(guard_in_a_library) {
     cordon_contain_enable(is_triggered);
     EXPECT(depth_under(probe_stack_pointer(), true) < 16 << 10);
-}
-
-static long count_lines(const char *path) {
-    long count = 0;
-    FILE *file = fopen(path, "r");
-    for (int byte; (byte = getc(file)) != EOF;) count += byte == '\n';
-    return count;
-}
-
-static pthread_barrier_t all_have_read;
-
-static void *take_request(void *server) {
-    char request[8];
-    EXPECT(read(*(int *)server, request, 1) == 1);
-    pthread_barrier_wait(&all_have_read);
-    return pause(), NULL;
-}
-
-LATE_CASE(mappings_of_threads) {
-    enum { THREADS = 100 };
-    probe_arm();
-    cordon_contain_enable(true);
-    int listener, client = probe_connect(&listener), server = accept(listener, NULL, NULL);
-    EXPECT(write(client, (char[THREADS]){0}, THREADS) == THREADS && !pthread_barrier_init(&all_have_read, NULL, THREADS + 1));
-    const long before = count_lines("/proc/self/maps");
-    for (int at = 0; at < THREADS; at++) EXPECT(!pthread_create(&(pthread_t){0}, NULL, take_request, &server));
-    pthread_barrier_wait(&all_have_read);
-    EXPECT(count_lines("/proc/self/maps") - before < 4L * THREADS);
 }
 
 APART static void overrun_once_armed(char *name) {

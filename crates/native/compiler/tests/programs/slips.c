@@ -4,6 +4,7 @@
 #include <signal.h>
 #include <stdint.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <ucontext.h>
 
 #include "probe.h"
@@ -36,6 +37,20 @@ CASE(a_shrunk_block_is_overrun) { ((volatile char *)shrink_and_keep_old_pointer(
 CASE(a_cache_of_shrunk_blocks_stays_small) {
     for (int turn = 0; turn < 100000; turn++) opaque(realloc(opaque(malloc(4000)), 16));
     EXPECT(mallinfo2().uordblks < 64 << 20);
+}
+
+/* The kernel may refuse more than the machine's memory, as it would in a plain build. */
+CASE(huge_blocks) {
+    const size_t bytes = 16UL << 30, alignment = 2 << 20;
+    const bool is_granted = mmap(NULL, bytes + alignment, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED;
+    EXPECT(!opaque(malloc(1UL << 47)) && !opaque(malloc(SIZE_MAX)));
+    /* Together they would take more addresses than there are. */
+    for (int turn = 0; is_granted && turn < 9000; turn++) {
+        char *block = opaque(turn % 2 ? calloc(bytes, 1) : aligned_alloc(alignment, bytes));
+        EXPECT(block && malloc_usable_size(block) == bytes && (turn % 2 || (uintptr_t)block % alignment == 0));
+        if (turn < 2) EXPECT(!block[bytes - 2]++ && (block = opaque(realloc(block, bytes - 1)))[bytes - 2] == 1);
+        free(block);
+    }
 }
 
 APART void *pool_alloc(char *pool, size_t bytes) { return opaque(pool + number((long)bytes)); }
