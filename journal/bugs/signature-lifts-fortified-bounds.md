@@ -2,7 +2,7 @@
 
 Ids: cc-110. Fixed.
 
-A review of the checks suspected it, and a test confirmed it. A fortified `fread` of 600 bytes into an array of 32 aborts a plain or dormant program. Once any other bug had a signature, it overran the array unseen.
+A review of the checks suspected it, and a test confirmed it. A fortified `fread` of 600 bytes into an array of 32 aborts a plain or dormant program. Once an unrelated bug had a signature, it overran the array unseen.
 
 **Cause.** Checked code lifts the C library's bound, so that the checks can name and stop the overrun. It did so even where nothing was watched.
 

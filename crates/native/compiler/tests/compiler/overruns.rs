@@ -110,7 +110,7 @@ fn arrays_get_room_although_a_byte_of_data_is_lent_by_its_address() {
 #[test]
 fn another_bugs_signature_leaves_a_fortified_read_its_bound() {
     let program = Folder::new().build("-O2 -D_FORTIFY_SOURCE=2 disguises.c");
-    for armed in [Armed::Not, Armed::For(program.name_of("item_plainly"))] {
+    for armed in [Armed::Not, Armed::For(program.name_of("size_plainly"))] {
         assert!(!program.passes("fortified_and_long", armed), "{armed:?}");
     }
 }
