@@ -1,0 +1,13 @@
+# A running loop with a `__builtin_return_address` is never armed
+
+Ids: clients-132. Open.
+
+**Found by** an independent test of protected servers.
+
+**How it showed.** An `xmalloc` that names its caller when memory runs out was inlined into a server's main loop. A confirmed overrun in that loop overwrote the next block, while the status said armed. A restart armed it.
+
+**Cause.** `findResumePoints` gives up each point from which a call that `needsOwnFrame` can be reached. In a loop that is every point, even if the call never runs.
+
+**Left to try.** Pass the return address to the resumed copy with its other values.
+
+**Test.** [`loop_with_a_return_address.py`](../../testing/known-bugs/cases/arming/loop_with_a_return_address.py), an expected failure.

@@ -1,0 +1,13 @@
+# Some of a program's own reads take no checkpoint
+
+Ids: clients-134. Open.
+
+**Found by** an independent test of protected servers.
+
+**How it showed.** A confirmed overrun was answered, and a null pointer ended the worker, if the server read through a pointer to `read`, with `fgets_unlocked` or `getc_unlocked`, or with `std::getline` on its own `std::streambuf`.
+
+**Cause.** The pass gives stand-ins only to direct calls of listed functions. These count as [reads in an unchecked library](reads-with-no-checkpoint.md), but here the owner has no library to rebuild.
+
+**Left to try.** Add stand-ins for the `_unlocked` calls and `__uflow`, and compare an indirect call's target with the wrapped reads.
+
+**Test.** [`own_reads_with_no_checkpoint.py`](../../testing/known-bugs/cases/servers/own_reads_with_no_checkpoint.py), an expected failure.

@@ -1,0 +1,13 @@
+# An attack that was peeked at, and then discarded, is not undone
+
+Ids: clients-135. Open.
+
+**Found by** an independent test of protected servers.
+
+**How it showed.** A server read with `MSG_PEEK`, and then took those bytes off the queue without testing that call's result. A stopped overrun kept its stores, and a null pointer ended the worker.
+
+**Cause.** The second call takes a new checkpoint, so the rewind fails only that one. The program still has the peeked bytes, and runs them again.
+
+**Left to try.** Keep the peek's checkpoint across a read that takes no more than was peeked at.
+
+**Test.** [`peeked_attack_is_not_undone.py`](../../testing/known-bugs/cases/servers/peeked_attack_is_not_undone.py), an expected failure.

@@ -1,0 +1,13 @@
+# An attack that `preadv2`, `splice` or `syscall` has read gets no signature
+
+Ids: clients-137. Open.
+
+**Found by** an independent test of protected servers.
+
+**How it showed.** A detector that read its client in one of those ways, or with `aio_read`, answered an overrun, and no signature came.
+
+**Cause.** The recorder's wrappers in `contain/input.c` see none of those calls, so the transcript lacks the attack. The manual does not list them as limits.
+
+**Left to try.** Record `preadv2`, and `syscall` for reads. Name the others in the manual.
+
+**Test.** [`unrecorded_ways_to_read.py`](../../testing/known-bugs/cases/recordings/unrecorded_ways_to_read.py), an expected failure.
