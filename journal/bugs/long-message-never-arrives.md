@@ -12,7 +12,7 @@ Ids: stress-2, stress-6, stress-13, core-14, liars-1. Fixed.
 
 **Cost.** A host keeps up to 32 MiB of the long messages that it has sent, for 5 to 10 s. A liar can fetch what it was sent three more times. A lying holder can make an operator's survey for one signature's evidence last a minute. Both ends need this version, or else only the window and the reassembler help.
 
-**Still open.** [A message of one group is never repaired](one-group-is-never-repaired.md) (stress-31), and [starved members drop shards that they need](starved-members-drop-needed-shards.md) (stress-32).
+**Fixed later.** [A message of one group was never repaired](one-group-is-never-repaired.md) (stress-31), and [starved members dropped shards that they needed](starved-members-drop-needed-shards.md) (stress-32).
 
 **Not done.** A host that lacks evidence is still silent, so the tools cannot tell that from a path that loses everything. The messages that wait for a note on a fast clock still have no share for each sender.
 

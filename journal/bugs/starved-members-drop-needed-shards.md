@@ -1,6 +1,6 @@
 # Starved members drop shards that they need
 
-Ids: stress-32. Open.
+Ids: stress-32. Fixed.
 
 **Found by** an independent test of [the fix for long messages](long-message-never-arrives.md) and of [queues bounded in time](../decisions/queues-bounded-in-time.md). It is a regression since 0.2.0.
 
@@ -11,8 +11,10 @@ Ids: stress-32. Open.
 | Four exploits of 1 MB | 16 and 18 s; 66 and 73 MB | 38 and 40 s; 175 and 170 MB |
 | One of 4 MB | 9 and 11 s; 57 and 62 MB | 15 and 18 s; 131 and 150 MB |
 
-**Likely cause, not bisected.** `drop_before` in `net/stale.rs` (5f736bdd) drops by age alone. A long message's shards arrive together, so after 1 s all the unread ones go. Nothing supersedes them, so they are sent again (a6269a2e). One exploit added 3,033 to the packets dropped for overload.
+**Cause.** `drop_before` in `net/stale.rs` (5f736bdd) drops by age alone. A long message's shards arrive together, so after 1 s all the unread ones go. Nothing supersedes them, so they are sent again (a6269a2e). One exploit added 3,033 to the packets dropped for overload.
 
-**Why the change stays.** Without it, [recovery from any overload grows with its length](starved-members.md). This bug needs both severe starvation and a large exploit.
+**Fix.** Dropping stops at a full datagram, which is read as usual. Only its size shows before it is decrypted. The case then sent 15 copies in one run, as 0.2.0 does. The rest of the dropping stays, since without it [recovery from any overload grows with its length](starved-members.md).
 
-**Test.** `testing/known-bugs/run stress-32` is an expected failure.
+**Cost.** A member that recovers must still read its socket's backlog of large messages.
+
+**Test.** `testing/known-bugs/run stress-32`.

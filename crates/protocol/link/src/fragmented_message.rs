@@ -10,7 +10,9 @@ use rustfs_erasure_codec::galois_8::ReedSolomon;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::limits::{FRAME_BYTES_MAX, GROUP_DATA_SHARDS_MAX, SHARD_BYTES_MAX, parity_shards};
+use crate::limits::{
+    FRAME_BYTES_MAX, GROUP_DATA_SHARDS_MAX, SHARD_BYTES_MAX, SHORT_SHARDS_MAX, parity_shards,
+};
 
 // A frame's first byte says what the frame holds.
 pub(crate) const WHOLE_MESSAGE: u8 = 0;
@@ -62,9 +64,9 @@ pub(crate) fn data_shards(message_bytes: usize, group: u16) -> usize {
     shard_count(message_bytes).saturating_sub(before).min(GROUP_DATA_SHARDS_MAX)
 }
 
-/// A *long* message has more than one group. Its receiver fetches the groups that did not arrive.
+/// The receiver of a *long* message fetches the groups that did not arrive.
 pub(crate) fn is_long(message_bytes: usize) -> bool {
-    shard_count(message_bytes) > GROUP_DATA_SHARDS_MAX
+    shard_count(message_bytes) > SHORT_SHARDS_MAX
 }
 
 /// The contents of one datagram, before they are encrypted for a receiver. They always fit.

@@ -60,6 +60,9 @@ pub(crate) const DELIVERED_MESSAGES_MAX: usize = 64;
 
 // Fetching the lost groups of a long message.
 
+/// A message of more data shards is long. TCP takes it that every path can queue this many (RFC 6928).
+pub(crate) const SHORT_SHARDS_MAX: usize = 10;
+
 /// The receiver begins once no shard of the message has come for this long.
 pub(crate) const REPAIR_AFTER: Time = Time::from_millis(25);
 /// One that has datagrams still to read waits longer, since the rest may be among those.

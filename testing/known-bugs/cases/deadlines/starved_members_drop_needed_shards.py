@@ -14,7 +14,7 @@ from rig.fleet import FoundedFleet
 from rig.lengths import CHECKS_LENGTH, untrimmable_bug
 from rig.program import background, within
 from rig.services import changed_toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SIZE = 4_000_000
 
@@ -31,7 +31,7 @@ def bytes_carried():
     return int(re.search(r"lo:\s*(\d+)", Path("/proc/net/dev").read_text())[1])
 
 
-@open_bug("stress-32", alone=True)
+@fixed_bug("stress-32", alone=True)
 def case():
     fleet = FoundedFleet(hosts=16, committee=7, service=changed_toy(0, CHECKS_LENGTH, max_request_bytes=4 << 20))
     members, (detector, *_) = fleet.split()

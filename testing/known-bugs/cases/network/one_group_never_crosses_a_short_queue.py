@@ -12,7 +12,7 @@ from rig.fleet import FoundedFleet
 from rig.lengths import CHECKS_LENGTH, untrimmable_bug
 from rig.program import within
 from rig.services import changed_toy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def shape_links(hosts):
@@ -27,7 +27,7 @@ def shape_links(hosts):
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules) + "\n", text=True, check=True)
 
 
-@open_bug("stress-31", alone=True, needs=["iproute2"])
+@fixed_bug("stress-31", alone=True, needs=["iproute2"])
 def case():
     fleet = FoundedFleet(service=changed_toy(0, CHECKS_LENGTH))
     detector = fleet.split()[1][0]

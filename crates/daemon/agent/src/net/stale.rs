@@ -9,7 +9,11 @@ use nix::sys::time::{TimeVal, TimeValLike};
 
 use crate::limits::STALE_DATAGRAMS_PER_TURN;
 
+/// A message is spread evenly over its shards, so those of several groups lack under a thirtieth.
+const FULL_BYTES_MIN: usize = cordon_link::DATAGRAM_BYTES_MAX * 29 / 30;
+
 /// Drops the datagrams that the kernel received before `date`. Returns how many there were.
+/// It stops at a full one, which may be a shard of a large message. Nothing supersedes those.
 pub(super) fn drop_before(socket: &UdpSocket, date: Time) -> usize {
     let drops_one = |_: &usize| {
         next_arrival(socket).is_some_and(|at| at < date) && socket.recv_from(&mut []).is_ok()
@@ -17,10 +21,12 @@ pub(super) fn drop_before(socket: &UdpSocket, date: Time) -> usize {
     (0..STALE_DATAGRAMS_PER_TURN).take_while(drops_one).count()
 }
 
+/// When the next datagram came, unless it is full.
 fn next_arrival(socket: &UdpSocket) -> Option<Time> {
     let mut control = nix::cmsg_space!(TimeVal);
-    let message =
-        recvmsg::<()>(socket.as_raw_fd(), &mut [], Some(&mut control), MsgFlags::MSG_PEEK).ok()?;
+    let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_TRUNC;
+    let message = recvmsg::<()>(socket.as_raw_fd(), &mut [], Some(&mut control), flags).ok();
+    let message = message.filter(|it| it.bytes < FULL_BYTES_MIN)?;
     message.cmsgs().ok()?.find_map(|control| match control {
         ControlMessageOwned::ScmTimestamp(at) => {
             Some(Time::from_micros(at.num_microseconds().try_into().ok()?))
