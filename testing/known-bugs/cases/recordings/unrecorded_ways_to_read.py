@@ -53,5 +53,5 @@ def case():
     control, *triggers = (command_server(it, SOURCE, MAIN.replace("read(", f"by_{it}(")) for it in CALLS)
     fleet = LabFleet(services=[control, *triggers])
     wait_for(attack(fleet.hosts[-1], control))
-    for host, folder in zip(fleet.hosts, triggers):
+    for host, folder in zip(fleet.hosts, triggers, strict=False):
         expect(eventually(attack(host, folder)), f"an attack that {folder.name} has read is signed")

@@ -42,5 +42,5 @@ def case():
     control, *triggers = (command_server(name, SOURCE, MAIN.replace("read(", call)) for name, call in READS.items())
     fleet = LabFleet(services=[control, *triggers])
     assert outlives_attack(fleet, fleet.hosts[-1], control)
-    for host, folder in zip(fleet.hosts, triggers):
+    for host, folder in zip(fleet.hosts, triggers, strict=False):
         expect(outlives_attack(fleet, host, folder), f"the server `{folder.name}` outlives the attack")

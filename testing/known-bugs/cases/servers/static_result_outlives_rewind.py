@@ -25,6 +25,7 @@ __attribute__((noinline)) static void do_SET(char *s) {
 }
 static void do_IS(char *s) { if (atoi(s) != (date ? date->tm_sec : address ? atoi(address) : width)) exit(0); }
 """
+CALLS = {b"g": "gmtime", b"i": "inet_ntoa", b"n": "%n"}
 LONG = b"x" * 60
 
 
@@ -40,5 +41,5 @@ def case():
     fleet = LabFleet(services=[folder := command_server("dates", SOURCE)])
     fleet.confirm(b"SET " + LONG)
     assert is_undone(fleet.hosts[-1], folder, b"r")
-    for host, (call, name) in zip(fleet.hosts, {b"g": "gmtime", b"i": "inet_ntoa", b"n": "%n"}.items()):
+    for host, (call, name) in zip(fleet.hosts, CALLS.items(), strict=False):
         expect(is_undone(host, folder, call), f"what {name} stored is undone")
