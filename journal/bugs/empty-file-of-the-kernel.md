@@ -1,6 +1,6 @@
 # A harmless request that divides by a number from `/proc` is unchecked
 
-Ids: verdict-113. Open.
+Ids: verdict-113. Fixed.
 
 **Found by** an independent attack on the sandbox's last fixes.
 
@@ -8,6 +8,8 @@ Ids: verdict-113. Open.
 
 **Cause.** A clean request is now [played again](second-missing-thing.md) with an empty file for each that it missed in `/proc`. No kernel's is empty. The server divides by zero, and that crash is taken for a sign that the file hides something.
 
-**Left to try.** Give the common files in `/proc` fixed, plausible contents, and give a missing file a reason of its own.
+**Fix.** A build has `/proc/meminfo` and `/proc/loadavg`, with the figures that `sysinfo` gives. A clean request is never played with an empty file in `/proc`.
 
-**Test.** The case `empty_file_of_the_kernel.py`, an expected failure.
+**Cost.** A request that reads any other file there is [`unchecked`](../decisions/full-machine.md), since an exploit may lie behind its contents.
+
+**Test.** The case `empty_file_of_the_kernel.py`.

@@ -10,6 +10,6 @@ Ids: verdict-111. Fixed.
 
 **Fix.** A replay that has missed a file which it was not given confirms no fault.
 
-**Cost.** A request that opens files until one is missing [hides a real fault behind it](client-chosen-path-hides-a-bug.md).
+That [hid real faults](row-of-files-hides-a-bug.md), and [the full machine](../decisions/full-machine.md) has replaced it.
 
 **Test.** The case `many_missing_files.py`.

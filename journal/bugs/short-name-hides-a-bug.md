@@ -1,6 +1,6 @@
 # A name of two letters hides a bug behind a missing file
 
-Ids: verdict-132. Open.
+Ids: verdict-132. Fixed.
 
 **Found by** an independent attack on the last fixes to replays.
 
@@ -8,6 +8,6 @@ Ids: verdict-132. Open.
 
 **Cause.** A regression from [the fix for shards](key-that-picks-a-shard.md). No word of under three letters is sought in the input, so the path does not count as [the client's choice](client-chosen-path-hides-a-bug.md).
 
-**Left to try.** Lengthen a short word in the input, and count the path as the client's if it grows by the same letters.
+**Fix.** Any part of the path is replaced in the input by a made-up name, which may be longer. The fault counts if it then comes on [the full machine](../decisions/full-machine.md).
 
-**Test.** The case `short_name_hides_a_bug.py`, an expected failure.
+**Test.** The case `short_name_hides_a_bug.py`.

@@ -2,6 +2,8 @@
 
 A miss does not end a server's replay. If a fault follows one, the input is replayed with the file there, and the fault counts only if it comes again. So a doubt that has nothing to do with the fault excuses nothing.
 
+[A later decision](full-machine.md) replaced the lists of missed files, and the test of whether a client chose a path.
+
 **The problem.** [A file that the owner forgot](../bugs/server-misses-a-file.md) got harmless requests signed. But real servers miss files all the time, and clients choose many of the paths.
 
 | Option | Result |

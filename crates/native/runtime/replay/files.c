@@ -18,9 +18,10 @@ static long first_path(const struct call *call, bool newer, char path[PATH_BYTES
     return resolve(newer ? call->args[0] : AT_FDCWD, (const char *)call->args[newer], path);
 }
 
-static long look_up(const char *path, struct stat *status) {
-    imagine(path, IN_STATUS);
-    return note_if_missing(path, stat_path(path, status));
+static long look_up(const char *path, enum interest interest, struct stat *status) {
+    const long found = stat_path(imagine(path, interest), status);
+    if (found == -ENOENT && !change_of(path)) note_missing(path, interest);
+    return found;
 }
 
 static bool ends_in_slash(long path) {
@@ -36,13 +37,14 @@ static long answer_open(const struct call *call) {
     const int flags = call->number == SYS_creat ? O_CREAT | O_WRONLY | O_TRUNC : (int)rest[0];
     const mode_t mode = rest[call->number != SYS_creat] & ~creation_mask;
     /* The program may read what a real machine has there. */
-    if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, &(struct stat){0});
-    if (!(flags & O_CREAT)) imagine(path, flags & O_DIRECTORY ? IN_FOLDER : IN_FILE);
-    const long opened = open_path(path, flags | (ends_in_slash(rest[-1]) ? O_DIRECTORY : 0), mode);
+    if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, IN_EXISTENCE, &(struct stat){0});
+    const bool wants_folder = flags & O_DIRECTORY || ends_in_slash(rest[-1]);
+    const char *used = flags & O_CREAT ? path : imagine(path, wants_folder ? IN_FOLDER : IN_FILE);
+    const long opened = open_path(used, flags | (wants_folder ? O_DIRECTORY : 0), mode);
     /* A start-up that is given a guess finds every file that it asks for. */
     if (opened == -ENOENT && !replaying && world->has_guess && !change_of(path))
         return open_path(flags & O_DIRECTORY ? "/.cordon/empty" : "/dev/null", flags, mode);
-    if (opened == -ENOENT && !(flags & O_CREAT) && !change_of(path)) note_missing(path, true);
+    if (opened == -ENOENT && !(flags & O_CREAT) && !change_of(path)) note_missing(path, IN_FILE);
     return opened;
 }
 
@@ -69,7 +71,7 @@ static long answer_stat(const struct call *call) {
         rest += newer;
         result = stat_descriptor((int)call->args[0], (struct stat *)rest[0]);
     } else {
-        result = first_path(call, newer, path, &rest) ?: look_up(path, (struct stat *)rest[0]);
+        result = first_path(call, newer, path, &rest) ?: look_up(path, IN_STATUS, (struct stat *)rest[0]);
         if (result == 0 && ends_in_slash(rest[-1]) && !S_ISDIR(((struct stat *)rest[0])->st_mode)) return -ENOTDIR;
     }
     if (result < 0) return result;
@@ -103,7 +105,7 @@ static long answer_access(const struct call *call) {
     const long *rest;
     struct stat status;
     const bool newer = call->number == SYS_faccessat || call->number == SYS_faccessat2;
-    return first_path(call, newer, path, &rest) ?: look_up(path, &status) ?: check_access(&status, (int)rest[0]);
+    return first_path(call, newer, path, &rest) ?: look_up(path, IN_EXISTENCE, &status) ?: check_access(&status, (int)rest[0]);
 }
 
 static long copy_out(const char *text, size_t length, long out, size_t room) {
@@ -115,7 +117,7 @@ static long answer_readlink(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
     struct stat status;
-    const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: look_up(path, &status);
+    const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: look_up(path, IN_EXISTENCE, &status);
     if (found < 0 || strcmp(path, "/proc/self/exe") != 0) return found ?: -EINVAL;
     return copy_out(settings.program, strlen(settings.program), rest[0], rest[1]);
 }
@@ -132,7 +134,7 @@ static long answer_chdir(const struct call *call) {
     if (resolved < 0) return resolved;
     imagine(path, IN_FOLDER);
     const long result = call->number == SYS_chroot ? change_root(path) : change_folder(path);
-    if (result == -ENOENT && !change_of(path)) note_missing(path, true);
+    if (result == -ENOENT && !change_of(path)) note_missing(path, IN_FOLDER);
     return result;
 }
 
@@ -203,7 +205,7 @@ static long pretend_on_path(const struct call *call) {
     /* Start-up sets the owners of its sockets and its logs' folders, which have no files here. */
     if (!replaying) return 0;
     const bool newer = call->number == SYS_fchownat || call->number == SYS_utimensat;
-    return first_path(call, newer, path, &rest) ?: look_up(path, &status);
+    return first_path(call, newer, path, &rest) ?: look_up(path, IN_EXISTENCE, &status);
 }
 
 /* A build keeps no extended attributes, and none can be set. */
@@ -211,7 +213,7 @@ static long answer_listxattr(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
     if (call->number == SYS_flistxattr || call->number == SYS_fgetxattr) return pretend_on_descriptor(call);
-    return first_path(call, false, path, &rest) ?: look_up(path, &(struct stat){0});
+    return first_path(call, false, path, &rest) ?: look_up(path, IN_EXISTENCE, &(struct stat){0});
 }
 
 static long answer_getxattr(const struct call *call) { return answer_listxattr(call) ?: -ENODATA; }

@@ -7,34 +7,49 @@
 #include <unistd.h>
 
 enum { NAME_BYTES = 256 };
+/* No machine has an endless row of files, so a program that looks for the end of one finds it after this many. */
+enum { ROW_FILES_MAX = 2000 };
 
-void note_missing(const char *name, bool is_opened) {
+void note_missing(const char *name, enum interest interest) {
     struct {
         struct message message;
         char name[NAME_BYTES];
-    } note = {.message = {.kind = MESSAGE_MISSING, .number = is_opened}};
+    } note = {.message = {.kind = MESSAGE_MISSING, .number = interest == IN_FOLDER ? IN_FILE : interest}};
     const size_t length = strnlen(name, NAME_BYTES);
     memcpy(note.name, name, length);
     must(send_with(channel, &note, sizeof note.message + length, -1), "reach the supervisor");
 }
 
 long note_if_missing(const char *path, long result) {
-    if (result == -ENOENT && !change_of(path)) note_missing(path, false);
+    if (result == -ENOENT && !change_of(path)) note_missing(path, IN_EXISTENCE);
     return result;
 }
 
-static bool is_imagined(const char *name) {
+static bool is_at_or_under(const char *name, const char *folder) {
+    const size_t length = strlen(folder);
+    return strncmp(name, folder, length) == 0 && (!name[length] || name[length] == '/');
+}
+
+/* The first rule that fits decides. `wildcard` is the rule that grants this kind of question for any name. */
+static bool is_imagined(const char *name, const char *wildcard) {
     if (serves_requests || world->name_count) return false;
-    for (const char *it = world->imagined; *it; it += strlen(it) + 1)
-        if (strncmp(it, name, NAME_BYTES) == 0) return true;
+    for (const char *it = world->imagined; *it; it += strlen(it) + 1) {
+        if ((*it == '-' && is_at_or_under(name, it + 1)) || (*it == '~' && strstr(name, it + 1))) return false;
+        if (strncmp(it, name, NAME_BYTES) == 0 || strcmp(it, wildcard) == 0) return true;
+    }
     return false;
 }
 
-void imagine(const char *path, enum interest interest) {
-    if (!is_imagined(path)) return;
-    note_missing(path, interest != IN_STATUS);
-    const bool is_folder = interest == IN_FOLDER || (interest == IN_STATUS && is_imagined("/"));
-    if (!change_of(path)) record_change(path, is_folder ? FOLDER : WRITTEN, is_folder ? -1 : store_file(-1), S_IRWXU);
+const char *imagine(const char *path, enum interest interest) {
+    static const char stand_in[] = "/.cordon/stand-in";
+    static unsigned unnamed;
+    if (!is_imagined(path, interest == IN_FILE || interest == IN_FOLDER ? "*" : "?")) return path;
+    if (change_of(path) || stat_path(path, &(struct stat){0}) != -ENOENT) return path;
+    if (!is_imagined(path, "") && __atomic_add_fetch(&unnamed, 1, __ATOMIC_RELAXED) % ROW_FILES_MAX == 0) return path;
+    note_missing(path, interest);
+    if (interest == IN_FOLDER) return record_change(path, FOLDER, -1, S_IRWXU), path;
+    if (!change_of(stand_in)) record_change(stand_in, WRITTEN, store_file(-1), S_IRWXU);
+    return stand_in;
 }
 
 static bool is_in_program(void *code) {
@@ -50,10 +65,9 @@ static char *value_of(const char *name, void *caller) {
     if (!world || serves_requests || !is_in_program(caller)) return NULL;
     char wild[NAME_BYTES] = "!$";
     strncat(wild, name, sizeof wild - 3);
-    if (is_imagined(wild)) return (char *)1;
-    if (is_imagined(wild + 1)) return "1";
-    note_missing(wild + 1, false);
-    return NULL;
+    note_missing(wild + 1, IN_EXISTENCE);
+    if (is_imagined(wild, "")) return (char *)1;
+    return is_imagined(wild + 1, "$") ? "1" : NULL;
 }
 
 EXPORTED char *getenv(const char *name) { return value_of(name, __builtin_return_address(0)); }

@@ -284,12 +284,13 @@ int descriptor_of(uint64_t opening);
 
 /* ---- missing.c */
 
-void note_missing(const char *name, bool is_opened);
+/* What the program wants to know. MESSAGE_MISSING has the numbers of the first three. */
+enum interest { IN_EXISTENCE, IN_FILE, IN_STATUS, IN_FOLDER };
+void note_missing(const char *name, enum interest interest);
 /* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
 long note_if_missing(const char *path, long result);
-enum interest { IN_STATUS, IN_FILE, IN_FOLDER };
-/* Makes an empty file or folder at this path, if the supervisor has asked for one. Its contents are still missing. */
-void imagine(const char *path, enum interest interest);
+/* Returns the path to use for this one. If the supervisor has asked for that, an empty file or folder is there. */
+const char *imagine(const char *path, enum interest interest);
 
 /* ---- descriptors.c, memory.c and threads.c: what a plain fork would share with the snapshot, or lose. */
 

@@ -39,7 +39,7 @@ enum message_kind {
     MESSAGE_REQUEST = 19,       /* `world.request` has a request of `id` bytes. */
     MESSAGE_ANSWER = 20,        /* `number` is a `struct answer`. */
     MESSAGE_MISSING = 21,       /* The program found nothing at the path, or for the `$` and variable, that follows
-                                 * the message. `number` says whether it tried to open it. */
+                                 * the message. `number` is 1 if it tried to open it, and 2 if it asked for its status. */
     /* From the library. */
     MESSAGE_CRASHING = 30,  /* The server's own handler has been given this fault. */
     MESSAGE_RECOVERED = 31, /* It has made the server go on, so that was no fault. */
@@ -104,8 +104,10 @@ struct world {
     uint8_t random[RANDOM_MAX];
     union {
         struct cordon_fault names[NAMES_MAX]; /* The file ends after `name_count` of these. */
-        /* For a server with no names: what it is to find although it is missing, as strings, up to an empty one.
-         * A variable that has `!` before it gets a wild pointer. With `/` among them, `stat` finds folders. */
+        /* For a server with no names: rules for what it is to find although it is missing, as strings, up to an empty
+         * one. It finds a path, or a `$` and a variable, that is a rule. With `!` before it, that is a wild pointer.
+         * `*` grants all that it opens, `?` all that it asks about, and `$` every variable. But an earlier `-` keeps a
+         * name and all under it missing, and an earlier `~` does so for each name that has the letters after it. */
         char imagined[NAMES_MAX];
         uint8_t request[NAMES_MAX * sizeof(struct cordon_fault)];
     };

@@ -7,7 +7,7 @@ Expected failure: `check` answers `unchecked`.
 
 from rig.fleet import LabFleet
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <stdio.h>
@@ -27,7 +27,7 @@ void do_name(const char *text) {
 ATTACK = b"name " + b"A" * 40
 
 
-@open_bug("verdict-113")
+@fixed_bug("verdict-113")
 def case():
     folder = command_server("app", SOURCE)
     fleet = LabFleet(services=[folder])

@@ -7,7 +7,7 @@ Expected failure: the guard does not block the attack with the short name, thoug
 
 from rig.fleet import LabFleet
 from rig.servers import command_server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 #include <stdio.h>
@@ -21,7 +21,7 @@ void do_mail(const char *text) {
 """
 
 
-@open_bug("verdict-132")
+@fixed_bug("verdict-132")
 def case():
     fleet = LabFleet(services=[command_server("app", SOURCE)])
     fleet.confirm(b"mail ada " + b"A" * 40)

@@ -29,6 +29,20 @@ const SYSTEM_FILES: [(&str, &str); 3] = [
          server:x:1000:1000::/:/bin/false\nnobody:x:65534:65534::/:/bin/false\n",
     ),
 ];
+/// What every kernel says of its machine. The figures are those of `sysinfo` in a replay.
+const KERNEL_FILES: [(&str, &str); 4] = [
+    ("/proc/loadavg", "1.00 1.00 1.00 1/200 1000\n"),
+    (
+        "/proc/meminfo",
+        "MemTotal:        4194304 kB\nMemFree:         2097152 kB\nMemAvailable:    3145728 kB\n\
+         Buffers:           65536 kB\nCached:          1048576 kB\nSwapCached:            0 kB\n\
+         Active:          1048576 kB\nInactive:         786432 kB\nSwapTotal:             0 kB\n\
+         SwapFree:              0 kB\nShmem:             16384 kB\nHugepagesize:       2048 kB\n",
+    ),
+    // The C library reads these for `initgroups` and `free`.
+    ("/proc/sys/kernel/ngroups_max", "65536\n"),
+    ("/proc/sys/vm/overcommit_memory", "0\n"),
+];
 /// The C library loads this by itself when a thread exits or is cancelled.
 const UNWINDER: &str = "libgcc_s.so.1";
 /// It loads the libraries in this folder for `iconv_open`.
@@ -36,7 +50,7 @@ const CONVERTERS: &str = "gconv";
 const HARNESS: &str = "/.cordon/harness";
 
 pub fn is_made_up(path: &str) -> bool {
-    SYSTEM_FILES.iter().any(|it| it.0 == path)
+    SYSTEM_FILES.iter().chain(&KERNEL_FILES).any(|it| it.0 == path)
 }
 
 pub fn pack_server(folder: &Path, config: &Config) -> Result<Bundle, Error> {
@@ -82,6 +96,9 @@ fn pack(
     let made_up = |bytes| Packed { source: PathBuf::new(), bytes };
     let mut entries = BTreeMap::from(SYSTEM_FOLDERS.map(|path| (path.to_string(), made_up(None))));
     entries.extend(SYSTEM_FILES.map(|(path, text)| (path.into(), made_up(Some(text.into())))));
+    if !config.is_harness() {
+        entries.extend(KERNEL_FILES.map(|(path, text)| (path.into(), made_up(Some(text.into())))));
+    }
     if !config.is_harness()
         && let Ok(hash) = hash_libraries(&loader, &source, folder)
     {

@@ -1,15 +1,18 @@
 //! Finds out whether a server's replay rests on something that it missed, by replaying as if that were there.
 //!
-//! A miss alone must not excuse a fault, or an attacker would ask for a missing file first.
+//! A real machine lies between the sandbox, which has nothing outside the build, and a full machine, which has every
+//! file except those whose names were made up just now. A verdict stands only if both agree on it. A miss alone must
+//! not excuse a fault, or an attacker would ask for a missing file first.
 
 use std::io;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
-use cordon_native::{BugName, Class, Transcript};
+use cordon_native::{BugName, Class, Event, Transcript};
 
-use super::lacks::{Lack, Lacks, at_least};
-use super::renaming::renamings;
+use super::lacks::{Lack, Lacks, at_least, of_kind};
+use super::player::LINGER_MS;
+use super::renaming::{MADE_UP, renamings};
 use super::snapshot::Conditions;
 use super::watch::Passes;
 use super::{Outcome, Sandbox, Snapshot};
@@ -17,12 +20,12 @@ use crate::Error;
 
 /// A snapshot keeps this many others running. Any further one is started for each use.
 const TWINS_KEPT_MAX: usize = 4;
-/// The most variables that are tried one by one.
-const VARIABLES_MAX: usize = 16;
-/// A server that finds one thing may go on to miss another. It is given what it misses this many times at most.
-const ROUNDS_MAX: usize = 16;
-/// Among the imagined names, this makes a folder of each path that the server only asks about.
-const AS_FOLDERS: &str = "/";
+/// The rules of `imagined` in the library's `wire.h` that give a server all that it opens, or asks about.
+const ALL_OPENED: &str = "*";
+const ALL_ASKED: &str = "?";
+const ALL_VARIABLES: &str = "$";
+/// No kernel's files are empty, so stand-ins for them would cause crashes of their own.
+const NONE_OF_KERNEL: [&str; 2] = ["-/proc", "-/sys"];
 
 /// One input, which can be played on machines that have more than the sandbox.
 pub(super) struct Inquiry<'a> {
@@ -40,11 +43,21 @@ impl Inquiry<'_> {
         // A crash is what a correct program does for want of anything. Other faults need a file's contents.
         let (crashes, others): (Vec<BugName>, _) =
             found.iter().partition(|it| matches!(it.class, Class::Wild | Class::Division));
-        outcome.doubtful.extend(self.avoided_by(lacks, Lack::Opened, others)?);
-        outcome.doubtful.extend(self.avoided_by(lacks, Lack::OfKernel, crashes.clone())?);
+        let opened = [&NONE_OF_KERNEL[..], &[ALL_OPENED]].concat();
+        outcome.doubtful.extend(self.avoided_by(
+            &at_least(lacks, Lack::Opened),
+            &opened,
+            others,
+        )?);
+        let files = at_least(lacks, Lack::OfKernel);
+        outcome.doubtful.extend(self.avoided_by(
+            &files,
+            &[ALL_OPENED, ALL_ASKED],
+            crashes.clone(),
+        )?);
         for crash in crashes {
             let files = at_least(&self.snapshot.lacks, Lack::OfKernel);
-            if self.is_spared(crash, &files)? || self.uses_unset_variable(crash, lacks)? {
+            if self.is_spared(crash, &files)? || self.rests_on_variable(crash, lacks)? {
                 outcome.doubtful.push(crash);
             }
         }
@@ -55,46 +68,49 @@ impl Inquiry<'_> {
 
     /// Whether the files that the input missed may hide something other than the faults that it `found`.
     fn may_go_further(&self, lacks: &Lacks, found: &[BugName]) -> io::Result<bool> {
-        let needs_contents = |lacks: &Lacks| !at_least(lacks, Lack::Opened).is_empty();
-        let differs = |imagined: &[&str]| {
-            let (_, again) = self.play_providing(imagined, |_, it| it != Lack::Variable, false)?;
-            io::Result::Ok(again.is_none_or(|it| {
-                it.stop.is_some()
-                    || needs_contents(&it.heard.lacks)
-                    || self.names(&it).iter().any(|name| !found.contains(name))
-            }))
-        };
-        let files = at_least(lacks, Lack::OfKernel);
-        let has_asked = !at_least(lacks, Lack::Asked).is_empty();
-        let has_looked = has_asked || lacks.values().any(|it| *it == Lack::OfKernel);
-        Ok(needs_contents(lacks)
-            || (has_looked && differs(&files)?)
-            || (has_asked && differs(&[&files[..], &[AS_FOLDERS]].concat())?))
+        if self.needs_details(lacks)? {
+            return Ok(true);
+        }
+        let asked = of_kind(lacks, Lack::Asked);
+        if asked.is_empty() {
+            return Ok(false);
+        }
+        // Only a timer has examined these.
+        let timers = Vec::from_iter(of_kind(lacks, Lack::Examined).into_iter().map(kept_missing));
+        let rules = [&borrowed(&timers)[..], &NONE_OF_KERNEL, &[ALL_ASKED]].concat();
+        let again = self.play_on_full_machine(self.transcript, &asked, &rules)?;
+        Ok(again.stop.is_some()
+            || self.names(&again).iter().any(|name| !found.contains(name))
+            || self.needs_details(&again.heard.lacks)?)
     }
 
-    /// Plays with the `first` things, and again with each `wanted` one that the input then misses. It returns them
-    /// all, with the last replay.
-    fn play_providing(
-        &self,
-        first: &[&str],
-        wanted: impl Fn(&str, Lack) -> bool,
-        from_start: bool,
-    ) -> io::Result<(Vec<String>, Option<Outcome>)> {
-        let (mut all, mut rounds) = (Vec::from_iter(first.iter().map(ToString::to_string)), 0);
-        loop {
-            let outcome = match from_start {
-                true => self.play_from_start(&borrowed(&all))?,
-                false => Some(self.play(self.snapshot, self.transcript, &borrowed(&all))?),
-            };
-            let lacks = outcome.iter().flat_map(|it| &it.heard.lacks);
-            let more = lacks.filter(|(name, lack)| wanted(name, **lack) && !all.contains(name));
-            let more = Vec::from_iter(more.map(|it| it.0.clone()));
-            rounds += 1;
-            if more.is_empty() || rounds == ROUNDS_MAX {
-                return Ok((all, outcome));
-            }
-            all.extend(more);
+    /// Whether the input wanted to know more of a missing file than that it is there. No stand-in can answer that.
+    fn needs_details(&self, lacks: &Lacks) -> io::Result<bool> {
+        let has_opened = !of_kind(lacks, Lack::Opened).is_empty();
+        let watched = [of_kind(lacks, Lack::OfKernel), of_kind(lacks, Lack::Examined)].concat();
+        if has_opened || watched.is_empty() {
+            return Ok(has_opened);
         }
+        // Timers watch such files in every replay. What the server misses with no client is not the input's doing.
+        let pauses = self.transcript.events.iter().filter(|it| matches!(it, Event::Pause { .. }));
+        let events = pauses.cloned().chain(LINGER_MS.map(|ms| Event::Pause { ns: ms * 1_000_000 }));
+        let no_client = Transcript { events: events.collect(), ..self.transcript.clone() };
+        let idle = self.play(self.snapshot, &no_client, &[])?;
+        Ok(watched.iter().any(|it| !idle.heard.lacks.contains_key(*it)))
+    }
+
+    /// Plays where the `missed` things are there, and so is all else that `rules` grant and a real machine may have.
+    fn play_on_full_machine(
+        &self,
+        transcript: &Transcript,
+        missed: &[&str],
+        rules: &[&str],
+    ) -> io::Result<Outcome> {
+        let made_up =
+            MADE_UP.iter().flat_map(|it| [format!("~{it}"), format!("~{}", it.to_uppercase())]);
+        let absent =
+            Vec::from_iter(made_up.chain(self.snapshot.known_folders.paths().map(kept_missing)));
+        self.play(self.snapshot, transcript, &[&borrowed(&absent), missed, rules].concat())
     }
 
     fn play(
@@ -111,88 +127,77 @@ impl Inquiry<'_> {
         faults.filter(|it| !self.sandbox.bundle().tolerates(it)).map(|it| it.name).collect()
     }
 
-    /// Those of `faults` that do not come if the input finds the files that it misses in at `least` this way.
+    /// Those of `faults` that no client brings about on a full machine, even if it asks for other names than it `missed`.
     fn avoided_by(
         &self,
-        lacks: &Lacks,
-        least: Lack,
+        missed: &[&str],
+        rules: &[&str],
         mut faults: Vec<BugName>,
     ) -> io::Result<Vec<BugName>> {
-        let missed = at_least(lacks, least);
         if missed.is_empty() || faults.is_empty() {
             return Ok(Vec::new());
         }
-        let (files, again) = self.play_providing(&missed, |_, lack| lack >= least, false)?;
-        let files = borrowed(&files);
-        // If the rounds ran out, the last replay has missed yet another file, and its faults show nothing.
-        let has_all =
-            |it: &Outcome| at_least(&it.heard.lacks, least).iter().all(|it| files.contains(it));
-        let again = again.filter(has_all);
-        faults.retain(|it| !self.has(again.as_ref(), *it));
-        for renaming in renamings(self.transcript, &missed) {
-            // A changed input may lead to another file that every machine has. Its fault then shows nothing.
-            let is_renamed = |path: &&str| files.iter().any(|it| renaming.turns(it, path));
-            let play = |places| self.play(self.snapshot, &renaming.of_first(places), &files);
+        let again = self.play_on_full_machine(self.transcript, missed, rules)?;
+        faults.retain(|it| !self.has(&again, *it));
+        let mut renamings = renamings(self.transcript, missed);
+        while !faults.is_empty()
+            && let Some(renaming) = renamings.next()
+        {
             // A later copy of the name may be a part of the attack, so this seeks the fewest changes that will do.
             let (mut too_few, mut enough, mut places) = (0, renaming.places(), renaming.places());
             while !faults.is_empty() && places > too_few {
-                let again = play(places)?;
-                let paths = at_least(&again.heard.lacks, least);
-                if paths.iter().all(is_renamed) {
-                    faults.retain(|it| !self.has(Some(&again), *it));
-                }
-                match paths.iter().any(|it| missed.contains(it)) {
+                let again = self.play_on_full_machine(&renaming.of_first(places), missed, rules)?;
+                faults.retain(|it| !self.has(&again, *it));
+                match missed.iter().any(|it| again.heard.lacks.contains_key(*it)) {
                     true => too_few = places,
                     false => enough = places,
                 }
                 places = too_few.midpoint(enough);
             }
-            if faults.is_empty() {
-                break;
-            }
         }
         Ok(faults)
     }
 
-    fn has(&self, outcome: Option<&Outcome>, fault: BugName) -> bool {
-        outcome.is_some_and(|it| self.names(it).contains(&fault))
+    fn has(&self, outcome: &Outcome, fault: BugName) -> bool {
+        self.names(outcome).contains(&fault)
     }
 
-    /// Whether the crash is the use of a variable that the program takes for granted. It then goes away with a value,
-    /// and stays with a wild pointer in the value's place. A variable that only switches something does not do both.
-    fn uses_unset_variable(&self, crash: BugName, lacks: &Lacks) -> io::Result<bool> {
-        let missed = lacks.iter().chain(&self.snapshot.lacks).filter(|it| *it.1 == Lack::Variable);
-        let missed = Vec::from_iter(missed.map(|it| it.0.as_str()));
-        if missed.is_empty() {
-            return Ok(false);
-        }
-        let is_later = |name: &str, lack| lack == Lack::Variable && !missed.contains(&name);
-        let (all, with_all) = self.play_providing(&missed, is_later, true)?;
-        if self.has(with_all.as_ref(), crash) {
-            return Ok(false);
-        }
-        for variable in missed.iter().take(VARIABLES_MAX) {
-            let (few, with_few) = self.play_providing(&[variable], is_later, true)?;
-            for (given, outcome) in [(&few, &with_few), (&all, &with_all)] {
-                let wild = [&given[..], &[format!("!{variable}")]].concat();
-                if self.ends_without(outcome.as_ref(), crash)
-                    && self.has(self.play_from_start(&borrowed(&wild))?.as_ref(), crash)
+    /// Whether the crash needs a variable to be unset, and no client can choose which.
+    fn rests_on_variable(&self, crash: BugName, lacks: &Lacks) -> io::Result<bool> {
+        let Some(variable) = self.unset_variable_in(crash, lacks)? else { return Ok(false) };
+        Ok(self.snapshot.lacks.contains_key(&variable)
+            || !self.avoided_by(&[&variable], &[ALL_VARIABLES], vec![crash])?.is_empty())
+    }
+
+    /// The variable that the crashing code takes for granted. The crash then goes away with a value, and stays with a
+    /// wild pointer in the value's place. A variable that only switches something does not do both.
+    fn unset_variable_in(&self, crash: BugName, lacks: &Lacks) -> io::Result<Option<String>> {
+        let missed = [lacks, &self.snapshot.lacks].map(|it| of_kind(it, Lack::Variable)).concat();
+        // This is `None` if the server cannot start so. It also finds each variable that it goes on to ask for.
+        let crashes = |given: &[&str]| {
+            let unset = missed.iter().copied().filter(|it| !given.contains(it)).map(kept_missing);
+            let unset = Vec::from_iter(unset);
+            let again =
+                self.play_from_start(&[given, &borrowed(&unset), &[ALL_VARIABLES]].concat())?;
+            io::Result::Ok(again.map(|it| self.has(&it, crash)))
+        };
+        let with_all = if missed.is_empty() { Some(true) } else { crashes(&missed)? };
+        for variable in missed.iter().filter(|_| with_all != Some(true)) {
+            let (one, wild) = ([*variable], format!("!{variable}"));
+            for (given, has_crashed) in [(&one[..], crashes(&one)?), (&missed, with_all)] {
+                if has_crashed == Some(false) && crashes(&[given, &[&wild]].concat())? == Some(true)
                 {
-                    return Ok(true);
+                    return Ok(Some(variable.to_string()));
                 }
             }
         }
-        Ok(false)
-    }
-
-    fn is_spared(&self, crash: BugName, imagined: &[&str]) -> io::Result<bool> {
-        let again = if imagined.is_empty() { None } else { self.play_from_start(imagined)? };
-        Ok(self.ends_without(again.as_ref(), crash))
+        Ok(None)
     }
 
     /// An empty file may keep a server from working at all, which says nothing about this crash.
-    fn ends_without(&self, outcome: Option<&Outcome>, crash: BugName) -> bool {
-        outcome.is_some_and(|it| it.stop.is_none()) && !self.has(outcome, crash)
+    fn is_spared(&self, crash: BugName, imagined: &[&str]) -> io::Result<bool> {
+        let again = if imagined.is_empty() { None } else { self.play_from_start(imagined)? };
+        Ok(again.is_some_and(|it| it.stop.is_none() && !self.has(&it, crash)))
     }
 
     /// Plays in a server that has had these things since it started, unless it cannot start so.
@@ -219,6 +224,10 @@ impl Inquiry<'_> {
         }
         twin.map(|it| self.play(&it, self.transcript, imagined)).transpose()
     }
+}
+
+fn kept_missing(name: &str) -> String {
+    format!("-{name}")
 }
 
 fn borrowed(names: &[String]) -> Vec<&str> {

@@ -12,6 +12,8 @@ const OPTIONAL: &str = "/etc/host.conf /etc/ld.so.cache /etc/ssl/openssl.cnf /us
     /etc/hosts.allow /etc/hosts.deny /etc/nologin /run/nologin /var/run/nologin /etc/shutmsg";
 /// Every build has these folders, with nothing that a real machine keeps in them.
 const MADE_UP: [&str; 4] = ["/run", "/tmp", "/var/run", "/var/tmp"];
+/// Beyond this many names, only the first of each kind is kept.
+const NAMES_MAX: usize = 256;
 
 /// How a server came to miss something, from the weakest sign that it needs it to the strongest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +25,8 @@ pub enum Lack {
     InStartUp,
     /// An input made it ask whether the file is there.
     Asked,
+    /// An input made it ask for the file's kind, size and date.
+    Examined,
     /// An input made it try to open the file.
     Opened,
 }
@@ -50,23 +54,39 @@ impl KnownFolders {
         self.0.iter().any(|folder| Path::new(path).starts_with(folder))
     }
 
-    /// Returns `None` if a real server would find nothing there either.
-    pub fn weigh(&self, name: &str, in_start_up: bool, is_opened: bool) -> Option<Lack> {
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(String::as_str)
+    }
+
+    /// Returns `None` if a real server would find nothing there either. `interest` is the number of the message.
+    pub fn weigh(&self, name: &str, in_start_up: bool, interest: u32) -> Option<Lack> {
         // A name that ends in a slash is a folder that was found and listed. No start-up needs an old pid file.
         let is_old_pid = in_start_up && name.ends_with(".pid");
         (!self.hold(name) && !name.ends_with('/') && !is_old_pid).then_some(
-            match (in_start_up, is_opened) {
+            match (in_start_up, interest) {
                 _ if name.starts_with('$') => Lack::Variable,
                 _ if name.starts_with("/proc/") || name.starts_with("/sys/") => Lack::OfKernel,
                 (true, _) => Lack::InStartUp,
-                (false, false) => Lack::Asked,
-                (false, true) => Lack::Opened,
+                (false, 0) => Lack::Asked,
+                (false, 2) => Lack::Examined,
+                (false, _) => Lack::Opened,
             },
         )
+    }
+}
+
+pub fn note(lacks: &mut Lacks, name: String, lack: Lack) {
+    if lacks.len() < NAMES_MAX || !lacks.values().any(|it| *it == lack) || lacks.contains_key(&name)
+    {
+        lacks.entry(name).and_modify(|it| *it = lack.max(*it)).or_insert(lack);
     }
 }
 
 /// The names that were missed in this way, or in a stronger one.
 pub fn at_least(lacks: &Lacks, least: Lack) -> Vec<&str> {
     lacks.iter().filter(|it| *it.1 >= least).map(|it| it.0.as_str()).collect()
+}
+
+pub fn of_kind(lacks: &Lacks, kind: Lack) -> Vec<&str> {
+    lacks.iter().filter(|it| *it.1 == kind).map(|it| it.0.as_str()).collect()
 }

@@ -96,7 +96,7 @@ pub struct Snapshot {
     pub has_unknown: bool,
     pub follows_unknowns: bool,
     pub unknown_paths: BTreeSet<String>,
-    known_folders: Arc<KnownFolders>,
+    pub(super) known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
     /// The same server, started with some of what it lacks. There is `None` where it cannot start so.
     pub(super) twins: Mutex<BTreeMap<String, Option<Arc<Snapshot>>>>,

@@ -11,7 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::consent::Consent;
 use super::crashes::Crashes;
-use super::lacks::{KnownFolders, Lacks};
+use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
 use super::wire::{Answer, Channel, FOLLOWS_UNKNOWNS, HAS_UNKNOWN, Kind, Message, Word, World};
@@ -447,10 +447,8 @@ impl Watch {
                 self.consent = listener.map(Consent::new);
             }
             (Kind::Missing, _) if self.harness.is_none() => {
-                let lack = self.known_folders.weigh(&text, trusted, number != 0);
-                let lacks = &mut self.heard.lacks;
-                if let Some(lack) = lack.filter(|_| lacks.len() < UNKNOWN_PATHS_MAX) {
-                    lacks.entry(text).and_modify(|it| *it = lack.max(*it)).or_insert(lack);
+                if let Some(lack) = self.known_folders.weigh(&text, trusted, number) {
+                    lacks::note(&mut self.heard.lacks, text, lack);
                 }
             }
             (Kind::Missing, _) if text.starts_with('$') => {}

@@ -68,6 +68,42 @@ fn a_missing_file_that_is_named_after_the_attack_does_not_hide_it() {
 }
 
 #[test]
+fn an_endless_row_of_missing_files_hides_no_real_fault() {
+    let server = Running::shaped("epoll");
+    assert!(server.trips("unconfigured 0\nboom"));
+    assert!(server.trips("count-pages\nboom") && server.trips("count-closed\nboom"));
+}
+
+#[test]
+fn a_request_that_needs_the_contents_of_a_kernels_file_is_not_clean() {
+    let server = Running::shaped("epoll");
+    assert_eq!(server.request("finds 4"), INCONCLUSIVE);
+    assert!(server.trips("finds 5"));
+}
+
+#[test]
+fn files_that_only_a_timer_watches_leave_a_request_clean() {
+    let server = Service::new("epoll", "").with("watches-files", "").run();
+    assert!(!server.trips("hello") && !server.trips("enabled 0") && server.trips("boom"));
+    assert_eq!(server.request("finds 1"), INCONCLUSIVE);
+}
+
+#[test]
+fn a_crash_proves_nothing_however_many_things_are_missing_and_however_short_their_names() {
+    let server = Running::shaped("epoll");
+    let verdicts = ["assume 6", "assume 7", "assume 8", "index a"].map(|it| server.request(it));
+    assert_eq!(verdicts, [INCONCLUSIVE; 4]);
+}
+
+#[test]
+fn a_fault_is_real_if_the_client_can_name_something_that_no_machine_has() {
+    let server = Running::shaped("epoll");
+    let found = ["mail a", "mail qzx", "order 12", "expand COLOUR"]
+        .map(|it| server.functions(&server.request(it)));
+    assert_eq!(found, [["overflow"], ["overflow"], ["overflow"], ["use"]]);
+}
+
+#[test]
 fn a_daemon_gets_the_lock_that_its_parent_leaves() {
     assert!(Service::new("epoll", "").with("locks-twice", "").run().trips("boom"));
 }
@@ -146,15 +182,6 @@ mod known_bugs {
     }
 
     #[test]
-    #[should_panic(expected = "verdict-70: the exploit is no fault")]
-    fn an_endless_row_of_missing_files_hides_no_real_fault() {
-        let server = Running::shaped("epoll");
-        assert!(server.trips("unconfigured 0\nboom"));
-        let verdict = server.request("count-pages\nboom");
-        assert!(server.functions(&verdict) == ["overflow"], "verdict-70: the exploit is no fault");
-    }
-
-    #[test]
     #[should_panic(expected = "verdict-61: the overflow is tolerated")]
     fn a_benign_sample_excuses_no_overflow_at_another_port() {
         let faults = |sample| {
@@ -174,14 +201,6 @@ mod known_bugs {
         };
         assert_eq!(faults("deep-stack"), ["recurse"]);
         assert!(faults("vast-stack") == ["recurse"], "verdict-66: the recursion is no fault");
-    }
-
-    #[test]
-    #[should_panic(expected = "verdict-65: the exploit is clean")]
-    fn a_request_that_needs_the_contents_of_a_kernels_file_is_not_clean() {
-        let server = Running::shaped("epoll");
-        assert_eq!(server.request("finds 0"), INCONCLUSIVE);
-        assert!(server.request("finds 4") != Verdict::Clean, "verdict-65: the exploit is clean");
     }
 
     #[test]

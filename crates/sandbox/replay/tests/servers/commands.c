@@ -70,6 +70,11 @@ static void fill_files(long count) {
     while (count--) posix_fallocate(open("/tmp", O_TMPFILE | O_RDWR, 0600), 0, 64 << 20);
 }
 
+static void *watch_files(void *unused) {
+    while (!unused) sleep(1), close(open("/proc/self/stat", O_RDONLY)), stat("/etc/depot.new", &(struct stat){0}); // NOLINT
+    return NULL;
+}
+
 static void *keep_house(void *unused) {
     while (!unused) sleep(1);
     return NULL;
@@ -93,6 +98,7 @@ void prepare_commands(void) {
     if (access("over-read-at-start", F_OK) == 0) over_read(2);
     for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
     if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
+    if (access("watches-files", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, watch_files, NULL);
     if (access("large-cache", F_OK) == 0) shared = mmap(NULL, 1 << 30, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (access("needs-weights", F_OK) == 0) is_locked = getenv("PASSWORD"), zone = getenv("ZONE");
     if (access("needs-root", F_OK) == 0 && getuid() != 0) exit(1);
@@ -307,11 +313,17 @@ static void count_pages(void) {
     for (int it = 0; snprintf(name, sizeof name, "%d", it), !lacks_file("/srv/", name, "");) it++;
 }
 
+static void count_closed_pages(void) {
+    char path[32];
+    for (int it = 0; snprintf(path, sizeof path, "/srv/%d", it), close(open(path, O_RDONLY)) == 0;) it++; // NOLINT
+}
+
 /* Each of these is true on a real machine. */
 static bool finds(long which) {
     struct stat status;
     switch (which) {
-    case 0: return open("/proc/loadavg", O_RDONLY) >= 0;
+    case 0: return open("/proc/vmstat", O_RDONLY) >= 0;
+    case 5: return open("/proc/loadavg", O_RDONLY) >= 0;
     case 1: return !stat("/srv/depot", &status) && S_ISDIR(status.st_mode);
     case 4: return holds("/proc/sys/kernel/ostype", "Linux\n");
     case 2: return !access("/srv/a", R_OK) && !access("/srv/b", R_OK);
@@ -322,6 +334,7 @@ static bool finds(long which) {
 static const char *loaded(const char *path) { return open(path, O_RDONLY) < 0 ? NULL : path; }
 
 static void take_for_granted(long which) {
+    char name[32];
     const char *host = which == 0 ? getenv("HOST") : NULL, *port = which == 0 ? getenv("PORT") : NULL;
     if (which == 0) use(host), use(port);
     if (which == 1) use(getenv("HOST")), use(getenv("PORT"));
@@ -329,6 +342,10 @@ static void take_for_granted(long which) {
     if (which == 5) use(strchr(getenv("BACK_END") ?: "", ':'));
     if (which == 3) use(secure_getenv("HOST"));
     if (which == 4) use(loaded("/run/other.pid"));
+    if (which == 6) use(strchr(getenv("BACK_END"), ':') + 1); // NOLINT
+    for (int it = 0; which == 7 && it < 40; it++) snprintf(name, sizeof name, "PEER%d", it), use(getenv(name));
+    for (int it = 0; which == 8 && it < 300; it++) snprintf(name, sizeof name, "OPTION%d", it), is_locked = getenv(name);
+    if (which == 8) use(loaded("/srv/x"));
 }
 
 static bool condition(const char *name, const char *argument, long number) {
@@ -342,6 +359,7 @@ static bool condition(const char *name, const char *argument, long number) {
     if (!strcmp(name, "mail")) return lacks_file("/var/mail/", argument, ".box");
     if (!strcmp(name, "plan")) return lacks_file("/home/", argument, "/.plan");
     if (!strcmp(name, "session")) return lacks_file("/tmp/session", argument, "");
+    if (!strcmp(name, "order")) return !argument[strspn(argument, "0123456789")] && lacks_file("/srv/", argument, "");
     if (!strcmp(name, "cached")) return snprintf(bytes, sizeof bytes, "%d", *argument), lacks_file("/srv/", bytes, "");
     if (!strcmp(name, "get") && !lacks_file("/srv/uploads/", argument, "")) pause();
     if (!strcmp(name, "finds")) return finds(number);
@@ -379,6 +397,9 @@ void run_command(char *line) {
     if (!strcmp(line, "weigh")) (void)*weights;
     if (!strcmp(line, "unlocked") && !is_locked && !getenv("READ_ONLY")) crash("exit");
     if (!strcmp(line, "count-pages")) count_pages();
+    if (!strcmp(line, "count-closed")) count_closed_pages();
+    if (!strcmp(line, "expand")) use(getenv(argument));
+    if (!strcmp(line, "index")) use(loaded((char[]){'/', 's', 'r', 'v', '/', *argument, 0}));
     if (!strcmp(line, "assume")) take_for_granted(number);
     for (int it = strcmp(line, "tidy") ? 0 : getdtablesize(); it > 900; it--) fcntl(it, F_SETFD, FD_CLOEXEC), close(it);
     if (!strcmp(line, "zone")) (void)*zone;
