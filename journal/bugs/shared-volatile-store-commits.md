@@ -1,6 +1,6 @@
 # A volatile store to shared memory keeps an attack from being undone
 
-Ids: undo-101. Open.
+Ids: undo-101. Fixed.
 
 **Found by** an independent attack on the runtime's fixes.
 
@@ -8,6 +8,8 @@ Ids: undo-101. Open.
 
 **Cause.** A regression from [the fix for equal stores](equal-atomic-store-is-lost.md). An atomic or volatile store to shared memory commits, because another process's equal store cannot be seen.
 
-**Why it is open.** Undoing that fix would lose another process's acknowledged store in silence, which is worse. Not tried: no commit while an anonymous mapping has seen no fork, or keeping the table of stores in memory that forked workers share.
+**The fix.** An anonymous mapping counts as shared only from the next fork, which gives up every thread's checkpoint. A child that is made by a bare `clone` is not noticed.
 
-**Test.** `testing/known-bugs/cases/servers/scoreboard_ends_the_worker.py`, an expected failure.
+Where another process may have the mapping, the store still commits, since [that process may have seen it](unlocked-store-is-undone.md). A worker that ends for that reason is a case of [contain-1](stopped-attack-ends-worker.md). We rejected a table that forked workers share: a dormant sibling would not report to it.
+
+**Tests.** `testing/known-bugs/cases/servers/scoreboard_ends_the_worker.py`, and `an_anonymous_mapping_is_not_shared_before_a_fork` in `containment/sightings.c`.

@@ -97,6 +97,7 @@ public:
                 builder.CreateStore(builder.getInt64(1), field(HasUsedAtomics));
             }
             if (saved.contains(instruction)) continue;
+            if (auto *read = dyn_cast<LoadInst>(instruction); read && mayBeShared(*read)) reportLoad(*read);
             if (instruction->hasMetadata(LLVMContext::MD_nosanitize) || !instruction->mayWriteToMemory()) continue;
             before(instruction);
             logEffects(*instruction);
@@ -194,6 +195,8 @@ private:
             save(store->getPointerOperand(), builder.getInt64(layout.getTypeStoreSize(store->getValueOperand()->getType())));
         } else if (auto *update = dyn_cast<AtomicRMWInst>(&instruction)) {
             logAtomicUpdate(*update);
+        } else if (auto *exchange = dyn_cast<AtomicCmpXchgInst>(&instruction)) {
+            commitAndReport(*exchange, exchange->getPointerOperand());
         } else if (auto *fill = dyn_cast<MemIntrinsic>(&instruction)) {
             save(fill->getRawDest(), fill->getLength());
         } else if (auto *intrinsic = dyn_cast<IntrinsicInst>(&instruction)) {
@@ -210,6 +213,24 @@ private:
         const Value *pointer = getLoadStorePointerOperand(&access);
         if (!pointer || access.hasMetadata(LLVMContext::MD_nosanitize) || pointer->getName().starts_with("_ZGV")) return false;
         return (access.isAtomic() || access.isVolatile()) && needsEntry(pointer);
+    }
+
+    // The value may be another thread's, which a rewind must now keep, or has just taken back.
+    void reportLoad(LoadInst &read) {
+        BasicBlock *again = SplitBlock(read.getParent(), &read), *rest = SplitBlock(again, read.getNextNode());
+        before(again->getTerminator());
+        Value *isStale = runtime.call(builder, "cordon_undo_loaded", {read.getPointerOperand()}, builder.getInt1Ty());
+        ReplaceInstWithInst(again->getTerminator(), BranchInst::Create(again, rest, isStale));
+    }
+
+    // Such an operation cannot be repeated, so the first report lets any rewind finish.
+    void commitAndReport(Instruction &update, Value *variable) {
+        commit();
+        if (!needsEntry(variable)) return;
+        for (Instruction *place : {&update, update.getNextNode()}) {
+            before(place);
+            runtime.call(builder, "cordon_undo_loaded", {variable}, builder.getInt1Ty());
+        }
     }
 
     bool isSharedWord(const StoreInst &store) const {
@@ -241,7 +262,8 @@ private:
         unsigned size = update.getType()->getPrimitiveSizeInBits() / 8;
         if (!update.use_empty() || isStrongerThanMonotonic(update.getOrdering()) ||
                 !(adds || update.getOperation() == AtomicRMWInst::Sub) || (size != 4 && size != 8))
-            return commit();
+            return commitAndReport(update, update.getPointerOperand());
+        callRuntime(builder, "adding", {update.getPointerOperand()});
         // The addition may fault, and then there is nothing to subtract.
         before(update.getNextNode());
         Value *amount = asSize(update.getValOperand());

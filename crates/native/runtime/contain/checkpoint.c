@@ -174,8 +174,8 @@ static bool prepare(bool secure_locks(void)) {
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &undo->signal_mask);
     bool is_ready = cordon_undo_open() && cordon_undo_log.cursor < cordon_undo_log.end &&
-                    undo->arming == __atomic_load_n(&arming, __ATOMIC_SEQ_CST) && secure_locks();
-    if (!is_ready) return pthread_sigmask(SIG_SETMASK, &undo->signal_mask, NULL), false;
+                    undo->arming == __atomic_load_n(&arming, __ATOMIC_SEQ_CST) && cordon_freeze_shown() && secure_locks();
+    if (!is_ready) return cordon_thaw_shown(), pthread_sigmask(SIG_SETMASK, &undo->signal_mask, NULL), false;
     if (undo->crash_mask) undo->signal_mask = *undo->crash_mask;
     undo->crash_mask = NULL;
     return true;
@@ -197,6 +197,7 @@ bool cordon_prepare_rewind_to_read(void) {
 static _Noreturn void undo_and_resume(void) {
     struct undo *undo = &cordon_undo;
     cordon_undo_apply();
+    cordon_forget_shown(true);
     copy_holdings(&undo->holdings, &undo->checkpoint.holdings);
     /* With nothing acknowledged, the undone state is one that others may see. */
     if (!undo->redo.acknowledged) cordon_release_kept_locks();

@@ -53,6 +53,7 @@ void cordon_undo_commit(void) {
     if (!undo->pauses) cordon_redo_committing();
     cordon_undo_abandon();
     if (!undo->pauses) cordon_batch_settle();
+    if (undo->shown_count && !undo->pauses) cordon_forget_shown(false);
     if (undo->has_claims) cordon_withdraw_claims();
     undo->enlargement = (struct enlargement){0};
     if (undo->pauses || (!undo->action_count && cordon_undo_log.cursor <= undo->memory + RESIDENT_BYTES_MAX)) return;

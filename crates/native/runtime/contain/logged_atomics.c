@@ -78,6 +78,13 @@ static void subtract_packed(void *packed) {
     subtract(&(struct operation){(void *)((uintptr_t)packed >> 16), sizeof(uint64_t), (int16_t)(uintptr_t)packed, 0});
 }
 
+/* The pass calls this before an addition, and the next after it. */
+void cordon_undo_adding(void *counter) {
+    cordon_sight(counter, STORE);
+    if (cordon_undo_open() && cordon_is_shared_memory(counter)) cordon_undo_commit();
+    cordon_show(counter, ADDITION);
+}
+
 void cordon_undo_add(void *counter, uint64_t amount, size_t size) {
     count();
     if (size != sizeof(uint64_t) || (int64_t)amount != (int16_t)amount)
@@ -96,9 +103,11 @@ void cordon_undo_store(void *variable, uint64_t value, size_t size) {
     /* A rewind discards such a frame. */
     if (cordon_undo_open() && (const char *)variable < cordon_undo.fresh_stack_end && cordon_is_in_own_stack(variable))
         return cordon_undo_save(variable, size);
-    /* Another process's stores cannot be known. */
+    cordon_sight(variable, ADDITION);
+    /* Another process's loads and stores cannot be known. */
     if (cordon_undo_open() && cordon_is_shared_memory(variable)) return cordon_undo_commit();
     if (__libc_single_threaded) return cordon_undo_save(variable, size);
+    cordon_show(variable, STORE);
     if (!cordon_undo_open()) return clear_marks(variable, NULL);
     struct operation it = {variable, size, value, 0};
     /* With no room for a mark, a rewind could not tell whether to undo this store. */

@@ -1,4 +1,5 @@
 /* Notes whether the program has memory that another process may see or change, or that outlives this one. */
+#include <pthread.h>
 #include <stdarg.h>
 #include <sys/mman.h>
 #include <sys/shm.h>
@@ -7,16 +8,31 @@
 #include "undo.h"
 
 enum { MAPPINGS_MAX = 256 };
-static struct extent mappings[MAPPINGS_MAX];
+static struct mapping {
+    char *start, *end;
+    /* No other process can have an anonymous mapping before the next fork. This is the count of forks that shares it. */
+    uint64_t shared_from;
+} mappings[MAPPINGS_MAX];
+static uint64_t forks;
 /* No entry beyond the first `used_count` has ever been taken. */
-static size_t mapping_count, used_count;
+static size_t used_count;
 static bool has_overflowed;
 
-static void *noted(void *start, size_t bytes) {
+/* The child will see what other threads have stored in such a mapping, so that must stay. A fork counts before and after,
+ * since a mapping may be made in between. */
+static void count_fork(void) {
+    const uint64_t count = __atomic_add_fetch(&forks, 1, __ATOMIC_SEQ_CST);
+    for (size_t index = 0; index < used_count; index++)
+        if (mappings[index].end && mappings[index].shared_from == count) return cordon_undo_invalidate();
+}
+
+__attribute__((constructor(101))) static void start_mappings(void) { pthread_atfork(count_fork, count_fork, count_fork); }
+
+static void *noted(void *start, size_t bytes, uint64_t shared_from) {
     if (start == MAP_FAILED) return start;
-    __atomic_add_fetch(&mapping_count, 1, __ATOMIC_RELAXED);
     for (size_t index = 0; index < MAPPINGS_MAX; index++) {
         if (!__sync_bool_compare_and_swap(&mappings[index].start, NULL, start)) continue;
+        mappings[index].shared_from = shared_from;
         mappings[index].end = (char *)start + bytes;
         __atomic_fetch_max(&used_count, index + 1, __ATOMIC_SEQ_CST);
         return start;
@@ -25,50 +41,68 @@ static void *noted(void *start, size_t bytes) {
     return start;
 }
 
-static void forget(const char *start, size_t bytes) {
-    for (struct extent *mapping = mappings; mapping < mappings + used_count; mapping++) {
-        char *end = mapping->end;
-        if (mapping->start < start || !end || end > start + bytes || !__sync_bool_compare_and_swap(&mapping->end, end, NULL)) continue;
-        __atomic_store_n(&mapping->start, NULL, __ATOMIC_RELEASE);
-        __atomic_sub_fetch(&mapping_count, 1, __ATOMIC_RELAXED);
-    }
+static bool lies_in(const struct mapping *mapping, const char *start, size_t bytes) {
+    const char *end = __atomic_load_n(&mapping->end, __ATOMIC_ACQUIRE);
+    return end > start && end <= start + bytes && __atomic_load_n(&mapping->start, __ATOMIC_ACQUIRE) >= start;
 }
 
-bool cordon_has_shared_memory(void) { return __atomic_load_n(&mapping_count, __ATOMIC_RELAXED); }
+static void forget(struct mapping *mapping) {
+    if (__atomic_exchange_n(&mapping->end, NULL, __ATOMIC_SEQ_CST)) __atomic_store_n(&mapping->start, NULL, __ATOMIC_RELEASE);
+}
+
+bool cordon_has_shared_memory(void) {
+    for (size_t index = 0; index < used_count; index++)
+        if (mappings[index].end) return true;
+    return has_overflowed;
+}
+
+static const struct mapping *find(const char *address) {
+    for (const struct mapping *mapping = mappings; mapping < mappings + used_count; mapping++)
+        if (address >= mapping->start && address < mapping->end) return mapping;
+    return NULL;
+}
 
 bool cordon_is_shared_memory(const char *address) {
     for (size_t index = 0; index < used_count; index++)
-        if (address >= mappings[index].start && address < mappings[index].end) return true;
+        if (address >= mappings[index].start && address < mappings[index].end && forks >= mappings[index].shared_from) return true;
     return has_overflowed && !cordon_is_on_heap(address) &&
            !(address >= cordon_stack_bottom() && address < (const char *)(cordon_undo.saved_frame.frame + 1));
 }
 
 /* The heap maps memory before the loader can be asked for the next definition. */
 WRAPPER void *mmap(void *address, size_t bytes, int protection, int flags, int descriptor, off_t offset) {
+    /* Another thread may fork during the call. */
+    const uint64_t shared_from = flags & MAP_ANONYMOUS ? __atomic_load_n(&forks, __ATOMIC_SEQ_CST) + 1 : 0;
     void *start = cordon_map_unnoted(address, bytes, protection, flags, descriptor, offset);
-    return flags & MAP_SHARED ? noted(start, bytes) : start;
+    return flags & MAP_SHARED ? noted(start, bytes, shared_from) : start;
 }
 
 WRAPPER __typeof__(mmap) mmap64 __attribute__((alias("mmap")));
 
 WRAPPER int munmap(void *start, size_t bytes) {
-    forget(start, bytes);
+    for (size_t index = 0; index < used_count; index++)
+        if (lies_in(&mappings[index], start, bytes)) forget(&mappings[index]);
     return (int)syscall(SYS_munmap, start, bytes);
 }
 
 WRAPPER void *mremap(void *old, size_t old_bytes, size_t bytes, int flags, ...) {
+    const bool is_shared = find(old) || cordon_is_shared_memory(old);
+    /* Once the old range is free, another thread may map and note it. So its entries are chosen beforehand. */
+    bool is_old[MAPPINGS_MAX] = {0};
+    for (size_t index = 0; index < used_count; index++) is_old[index] = !(flags & MREMAP_DONTUNMAP) && lies_in(&mappings[index], old, old_bytes);
     va_list rest;
     va_start(rest, flags);
     void *start = (void *)syscall(SYS_mremap, old, old_bytes, bytes, (long)flags, flags & MREMAP_FIXED ? va_arg(rest, void *) : NULL);
     va_end(rest);
-    if (start == MAP_FAILED || !cordon_is_shared_memory(old)) return start;
-    if (!(flags & MREMAP_DONTUNMAP)) forget(old, old_bytes);
-    return noted(start, bytes);
+    if (start == MAP_FAILED || !is_shared) return start;
+    for (size_t index = 0; index < used_count; index++)
+        if (is_old[index]) forget(&mappings[index]);
+    return noted(start, bytes, 0);
 }
 
 WRAPPER void *shmat(int segment, const void *address, int flags) {
     struct shmid_ds status = {0};
     void *start = NEXT(shmat)(segment, address, flags);
     if (start != MAP_FAILED) shmctl(segment, IPC_STAT, &status);
-    return noted(start, status.shm_segsz);
+    return noted(start, status.shm_segsz, 0);
 }

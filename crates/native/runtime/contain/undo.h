@@ -26,7 +26,9 @@ enum {
     READINGS_BYTES_MAX = 64 << 10,
     DISPLACED_OFFSET = READINGS_OFFSET + READINGS_BYTES_MAX,
     STAGED_BYTES_MAX = LOG_BYTES / 8,
-    ACTIONS_OFFSET = DISPLACED_OFFSET + STAGED_BYTES_MAX,
+    SHOWN_OFFSET = DISPLACED_OFFSET + STAGED_BYTES_MAX,
+    SHOWN_BYTES = 640 << 10,
+    ACTIONS_OFFSET = SHOWN_OFFSET + SHOWN_BYTES,
     /* Each read of a batch peeks at its client's earlier bytes again, and a repeated run may spin on one that fails. */
     READS_MAX = 4096,
     ORIGIN_WORDS = 8,
@@ -169,7 +171,8 @@ struct redo {
 };
 
 struct undo {
-    /* The log, then the stack that a rewind runs on, then the replies, the readings, what the input displaced, and the actions. */
+    /* The log, then the stack that a rewind runs on, then the replies, the readings, what the input displaced, the
+     * variables that others may see, and the actions. */
     char *memory;
     struct action *actions;
     size_t action_count;
@@ -205,6 +208,7 @@ struct undo {
     struct lock locks[LOCKS_MAX];
     unsigned lock_count;
     bool has_forgotten_lock;
+    unsigned shown_count; /* See sightings.c. */
     bool has_claims; /* The turn counts as one. */
     uint64_t turn; /* Zero if it is not this thread's. */
     int locks_held_at_turn;
@@ -336,6 +340,21 @@ void cordon_note_lock(const void *queue);
 
 bool cordon_has_shared_memory(void);
 bool cordon_is_shared_memory(const char *address);
+
+/* ---- sightings.c */
+
+/* Another thread's change of the same kind does not depend on this thread's, so it is no sighting. */
+enum change { ADDITION, STORE };
+/* Comes before a change that a rewind would undo. It commits if there are too many. */
+void cordon_show(const void *variable, enum change change);
+/* Keeps other threads' changes of this kind from being undone. */
+void cordon_sight(const void *variable, enum change change);
+/* Compiled code calls this after it reads an atomic or volatile variable, and reads it again if the result is true. */
+bool cordon_undo_loaded(const void *variable);
+/* Makes other threads wait until one of the next two calls, and returns whether they have seen nothing. */
+bool cordon_freeze_shown(void);
+void cordon_thaw_shown(void);
+void cordon_forget_shown(bool is_undone);
 
 /* ---- signals.c */
 

@@ -11,7 +11,7 @@ from rig.fleet import LabFleet
 from rig.names import signatures
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 MAIN = r"""
 #include <arpa/inet.h>
@@ -65,7 +65,7 @@ def balances_after_attack(host, folder, setting):
     return ask(server, b"balances")
 
 
-@open_bug("undo-101")
+@fixed_bug("undo-101")
 def case():
     folder = command_server("names", "", MAIN, ["-pthread"])
     fleet = LabFleet(services=[folder])

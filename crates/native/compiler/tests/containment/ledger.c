@@ -106,9 +106,9 @@ static char *ticks(char *text) {
 
 static void count_signal(int number) { signals += number == SIGUSR1; }
 
-/* Another thread acts on `visit`. Relaxed atomics let the request wait for it without closing the log. */
+/* Another thread acts on `visit`. The runtime does not see the store, which would otherwise forbid a rewind. */
 static void await_visit(int kind) {
-    __atomic_store_n(&visit, kind, __ATOMIC_RELAXED);
+    __asm__ volatile("movl %0, (%1)" : : "r"(kind), "r"(&visit));
     while (__atomic_load_n(&visit, __ATOMIC_RELAXED)) sched_yield();
 }
 

@@ -26,7 +26,7 @@ static void start_visitor(void) { pipe(orders), pipe(receipts), pthread_create(&
 static void await_visit(void) { unseen(SYS_write, orders[1], "x", 1), unseen(SYS_read, receipts[0], (char[1]){0}, 1); }
 
 static void count_in_sight(void) {
-    is_triggered ? (void)__atomic_add_fetch(&total, 1, __ATOMIC_RELAXED) : (void)__atomic_add_fetch(&total, 1, __ATOMIC_SEQ_CST);
+    is_triggered ? (void)total++ : (void)__atomic_add_fetch(&total, 1, __ATOMIC_RELAXED);
     await_visit();
 }
 

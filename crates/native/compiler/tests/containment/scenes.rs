@@ -35,6 +35,11 @@ fn work_that_follows_its_reply_is_never_lost() {
 }
 
 #[test]
+fn a_change_that_was_seen_with_no_lock_stays() {
+    play_all(Language::C, "sightings.c");
+}
+
+#[test]
 fn a_call_of_the_c_library_is_undone_or_commits() {
     compile(Language::C, &["module.c", "-O1", "-shared", "-fPIC", "-o", MODULE]);
     play_all(Language::C, "calls.c");

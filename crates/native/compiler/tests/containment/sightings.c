@@ -1,0 +1,73 @@
+/* Scenes in which another thread or process uses a variable with no lock, after an attack has changed it. */
+#include <sys/mman.h>
+
+#include "scene.h"
+
+// NOLINTBEGIN: a call that fails shows in the scene's result.
+static int orders[2], receipts[2];
+static long own_word, *word = &own_word, other_word, seen, work;
+static void (*change)(void);
+
+static void add(void) { __atomic_add_fetch(word, 1, __ATOMIC_RELAXED); }
+static void store(void) { *(volatile long *)word = 1; }
+static void reset(void) { __atomic_store_n(word, 0, __ATOMIC_RELAXED); }
+static void load(void) { seen = __atomic_load_n(word, __ATOMIC_RELAXED); }
+static void load_volatile(void) { seen = *(volatile long *)word; }
+static void load_other(void) { seen = __atomic_load_n(&other_word, __ATOMIC_RELAXED); }
+static void exchange(void) { seen = __atomic_exchange_n(word, 0, __ATOMIC_RELAXED); }
+static void compare(void) { seen = __sync_val_compare_and_swap(word, 1, 5); }
+static void add_and_load(void) { add(), load(); }
+
+static void *visit(void *use) {
+    read(orders[0], (char[1]){0}, 1), ((void (*)(void))use)(), write(receipts[1], "x", 1);
+    return NULL;
+}
+
+static void change_in_sight(void) {
+    work++, change();
+    unseen(SYS_write, orders[1], "x", 1), unseen(SYS_read, receipts[0], (char[1]){0}, 1);
+}
+
+static bool is_undone(void (*by_attack)(void), void (*by_visitor)(void), bool forks) {
+    pipe(orders), pipe(receipts), change = by_attack;
+    if (forks) word = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (!forks) pthread_create(&(pthread_t){0}, NULL, visit, by_visitor);
+    else if (!fork()) visit(by_visitor), _exit(0);
+    attack(change_in_sight);
+    return !work;
+}
+
+SCENE(a_count_that_another_thread_has_seen_stays) { EXPECT(!is_undone(add, load, false) && *word == 1 && seen == 1); }
+SCENE(a_count_that_another_process_has_seen_stays) { EXPECT(!is_undone(add, load, true) && *word == 1); }
+SCENE(a_volatile_store_that_was_seen_stays) { EXPECT(!is_undone(store, load_volatile, false) && *word == 1 && seen == 1); }
+SCENE(a_count_that_was_collected_is_not_subtracted) { EXPECT(!is_undone(add, exchange, false) && *word == 0 && seen == 1); }
+SCENE(a_count_that_was_reset_is_not_subtracted) { EXPECT(!is_undone(add, reset, false) && *word == 0); }
+SCENE(a_store_that_was_compared_stays) { EXPECT(!is_undone(store, compare, false) && *word == 5); }
+SCENE(a_store_that_was_added_to_stays) { EXPECT(!is_undone(store, add, false) && *word == 2); }
+SCENE(another_threads_addition_sees_nothing) { EXPECT(is_undone(add, add, false) && *word == 1); }
+SCENE(its_own_load_and_one_of_another_variable_see_nothing) { EXPECT(is_undone(add_and_load, load_other, false) && *word == 0); }
+
+SCENE(an_anonymous_mapping_is_not_shared_before_a_fork) {
+    word = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    undo(store), undo(add);
+    EXPECT(*word == 0);
+}
+
+static void *watch(void *unused) {
+    for (long highest = 0;; highest = seen) {
+        for (int spins = rand() % 20000; spins--;) __asm__ volatile("nop");
+        load();
+        EXPECT(seen >= highest);
+    }
+}
+
+SCENE(a_count_never_falls_for_a_thread_that_races_with_rewinds) {
+    int own = client_of(AF_INET, SOCK_DGRAM, "");
+    pthread_create(&(pthread_t){0}, NULL, watch, NULL);
+    for (int attacks = 0; attacks < 20000; attacks++) {
+        say(own, "!");
+        if (recv(own, (char[1]){0}, 1, MSG_DONTWAIT) > 0) add(), overrun();
+        commit();
+    }
+}
+// NOLINTEND

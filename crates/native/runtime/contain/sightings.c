@@ -1,0 +1,128 @@
+/* Finds out whether another thread has seen a change to an atomic or volatile variable, which no rewind may then undo.
+ *
+ * A thread is counted in the variable's cell from just before its change until the commit or the rewind. Others look at
+ * that cell after each use of the variable, and count a *sighting* there if it has writers. A rewind first freezes its
+ * cells, and goes ahead only if they have had no sighting. A thread that meets a frozen cell waits, and loads again. */
+#include <sched.h>
+#include <string.h>
+#include <sys/single_threaded.h>
+
+#include "locks.h"
+
+enum { CELL_BITS = 17, SHOWN_MAX = 1 << 15, REWIND_WAIT_MS_MAX = 1000 };
+
+union cell {
+    uint64_t word;
+    struct {
+        uint64_t writers : 14, searchers : 9, rewinders : 9, sightings : 32;
+    };
+};
+#define ONE(field) ((union cell){.field = 1}.word)
+
+/* Variables that share a cell can only make a thread wait, or a rewind fail. */
+static uint64_t cells[1 << CELL_BITS];
+/* It grows after each rewind that has changed such a variable. */
+static uint64_t rewinds;
+static __thread uint64_t known_rewinds;
+/* How many threads others may be waiting for. */
+static unsigned freezers;
+
+/* The cell of a variable that the thread has changed since the log began. */
+struct shown {
+    uint32_t cell;
+    uint32_t share;     /* What the thread has added to the cell. */
+    uint32_t sightings; /* The cell's count, if no other thread has used the variable since. */
+};
+
+/* A sparse set: a place counts only if the member there names the same cell, so nothing is ever cleared. */
+struct shown_set {
+    uint16_t places[1 << CELL_BITS];
+    struct shown members[SHOWN_MAX];
+};
+_Static_assert(sizeof(struct shown_set) == SHOWN_BYTES, "the set has its own part of the log's memory");
+
+static struct shown_set *own_set(void) { return (struct shown_set *)(cordon_undo.memory + SHOWN_OFFSET); }
+#define EACH_SHOWN(it) struct shown *it = own_set()->members; (it) < own_set()->members + cordon_undo.shown_count; (it)++
+
+static uint32_t cell_of(const void *variable, enum change change) {
+    return ((uintptr_t)variable * 0x9e3779b97f4a7c15 >> (64 - CELL_BITS) & ~1U) | change;
+}
+
+static union cell add_to(uint32_t cell, uint64_t amount) { return (union cell){__atomic_add_fetch(&cells[cell], amount, __ATOMIC_SEQ_CST)}; }
+
+/* The threads that would thaw the cells do not exist in a child. */
+static void start_child(void) {
+    if (!freezers) return;
+    cordon_undo_abandon();
+    memset(cells, 0, sizeof cells);
+    freezers = cordon_undo.shown_count = 0;
+}
+
+__attribute__((constructor(101))) static void start_sightings(void) { pthread_atfork(NULL, NULL, start_child); }
+
+static struct shown *find(uint32_t cell) {
+    if (!cordon_undo.shown_count) return NULL;
+    const unsigned place = own_set()->places[cell];
+    return place < cordon_undo.shown_count && own_set()->members[place].cell == cell ? &own_set()->members[place] : NULL;
+}
+
+static union cell set_share(struct shown *shown, uint64_t share) {
+    if (share > ONE(writers)) __atomic_add_fetch(&freezers, 1, __ATOMIC_SEQ_CST);
+    union cell cell = add_to(shown->cell, share - shown->share);
+    if (shown->share > ONE(writers)) __atomic_sub_fetch(&freezers, 1, __ATOMIC_SEQ_CST);
+    shown->share = share;
+    return cell;
+}
+
+void cordon_show(const void *variable, enum change change) {
+    struct undo *undo = &cordon_undo;
+    if (__libc_single_threaded || !cordon_undo_open() || find(cell_of(variable, change))) return;
+    if (undo->shown_count == SHOWN_MAX) return cordon_undo_commit();
+    struct shown shown = {.cell = cell_of(variable, change)};
+    /* A search must be able to undo its run, so others wait for that too. */
+    shown.sightings = set_share(&shown, ONE(writers) + (cordon_redo_is_unseen() ? ONE(searchers) : 0)).sightings;
+    own_set()->places[shown.cell] = undo->shown_count;
+    own_set()->members[undo->shown_count++] = shown;
+}
+
+void cordon_sight(const void *variable, enum change change) {
+    if (__libc_single_threaded) return;
+    const uint32_t index = cell_of(variable, change);
+    for (uint64_t start_ms = 0;;) {
+        const union cell cell = {__atomic_load_n(&cells[index], __ATOMIC_SEQ_CST)};
+        struct shown *own = cell.writers ? find(index) : NULL;
+        if (cell.writers == (own != NULL)) return;
+        /* Two searches would wait for each other. */
+        uint64_t wait_ms = cell.rewinders ? REWIND_WAIT_MS_MAX : cell.searchers && !own ? LOCK_WAIT_MS_MAX : 0;
+        if (wait_ms && !start_ms) start_ms = now_ms();
+        if (wait_ms && now_ms() < start_ms + wait_ms) {
+            sched_yield();
+        } else if (__sync_bool_compare_and_swap(&cells[index], cell.word, cell.word + ONE(sightings))) {
+            if (own) own->sightings++;
+            return;
+        }
+    }
+}
+
+bool cordon_undo_loaded(const void *variable) {
+    cordon_sight(variable, ADDITION);
+    cordon_sight(variable, STORE);
+    const uint64_t known = known_rewinds;
+    known_rewinds = __atomic_load_n(&rewinds, __ATOMIC_SEQ_CST);
+    return known != known_rewinds;
+}
+
+bool cordon_freeze_shown(void) {
+    bool is_unseen = true;
+    for (EACH_SHOWN(shown)) is_unseen &= set_share(shown, shown->share | ONE(rewinders)).sightings == shown->sightings;
+    return is_unseen;
+}
+
+void cordon_thaw_shown(void) {
+    for (EACH_SHOWN(shown)) set_share(shown, shown->share & ~ONE(rewinders));
+}
+
+void cordon_forget_shown(bool is_undone) {
+    if (is_undone && cordon_undo.shown_count) __atomic_add_fetch(&rewinds, 1, __ATOMIC_SEQ_CST);
+    while (cordon_undo.shown_count) set_share(&own_set()->members[--cordon_undo.shown_count], 0);
+}
