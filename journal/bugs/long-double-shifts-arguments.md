@@ -1,6 +1,6 @@
 # A correct `%llf` gets a false signature
 
-Ids: clients-138. Open.
+Ids: clients-138. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-138. Open.
 
 **Cause.** `check_strings` in `checks/format.c` knows only `L` for a long double, where glibc also takes `ll`. It then reads a later `%s` from the wrong argument, and crashes.
 
-**Left to try.** Follow glibc for `ll`, and stop at any other unknown modifier of a real number.
+**Fix.** The check takes `L`, `ll` and `q` for a long double, as glibc does.
 
-**Test.** [`long_double_shifts_arguments.py`](../../testing/known-bugs/cases/servers/long_double_shifts_arguments.py), an expected failure.
+**Test.** [`long_double_shifts_arguments.py`](../../testing/known-bugs/cases/servers/long_double_shifts_arguments.py).

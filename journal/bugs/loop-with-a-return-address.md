@@ -1,6 +1,6 @@
 # A running loop with a `__builtin_return_address` is never armed
 
-Ids: clients-132. Open.
+Ids: clients-132. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-132. Open.
 
 **Cause.** `findResumePoints` gives up each point from which a call that `needsOwnFrame` can be reached. In a loop that is every point, even if the call never runs.
 
-**Left to try.** Pass the return address to the resumed copy with its other values.
+**Fix.** The resumed copy asks for the return address one frame further up, and its original keeps a frame pointer. A function that calls `va_start` after it waits still cannot resume there.
 
-**Test.** [`loop_with_a_return_address.py`](../../testing/known-bugs/cases/arming/loop_with_a_return_address.py), an expected failure.
+**Test.** [`loop_with_a_return_address.py`](../../testing/known-bugs/cases/arming/loop_with_a_return_address.py), and `a_running_function_is_armed_and_still_knows_its_caller` in `crates/native/compiler/tests/compiler/overruns.rs`.

@@ -115,7 +115,7 @@ void addPredecessors(Blocks &blocks, function_ref<bool(const BasicBlock *)> pass
 // These work only in the frame that was called.
 bool needsOwnFrame(const Instruction &instruction) {
     auto *intrinsic = dyn_cast<IntrinsicInst>(&instruction);
-    return intrinsic && is_contained({Intrinsic::vastart, Intrinsic::returnaddress, Intrinsic::localescape,
+    return intrinsic && is_contained({Intrinsic::vastart, Intrinsic::localescape,
                                       Intrinsic::addressofreturnaddress, Intrinsic::eh_dwarf_cfa},
                                      intrinsic->getIntrinsicID());
 }
@@ -257,6 +257,11 @@ private:
             }
             auto *call = dyn_cast<CallInst>(&instruction);
             if (call && call->isMustTailCall()) call->setTailCallKind(CallInst::TCK_Tail);
+            // The original's caller is one frame further from here.
+            if (call && call->getIntrinsicID() == Intrinsic::returnaddress) {
+                call->setArgOperand(0, builder.CreateAdd(call->getArgOperand(0), builder.getInt32(1)));
+                original.addFnAttr("frame-pointer", "non-leaf");
+            }
             if (!call || call->getIntrinsicID() != Intrinsic::stackrestore) continue;
             // A stack pointer that the original saved lies above this frame.
             if (!ownStack) ownStack = builder.CreateStackSave();

@@ -1,15 +1,15 @@
-"""A running loop is never armed if it has a `__builtin_return_address`, even one that never runs.
+"""A running loop was never armed if it had a `__builtin_return_address`, even one that never runs.
 
 Trigger: an allocator's wrapper, which the compiler inlines, names its caller if memory runs out.
 Control: a server that starts after the signature stops the exploit, and so does a running one with no such call.
-Expected failure: the exploit overwrites the next block, and is answered, while the status says armed.
+Before the fix: the exploit overwrote the next block, and was answered, while the status said armed.
 """
 
 from rig.fleet import LabFleet
 from rig.names import LISTENING, signatures
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 WRAPPER = r"""
 static void *xmalloc(size_t bytes) {
@@ -43,7 +43,7 @@ def stops_exploit(fleet, host, folder):
     return not running.serves(EXPLOIT)
 
 
-@open_bug("clients-132")
+@fixed_bug("clients-132")
 def case():
     control = command_server("silent", WRAPPER, LISTENING + LOOP, ["-DCALLER=NULL"])
     trigger = command_server("naming", WRAPPER, LISTENING + LOOP, ["-DCALLER=__builtin_return_address(0)"])

@@ -1,14 +1,14 @@
-"""A correct `%llf`, which glibc takes for `%Lf`, makes the checks take a number for a later `%s`.
+"""A correct `%llf`, which glibc takes for `%Lf`, made the checks take a number for a later `%s`.
 
 Trigger: a legitimate request formats a long double in that way, and then a text that is passed on the stack.
 Control: a dormant server serves it, and a detector serves the same request with `%Lf`.
-Expected failure: the detector crashes in the check, the request is signed, and the other server then drops it.
+Before the fix: the detector crashed in the check, the request was signed, and the other server then dropped it.
 """
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 SOURCE = r"""
 char text[256];
@@ -17,7 +17,7 @@ static void do_GNU(char *s) { snprintf(text, sizeof text, "%llf %d %d %d %s", 1.
 """
 
 
-@open_bug("clients-138")
+@fixed_bug("clients-138")
 def case():
     fleet = LabFleet(services=[folder := command_server("report", SOURCE)])
     other, detector = Server(fleet.hosts[-1], folder), Server(host := fleet.hosts[-2], folder, "always")

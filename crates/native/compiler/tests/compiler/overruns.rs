@@ -140,3 +140,26 @@ fn a_large_function_is_armed_while_it_runs() {
     assert_eq!(program.run("fits", Armed::Fully), None);
     assert!(program.run("overruns", Armed::For(program.name_of("overruns"))).is_some());
 }
+
+#[test]
+fn a_running_function_is_armed_and_still_knows_its_caller() {
+    for flag in ["-O0", "-O2"] {
+        let folder = Folder::new();
+        folder.write(
+            "caller.c",
+            r#"#include "probe.h"
+            static void *volatile caller;
+            LATE_CASE(overruns) {
+                caller = __builtin_return_address(0);
+                probe_arm();
+                EXPECT(caller == __builtin_return_address(0));
+                ((volatile char *)opaque(malloc(8)))[8] = 0;
+                EXPECT(caller == __builtin_return_address(0));
+            }"#,
+        );
+        assert_eq!(
+            folder.build(&format!("{flag} caller.c")).name_of("overruns").class,
+            Class::Bounds
+        );
+    }
+}
