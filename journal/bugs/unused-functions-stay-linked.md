@@ -1,11 +1,15 @@
-# `--gc-sections` drops no function
+# `--gc-sections` dropped no function
 
-Ids: cc-49. Open.
+Ids: cc-49. Partly fixed.
 
 An independent test of real servers and their clients found it. A link fails if an unused function calls an absent one.
 
 **Cause.** All of a file's functions share one section, by whose bounds the undo log knows compiled code.
 
-**What to try.** Give each function a section group of its own, and link with `-z start-stop-gc`. That flag would also drop a program's own sections that only their bounds refer to, so it needs care.
+**Fix.** With `-ffunction-sections`, each function has a section group of its own, which is all that lld needs. GNU ld keeps every section whose bounds it must define, so `cordon cc` wraps those symbols and defines them by the sections' addresses.
 
-**Test.** `the_linker_drops_an_unused_function` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.
+**Failed attempts.** With GNU ld 2.40, `-z start-stop-gc` still kept the function. So did defining the bounds under their own names, which also gave warnings.
+
+**What is left.** A unit's list of checked globals keeps them all, so an unused table still keeps the functions that it names. GNU ld drops no function from a shared library.
+
+**Test.** `the_linker_drops_an_unused_function` and `collecting_sections_loses_no_fault_and_none_of_the_programs_tables` in `crates/native/compiler/tests/compiler/builds.rs`. The rest is `the_linker_drops_an_unused_table_of_functions` in `compiler/known_bugs.rs`, which is expected to fail.

@@ -101,6 +101,7 @@ public:
         keepLazy(imports);
         unit.emit(names.origins);
         names.sites.emitTable(module);
+        if (getenv("CORDON_FUNCTION_SECTIONS")) separateFunctions();
     }
 
 private:
@@ -110,6 +111,15 @@ private:
             return instruction.mayReadOrWriteMemory() || instruction.isIntDivRem() ||
                    (isHarness() && any_of(instruction.operands(), isStep));
         });
+    }
+
+    // `-ffunction-sections` does not apply to a named section, such as the undo log's. A group gets its own part of one.
+    void separateFunctions() {
+        for (Function &function : module) {
+            if (function.hasComdat() || !function.getSection().starts_with("cordon_")) continue;
+            function.setComdat(module.getOrInsertComdat(("cordon.apart." + function.getName()).str()));
+            function.getComdat()->setSelectionKind(Comdat::NoDeduplicate);
+        }
     }
 
     void prepare(Function &function) {

@@ -1,11 +1,12 @@
 //! Turns a compiler's command line into clang's.
 
 use std::ffi::{OsStr, OsString};
+use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::{Error, allocators, exports, parts};
+use crate::{Error, allocators, exports, parts, wraps};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language {
@@ -106,6 +107,27 @@ fn links_executable(job: &[String]) -> Result<bool, Error> {
     Ok(has(&"-dynamic-linker") && !is_partial)
 }
 
+/// GNU ld keeps all of a section whose bounds it must define, and every compiled function is in one of these. So for
+/// `--gc-sections`, the bounds are defined for it. `-z start-stop-gc` would drop the program's own such sections too.
+fn loose_bounds(link: &[String]) -> Vec<String> {
+    let is_gnu = link.first().is_some_and(|it| {
+        fs::canonicalize(it).is_ok_and(|it| it.extension().is_some_and(|it| it == "bfd"))
+    });
+    if !is_gnu || !link.iter().any(|word| word == "--gc-sections" || word == "-gc-sections") {
+        return Vec::new();
+    }
+    let define = |bound, value| format!("-Wl,--wrap={bound},--defsym=__wrap_{bound}={value}");
+    let bounds = |it| {
+        [
+            define(format!("__start_{it}"), format!("ADDR({it})")),
+            define(format!("__stop_{it}"), format!("ADDR({it})+SIZEOF({it})")),
+        ]
+    };
+    ["cordon_entries", "cordon_clones", "cordon_rare_clones", "cordon_accesses"]
+        .map(bounds)
+        .concat()
+}
+
 fn refuse_rival_sanitizers(jobs: &[Vec<String>]) -> Result<(), Error> {
     let is_used = |name: &str| {
         jobs.iter().flatten().any(|word| {
@@ -139,6 +161,9 @@ pub fn command(
 
     let mut clang = Command::new(language.clang());
     clang.current_dir(folder).env("CORDON_ALLOCATORS", allocators.collect::<String>());
+    if arguments.iter().any(|it| it == "-ffunction-sections") {
+        clang.env("CORDON_FUNCTION_SECTIONS", "");
+    }
     clang.arg("--start-no-unused-arguments").args(BEFORE).args(EXEMPTIONS).arg(plugin);
     // These would outrank a later `-Werror`, with which a `configure` script may be testing for a declaration.
     if !arguments.iter().any(|it| it == "-Werror" || it == "-pedantic-errors") {
@@ -157,7 +182,11 @@ pub fn command(
     clang.args(options);
     // The runtime comes after the user's archives, or its weak functions would keep theirs from being linked.
     if let Some(runtime) = runtime {
-        clang.arg("-Xlinker").arg(runtime).args([EXPORTS, WRAPS]).args(exports);
+        clang.arg("-Xlinker").arg(&runtime).args([EXPORTS, WRAPS]).args(exports);
+        for argument in wraps::redirect(&runtime, link)? {
+            clang.arg("-Xlinker").arg(argument);
+        }
+        clang.args(loose_bounds(link));
     }
     clang.arg("--start-no-unused-arguments").args(AFTER);
     clang.arg("--end-no-unused-arguments").args(files);

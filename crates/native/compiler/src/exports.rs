@@ -9,15 +9,6 @@ use crate::{Error, cache, link};
 
 const SCRIPT: &str = "exports.map";
 
-fn scripts_of(link: &[String]) -> impl Iterator<Item = &str> {
-    link.iter().enumerate().filter_map(|(at, word)| {
-        match word.strip_prefix('-')?.trim_start_matches('-').strip_prefix("version-script")? {
-            "" => link.get(at + 1).map(String::as_str),
-            rest => rest.strip_prefix('='),
-        }
-    })
-}
-
 /// The script without its comments.
 fn uncommented(mut script: &str) -> String {
     let mut kept = String::new();
@@ -51,7 +42,7 @@ pub(crate) fn keep_visible(
     arguments: &mut [OsString],
 ) -> Result<Vec<String>, Error> {
     let mut exports = Vec::new();
-    for path in scripts_of(link) {
+    for path in link::values_of("version-script", link) {
         // The linker says best what is wrong with a script that cannot be read.
         let script =
             uncommented(&String::from_utf8_lossy(&fs::read(folder.join(path)).unwrap_or_default()));

@@ -11,6 +11,7 @@ mod exports;
 mod harness;
 mod link;
 mod parts;
+mod wraps;
 
 pub use allocators::Allocator;
 pub use driver::{Language, command, exec};

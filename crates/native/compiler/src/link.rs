@@ -73,6 +73,16 @@ fn with_private_stubs(units: &[Unit], folder: &Path) -> Result<Vec<PathBuf>, Err
     objects.enumerate().map(rename).collect()
 }
 
+/// The values that the linker's job `link` gives to one of its options.
+pub(crate) fn values_of<'a>(option: &'a str, link: &'a [String]) -> impl Iterator<Item = &'a str> {
+    link.iter().enumerate().filter_map(move |(at, word)| {
+        match word.strip_prefix('-')?.trim_start_matches('-').strip_prefix(option)? {
+            "" => link.get(at + 1).map(String::as_str),
+            rest => rest.strip_prefix('='),
+        }
+    })
+}
+
 pub(crate) fn functions(
     arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
 ) -> Result<BTreeSet<String>, Error> {
@@ -81,7 +91,7 @@ pub(crate) fn functions(
     Ok(symbols.filter(|it| it.1.starts_with(['T', 'W', 'i'])).map(|it| it.0.into()).collect())
 }
 
-fn run(program: &'static str, command: &mut Command) -> Result<String, Error> {
+pub(crate) fn run(program: &'static str, command: &mut Command) -> Result<String, Error> {
     let output = command.env("LC_ALL", "C").output().map_err(Error::run(program))?;
     let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
     if output.status.success() {

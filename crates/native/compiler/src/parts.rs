@@ -7,7 +7,7 @@ use std::process::Command;
 use rayon::prelude::*;
 
 use crate::driver::Language;
-use crate::{Error, cache};
+use crate::{Error, cache, link};
 
 /// A path under `crates/native`, and the file's contents.
 type Source = (&'static str, &'static [u8]);
@@ -101,7 +101,8 @@ impl Part {
                 part: self.name.into(),
                 messages: error.to_string(),
             })?;
-            let compile = || units.par_iter().map(|unit| self.object(*unit, &headers)).collect();
+            let compile =
+                || units.par_iter().map(|unit| self.object(*unit, &headers, "")).collect();
             let mut objects: Result<Vec<_>, _> = Ok(Vec::new());
             std::thread::scope(|scope| _ = scope.spawn(|| objects = pool.install(compile)));
             self.run(self.clang(scratch, self.link).args(objects?).args(["-o", self.name]))
@@ -109,10 +110,11 @@ impl Part {
     }
 
     /// Objects are cached too, so that a change to one file does not rebuild them all.
-    fn object(&self, unit: Source, headers: &[Source]) -> Result<PathBuf, Error> {
+    fn object(&self, unit: Source, headers: &[Source], more_flags: &str) -> Result<PathBuf, Error> {
         let sources = [headers, &[unit]].concat();
         let is_joined = JOINED.iter().any(|start| unit.0.starts_with(start));
         let flags = format!("{} {}", self.compile, if is_joined { "-flto" } else { "" });
+        let flags = flags + more_flags;
         cache::get_or_build("unit.o", digest(&[&flags], &sources), |scratch| {
             write_out(&sources, scratch)?;
             self.run(self.clang(scratch, &flags).args([
@@ -153,6 +155,18 @@ pub(crate) fn pass() -> Result<PathBuf, Error> {
 
 pub(crate) fn runtime() -> Result<PathBuf, Error> {
     RUNTIME.get()
+}
+
+/// Code that passes the calls of the stand-in for `function` to the program's wrapper of that. It is an archive, because a
+/// program need not define a wrapper for a function that it never calls.
+pub(crate) fn detour(function: &str) -> Result<PathBuf, Error> {
+    const DETOUR: Source = ("detour.c", include_bytes!("../../runtime/linking/detour.c"));
+    let headers: Vec<_> = sources_in(&["runtime/include/"]).collect();
+    let object = RUNTIME.object(DETOUR, &headers, &format!(" -DWRAPPED={function}"))?;
+    cache::get_or_build("detour.a", digest(&[&object.to_string_lossy()], &[]), |scratch| {
+        link::run("ar", Command::new("ar").arg("rcs").arg(scratch.join("detour.a")).arg(&object))
+            .map(drop)
+    })
 }
 
 /// The headers that come ahead of the system's.

@@ -13,6 +13,8 @@ typedef void (*any_function)(void);
 static handler handlers[NSIG];
 
 static void on_signal(int number, siginfo_t *information, void *context);
+/* This stands for SIG_DFL. The table must not say so, because a child of `vfork` resets signals and shares its parent's. */
+static void on_unhandled(int number, siginfo_t *information, void *context);
 
 static bool is_crash(int number) { return number == SIGSEGV || number == SIGFPE; }
 
@@ -20,12 +22,9 @@ static bool is_crash(int number) { return number == SIGSEGV || number == SIGFPE;
 static void watch_crash(int number) {
     struct sigaction action;
     if (NEXT(sigaction)(number, NULL, &action)) return;
-    if (action.sa_handler == SIG_DFL) {
-        handlers[number] = NULL;
-        action = (struct sigaction){.sa_sigaction = on_signal};
-    }
+    if (action.sa_handler == SIG_DFL) action = (struct sigaction){.sa_sigaction = on_unhandled};
     action.sa_flags |= SA_SIGINFO;
-    if (action.sa_sigaction == on_signal) NEXT(sigaction)(number, &action, NULL);
+    if (action.sa_sigaction == on_signal || action.sa_sigaction == on_unhandled) NEXT(sigaction)(number, &action, NULL);
 }
 
 __attribute__((constructor(101))) static void watch_crashes(void) {
@@ -36,11 +35,13 @@ __attribute__((constructor(101))) static void watch_crashes(void) {
 void cordon_guard_broken_pipes(void) {
     struct sigaction action;
     if (NEXT(sigaction)(SIGPIPE, NULL, &action) || action.sa_handler != SIG_DFL) return;
-    handlers[SIGPIPE] = NULL;
-    NEXT(sigaction)(SIGPIPE, &(struct sigaction){.sa_sigaction = on_signal, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
+    NEXT(sigaction)(SIGPIPE, &(struct sigaction){.sa_sigaction = on_unhandled, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
 }
 
-bool cordon_has_crash_handler(int number) { return __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE) != NULL; }
+bool cordon_has_crash_handler(int number) {
+    struct sigaction action;
+    return !NEXT(sigaction)(number, NULL, &action) && action.sa_sigaction == on_signal;
+}
 
 /* A faulting instruction runs again once the handler returns. */
 static void crash_by_default(int number, bool is_sent) {
@@ -59,8 +60,7 @@ static void run_handler(handler own, int number, siginfo_t *information, void *c
     cordon_undo_unpause();
 }
 
-static void on_signal(int number, siginfo_t *information, void *context) {
-    handler own = __atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE);
+static void deliver(handler own, int number, siginfo_t *information, void *context) {
     bool is_caused = is_crash(number) && information->si_code > 0;
     if (is_crash(number)) {
         watch_crash(number); /* SA_RESETHAND may have just removed this handler. */
@@ -78,6 +78,12 @@ static void on_signal(int number, siginfo_t *information, void *context) {
     if (is_caused) cordon_check_recovery(context);
 }
 
+static void on_signal(int number, siginfo_t *information, void *context) {
+    deliver(__atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE), number, information, context);
+}
+
+static void on_unhandled(int number, siginfo_t *information, void *context) { deliver(NULL, number, information, context); }
+
 static bool is_function(sighandler_t given) { return given != SIG_DFL && given != SIG_IGN && given != SIG_ERR; }
 
 /* Returns what to install for `given`. A signal that refuses a handler never reaches it, so a failure needs no
@@ -89,6 +95,7 @@ static sighandler_t enclose(int number, sighandler_t given) {
 }
 
 static sighandler_t reveal(sighandler_t installed, handler enclosed) {
+    if (installed == (sighandler_t)(any_function)on_unhandled) return SIG_DFL;
     return installed == (sighandler_t)(any_function)on_signal ? (sighandler_t)(any_function)enclosed : installed;
 }
 

@@ -2,6 +2,7 @@
  * as a custom stream, which calls the ordinary functions. */
 #include <dlfcn.h>
 #include <errno.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <unistd.h>
 
@@ -55,6 +56,55 @@ WRAPPER FILE *fdopen(int descriptor, const char *mode) {
     __atomic_store_n(&twin_offset, (char *)twin->_wide_data - (char *)twin, __ATOMIC_RELAXED);
     return stream;
 }
+
+/* The library reads an ordinary stream straight into the caller's memory, but a custom one only through its buffer, which
+ * may be a single byte. */
+static bool would_read_bytewise(const FILE *stream, size_t size, size_t count) {
+    enum { UNBUFFERED = 2 };
+    return stream->_flags & UNBUFFERED && stream->_old_offset == seal_of(stream) && stream->_mode <= 0 && size * count > 1 &&
+           is_connection(cordon_descriptor(stream->_fileno));
+}
+
+/* The library itself gives the first byte, and any that were put back, and so keeps the stream's state right. */
+static size_t read_unbuffered(char *buffer, size_t bytes, FILE *stream) {
+    size_t done = 0;
+    do {
+        const int byte = getc_unlocked(stream);
+        if (byte == EOF) return done;
+        buffer[done++] = (char)byte;
+    } while (done < bytes && (stream->_IO_read_ptr < stream->_IO_read_end || stream->_IO_save_base));
+    while (done < bytes) {
+        const ssize_t length = read(stream->_fileno, buffer + done, bytes - done);
+        if (length <= 0) return stream->_flags |= length ? _IO_ERR_SEEN : _IO_EOF_SEEN, done;
+        done += length;
+    }
+    return done;
+}
+
+static void unlock_stream(void *stream) { funlockfile(stream); }
+
+static __attribute__((noinline)) size_t read_locked(char *buffer, size_t bytes, FILE *stream) {
+    size_t done = 0;
+    flockfile(stream);
+    pthread_cleanup_push(unlock_stream, stream);
+    done = read_unbuffered(buffer, bytes, stream);
+    pthread_cleanup_pop(true);
+    return done;
+}
+
+#undef fread_unlocked
+#define WRAP_READING(name, reader)                                                                             \
+    WRAPPER size_t name(void *buffer, size_t size, size_t count, FILE *stream) {                               \
+        if (!would_read_bytewise(stream, size, count)) return NEXT(name)(buffer, size, count, stream);         \
+        return reader(buffer, size * count, stream) / size;                                                    \
+    }                                                                                                          \
+    WRAPPER size_t __##name##_chk(void *buffer, size_t capacity, size_t size, size_t count, FILE *stream) {    \
+        if (!would_read_bytewise(stream, size, count) || count > capacity / size)                              \
+            return NEXT(__##name##_chk)(buffer, capacity, size, count, stream);                                \
+        return reader(buffer, size * count, stream) / size;                                                    \
+    }
+WRAP_READING(fread, read_locked)
+WRAP_READING(fread_unlocked, read_unbuffered)
 
 /* An ordinary stream closes its descriptor with an inner call too. */
 static void forget_descriptor(const FILE *stream) {

@@ -6,7 +6,7 @@ use std::process::Command;
 use cordon_compiler::Error;
 use cordon_native::{Class, Sites};
 
-use crate::rig::{Armed, Folder, succeeds};
+use crate::rig::{Armed, Folder, Program, succeeds};
 
 const LIBRARY: &str = "
     #include <stdlib.h>
@@ -256,4 +256,57 @@ fn a_callee_may_only_jump_through_a_null_hook() {
     );
     folder.compile("-O2 -fPIC main.c hook.o -o main");
     folder.run(folder.path("main").to_str().unwrap());
+}
+
+#[test]
+fn the_linker_drops_an_unused_function() {
+    let folder = Folder::new();
+    folder.write(
+        "main.c",
+        "char *absent(void); void unused(void) { ++*absent(); } int main(void) {}",
+    );
+    let line = "-ffunction-sections -Wl,--gc-sections main.c";
+    folder.run(&format!("clang-19 {line}"));
+    let linked = folder.compiler(line).unwrap().output().unwrap();
+    assert!(linked.status.success(), "the link fails");
+}
+
+#[test]
+fn a_wrapped_read_reaches_its_wrapper() {
+    let folder = Folder::new();
+    folder.write(
+        "main.c",
+        "long read(int, void *, long), __wrap_read(void);
+        int main(void) { char byte; return read(-1, &byte, 1) != 7; }",
+    );
+    folder.write("wrapper.c", "long __wrap_read(void) { return 7; }");
+    let line = "-w main.c wrapper.c -Wl,--wrap=read -o";
+    folder.run(&format!("clang-19 {line} plain"));
+    folder.compile(&format!("{line} checked"));
+    let works = |name| Command::new(folder.path(name)).status().unwrap().success();
+    assert!(works("plain"));
+    assert!(works("checked"), "the wrapper is bypassed");
+    folder.compile("-c wrapper.c");
+    folder.run("ar rcs wrapper.a wrapper.o");
+    folder.compile("-w main.c wrapper.a -Wl,--wrap,read,--wrap=recv -o archived");
+    assert!(works("archived"));
+}
+
+#[test]
+fn collecting_sections_loses_no_fault_and_none_of_the_programs_tables() {
+    let folder = Folder::new();
+    folder.write(
+        "table.c",
+        r#"#include "probe.h"
+        __attribute__((used, section("table"))) static int row = 7;
+        extern int __start_table[];
+        __attribute__((constructor)) static void walk(void) { EXPECT(*__start_table == 7); }"#,
+    );
+    let line = "-O2 bugs.c allocators.c";
+    let whole = Program::build(line);
+    let collected = folder
+        .build(&format!("{line} table.c -ffunction-sections -fdata-sections -Wl,--gc-sections"));
+    for case in whole.cases() {
+        assert_eq!(collected.name_of(&case), whole.name_of(&case), "{case}");
+    }
 }

@@ -1,7 +1,5 @@
 //! Open bugs. Each test passes only while its bug shows.
 
-use std::process::Command;
-
 use crate::rig::{Armed, Folder, Program};
 
 /// The case is correct, and so is its control.
@@ -84,31 +82,6 @@ fn a_listed_arena_holds_its_blocks_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "cc-31: it is read by the byte")]
-fn an_unbuffered_connection_is_read_in_one_piece() {
-    let folder = Folder::new();
-    folder.write("upload.c", r#"#include <stdio.h>
-        #include <sys/socket.h>
-        int main(int count, char **words) {
-            struct sockaddr address = {AF_INET, {0, 0, 127, 0, 0, 1}};
-            int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), reads = 0;
-            static char upload[4096];
-            bind(listener, &address, 16), listen(listener, 1), getsockname(listener, &address, &(socklen_t){16});
-            connect(client, &address, 16), send(client, upload, sizeof upload, 0);
-            FILE *stream = fdopen(accept(listener, 0, 0), "r");
-            if (count > 1) setbuf(stream, 0);
-            fread(upload, sizeof upload, 1, stream);
-            return fscanf(fopen("/proc/self/io", "r"), "%*s %*s %*s %*s syscr: %d", &reads) != 1 || reads > 1000;
-        }"#);
-    folder.compile("upload.c -o upload");
-    let is_quick = |words: &[&str]| {
-        Command::new(folder.path("upload")).args(words).status().unwrap().success()
-    };
-    assert!(is_quick(&[]));
-    assert!(is_quick(&["unbuffered"]), "cc-31: it is read by the byte");
-}
-
-#[test]
 #[should_panic(expected = "cc-34: rooms trip the guard")]
 fn a_guard_in_a_library_sees_little_room() {
     expect_to_pass("guard_in_a_library", Armed::Fully, "cc-34: rooms trip the guard");
@@ -183,29 +156,31 @@ fn each_copy_into_a_string_is_its_own_site() {
 
 #[test]
 #[should_panic(expected = "cc-49: the link fails")]
-fn the_linker_drops_an_unused_function() {
+fn the_linker_drops_an_unused_table_of_functions() {
     let folder = Folder::new();
-    folder.write("main.c", "void absent(void); void unused(void) { absent(); } int main(void) {}");
-    let line = "-ffunction-sections -Wl,--gc-sections main.c";
+    folder
+        .write("main.c", "void absent(void); void (*unused[])(void) = {absent}; int main(void) {}");
+    let line = "-ffunction-sections -fdata-sections -Wl,--gc-sections main.c";
     folder.run(&format!("clang-19 {line}"));
     let linked = folder.compiler(line).unwrap().output().unwrap();
     assert!(linked.status.success(), "cc-49: the link fails");
 }
 
 #[test]
-#[should_panic(expected = "cc-35: the wrapper is bypassed")]
-fn a_wrapped_read_reaches_its_wrapper() {
+#[should_panic(expected = "cc-35: the child's handler runs")]
+fn a_child_of_vfork_installs_no_handler_in_its_parent() {
     let folder = Folder::new();
     folder.write(
-        "main.c",
-        "long read(int, void *, long), __wrap_read(void);
-        int main(void) { char byte; return read(-1, &byte, 1) != 7; }",
+        "spawner.c",
+        r#"#include <signal.h>
+        #include <unistd.h>
+        #include "probe.h"
+        static void ignore(int number) {}
+        static void spawn(void (*childs)(int)) { signal(SIGUSR1, ignore); if (!vfork()) signal(SIGUSR1, childs), _exit(0); raise(SIGUSR1); }
+        CASE(resets) { spawn(SIG_DFL); }
+        CASE(installs) { spawn(_exit); }"#,
     );
-    folder.write("wrapper.c", "long __wrap_read(void) { return 7; }");
-    let line = "-w main.c wrapper.c -Wl,--wrap=read -o";
-    folder.run(&format!("clang-19 {line} plain"));
-    folder.compile(&format!("{line} checked"));
-    let works = |name| Command::new(folder.path(name)).status().unwrap().success();
-    assert!(works("plain"));
-    assert!(works("checked"), "cc-35: the wrapper is bypassed");
+    let program = folder.build("spawner.c");
+    assert!(program.passes("resets", Armed::Not));
+    assert!(program.passes("installs", Armed::Not), "cc-35: the child's handler runs");
 }

@@ -1,5 +1,7 @@
 //! A correct program behaves as its plain build does, whether it is dormant or armed.
 
+use std::process::Command;
+
 use crate::rig::{Armed, Folder, Program};
 
 #[track_caller]
@@ -108,4 +110,52 @@ fn a_block_may_have_16_gb() {
 #[test]
 fn arming_adds_no_mappings_to_a_thread() {
     never_faults(&Program::build("-O2 many_threads.c"));
+}
+
+#[test]
+fn an_unbuffered_connection_is_read_in_one_piece() {
+    let folder = Folder::new();
+    folder.write("upload.c", r#"#include <stdio.h>
+        #include <sys/socket.h>
+        int main(int count, char **words) {
+            struct sockaddr address = {AF_INET, {0, 0, 127, 0, 0, 1}};
+            int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), reads = 0;
+            static char upload[4096];
+            bind(listener, &address, 16), listen(listener, 1), getsockname(listener, &address, &(socklen_t){16});
+            connect(client, &address, 16), send(client, upload, sizeof upload, 0);
+            FILE *stream = fdopen(accept(listener, 0, 0), "r");
+            if (count > 1) setbuf(stream, 0);
+            send(client, "end", 3, 0), shutdown(client, SHUT_WR), ungetc('b', stream), ungetc('a', stream);
+            if (fread(upload, sizeof upload, 1, stream) != 1 || upload[0] != 'a' || upload[1] != 'b' || upload[2] || feof(stream)) return 1;
+            if (fread(upload, 2, 9, stream) != 2 || upload[3] != 'n' || !feof(stream) || ferror(stream)) return 1;
+            return fscanf(fopen("/proc/self/io", "r"), "%*s %*s %*s %*s syscr: %d", &reads) != 1 || reads > 1000;
+        }"#);
+    folder.compile("upload.c -o upload");
+    let is_quick = |words: &[&str]| {
+        Command::new(folder.path("upload")).args(words).status().unwrap().success()
+    };
+    assert!(is_quick(&[]));
+    assert!(is_quick(&["unbuffered"]), "it is read by the byte");
+}
+
+#[test]
+fn a_child_of_vfork_leaves_its_parents_crash_handler() {
+    let folder = Folder::new();
+    folder.write(
+        "spawner.c",
+        r#"#include <signal.h>
+        #include <sys/mman.h>
+        #include <unistd.h>
+        #include "probe.h"
+        static char *page;
+        static void open_page(int number) { mprotect(page, 4096, PROT_READ | PROT_WRITE); }
+        CASE(spawns) {
+            page = mmap(0, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            EXPECT(signal(SIGSEGV, open_page) == SIG_DFL);
+            if (!vfork()) signal(SIGSEGV, SIG_DFL), _exit(0);
+            *(volatile char *)page = 1;
+            EXPECT(signal(SIGSEGV, SIG_DFL) == open_page && signal(SIGSEGV, SIG_DFL) == SIG_DFL);
+        }"#,
+    );
+    never_faults(&folder.build("-O2 spawner.c"));
 }
