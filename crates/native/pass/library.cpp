@@ -1,7 +1,10 @@
 #include "library.h"
 
 #include "llvm/ADT/StringExtras.h"
+#include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
+#include "llvm/IR/MDBuilder.h"
+#include "llvm/Transforms/Utils/CallPromotionUtils.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
 #include <sys/socket.h>
@@ -374,6 +377,29 @@ bool isChecked(const CallBase &call) {
 bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)) || lists(StreamInput, calleeOf(call)); }
 
 bool waits(const CallBase &call) { return lists(Input, calleeOf(call)) || lists(OtherWaits, calleeOf(call)); }
+
+void exposeIndirectCopies(Function &copy) {
+    Module &module = *copy.getParent();
+    IRBuilder<> builder(module.getContext());
+    Type *pointer = builder.getPtrTy(), *size = builder.getInt64Ty();
+    auto *sized = FunctionType::get(pointer, {pointer, pointer, size}, false);
+    auto *unsized = FunctionType::get(pointer, {pointer, pointer}, false);
+    auto *filling = FunctionType::get(pointer, {pointer, builder.getInt32Ty(), size}, false);
+    // `memmove` must come first, because the C library may give `memcpy` the same address.
+    const std::pair<StringRef, FunctionType *> candidates[] = {
+        {"memmove", sized},  {"memcpy", sized},   {"strncpy", sized}, {"strncat", sized},
+        {"strcpy", unsized}, {"strcat", unsized}, {"memset", filling}};
+    for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
+        auto *call = dyn_cast<CallBase>(instruction);
+        if (!call || !call->isIndirectCall() || call->isMustTailCall() || call->getCallingConv() != CallingConv::C) continue;
+        for (auto [name, type] : candidates) {
+            if (call->getFunctionType() != type) continue;
+            auto *callee = dyn_cast<Function>(module.getOrInsertFunction(name, type).getCallee());
+            if (callee && callee->isDeclarationForLinker() && callee->getFunctionType() == type)
+                promoteCallWithIfThenElse(*call, callee, MDBuilder(module.getContext()).createUnlikelyBranchWeights());
+        }
+    }
+}
 
 void recogniseOldCall(CallBase &call) {
     auto *callee = dyn_cast<Function>(call.getCalledOperand());

@@ -24,4 +24,7 @@ void recogniseOldCall(llvm::CallBase &call);
 // makes a unit that uses it refer to a function that only the real library has.
 void requireWrappedLibraries(llvm::Module &module);
 
+// Makes a call through a pointer a direct one, which gets checks, whenever it leads to `memcpy`, `strcpy` or their kin.
+void exposeIndirectCopies(llvm::Function &copy);
+
 } // namespace cordon

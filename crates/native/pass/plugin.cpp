@@ -88,7 +88,8 @@ public:
         requireWrappedLibraries(module);
         const Waits waits(module);
         for (Function *function : functions) {
-            markJumps(*(checked[function] = cloneForChecks(*function)), /*isChecked=*/true);
+            exposeIndirectCopies(*(checked[function] = cloneForChecks(*function)));
+            markJumps(*checked[function], /*isChecked=*/true);
             // Any other dormant function keeps its tail calls, since nothing is added to its end.
             if (waits.livesLong(*function)) markJumps(*function, /*isChecked=*/false);
         }
@@ -158,12 +159,14 @@ private:
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
         if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame);
             resumed.function) {
+            exposeIndirectCopies(*resumed.function);
             addChecks(*resumed.function, original, resumed.frame, resumed.start);
             joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
         if (below) cloned.back().clones.push_back(below);
         if (follower) {
+            exposeIndirectCopies(*follower);
             checkCopy(*follower, original, /*followsUnknowns=*/true);
             divertEntry(copy, *follower, Runtime(module).flag("cordon_follows"));
             cloned.back().clones.push_back(follower);

@@ -208,7 +208,24 @@ static void trim(const struct region *region, struct supply *supply) {
     unlock(&supply->lock);
 }
 
+static bool has_advice_for_forks;
+
+/* The heap gives advice of its own before the loader can be asked for the next definition. */
+REPLACES_LIBC int madvise(void *start, size_t bytes, int advice) {
+    if ((advice == MADV_DONTFORK || advice == MADV_WIPEONFORK) && in_heap(start)) has_advice_for_forks = true;
+    return (int)syscall(SYS_madvise, start, bytes, (long)advice);
+}
+
+/* The C library unmaps a large block, and such advice goes with it. Here it would hide the slot's next block from a child. */
+static void drop_advice(struct slot slot) {
+    const uintptr_t from = round_up((uintptr_t)slot_start(slot), PAGE_BYTES);
+    const uintptr_t to = round_down((uintptr_t)slot_start(slot) + slot.region->slot_bytes, PAGE_BYTES);
+    madvise((void *)from, to - from, MADV_DOFORK);
+    madvise((void *)from, to - from, MADV_KEEPONFORK);
+}
+
 void cordon_heap_spill(struct slot slot) {
+    if (UNLIKELY(has_advice_for_forks) && slot.region->slot_bytes > BIN_BYTES) drop_advice(slot);
     size_t number = slot.region - cordon_regions, count = 1;
     struct supply *supply = &supplies[number];
     struct bin *bin = cordon_bins ? &cordon_bins[number] : NULL;

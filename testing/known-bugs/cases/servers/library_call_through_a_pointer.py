@@ -1,13 +1,13 @@
-"""A variant overruns a signature's own object if a pointer to `memcpy` makes the copy.
+"""A variant overran a signature's own object if a pointer to `memcpy` made the copy.
 
 Trigger: the server has the C library's function in a table.
 Control: the same variant is stopped if another place calls `memcpy` directly.
-Expected failure: the variant writes past the block, and is answered.
+Before the fix: the variant wrote past the block, and was answered.
 """
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 struct { void *(*copy)(void *, const void *, size_t); } codec = {memcpy};
@@ -19,7 +19,7 @@ static void do_TABLE(char *s) { codec.copy(new_name(), s, strlen(s)); }
 LONG = b"x" * 200
 
 
-@open_bug("clients-140")
+@fixed_bug("clients-140")
 def case():
     fleet = LabFleet(services=[folder := command_server("codec", SOURCE)])
     fleet.confirm(b"NAME " + LONG)

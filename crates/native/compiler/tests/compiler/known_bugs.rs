@@ -184,3 +184,9 @@ fn a_child_of_vfork_installs_no_handler_in_its_parent() {
     assert!(program.passes("resets", Armed::Not));
     assert!(program.passes("installs", Armed::Not), "cc-35: the child's handler runs");
 }
+
+#[test]
+#[should_panic(expected = "clients-140: the variant passes")]
+fn sprintf_is_checked_through_a_pointer() {
+    expect_to_be_stopped("printing_by_a_pointer", "clients-140: the variant passes");
+}

@@ -151,3 +151,12 @@ APART static void scan_after_spaces(int spaces, const char *text) {
 CASE(scan_plainly) { scan_after_spaces(1, "12345678"); }
 CASE(scan_with_a_long_format) { scan_after_spaces(900, "12345678"); }
 CASE(scan_rightly) { scan_after_spaces(900, "1234567"); }
+
+APART static void copy_by(void *(*copy)(void *, const void *, size_t), long bytes, bool overlaps) {
+    char *name = opaque(calloc(8, 1));
+    ((__typeof__(copy))opaque((void *)copy))(name, overlaps ? name + 1 : "a long name", bytes);
+}
+
+CASE(indirect_plainly) { copy_by(memcpy, 9, false); }
+CASE(indirect_as_text) { copy_by((__typeof__(&memcpy))strncpy, 9, false); }
+CASE(indirect_rightly) { copy_by(memcpy, 8, false), copy_by(memmove, 7, true); }

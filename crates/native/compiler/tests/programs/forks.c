@@ -3,6 +3,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -74,4 +75,19 @@ CASE(a_fork_meets_a_flush_and_a_reader) {
     await_blocking(flusher);
     will_fork = true;
     fork_and_wait();
+}
+
+CASE(advice_ends_with_a_large_block) {
+    enum { BYTES = 64 << 20 };
+    for (int turn = 0; turn < 2; turn++) {
+        char *secret = opaque(aligned_alloc(4096, BYTES));
+        EXPECT(!madvise(secret, BYTES, turn ? MADV_WIPEONFORK : MADV_DONTFORK));
+        free(secret);
+        volatile char *table = opaque(aligned_alloc(4096, BYTES));
+        *table = 1;
+        int status = 1;
+        const pid_t child = fork();
+        if (!child) _exit(*table != 1);
+        EXPECT(waitpid(child, &status, 0) == child && !status);
+    }
 }

@@ -127,3 +127,8 @@ PAIR(flushed_quarantine) {
     for (long left = is_triggered ? 20000 : 0; left && (other = make_large()) != victim; left--) free(other);
     poke(victim, 0);
 }
+
+PAIR(printing_by_a_pointer) {
+    char *name = opaque(malloc(8));
+    number(is_triggered ? ((__typeof__(&sprintf))opaque((void *)sprintf))(name, "%9d", 1) : sprintf(name, "%9d", 1));
+}
