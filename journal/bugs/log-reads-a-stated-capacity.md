@@ -1,6 +1,6 @@
 # The undo log reads all the capacity that `strftime` is given
 
-Ids: clients-139. Open.
+Ids: clients-139. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-139. Open.
 
 **Cause.** The checks allow a capacity that is too large, but `WritesCounted` in `undo_effects.cpp` saves all of it. `inet_ntop` is listed in the same way.
 
-**Left to try.** Save only what a trial run writes, as for `snprintf`.
+**The fix.** Both calls first run on trial, and only what they will write is saved. A date of over 4 KB commits. Armed code thus formats each twice.
 
-**Test.** [`log_reads_a_stated_capacity.py`](../../testing/known-bugs/cases/servers/log_reads_a_stated_capacity.py), an expected failure.
+**Test.** [`log_reads_a_stated_capacity.py`](../../testing/known-bugs/cases/servers/log_reads_a_stated_capacity.py).

@@ -1,6 +1,6 @@
 # A newline in a variable takes the room from a program's arrays
 
-Ids: undo-102. Open.
+Ids: undo-102. Fixed.
 
 **Found by** an independent test of the fixes to the checks.
 
@@ -8,6 +8,6 @@ Ids: undo-102. Open.
 
 **Cause.** A byte that only gets a constant, and whose address is stored, [still counts as a measure of the stack](byte-taken-for-a-stack-guard.md).
 
-**Left to try.** Take no byte for a measure if its address is stored only in its own frame.
+**The fix.** An address that is stored only in a struct or array of its own frame makes no measure. A guard that keeps its base there is still found, by the variable that it compares with that base.
 
-**Test.** [`newline_takes_the_room.py`](../../testing/known-bugs/cases/servers/newline_takes_the_room.py), an expected failure.
+**Test.** [`newline_takes_the_room.py`](../../testing/known-bugs/cases/servers/newline_takes_the_room.py).

@@ -1,6 +1,6 @@
 # Some of a program's own reads take no checkpoint
 
-Ids: clients-134. Open.
+Ids: clients-134. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-134. Open.
 
 **Cause.** The pass gives stand-ins only to direct calls of listed functions. These count as [reads in an unchecked library](reads-with-no-checkpoint.md), but here the owner has no library to rebuild.
 
-**Left to try.** Add stand-ins for the `_unlocked` calls and `__uflow`, and compare an indirect call's target with the wrapped reads.
+**The fix.** The `_unlocked` calls and `__uflow` have stand-ins. A call through a pointer gets one if its target is `read`, `recv`, `write` or `send`. What remains now counts as [undo-12](reads-with-no-checkpoint.md): a `std::streambuf` returns into the unchecked libstdc++, and a tail call through a pointer leaves no frame for a checkpoint.
 
-**Test.** [`own_reads_with_no_checkpoint.py`](../../testing/known-bugs/cases/servers/own_reads_with_no_checkpoint.py), an expected failure.
+**Test.** [`own_reads_with_no_checkpoint.py`](../../testing/known-bugs/cases/servers/own_reads_with_no_checkpoint.py).

@@ -1,6 +1,6 @@
 # An attack that was peeked at, and then discarded, is not undone
 
-Ids: clients-135. Open.
+Ids: clients-135. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-135. Open.
 
 **Cause.** The second call takes a new checkpoint, so the rewind fails only that one. The program still has the peeked bytes, and runs them again.
 
-**Left to try.** Keep the peek's checkpoint across a read that takes no more than was peeked at.
+**The fix.** The pass marks a `read` or `recv` whose result is unused, and that call keeps the peek's checkpoint. Its requests cannot run again, so a pipelined attack behind a reply runs on or ends the worker. A result that a helper returns to a caller which ignores it is not noticed.
 
-**Test.** [`peeked_attack_is_not_undone.py`](../../testing/known-bugs/cases/servers/peeked_attack_is_not_undone.py), an expected failure.
+**Test.** [`peeked_attack_is_not_undone.py`](../../testing/known-bugs/cases/servers/peeked_attack_is_not_undone.py).

@@ -8,6 +8,6 @@ Ids: undo-12, undo-80. Partly fixed.
 
 **Cause.** They had no stand-ins.
 
-**The fix.** They have, as do `fgetc`, `SSL_write_ex`, `SSL_peek_ex` and the fortified `fread`. A read inside an unchecked library, such as the system's libuv, still has none, since that library's stores are not logged. Nor has a batch from `recvmmsg` under `EPOLLET`.
+**The fix.** They have, as do `fgetc`, `SSL_write_ex`, `SSL_peek_ex` and the fortified `fread`. A read inside an unchecked library, such as the system's libuv, still has none, since that library's stores are not logged. Nor has a program's own read that such a library calls, as in a `std::streambuf`, a tail call through a pointer to `read`, or a batch of several datagrams from `recvmmsg` under `EPOLLET`.
 
 **Test.** `requests_that_were_read_by_getc_or_fscanf_are_undone`, in `containment/calls.c`. The expected failure is `a_request_that_a_library_has_read_is_undone`, in `containment/scenes.rs`.

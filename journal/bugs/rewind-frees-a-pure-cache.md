@@ -1,6 +1,6 @@
 # A rewind frees the cache of a library's `const` function
 
-Ids: clients-130. Open.
+Ids: clients-130. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-130. Open.
 
 **Cause.** `Logger::logEverything` skips each call that LLVM believes to write nothing. A header's `const` or `pure` says so, though the function may allocate. So the call does not commit, and the rewind frees its blocks but leaves the library's pointers to them.
 
-**Left to try.** Pause the log around such a call, or commit if it allocates.
+**The fix.** Such a call commits afterwards if it has allocated or freed. A tail call to unchecked code commits beforehand. Pausing the log was rejected, since a crash inside the function could then not be undone. An allocation is still missed behind a checked function that touches no memory at all, if that is reached by a tail call.
 
-**Test.** [`rewind_frees_a_pure_cache.py`](../../testing/known-bugs/cases/servers/rewind_frees_a_pure_cache.py), an expected failure.
+**Test.** [`rewind_frees_a_pure_cache.py`](../../testing/known-bugs/cases/servers/rewind_frees_a_pure_cache.py).

@@ -1,6 +1,6 @@
 # An attacker is answered if its read was timed with `select`
 
-Ids: clients-133. Open.
+Ids: clients-133. Fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-133. Open.
 
 **Cause.** `before_select` takes every `select` for an event loop, where `before_poll` needs more than one descriptor. So the helper's return ends the handler, and the request has no owner.
 
-**Left to try.** Count the descriptors in the sets.
+**The fix.** A `select` whose sets hold one connection and nothing else is part of a handler.
 
-**Test.** [`select_forgets_the_client.py`](../../testing/known-bugs/cases/servers/select_forgets_the_client.py), an expected failure.
+**Test.** [`select_forgets_the_client.py`](../../testing/known-bugs/cases/servers/select_forgets_the_client.py).

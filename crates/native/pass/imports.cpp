@@ -14,7 +14,8 @@ bool isTest(const Use &use) {
     auto *call = dyn_cast<CallBase>(use.getUser());
     if (!call) return isa<PtrToIntInst>(use.getUser());
     const StringRef name = call->getCalledOperand()->getName();
-    return call->isArgOperand(&use) && is_contained({"cordon_check_link", "cordon_check_writing_link", "cordon_undo_call"}, name);
+    return call->isArgOperand(&use) && is_contained({"cordon_check_link", "cordon_check_writing_link", "cordon_undo_call",
+                                                     "cordon_undo_pause_for", "cordon_undo_unpause_for"}, name);
 }
 
 // The place that a call jumps to: the function itself, or its entry in the table of procedures.

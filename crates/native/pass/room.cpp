@@ -24,11 +24,18 @@ static bool isMarker(const AllocaInst &variable) {
            });
 }
 
+// An address in a struct of the same frame, such as an `iovec`, is only lent to a callee.
+static bool isKept(const Use &address) {
+    auto *store = dyn_cast<StoreInst>(address.getUser());
+    if (!store || address.getOperandNo() != 0) return false;
+    auto *holder = dyn_cast<AllocaInst>(store->getPointerOperand()->stripInBoundsOffsets());
+    return !holder || !holder->getAllocatedType()->isAggregateType();
+}
+
 static bool isOnlyMeasured(const AllocaInst &variable) {
     return !variable.getAllocatedType()->isAggregateType() && variable.isStaticAlloca() &&
            any_of(variable.uses(), [&](const Use &use) {
-               const bool isStored = isa<StoreInst>(use.getUser()) && use.getOperandNo() == 0;
-               return isa<PtrToIntInst, ICmpInst, ReturnInst>(use.getUser()) || (isStored && isMarker(variable));
+               return isa<PtrToIntInst, ICmpInst, ReturnInst>(use.getUser()) || (isKept(use) && isMarker(variable));
            }) &&
            none_of(variable.users(), IsaPred<LoadInst>);
 }

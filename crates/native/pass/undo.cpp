@@ -31,7 +31,7 @@ constexpr StringLiteral ClonesSection = "cordon_clones";
 constexpr StringLiteral RareClonesSection = "cordon_rare_clones";
 
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
-enum LogField { Cursor, End, InvertedTop, Allocations, HasUsedAtomics };
+enum LogField { Cursor, End, InvertedTop, Allocations, HasUsedAtomics, Actions };
 constexpr uint64_t ArgumentListBytes = 24;
 constexpr unsigned SizeShift = 48, UsualSize = 8;
 constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
@@ -98,6 +98,7 @@ public:
             }
             if (saved.contains(instruction)) continue;
             if (auto *read = dyn_cast<LoadInst>(instruction); read && mayBeShared(*read)) reportLoad(*read);
+            if (auto *call = dyn_cast<CallBase>(instruction); call && !call->mayWriteToMemory()) logPureCall(*call);
             if (instruction->hasMetadata(LLVMContext::MD_nosanitize) || !instruction->mayWriteToMemory()) continue;
             before(instruction);
             logEffects(*instruction);
@@ -278,10 +279,36 @@ private:
             return;
         }
         if (std::optional<Effects> effects = effectsOfCall(call)) return logLibraryCall(call, *effects);
-        const Function *callee = call.getCalledFunction();
-        if (callee && (logging.contains(callee) || callee->getName().starts_with("cordon_"))) return;
-        if (callee && callee->getName().ends_with(ExportedSuffix)) return;
-        checkCallee(call.getCalledOperand());
+        if (mayTransfer(call)) return callAnyStandIn(call);
+        if (!surelyLogs(call.getCalledFunction())) checkCallee(call.getCalledOperand());
+    }
+
+    bool surelyLogs(const Function *callee) const {
+        return callee && (logging.contains(callee) || callee->getName().starts_with("cordon_") || callee->getName().ends_with(ExportedSuffix));
+    }
+
+    // A server with several transports may reach `read`, `recv`, `write` or `send` through a pointer.
+    static bool mayTransfer(const CallBase &call) {
+        const FunctionType &type = *call.getFunctionType();
+        return call.isIndirectCall() && !call.isMustTailCall() && call.getType()->isIntegerTy(64) &&
+               (hasParameters(type, "ipl") || hasParameters(type, "ipli"));
+    }
+
+    void callAnyStandIn(CallBase &call) {
+        call.setCalledOperand(runtime.call(builder, "cordon_undo_stand_in", {call.getCalledOperand()}, builder.getPtrTy()));
+        if (auto *plain = dyn_cast<CallInst>(&call)) plain->setTailCallKind(CallInst::TCK_NoTail);
+    }
+
+    // A function that is declared `const` or `pure` may still keep a cache, which no rewind may free.
+    void logPureCall(CallBase &call) {
+        if (isa<IntrinsicInst>(call) || call.isInlineAsm() || surelyLogs(call.getCalledFunction())) return;
+        if (std::optional<Effects> effects = effectsOfCall(call); effects && !effects->keepsState) return;
+        before(&call);
+        if (!isa<CallInst>(call) || call.isMustTailCall()) return checkCallee(call.getCalledOperand());
+        Value *actions = builder.CreateLoad(builder.getInt64Ty(), field(Actions), /*isVolatile=*/true);
+        before(call.getNextNode());
+        onlyIf(builder.CreateICmpNE(builder.CreateLoad(builder.getInt64Ty(), field(Actions), /*isVolatile=*/true), actions), true);
+        commit();
     }
 
     void checkCallee(Value *callee) {
@@ -317,6 +344,13 @@ private:
         if (auto *plain = dyn_cast<CallInst>(&call)) plain->setTailCallKind(CallInst::TCK_NoTail);
     }
 
+    static bool isIgnored(const CallBase &call) {
+        return all_of(call.users(), [](const User *user) {
+            auto *check = dyn_cast<CallBase>(user);
+            return check && check->getCalledOperand()->getName().starts_with("cordon_");
+        });
+    }
+
     void logLibraryCall(CallBase &call, const Effects &effects) {
         SmallVector<Value *> arguments(call.args());
         // The `v` forms of `printf` and `syslog` use up the list that is their last argument.
@@ -326,6 +360,8 @@ private:
             break;
         case Effect::StandIn:
         case Effect::ReadsInput:
+            if (isIgnored(call) && is_contained({"read", "recv", "__read_chk", "__recv_chk"}, effects.name))
+                callRuntime(builder, "discarding", {arguments[0]});
             return callStandIn(call, effects);
         case Effect::Frees:
             return logFreeing(call);
@@ -360,9 +396,12 @@ private:
         }
         if (!effects.keepsState) return;
         before(&call);
-        callRuntime(builder, "pause", {});
+        // OpenSSL's state is never logged, even if it is compiled into the program.
+        const bool isTls = effects.name.starts_with("SSL_") || effects.name.starts_with("ERR_");
+        Value *callee = isTls ? Constant::getNullValue(builder.getPtrTy()) : call.getCalledOperand();
+        callRuntime(builder, "pause_for", {callee});
         before(call.getNextNode());
-        callRuntime(builder, "unpause", {});
+        callRuntime(builder, "unpause_for", {callee});
     }
 
     void logFreeing(CallBase &call) {

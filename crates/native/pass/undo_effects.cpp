@@ -30,9 +30,11 @@ const Row Rows[] = {
      "pcre2_get_ovector_count_8 pcre2_get_ovector_pointer_8 SSL_get_fd SSL_pending SSL_in_init SSL_get_shutdown "
      "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data"},
     {{Effect::None, NoArgument, NoArgument, true},
-     "strerror strerrordesc_np syslog vsyslog __syslog_chk inet_ntoa localtime gmtime pcre2_match_8 "
-     "ctime asctime gai_strerror fnmatch "
+     "strerror strerrordesc_np syslog vsyslog __syslog_chk pcre2_match_8 gai_strerror fnmatch "
      "SSL_get_error ERR_peek_error ERR_clear_error"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "static_date"}, "localtime gmtime"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "static_date_text"}, "ctime asctime"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "static_address"}, "inet_ntoa"},
     {{Effect::Frees}, "free _ZdlPv _ZdlPvm _ZdaPv _ZdaPvm _ZdlPvSt11align_val_t _ZdlPvmSt11align_val_t"},
     {{Effect::Allocates},
      "malloc calloc realloc reallocarray strdup strndup memalign aligned_alloc _Znwm _Znam _ZnwmSt11align_val_t "
@@ -43,7 +45,10 @@ const Row Rows[] = {
      "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
      "poll:pli ppoll:plpp select:ipppp SSL_peek:ppi pselect:ippppp epoll_pwait2:ipipp __fread_chk:plllp fscanf:pp"},
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "SSL_read_ex"}, "SSL_read_ex:pplp SSL_peek_ex:pplp"},
-    {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p getc_unlocked:p fgetc_unlocked:p __uflow:p"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "fgets"}, "fgets_unlocked:pip"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "fread"}, "fread_unlocked:pllp"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "__fread_chk"}, "__fread_unlocked_chk:plllp"},
     {{Effect::StandIn},
      "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendmmsg:ipii sendfile:iipl SSL_write:ppi SSL_write_ex:pplp open:pi openat:ipi close:i shutdown:ii "
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "
@@ -121,8 +126,8 @@ const Row Rows[] = {
     {{Effect::WritesFixed, 1, 26, true}, "ctime_r asctime_r"},
     {{Effect::WritesCounted, 0, 2}, "memcpy memmove mempcpy memset strncpy stpncpy"},
     {{Effect::WritesCounted, 0, 1}, "bzero explicit_bzero"},
-    {{Effect::WritesCounted, 0, 1, true}, "strftime"},
-    {{Effect::WritesCounted, 2, 3}, "inet_ntop"},
+    {{Effect::Helper, NoArgument, NoArgument, true, "format_date"}, "strftime:plpp"},
+    {{Effect::Helper, NoArgument, NoArgument, false, "format_address"}, "inet_ntop:ippi"},
     {{Effect::Copies}, "strcpy stpcpy"},
     {{Effect::Appends}, "strcat"},
     {{Effect::Appends, 0, 2}, "strncat"},

@@ -148,7 +148,10 @@ void cordon_check_vprintf(const struct cordon_site *site, const char *to, size_t
         va_copy(copy, arguments);
         /* A call that fails has still stored the text before the conversion that it could not make. */
         char *trial = cordon_thread_scratch();
+        cordon_undo_save_counts(format, arguments);
+        cordon_undo_pause(); /* The C library may load tables, and keep them. */
         int length = vsnprintf(trial, trial ? THREAD_SCRATCH_BYTES : 0, format, copy);
+        cordon_undo_unpause();
         va_end(copy);
         errno = saved_errno;
         written = smaller((length >= 0 ? (size_t)length : trial ? strnlen(trial, THREAD_SCRATCH_BYTES) : 0) + 1, capacity);

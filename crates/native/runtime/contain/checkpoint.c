@@ -71,6 +71,15 @@ void cordon_undo_call(const void *callee) {
     if (!is_entry(callee)) cordon_undo_commit();
 }
 
+/* These surround a library's function that keeps state. The program may have one of its own by that name, which logs. */
+void cordon_undo_pause_for(const void *callee) {
+    if (!is_entry(callee)) cordon_undo_pause();
+}
+
+void cordon_undo_unpause_for(const void *callee) {
+    if (!is_entry(callee)) cordon_undo_unpause();
+}
+
 bool cordon_undo_wanted(void) {
     return cordon_contain_enabled && __atomic_load_n(&arming, __ATOMIC_RELAXED) & 1 && !cordon_undo.pauses;
 }

@@ -78,6 +78,7 @@ static void let_pass(const struct cordon_fault *fault) {
 }
 
 static void try_rewinding(const struct cordon_fault *fault) {
+    if (cordon_undo.checkpoint.kind == AT_READ && has_role(cordon_undo.owner, ROLE_BACK_END) && !cordon_may_fail_back_end()) return;
     if (!cordon_prepare_rewind()) return;
     if (cordon_undo.checkpoint.kind == AT_BACK_END) drop_owner();
     if (cordon_undo.checkpoint.kind == AT_ATTEMPT)

@@ -158,17 +158,16 @@ WRAPPER ssize_t recvmsg(int descriptor, struct msghdr *message, int flags) {
 
 WRAPPER int recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags, struct timespec *timeout) {
     if (cordon_is_dropped(descriptor)) return errno = ECONNRESET, -1;
-    if (!cordon_contain_enabled || !messages)
-        return THEN_POLL(NEXT(recvmmsg)(descriptor, messages, count, flags, timeout));
+    if (!messages) return THEN_POLL(NEXT(recvmmsg)(descriptor, messages, count, flags, timeout));
     socklen_t room = sizeof(struct sockaddr_storage);
     for (unsigned i = 0; i < count; i++) room = written(room, messages[i].msg_hdr.msg_namelen);
     int result = NEXT(recvmmsg)(descriptor, messages, count, flags, timeout);
     for (int i = 0; i < result; i++) {
         struct msghdr received = messages[i].msg_hdr;
         received.msg_namelen = written(room, received.msg_namelen);
-        note(descriptor, &received, flags, messages[i].msg_len);
+        note_with_sender(descriptor, &received, flags, messages[i].msg_len);
     }
-    return result;
+    return THEN_POLL(result);
 }
 
 /* Code that was built with _FORTIFY_SOURCE calls these, and the C library's own would bypass the wrappers. */

@@ -167,6 +167,7 @@ struct action *cordon_undo_note(void (*run)(void *), void *argument, bool at_com
         cordon_undo_abandon();
         return NULL;
     }
+    cordon_undo_log.actions++;
     undo->actions[undo->action_count] = (struct action){run, argument, cordon_undo_log.cursor, at_commit};
     return &undo->actions[undo->action_count++];
 }

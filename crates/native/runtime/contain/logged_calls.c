@@ -1,10 +1,13 @@
 /* Stand-ins for other calls whose effects can be undone, and helpers that log what a library is about to write. */
+#include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <printf.h>
 #include <setjmp.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "descriptors.h"
@@ -132,8 +135,35 @@ static bool may_keep_memory(const char *format) {
     return false;
 }
 
+/* Logs the variables of `%n`, or commits if they are not plain integers. */
+void cordon_undo_save_counts(const char *format, va_list arguments) {
+    enum { ARGUMENTS_MAX = 32 };
+    bool has_count = false;
+    for (const char *at = format; cordon_undo_open() && at && (at = strchr(at, '%')); at += *at == '%') {
+        at += 1 + strspn(at + 1, "0123456789$*.#+- 'IhlqLjzZt");
+        if (*at == 'n' && at[-1] != '%') return cordon_undo_commit();
+        has_count |= *at == 'n';
+    }
+    if (!has_count) return;
+    int types[ARGUMENTS_MAX];
+    const size_t count = parse_printf_format(format, ARGUMENTS_MAX, types);
+    if (count > ARGUMENTS_MAX) return cordon_undo_commit();
+    va_list rest;
+    va_copy(rest, arguments);
+    for (const int *type = types; type < types + count; type++) {
+        if ((*type & ~PA_FLAG_MASK) == PA_DOUBLE) {
+            *type & PA_FLAG_LONG_DOUBLE ? (void)va_arg(rest, long double) : (void)va_arg(rest, double); /* NOLINT: the types differ. */
+        } else {
+            const void *word = va_arg(rest, void *);
+            if (*type & PA_FLAG_PTR) cordon_undo_save(word, sizeof(int));
+        }
+    }
+    va_end(rest);
+}
+
 /* `to` is null if the text needs no entry. The trial run also makes those tables, so that no rewind frees them. */
 void cordon_undo_save_vformat(char *to, size_t capacity, const char *format, va_list arguments) {
+    cordon_undo_save_counts(format, arguments);
     if (!capacity || (to > (char *)THIS_FRAME && to < cordon_undo.fresh_stack_end)) to = NULL;
     if (!cordon_undo_open() || (!to && !may_keep_memory(format))) return;
     va_list copy;
@@ -152,6 +182,24 @@ void cordon_undo_save_format(char *to, size_t capacity, const char *format, ...)
     va_start(arguments, format);
     cordon_undo_save_vformat(to, capacity, format, arguments);
     va_end(arguments);
+}
+
+/* A stated capacity may be larger than the buffer, so these two find the text's length by a trial. */
+void cordon_undo_format_date(char *to, size_t capacity, const char *format, const struct tm *date) {
+    enum { TRIAL_BYTES = 4096 };
+    char *trial = cordon_staging(TRIAL_BYTES);
+    if (!trial) return cordon_undo_commit();
+    *trial = 1;
+    cordon_undo_pause();
+    size_t length = NEXT(strftime)(trial, TRIAL_BYTES, format, date);
+    cordon_undo_unpause();
+    if (!length && *trial) return cordon_undo_commit();
+    cordon_undo_save(to, length < capacity ? length + 1 : capacity);
+}
+
+void cordon_undo_format_address(int family, const void *address, char *to, socklen_t capacity) {
+    char trial[INET6_ADDRSTRLEN];
+    if (cordon_undo_open() && NEXT(inet_ntop)(family, address, trial, sizeof trial) && strlen(trial) < capacity) cordon_undo_save_copy(to, trial);
 }
 
 void cordon_undo_address(int descriptor, struct sockaddr *address, socklen_t *bytes) {

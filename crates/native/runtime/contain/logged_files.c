@@ -126,7 +126,8 @@ FILE *cordon_logged_fopen(const char *path, const char *mode) {
 
 int cordon_logged_fclose(FILE *stream) {
     struct action *opening = cordon_undo_find(close_stream, stream);
-    if (!opening) return cordon_undo_commit(), fclose(stream);
+    /* An inlined `getc_unlocked` logs its stores to the stream, which is about to be freed. */
+    if (!opening || cordon_undo_would_overwrite((char *)&stream->_IO_read_ptr)) return cordon_undo_commit(), fclose(stream);
     opening->run = NULL;
     return PAUSED(fclose(stream));
 }

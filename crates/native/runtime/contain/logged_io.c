@@ -246,14 +246,26 @@ static bool hears_of_leftovers(int descriptor, int flags) {
     return !(status & O_ASYNC) && (waits_here || entry->watched || entry->is_polled);
 }
 
+static void empty(struct mmsghdr *message, size_t stored) {
+    cordon_take_back_input(message->msg_hdr.msg_iov, 0, stored);
+    close_passed_descriptors(&message->msg_hdr);
+    message->msg_len = 0;
+}
+
 /* A fault cannot be traced to one datagram of a batch, so the program gets them one at a time. */
 int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned count, int flags,
                            struct timespec *timeout) {
     cordon_undo_commit();
     cordon_end_request();
     cordon_undo.owned = false;
-    if (!count || !cordon_undo_wanted() || (count > 1 && !hears_of_leftovers(descriptor, flags)))
-        return recvmmsg(descriptor, messages, count, flags, timeout);
+    if (!count || !cordon_undo_wanted() || (count > 1 && !hears_of_leftovers(descriptor, flags))) {
+        /* The program gets the whole batch, but that may be a single datagram. */
+        cordon_stage_input(descriptor, SIZE_MAX, flags);
+        int received = recvmmsg(descriptor, messages, count, flags, timeout);
+        if (received == 1 && has_role(descriptor, ROLE_DATAGRAM) && cordon_input_rewound(descriptor, true, CALLER))
+            empty(messages, stored_bytes(messages->msg_len, capacity_of(messages->msg_hdr.msg_iov, messages->msg_hdr.msg_iovlen)));
+        return received;
+    }
     for (struct mmsghdr given = *messages;; *messages = given) {
         struct msghdr *header = &messages->msg_hdr;
         struct iovec stage = {NULL, capacity_of(header->msg_iov, header->msg_iovlen)};
@@ -264,9 +276,7 @@ int cordon_logged_recvmmsg(int descriptor, struct mmsghdr *messages, unsigned co
         size_t stored = received > 0 ? stored_bytes(messages->msg_len, stage.iov_len) : 0;
         if (stage.iov_base) cordon_deliver_input(header->msg_iov, stage.iov_base, stored);
         if (!cordon_input_rewound(descriptor, received > 0, CALLER)) return received;
-        cordon_take_back_input(header->msg_iov, 0, stored);
-        close_passed_descriptors(&messages->msg_hdr);
-        messages->msg_len = 0;
+        empty(messages, stored);
         if (!may_read_again(descriptor, flags)) return 1;
     }
 }
@@ -341,12 +351,26 @@ ssize_t cordon_logged_sendfile(int descriptor, int file, off_t *offset, size_t l
     return after_write(descriptor, sendfile(descriptor, file, offset, length), CALLER);
 }
 
+/* Comes before a call through a pointer, and returns the function to call. */
+const void *cordon_undo_stand_in(const void *callee) {
+    if (callee == read) return cordon_logged_read;
+    if (callee == recv) return cordon_logged_recv;
+    if (callee == write) return cordon_logged_write;
+    if (callee == send) return cordon_logged_send;
+    return cordon_undo_call(callee), callee;
+}
+
+/* The pass calls this before a read whose result is unused. Failing that would stop nothing, so a peek keeps its checkpoint. */
+void cordon_undo_discarding(int descriptor) {
+    if (is_owner(descriptor)) cordon_serving.has_peeked = false;
+}
+
 /* The pass calls this before `accept`. */
 void cordon_undo_accept(void) {
     cordon_undo.accepts = true;
     cordon_undo_commit();
     cordon_end_request();
-    cordon_undo.owned = false;
+    cordon_undo.owned = cordon_undo.is_handler_shared = false;
 }
 
 /* ---- Waits. A wait for one descriptor is usually part of a handler, and not an event loop. */
@@ -369,8 +393,17 @@ static void before_poll(const struct pollfd *descriptors, nfds_t count, struct f
     for (nfds_t index = 0; descriptors && index < count; index++) note_polled(descriptors[index].fd);
 }
 
-static void before_select(int count, const fd_set *readable, struct frame *caller) {
-    before_wait(true, caller);
+static bool awaits_one_connection(int count, const fd_set *readable, const fd_set *writable) {
+    int found = 0;
+    for (int descriptor = 0; descriptor < count && count <= FD_SETSIZE; descriptor++) {
+        if (!(readable && FD_ISSET(descriptor, readable)) && !(writable && FD_ISSET(descriptor, writable))) continue;
+        if (found++ || !is_connection(cordon_descriptor(descriptor))) return false;
+    }
+    return found;
+}
+
+static void before_select(int count, const fd_set *readable, const fd_set *writable, struct frame *caller) {
+    before_wait(!awaits_one_connection(count, readable, writable), caller);
     for (int descriptor = 0; readable && descriptor < count && descriptor < FD_SETSIZE; descriptor++)
         if (FD_ISSET(descriptor, readable)) note_polled(descriptor);
 }
@@ -407,12 +440,12 @@ int cordon_logged_ppoll(struct pollfd *descriptors, nfds_t count, const struct t
 }
 
 int cordon_logged_select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct timeval *timeout) {
-    before_select(count, readable, CALLER);
+    before_select(count, readable, writable, CALLER);
     return select(count, readable, writable, failed, timeout);
 }
 
 int cordon_logged_pselect(int count, fd_set *readable, fd_set *writable, fd_set *failed, const struct timespec *timeout,
                           const sigset_t *signals) {
-    before_select(count, readable, CALLER);
+    before_select(count, readable, writable, CALLER);
     return pselect(count, readable, writable, failed, timeout, signals);
 }

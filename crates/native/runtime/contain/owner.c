@@ -126,11 +126,25 @@ static bool answers_for_owner(const struct descriptor *source) {
            (owner->role == ROLE_CLIENT && source->role == ROLE_DATAGRAM && source->listener == CORDON_UNBOUND);
 }
 
+/* Each attack comes with a client's read or write, which pays for a few tries at a back end. */
+enum { SPARE_FAILURES = 16, FAILURES_PER_CALL = 4, FAILURES_MAX = 1024 };
+static int failures_left = SPARE_FAILURES;
+
+static void note_traffic(int descriptor) {
+    if (__atomic_load_n(&failures_left, __ATOMIC_RELAXED) < FAILURES_MAX && (has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM)))
+        __atomic_add_fetch(&failures_left, FAILURES_PER_CALL, __ATOMIC_RELAXED);
+}
+
+bool cordon_may_fail_back_end(void) {
+    return __atomic_load_n(&failures_left, __ATOMIC_RELAXED) > 0 && __atomic_fetch_sub(&failures_left, 1, __ATOMIC_RELAXED) > 0;
+}
+
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller) {
     struct undo *undo = &cordon_undo;
     cordon_poll();
     const struct descriptor *source = cordon_descriptor(descriptor);
     if (!source) return false;
+    if (received) note_traffic(descriptor);
     if (source->is_pipe) cordon_note_wait(source);
     if (answers_for_owner(source)) {
         undo->has_heard_back_end = true;
@@ -153,6 +167,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
 
 void cordon_note_output(int descriptor) {
     struct undo *undo = &cordon_undo;
+    note_traffic(descriptor);
     undo->has_replied |= has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM);
     if (undo->pauses) return;
     if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;

@@ -152,8 +152,9 @@ static void try_searching(const struct cordon_fault *fault) {
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
     struct redo *redo = &cordon_undo.redo;
     if (redo->stage == REDO_RUNNING && redo->is_confirming && !is_blaming()) {
-        /* A prefix that was extended to the end of its text may hold a further request. */
-        redo->answers_attack = redo->boundary == redo->too_long;
+        /* A prefix that was extended to the end of its text may hold a further request. And if no prefix was too short,
+         * the program may have ignored their lengths. */
+        redo->answers_attack = redo->boundary == redo->too_long && redo->too_short;
         clear_doubtful_owner();
     }
     if (redo->stage == REDO_RUNNING) is_blaming() ? continue_blaming(fault->site == redo->fault.site) : run_whole_input();

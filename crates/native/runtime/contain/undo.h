@@ -320,6 +320,8 @@ bool cordon_is_owner_certain(void);
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller);
 /* Comes before a write. */
 void cordon_note_output(int descriptor);
+/* Counts a failed read from a back end, and returns false if the program must be asking it again and again. */
+bool cordon_may_fail_back_end(void);
 /* Drops the client whose request is about to run on, if that is known. */
 void cordon_drop_owner(void);
 /* Notes that `frame` is about to wait for events. */

@@ -5,6 +5,7 @@
 #ifndef CORDON_UNDO_H
 #define CORDON_UNDO_H
 
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -21,6 +22,8 @@ struct cordon_undo_log {
     /* Compiled code counts its allocations since the checkpoint, and notes that it has used an atomic or volatile variable. */
     uintptr_t allocations;
     uintptr_t has_used_atomics;
+    /* It changes whenever something is left for a rewind or a commit to do, such as freeing a block. */
+    uintptr_t actions;
 };
 extern __thread struct cordon_undo_log cordon_undo_log;
 
@@ -31,8 +34,12 @@ void cordon_undo_arming(bool complete);
 /* Around a library's call whose own state need not be undone. */
 void cordon_undo_pause(void);
 void cordon_undo_unpause(void);
+/* Comes before any jump to this place in a stack. It ends the pause of a signal's handler, if the jump leaves that. */
+void cordon_undo_leave_handler(const char *target);
 /* Logs the present contents of these bytes, if the log is open. */
 void cordon_undo_save(const void *address, size_t size);
+/* The same for the variables that this format's `%n` will fill. */
+void cordon_undo_save_counts(const char *format, va_list arguments);
 /* Calls `action(argument)` if the thread is rewound to before this call. */
 void cordon_undo_at_rewind(void (*action)(void *), void *argument);
 /* Notes a new block, which `release` takes back at a rewind. */

@@ -1,7 +1,7 @@
 """A server that is waiting for a datagram when its first signature comes must name the first attacker.
 
 Trigger: the exploit is the first datagram after the signature, and the server waits in `recvmmsg`.
-Control: the attacker is named if it waits in `recvfrom` or `recvmsg`, which is the part that is fixed.
+Control: the attacker is named if it waits in `recvfrom` or `recvmsg`.
 Expected failure: the record has no client.
 """
 
@@ -12,7 +12,7 @@ from rig.fleet import LabFleet
 from rig.names import signatures
 from rig.program import WORK, wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 MAIN = r"""
 #include <arpa/inet.h>
@@ -50,7 +50,7 @@ def blocks(host):
     return [record for record in records if record.get("event") == "block"]
 
 
-@open_bug("user-9")
+@fixed_bug("user-9")
 def case():
     choice = WORK / "choice"
     folder = command_server("names", "", MAIN, ["-D_GNU_SOURCE", f'-DCHOICE="{choice}"'])

@@ -9,7 +9,7 @@ from rig.fleet import LabFleet
 from rig.names import NAME, SOURCE, signatures
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 STAMPS = r"""
 #include <sys/mman.h>
@@ -22,7 +22,7 @@ static void do_STAMP(char *s) { strftime(page + 64 * (atoi(s) & 63), 4096, "%H:%
 """
 
 
-@open_bug("clients-139")
+@fixed_bug("clients-139")
 def case():
     fleet = LabFleet(services=[folder := command_server("stamps", SOURCE + STAMPS)])
     server = Server(host := fleet.hosts[-1], folder)

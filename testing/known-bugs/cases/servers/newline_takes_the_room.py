@@ -10,7 +10,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 #include <fcntl.h>
@@ -43,7 +43,7 @@ def outlives_attack(host, folder):
     return False
 
 
-@open_bug("undo-102")
+@fixed_bug("undo-102")
 def case():
     control, trigger = (command_server(it, SOURCE, flags=[f"-DSTORAGE={it}"]) for it in ("static", "auto"))
     fleet = LabFleet(services=[control, trigger])

@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from rig.fleet import LabFleet
 from rig.servers import MAIN, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <unistd.h>
@@ -37,7 +37,7 @@ def outlives_attack(fleet, host, folder):
     return False
 
 
-@open_bug("clients-134")
+@fixed_bug("clients-134")
 def case():
     control, *triggers = (command_server(name, SOURCE, MAIN.replace("read(", call)) for name, call in READS.items())
     fleet = LabFleet(services=[control, *triggers])

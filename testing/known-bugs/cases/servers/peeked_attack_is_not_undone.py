@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from rig.fleet import LabFleet
 from rig.servers import MAIN, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <sys/socket.h>
@@ -38,7 +38,7 @@ def outlives_attack(fleet, host, folder):
     return False
 
 
-@open_bug("clients-135")
+@fixed_bug("clients-135")
 def case():
     control, trigger = (command_server(it, SOURCE, PEEKING, [f"-DRESULT={it}"]) for it in ("taken", "length"))
     fleet = LabFleet(services=[control, trigger])

@@ -10,7 +10,7 @@ import subprocess
 from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 LIBRARY = r"""
 #include <stdlib.h>
@@ -45,7 +45,7 @@ def keeps_note(fleet, host, folder):
     return is_intact
 
 
-@open_bug("clients-130")
+@fixed_bug("clients-130")
 def case():
     library = WORK / "libsquare.so"
     subprocess.run(["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", library], input=LIBRARY, text=True, check=True)

@@ -7,7 +7,7 @@ Expected failure: the attacker gets its reply.
 
 from rig.fleet import LabFleet
 from rig.servers import MAIN, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <poll.h>
@@ -38,7 +38,7 @@ def drops_attacker(fleet, host, folder):
     return is_dropped
 
 
-@open_bug("clients-133")
+@fixed_bug("clients-133")
 def case():
     control, trigger = (command_server(f"timed{it}", SOURCE, TIMED, [f"-DSELECTS={it}"]) for it in (0, 1))
     fleet = LabFleet(services=[control, trigger])

@@ -7,7 +7,7 @@ Expected failure: the server has the attack's value.
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <arpa/inet.h>
@@ -36,7 +36,7 @@ def is_undone(host, folder, call):
     return not server.serves(b"IS 9")
 
 
-@open_bug("clients-131")
+@fixed_bug("clients-131")
 def case():
     fleet = LabFleet(services=[folder := command_server("dates", SOURCE)])
     fleet.confirm(b"SET " + LONG)

@@ -1,5 +1,7 @@
 /* Scenes in which a request calls the C library before its fault. */
 #include <dlfcn.h>
+#include <fnmatch.h>
+#include <locale.h>
 #include <setjmp.h>
 #include <sys/mman.h>
 #include <sys/select.h>
@@ -166,5 +168,55 @@ SCENE(requests_that_were_read_by_getc_or_fscanf_are_undone) {
         if (byte == '\n') crash();
     if (fscanf(fdopen(client("attack\n"), "r"), "%9s", input) > 0) total++, crash();
     EXPECT(total == 0);
+}
+
+extern int matches;
+static void match(void) { fnmatch("a", "a", 0); }
+
+SCENE(a_programs_own_function_with_a_librarys_name_is_undone) {
+    match(), undo(match);
+    EXPECT(matches == 1);
+}
+
+SCENE(a_request_that_was_read_by_an_inlined_getc_is_undone) {
+    FILE *stream = fdopen(client("attack\n"), "r");
+    for (int byte; (byte = getc_unlocked(stream)) != EOF; total++)
+        if (byte == '\n') crash();
+    EXPECT(total == 0);
+}
+
+static void read_file_inline(void) {
+    FILE *stream = fopen("/dev/zero", "r");
+    total = 1 + getc_unlocked(stream) + getc_unlocked(stream), fclose(stream);
+}
+
+SCENE(no_rewind_writes_to_a_closed_stream) {
+    attack(read_file_inline);
+    EXPECT(total == 1);
+}
+
+static void print_wide_text(void) {
+    static volatile size_t capacity = 1 << 20;
+    total = snprintf(input, capacity, "%ls", L"\xe9");
+}
+
+SCENE(the_tables_that_a_check_has_loaded_outlast_a_rewind) {
+    setlocale(LC_ALL, "C.UTF-8");
+    undo(print_wide_text), churn(), print_wide_text();
+    EXPECT(total == 2);
+}
+
+static sigjmp_buf recovery;
+
+SCENE(checkpoints_resume_after_unchecked_code_jumps_out_of_a_handler) {
+    void jump_unchecked(int number);
+    signal(SIGUSR1, jump_unchecked);
+    if (!sigsetjmp(recovery, 1)) raise(SIGUSR1);
+    undo(match);
+}
+
+void jump_unchecked(int number) {
+    static void (*volatile jump)(sigjmp_buf, int) = siglongjmp;
+    jump(recovery, 1);
 }
 // NOLINTEND

@@ -73,20 +73,23 @@ SCENE(a_stored_attack_costs_its_reader_nothing) {
 }
 
 SCENE(a_request_that_a_library_has_read_is_undone) {
-    static ssize_t (*volatile library)(int, void *, size_t) = read;
     int own = client("attack");
-    if ((is_triggered ? library(own, input, sizeof input) : recv(own, input, sizeof input, 0)) > 0) total++, overrun();
+    if ((is_triggered ? getw(fdopen(own, "r")) : recv(own, input, sizeof input, 0)) > 0) total++, overrun();
     SHOULD(total == 0);
 }
 
+static void leave(void) { _exit(0); }
+
 SCENE(a_back_end_is_not_failed_for_ever) {
-    for (int tries = 0; tries < 3 && !total; tries++) {
+    rig_at_end = leave;
+    for (int busy = client(""), tries = 0; tries < 60; tries++) {
         int back_end = peers[client("")];
+        if (is_triggered) say(busy, "get"), read(busy, input, sizeof input);
         say(back_end, "done");
         TURN();
-        if (read(back_end, input, 4) == 4) is_triggered ? crash() : overrun(), total++;
+        if (read(back_end, input, 4) == 4) crash();
         TURN();
     }
-    SHOULD(total == 1);
+    SHOULD(false);
 }
 // NOLINTEND

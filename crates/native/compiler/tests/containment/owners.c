@@ -170,4 +170,31 @@ SCENE(a_loop_does_not_ask_its_back_end_again_for_ever) {
         TURN();
     }
 }
+
+SCENE(a_handler_that_read_from_two_clients_ends_at_the_next_accept) {
+    int first = client("1"), second = client("2");
+    receive(first), receive(second), close(first), close(second);
+    attack(commit);
+}
+
+APART void ask_back_end(void) {
+    int other_end = client(""), back_end = peers[other_end];
+    say(back_end, "done");
+    TURN();
+    if (read(back_end, input, 4) == 4) crash();
+    TURN();
+    close(back_end), close(other_end), close(back_end - 1);
+}
+
+static void leave(void) { _exit(0); }
+
+SCENE(a_loop_that_would_ask_its_back_end_for_ever_is_ended) {
+    rig_at_end = leave;
+    for (int tries = 0; tries < 100; tries++) ask_back_end();
+    EXPECT(false);
+}
+
+SCENE(a_loop_that_gives_each_attack_three_tries_goes_on) {
+    for (int own = client(""), attacks = 0; attacks < 100; attacks++) say(own, "!"), receive(own), ask_back_end(), ask_back_end(), ask_back_end();
+}
 // NOLINTEND

@@ -9,7 +9,7 @@ use crate::rig::{build, compile};
 const MODULE: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/containment-module.so");
 
 fn play_all(language: Language, source: &str) {
-    let program = build(source, language, &[source, "-O1", "-w", "-x", "c"]);
+    let program = build(source, language, &[source, "-O1", "-w", "-x", "c", "namesake.c"]);
     let scenes = String::from_utf8(Command::new(&program).output().unwrap().stdout).unwrap();
     let failure = |scene| {
         let folder = tempfile::tempdir().unwrap();
