@@ -131,6 +131,15 @@ mod known_bugs {
     }
 
     #[test]
+    #[should_panic(expected = "undo-114: the attack's value stays")]
+    fn a_stopped_scan_gives_back_what_it_overwrote() {
+        assert!(
+            survives_trigger("a_stopped_scan_gives_back_what_it_overwrote"),
+            "undo-114: the attack's value stays"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "undo-27: every try is failed")]
     fn a_back_end_is_not_failed_for_ever() {
         assert!(
