@@ -11,3 +11,5 @@ Ids: K12. Open.
 **Why it is open.** Those three files work through the designs, and each fails: the same bytes are harmless on one server and an attack on another. A server under `cordon run` is not affected.
 
 **Test.** `a_request_that_faults_only_after_another_is_not_called_clean` is an expected failure.
+
+A back end is such state too. A raw request finds every back end down, and is clean if the server then turns it away. The expected failure for that is `a_request_that_faults_only_with_its_back_end_is_not_called_clean`.

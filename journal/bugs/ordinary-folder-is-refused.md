@@ -10,4 +10,4 @@ Ids: verdict-96. Partly fixed.
 
 **Fix.** A run with no capital is no key, and nor is a `.sha256` file. A path with capitals, and a private checksum under another name, are still refused. The link is refused on purpose until its target is listed.
 
-**Test.** `secrets.rs` of `cordon-replay` covers the path. The rest has no test.
+**Test.** `secrets.rs` of `cordon-replay` covers the path. Its expected failure is `a_path_with_capitals_after_a_keys_header_is_no_key`.

@@ -10,4 +10,4 @@ Ids: K14, K13. Open.
 
 **Why it is open.** No fix was attempted. It needs checks that the program cannot reach, as in an emulator. A fresh fork for every check would close K13 alone.
 
-**Test.** `an_input_that_takes_over_its_replay_cannot_name_an_innocent_site` is an expected failure. K13 has no test.
+**Test.** `an_input_that_takes_over_its_replay_cannot_name_an_innocent_site` and `an_input_that_takes_over_its_replay_changes_no_later_answer` are expected failures.

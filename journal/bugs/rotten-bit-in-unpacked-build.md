@@ -1,13 +1,17 @@
 # A damaged byte in an unpacked build lasts until a reboot
 
-Ids: K33. Open.
+Ids: K33. Partly fixed.
 
 **Who found it.** A long run with disk faults.
 
 **How it showed.** Flipped bits in the cache once made `cordon audit` find no evidence for a true entry.
 
-**Cause.** Only the sizes and dates of unpacked files are checked.
+**Cause.** Only the sizes and dates of unpacked files were checked.
 
-**Why it is open.** No fix was attempted. A bundle has one hash, of its compressed contents, so a check at each start would unpack it all again on a witness's critical path. A hash for each file needs a new format. [Deleting the cache](deleted-cache-changes-verdicts.md) now mends it at once.
+**Fix.** A copy in the cache has the hash of its files. Each start of a sandbox checks it, and unpacks the build again if it differs or is absent.
 
-**Test.** `a_damaged_byte_in_an_unpacked_build_is_mended` is an expected failure.
+**What remains.** A sandbox that is running notices nothing until its next start, and a warm one may run until its agent restarts. [Deleting the cache](deleted-cache-changes-verdicts.md) mends that at once.
+
+**Cost.** Each start of a sandbox reads and hashes its unpacked build.
+
+**Test.** `a_damaged_byte_in_an_unpacked_build_is_mended`. The expected failure is `a_damaged_byte_is_mended_while_its_sandbox_runs`.

@@ -8,6 +8,6 @@ Ids: verdict-39. Fixed.
 
 **Cause.** `setrlimit` succeeded, and changed nothing.
 
-**Fix.** Start-up may raise the limit to 128 MiB. If it cannot have what it asks for, an overflow of the main stack abstains, so [endless recursion there gets no signature](recursion-on-a-vast-stack.md). A limit that only the service's unit raises is still unknown to the sandbox. A build carries its own replay library, so a stored one needs `cordon upgrade`.
+**Fix.** Start-up may raise the limit to 1 GiB. If it cannot have what it asks for, an overflow of the main stack abstains, so [endless recursion there gets no signature](recursion-on-a-vast-stack.md). A limit that only the service's unit raises is still unknown to the sandbox. A build carries its own replay library, so a stored one needs `cordon upgrade`.
 
 **Test.** `a_stack_that_start_up_has_enlarged_is_not_exhausted_early`.

@@ -3,6 +3,8 @@
 #include "replay.h"
 
 #include <linux/capability.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -20,11 +22,20 @@ static struct rlimit limit_of(unsigned resource) {
 
 uint64_t descriptor_limit(void) { return limit_of(RLIMIT_NOFILE).rlim_cur; }
 
+/* The kernel leaves only 128 MiB free below the stack, unless it makes addresses random. */
+static bool has_room_to_grow(rlim_t from, rlim_t to) {
+    enum { GAP_BYTES = 2 << 20 };
+    const long start = (long)((getauxval(AT_EXECFN) - to) / GAP_BYTES - 1) * GAP_BYTES;
+    const long found = RAW(mmap, start, to - from, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    return found > 0 && RAW(munmap, found, to - from) == 0;
+}
+
 /* Only start-up can do this, and only up to the supervisor's hard limit. */
 static void grow_stack(rlim_t bytes) {
     struct rlimit real = {0};
     RAW(prlimit64, 0, RLIMIT_STACK, NULL, &real);
-    stack_is_short = bytes > real.rlim_cur && RAW(setrlimit, RLIMIT_STACK, &((struct rlimit){bytes, real.rlim_max})) < 0;
+    stack_is_short = bytes > real.rlim_cur && (bytes > real.rlim_max || !has_room_to_grow(real.rlim_cur, bytes) ||
+                                               RAW(setrlimit, RLIMIT_STACK, &((struct rlimit){bytes, real.rlim_max})) < 0);
 }
 
 static long exchange_limit(unsigned resource, const struct rlimit *wanted, struct rlimit *earlier) {

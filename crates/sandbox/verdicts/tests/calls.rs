@@ -89,6 +89,24 @@ fn a_request_is_not_over_while_its_thread_or_its_child_is_at_work() {
     assert_eq!(verdicts, [Verdict::Allow, Verdict::Hold, Verdict::Allow, Verdict::Hold]);
 }
 
+#[test]
+fn a_watchdog_that_ends_a_harness_after_its_request_changes_nothing() {
+    for end in ["exit(1)", "_exit(1)", "abort()"] {
+        let source = format!(
+            "#include <pthread.h>
+            #include <unistd.h>
+            static void *watch(void *unused) {{ sleep(1), {end}; }}
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {{
+                pthread_create(&(pthread_t){{0}}, 0, watch, 0);
+                return ((volatile char *)malloc(8))[*data] = 0;
+            }}"
+        );
+        let program = common::load_with(&source, &[b"\x01"], "");
+        let verdicts = [b"\x07", b"\x08"].map(|it| common::verdict(&program, &[], it));
+        assert_eq!(verdicts, [Verdict::Allow, Verdict::Hold], "{end}");
+    }
+}
+
 /// It overruns if `call` succeeds for `s`, if it fails for `f`, and if `start_up` has failed for `u`.
 fn server(start_up: &str, call: &str) -> (common::Loaded, String) {
     let routines = format!(
@@ -127,6 +145,27 @@ fn a_server_that_starts_without_a_refused_call_gets_signatures_but_the_guard_doe
 
 mod known_bugs {
     use super::*;
+
+    /// The mark stands for what an input could leave once it has taken over a fork that the guard reuses.
+    #[test]
+    #[should_panic(expected = "K13: a later exploit is allowed")]
+    fn an_input_that_takes_over_its_replay_changes_no_later_answer() {
+        let source = r#"__attribute__((no_sanitize("address"), noinline)) static int is_marked(int marks) {
+                volatile long *mark = (long *)__builtin_frame_address(0) + 3300;
+                return (*mark = marks ? 0x6d61726b : *mark) == 0x6d61726b;
+            }
+            int LLVMFuzzerTestOneInput(const uint8_t *data, size_t size) {
+                return is_marked(*data == 'm') ? 0 : (((volatile char *)malloc(8))[data[1]] = 0);
+            }"#;
+        let program = common::load_with(source, &[], "");
+        let signatures = Vec::from_iter(common::bugs(&program, b"a\x08"));
+        let after = |earlier: &[u8]| {
+            (0..64).for_each(|_| _ = common::verdict(&program, &signatures, earlier));
+            common::verdict(&program, &signatures, b"a\x08")
+        };
+        assert_eq!(after(b"a\x01"), Verdict::Block);
+        assert!(after(b"m\x01") != Verdict::Allow, "K13: a later exploit is allowed");
+    }
 
     #[test]
     #[should_panic(expected = "sandbox-44: no fault is reported")]

@@ -7,8 +7,14 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use memchr::memmem;
 
-/// What comes before a key's digits in PEM, in OpenPGP and in XML.
-const HEADERS: [&str; 3] = ["PRIVATE KEY-----", "PRIVATE KEY BLOCK-----", "<InverseQ>"];
+/// What comes before a key's digits in PEM, in OpenPGP, in XML, and in PEM that is encoded for a URL or a form.
+const HEADERS: [&str; 5] = [
+    "PRIVATE KEY-----",
+    "PRIVATE KEY BLOCK-----",
+    "<InverseQ>",
+    "PRIVATE%20KEY-----",
+    "PRIVATE+KEY-----",
+];
 /// Quotes, indentation and lines such as `Proc-Type` may put this much between a header and the digits.
 const PREAMBLE_BYTES_MAX: usize = 320;
 /// Comments may put this much before a key that is in plain lines.
@@ -33,10 +39,11 @@ pub fn is_fleet_secret(source: &Path, bytes: &[u8]) -> bool {
         let is_digit = |byte: &u8| byte.is_ascii_alphanumeric() || b"-_".contains(byte);
         return token.len() >= KEY_DIGITS_MIN && token.iter().all(is_digit);
     }
+    let name = source.file_name().unwrap_or_default().as_encoded_bytes();
     text.len() == 64
         && text.iter().all(u8::is_ascii_hexdigit)
         && source.extension().is_none_or(|it| it != "sha256")
-        && (source.extension().is_some_and(|it| it == "key")
+        && (memmem::find(name, b".key").is_some()
             || source.metadata().is_ok_and(|it| it.mode() & 0o004 == 0))
 }
 

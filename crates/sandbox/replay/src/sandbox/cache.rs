@@ -23,6 +23,8 @@ const UNUSED_MAX: Duration = Duration::from_secs(24 * 3600);
 const USE_NOTED_EVERY: Duration = Duration::from_secs(600);
 /// Every file seems to date from the middle of 2025, shortly before the sandbox's clock starts.
 const MODIFIED: Duration = Duration::from_secs(1_750_000_000);
+/// This file in a copy has the hash of all the others, as they were written.
+const HASH: &str = "hash";
 const URANDOM: &str = "/dev/urandom";
 const URANDOM_BYTES: u64 = 1 << 20;
 
@@ -97,13 +99,15 @@ fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
     let (copy, boot) = locate(launch, &cache)?;
 
     guard.lock_shared()?;
-    if !is_whole(&copy, launch) {
+    // The stamps come before the check, so that they miss no deletion after it.
+    let examine = || (stamp_folders(&copy, launch), is_whole(&copy, launch));
+    let (mut folders, mut is_usable) = examine();
+    if !is_usable {
         guard.unlock()?;
         guard.lock()?;
+        (folders, is_usable) = examine();
     }
-    // The stamps come before the check, so that they miss no deletion after it.
-    let mut folders = stamp_folders(&copy, launch);
-    if !is_whole(&copy, launch) {
+    if !is_usable {
         let contents = bundle.contents.read()?;
         if blake3::hash(&contents) != launch.contents {
             return Err(Error::Bundle("its files are damaged".into()));
@@ -151,7 +155,7 @@ pub fn inside(root: &Path, path: &str) -> PathBuf {
     root.join(path.trim_start_matches('/'))
 }
 
-/// Notices files that another program has deleted or written to, which would silently change verdicts.
+/// Notices files that another program has deleted or written to, or that the disk has damaged, which would silently change verdicts.
 fn is_whole(copy: &Path, launch: &Launch) -> bool {
     let (root, modified) = (copy.join("root"), SystemTime::UNIX_EPOCH + MODIFIED);
     inside(&root, URANDOM).exists()
@@ -161,6 +165,17 @@ fn is_whole(copy: &Path, launch: &Launch) -> bool {
                     && (!it.is_file() || it.modified().is_ok_and(|at| at == modified))
             })
         })
+        && fs::read(copy.join(HASH))
+            .is_ok_and(|noted| hash_files(&root, launch).is_ok_and(|it| it == *noted))
+}
+
+fn hash_files(root: &Path, launch: &Launch) -> io::Result<blake3::Hash> {
+    let mut hasher = blake3::Hasher::new();
+    let files = launch.entries.iter().filter(|it| it.size.is_some());
+    for path in files.map(|it| it.path.as_str()).chain([URANDOM]) {
+        hasher.update_reader(File::open(inside(root, path))?)?;
+    }
+    Ok(hasher.finalize())
 }
 
 fn sweep(cache: &Path, boot: &str) -> io::Result<()> {
@@ -212,5 +227,5 @@ fn replace(copy: &Path, launch: &Launch, contents: &[u8]) -> io::Result<()> {
             fs::set_permissions(path, Permissions::from_mode(mode | 0o700))?;
         }
     }
-    Ok(())
+    fs::write(copy.join(HASH), hash_files(&root, launch)?.as_bytes())
 }

@@ -22,12 +22,13 @@ use super::jail::{DEVICES, Namespaces};
 use crate::Error;
 use crate::bundle::{LIBRARIES, LOADER, Launch, REPLAY_LIBRARY};
 
-/// Start-up may raise its own limit on the stack this far. The kernel leaves at least 128 MiB free for that.
-const STACK_BYTES_MAX: u64 = 128 << 20;
+/// Start-up may raise its own limit on the stack this far.
+pub const STACK_BYTES_MAX: u64 = 1 << 30;
+pub const STACK_BYTES: u64 = 8 << 20;
 const LIMITS: [(Resource, u64); 6] = [
     (Resource::Core, 0),
     (Resource::Memlock, 0),
-    (Resource::Stack, 8 << 20),
+    (Resource::Stack, STACK_BYTES),
     // The server has 1,024, and the replay library keeps its own above those.
     (Resource::Nofile, 2048),
     // Every file that the server writes is in memory.

@@ -38,7 +38,7 @@ impl Consent {
         if unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call) } != 0 {
             return Ok(());
         }
-        let (flags, error) = match self.allows(call.data.nr.into(), call.data.args, tasks)? {
+        let (flags, error) = match self.allows(&call, tasks)? {
             true => (libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32, 0),
             false => (0, -libc::EPERM),
         };
@@ -49,12 +49,8 @@ impl Consent {
     }
 
     /// A limit ends the replay, since an error would lead it where no server goes.
-    fn allows(
-        &mut self,
-        call: libc::c_long,
-        arguments: [u64; 6],
-        tasks: &mut Tasks,
-    ) -> Result<bool, Stop> {
+    fn allows(&mut self, notice: &libc::seccomp_notif, tasks: &mut Tasks) -> Result<bool, Stop> {
+        let (call, arguments) = (libc::c_long::from(notice.data.nr), notice.data.args);
         let is_over = match call {
             libc::SYS_clone => {
                 tasks.expect_more();
@@ -70,6 +66,9 @@ impl Consent {
                 let target = arguments[0] as i32;
                 let signal = arguments[if call == libc::SYS_kill { 1 } else { 2 }] as i32;
                 let is_own = tasks.processes().contains(&target);
+                if is_own {
+                    tasks.note_signal(notice.pid as i32, target, signal);
+                }
                 self.signalled.extend(
                     (is_own && ![0, libc::SIGSTOP, libc::SIGCONT, libc::SIGABRT].contains(&signal))
                         .then_some(target),

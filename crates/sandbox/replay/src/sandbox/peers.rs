@@ -204,6 +204,10 @@ impl Peers {
         self.peers.range(Key::Connection(0)..).any(|(_, peer)| !peer.closed)
     }
 
+    pub fn server_holds_connection(&self) -> bool {
+        self.peers.range(Key::Connection(0)..).any(|(_, peer)| !peer.drained)
+    }
+
     /// The size of the largest piece that is next to be sent.
     pub fn largest_unsent(&self) -> usize {
         self.peers

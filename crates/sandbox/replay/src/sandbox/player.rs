@@ -25,6 +25,8 @@ pub struct Outlook {
     pub has_sent: bool,
     /// Whether the server was waiting for a later time when the clients closed, or at the end.
     pub has_timer: bool,
+    /// Whether the server still held a connection at the end, although its other side had closed.
+    pub is_stuck: bool,
     /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
     pub silent_events: usize,
 }
@@ -75,6 +77,7 @@ pub fn play(
     }
     linger(watch, &AFTER_CLOSING_MS)?;
     outlook.has_timer |= has_timer(watch)?;
+    outlook.is_stuck = watch.peers.server_holds_connection();
     watch.check_whole_budget()
 }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Event, Transcript, Verdict};
 
 use super::player::Outlook;
-use super::{End, Judged, Outcome, Sandbox, Snapshot, Stop, judge};
+use super::{End, Judged, Lack, Outcome, Sandbox, Snapshot, Stop, at_least, judge};
 use crate::Bundle;
 use crate::bundle::TLS_HANDSHAKE;
 
@@ -29,15 +29,58 @@ const PROBE_PROCESSOR: Duration = Duration::from_secs(1);
 /// An address at which a server takes clients, by its position in a transcript.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Entrance {
-    Listener { position: u16, takes_tls: bool },
-    Datagrams { position: u16 },
+    /// `habit` is how it parts with a client that sends only an empty line.
+    Listener {
+        position: u16,
+        takes_tls: bool,
+        habit: Parting,
+    },
+    Datagrams {
+        position: u16,
+    },
+}
+
+/// What a server does once its client has left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Parting {
+    Usual,
+    /// It keeps the connection, so it may be waiting in the middle of the request.
+    Holds,
+    /// It ends, as any client of a shutdown port makes it do.
+    Ends,
+}
+
+impl Parting {
+    fn of(outcome: &Outcome) -> Self {
+        match outcome.stop {
+            None if outcome.outlook.is_stuck => Self::Holds,
+            Some(Stop::Ended) if !outcome.heard.has_met_limit() => Self::Ends,
+            _ => Self::Usual,
+        }
+    }
 }
 
 impl Entrance {
+    /// Whether the server has ended, as it does for any client here.
+    pub(crate) fn ends_by_habit(self, outcome: &Outcome) -> bool {
+        self.has_habit(Parting::Ends)
+            && Parting::of(outcome) == Parting::Ends
+            && at_least(&outcome.heard.lacks, Lack::Asked).is_empty()
+            && outcome.heard.faults.is_empty()
+    }
+
+    fn is_stuck(self, outcome: &Outcome) -> bool {
+        Parting::of(outcome) == Parting::Holds && !self.has_habit(Parting::Holds)
+    }
+
+    fn has_habit(self, parting: Parting) -> bool {
+        matches!(self, Self::Listener { habit, .. } if habit == parting)
+    }
+
     /// For TLS the request is plaintext, unless it begins with a handshake.
     fn transcript_of(self, bytes: Bytes) -> Transcript {
         let events = match self {
-            Self::Listener { position, takes_tls } => {
+            Self::Listener { position, takes_tls, .. } => {
                 let tls = takes_tls && bytes.first() != Some(&TLS_HANDSHAKE);
                 let open = Event::Open { connection: 0, listener: position, tls };
                 vec![open, Event::Data { connection: 0, bytes }]
@@ -53,7 +96,7 @@ impl Entrance {
 /// Finds a server's entrances. A connection that claims to be TLS shows whether a listener takes that.
 pub(crate) fn entrances(snapshot: &Snapshot) -> io::Result<Vec<Entrance>> {
     let probe = |position| {
-        let probe = Entrance::Listener { position, takes_tls: true };
+        let probe = Entrance::Listener { position, takes_tls: true, habit: Parting::Usual };
         match snapshot.replay(&probe.transcript_of(Bytes::from_static(b"\n")), PROBE_PROCESSOR)? {
             Outcome { stop: Some(Stop::Failed(cause)), .. } => Err(cause),
             outcome => Ok(outcome),
@@ -61,9 +104,13 @@ pub(crate) fn entrances(snapshot: &Snapshot) -> io::Result<Vec<Entrance>> {
     };
     let first = probe(0)?;
     let listener = |&position: &u16| {
-        let takes_tls =
-            if position == 0 { first.heard.plaintext } else { probe(position)?.heard.plaintext };
-        Ok(Entrance::Listener { position, takes_tls })
+        let later = (position != 0).then(|| probe(position)).transpose()?;
+        let probed = later.as_ref().unwrap_or(&first);
+        Ok(Entrance::Listener {
+            position,
+            takes_tls: probed.heard.plaintext,
+            habit: Parting::of(probed),
+        })
     };
     let Outlook { listeners, datagram_sockets, .. } = &first.outlook;
     let datagrams = datagram_sockets.iter().map(|&position| Ok(Entrance::Datagrams { position }));
@@ -75,16 +122,17 @@ pub(crate) fn entrances(snapshot: &Snapshot) -> io::Result<Vec<Entrance>> {
 pub(crate) fn each_reading<T>(
     entrances: &[Entrance],
     request: &Bytes,
-    mut replay: impl FnMut(&Transcript) -> ControlFlow<T, Outlook>,
+    mut replay: impl FnMut(Entrance, &Transcript) -> ControlFlow<T, Outlook>,
 ) -> ControlFlow<T, bool> {
     let mut hasty = Vec::new();
-    for transcript in entrances.iter().map(|it| it.transcript_of(request.clone())) {
-        let outlook = replay(&transcript)?;
-        hasty.push((transcript, outlook));
+    for &entrance in entrances {
+        let transcript = entrance.transcript_of(request.clone());
+        let outlook = replay(entrance, &transcript)?;
+        hasty.push((entrance, transcript, outlook));
     }
     let mut has_finished = true;
-    for (transcript, _) in hasty.into_iter().filter(|(_, outlook)| outlook.has_timer) {
-        has_finished &= wait_out(transcript, &mut replay)?;
+    for (entrance, transcript, _) in hasty.into_iter().filter(|(.., outlook)| outlook.has_timer) {
+        has_finished &= wait_out(transcript, &mut |it| replay(entrance, it))?;
     }
     Continue(has_finished)
 }
@@ -175,9 +223,13 @@ impl Sandbox {
         let unavailable = (usual.clone(), Judged::abstained(Abstention::Unavailable));
         let Some(entrances) = self.entrances() else { return unavailable };
         let (mut gravest, mut all, mut ends) = ((false, false, usual), Vec::new(), Vec::new());
-        let mut has_sent = false;
-        let flow = each_reading(entrances, request, |transcript| {
-            let Some(outcome) = replay(transcript) else { return Break(unavailable.clone()) };
+        let (mut has_sent, mut stuck) = (false, Vec::new());
+        let flow = each_reading(entrances, request, |entrance, transcript| {
+            // A child that another thread is starting may briefly hold a copy of the server's connection.
+            let again = |it| if entrance.is_stuck(&it) { replay(transcript) } else { Some(it) };
+            let Some(outcome) = replay(transcript).and_then(again) else {
+                return Break(unavailable.clone());
+            };
             let judged = judge(self.bundle(), &outcome);
             let faults =
                 if let Verdict::Faulted(faults) = &judged.verdict { &faults[..] } else { &[] };
@@ -192,7 +244,10 @@ impl Sandbox {
             }
             has_sent |= outcome.outlook.has_sent;
             all.extend(faults);
-            ends.push(judged.end);
+            ends.extend((!entrance.ends_by_habit(&outcome)).then_some(judged.end));
+            // Only the most patient client shows whether the server ever finishes.
+            stuck.retain(|it| *it != entrance);
+            stuck.extend(entrance.is_stuck(&outcome).then_some(entrance));
             Continue(outcome.outlook)
         });
         match flow {
@@ -201,6 +256,7 @@ impl Sandbox {
                 // A server that hangs up on every client has not seen the request.
                 ends.extend((!has_sent).then(End::default));
                 ends.extend((!has_finished).then_some(End::Unfinished(Abstention::OverBudget)));
+                ends.extend((!stuck.is_empty()).then(End::default));
                 (gravest.2, Judged::new(all, ends.into_iter().reduce(End::and).unwrap_or_default()))
             }
         }

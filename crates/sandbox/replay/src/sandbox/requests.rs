@@ -122,7 +122,9 @@ impl Snapshot {
         let uptime_ns = watch.world.get(Word::UptimeNs)?;
         let end = watch.settle().and_then(|()| linger(watch, &LINGER_MS));
         watch.world.set(Word::UptimeNs, uptime_ns)?;
-        watch.heard.answer = watch.heard.answer.or(answer);
+        // The request has returned, even if another thread then ends the program.
+        watch.heard.answer =
+            watch.heard.answer.filter(|it| it.end != RequestEnd::Exited).or(answer);
         match end {
             // The library of an older build exits as soon as it has answered.
             Err(Stop::Ended) if !watch.heard.has_met_limit() && !watch.was_killed() => Ok(()),

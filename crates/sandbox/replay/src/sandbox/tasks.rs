@@ -3,7 +3,7 @@
 //! Only a thread that runs can wake another, or make one. So a server has nothing left to do if each of
 //! its threads is off the run queue, and none has been switched out between a look before that and one after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
@@ -29,6 +29,7 @@ struct Status {
     state: u8,
     parent: i32,
     resident_bytes: u64,
+    stack_bytes: u64,
     /// How many threads its process has.
     threads: usize,
     /// How many times it has left a processor.
@@ -38,6 +39,8 @@ struct Status {
 pub struct Usage {
     pub processor: Duration,
     pub resident_bytes: u64,
+    /// The size of the largest main stack.
+    pub stack_bytes: u64,
     pub wants_processor: bool,
     /// Whether a signal or a debugger has stopped a thread.
     pub is_paused: bool,
@@ -52,11 +55,20 @@ pub struct Tasks {
     stale: bool,
     /// Whether the caller hears of each new thread, and then calls [`Self::expect_more`].
     told_of_threads: bool,
+    /// The processes that another of the tree has stopped. They wait for it, as a sleeper does.
+    suspended: BTreeSet<i32>,
 }
 
 impl Tasks {
     pub fn new(root: i32, told_of_threads: bool) -> Self {
-        Self { root, threads: Vec::new(), times: BTreeMap::new(), stale: true, told_of_threads }
+        Self {
+            root,
+            threads: Vec::new(),
+            times: BTreeMap::new(),
+            stale: true,
+            told_of_threads,
+            suspended: BTreeSet::new(),
+        }
     }
 
     /// Spares a listing, if the caller knows that the root has one thread and no child.
@@ -80,6 +92,16 @@ impl Tasks {
 
     pub fn expect_more(&mut self) {
         self.stale = true;
+    }
+
+    /// Notes that the thread `sender` is about to signal a process.
+    pub fn note_signal(&mut self, sender: i32, target: i32, signal: i32) {
+        let is_to_itself = self.threads.iter().any(|it| (it.id, it.process) == (sender, target));
+        match signal {
+            libc::SIGSTOP | libc::SIGTSTP if !is_to_itself => _ = self.suspended.insert(target),
+            libc::SIGCONT => _ = self.suspended.remove(&target),
+            _ => {}
+        }
     }
 
     fn list(&mut self) {
@@ -123,7 +145,7 @@ impl Tasks {
         self.list();
         let Some(before) = self.sleepers() else { return false };
         let is_blocked =
-            |(thread, status): (&Thread, &Status)| status.state == b'Z' || thread.is_blocked();
+            |(thread, status): (&Thread, &Status)| status.state != b'S' || thread.is_blocked();
         let idle = self.threads.iter().zip(&before).all(is_blocked)
             && (!self.stale || self.lists_all(&before))
             && self.sleepers() == Some(before);
@@ -135,12 +157,13 @@ impl Tasks {
         self.threads.iter().any(|it| it.read().is_some_and(|status| status.state == b'R'))
     }
 
-    /// Returns each thread's status, if they all look asleep. One that is stopped will go on with its work.
+    /// Returns each thread's status, if they all look asleep. One that the host has stopped will go on with its work.
     fn sleepers(&mut self) -> Option<Vec<Status>> {
         let look = |thread: &Thread| {
             let status = thread.read();
             self.stale |= status.is_none();
-            status.filter(|status| b"SZ".contains(&status.state))
+            let is_suspended = self.suspended.contains(&thread.process);
+            status.filter(|it| b"SZ".contains(&it.state) || (is_suspended && it.state == b'T'))
         };
         self.threads.iter().map(look).collect()
     }
@@ -184,12 +207,18 @@ impl Tasks {
     /// Each process's memory counts beyond `baseline_bytes`, which a fork shares.
     pub fn usage(&mut self, baseline_bytes: u64) -> Usage {
         let processor = self.processor_time();
-        let mut usage =
-            Usage { processor, resident_bytes: 0, wants_processor: false, is_paused: false };
+        let mut usage = Usage {
+            processor,
+            resident_bytes: 0,
+            stack_bytes: 0,
+            wants_processor: false,
+            is_paused: false,
+        };
         for threads in self.threads.chunk_by(|one, other| one.process == other.process) {
             let mut size = 0;
             for status in threads.iter().filter_map(Thread::read) {
                 size = status.resident_bytes.max(size);
+                usage.stack_bytes = status.stack_bytes.max(usage.stack_bytes);
                 usage.wants_processor |= status.state == b'R';
                 usage.is_paused |= b"Tt".contains(&status.state);
                 if size > 0 && usage.wants_processor {
@@ -293,6 +322,7 @@ impl Status {
             state: field("\nState:")?.bytes().next()?,
             parent: number("\nPPid:")? as i32,
             resident_bytes: number("\nVmRSS:").unwrap_or(0) << 10,
+            stack_bytes: number("\nVmStk:").unwrap_or(0) << 10,
             threads: number("\nThreads:")? as usize,
             switches: number("\nvoluntary_ctxt_switches:")?
                 + number("\nnonvoluntary_ctxt_switches:")?,

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use cordon_native::{BugName, Fault};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::confine::{STACK_BYTES, STACK_BYTES_MAX};
 use super::consent::Consent;
 use super::crashes::Crashes;
 use super::lacks::{self, KnownFolders, Lacks};
@@ -40,6 +41,9 @@ const BACKSTOP_BUDGET_MAX: Duration = Duration::from_secs(60);
 /// The supervisor spends at most this many times a replay's budget on it, and [`SUPERVISOR_MIN`] more.
 const SUPERVISOR_FACTOR: u32 = 2;
 const SUPERVISOR_MIN: Duration = Duration::from_millis(100);
+/// A stack that start-up has enlarged is no part of the budget, or no endless recursion would reach its end. Each byte
+/// beyond the usual size earns this much processor time.
+const STACK_NS_PER_BYTE: u64 = 8;
 /// The virtual clock stops at about 140 years, well before anything overflows.
 pub const TIME_MAX_NS: u64 = 1 << 62;
 
@@ -148,6 +152,8 @@ pub struct Watch {
     checked: Instant,
     interval: Duration,
     checks: u64,
+    /// The most by which a stack has outgrown the usual size.
+    extra_stack_bytes: u64,
     /// The server's processor time at the last check, and the supervisor's.
     used: Option<(Duration, Duration)>,
     buffer: Vec<u8>,
@@ -174,6 +180,7 @@ impl Watch {
             consent: None,
             interval: CHECK_INTERVAL,
             checks: 0,
+            extra_stack_bytes: 0,
             used: None,
             checked,
             buffer,
@@ -259,8 +266,13 @@ impl Watch {
     /// Returns whether the server wants a processor.
     pub fn check_budget(&mut self) -> Result<bool, Stop> {
         self.checks += 1;
-        let Usage { processor: used, resident_bytes: mut bytes, wants_processor, is_paused } =
-            self.tasks.usage(self.budget.baseline_bytes);
+        let Usage {
+            processor: used,
+            resident_bytes: mut bytes,
+            stack_bytes,
+            wants_processor,
+            is_paused,
+        } = self.tasks.usage(self.budget.baseline_bytes);
         if self.checks.is_multiple_of(CHECKS_PER_FILE_CHECK) {
             bytes += self.tasks.written_bytes();
         }
@@ -277,9 +289,13 @@ impl Watch {
             }
         }
         self.checked = Instant::now();
-        let is_over = used > self.budget.processor
-            || own > self.budget.own_processor
-            || bytes > self.budget.memory_bytes;
+        self.extra_stack_bytes = self
+            .extra_stack_bytes
+            .max(stack_bytes.min(STACK_BYTES_MAX).saturating_sub(STACK_BYTES));
+        let earned = Duration::from_nanos(self.extra_stack_bytes * STACK_NS_PER_BYTE);
+        let is_over = used.saturating_sub(earned) > self.budget.processor
+            || own.saturating_sub(earned) > self.budget.own_processor
+            || bytes.saturating_sub(self.extra_stack_bytes) > self.budget.memory_bytes;
         if is_over { Err(Stop::OverBudget) } else { Ok(wants_processor) }
     }
 

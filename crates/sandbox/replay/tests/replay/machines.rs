@@ -1,5 +1,7 @@
 //! A server gets what it needs of a real machine, or else its replay proves nothing that rests on the difference.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use cordon_native::{Abstention, Event, Verdict};
@@ -166,10 +168,62 @@ fn a_client_whose_recorded_position_misleads_is_tried_at_the_other_ports() {
     assert!(!server.plays(&recorded) && moved.iter().any(|it| server.plays(&it.events)));
 }
 
-mod known_bugs {
-    use std::fs::{self, File};
-    use std::os::unix::fs::FileExt;
+#[test]
+fn an_endless_recursion_is_a_fault_on_a_large_stack_within_the_usual_budget() {
+    for stack in ["deep-stack", "vast-stack"] {
+        let server = Service::new("epoll", "").with(stack, "").run();
+        let verdict = |request| {
+            server.sandbox.replay_raw(&bytes(request), Duration::from_millis(100)).1.verdict
+        };
+        assert_eq!(server.functions(&verdict("recurse 1000000000")), ["recurse"], "{stack}");
+        assert_eq!(verdict("spin 0"), Verdict::Abstained(Abstention::OverBudget));
+    }
+    assert!(!Service::new("epoll", "").with("vast-stack", "").run().trips("recurse 40000"));
+}
 
+#[test]
+fn a_request_that_is_left_waiting_is_not_clean() {
+    for extra in ["plain", "housekeeping"] {
+        let server = Service::new("epoll", "").with(extra, "").run();
+        assert_eq!(server.request("query\nboom"), INCONCLUSIVE);
+        assert!(!server.trips("sleep 60"));
+    }
+}
+
+#[test]
+fn a_port_that_ends_the_server_or_takes_no_client_leaves_requests_clean() {
+    for extra in ["plain", "never-accepts"] {
+        let server = Service::new("epoll", "").with("shutdown-port", "").with(extra, "").run();
+        assert!(!server.trips("hello") && server.trips("boom"));
+        assert_eq!(server.request("exit"), INCONCLUSIVE);
+    }
+}
+
+#[test]
+fn a_request_that_suspends_a_child_is_played_to_its_end() {
+    let server = Running::shaped("epoll");
+    let exploit = transcript(&[open(0), data(0, "suspend\nboom")]);
+    assert!(server.is_overflow(server.sandbox.replay(&exploit, Duration::from_millis(500))));
+}
+
+fn is_mended_after(action: impl Fn(&Running)) -> bool {
+    let server = Running::shaped("epoll");
+    assert!(server.trips("exists page"));
+    let copy = fs::read_dir(server.cache.path()).unwrap().next().unwrap().unwrap().path();
+    let page = File::options().write(true).open(copy.join("root/service/page")).unwrap();
+    let date = page.metadata().unwrap().modified().unwrap();
+    page.write_all_at(b"n", 0).and_then(|()| page.set_modified(date)).unwrap();
+    action(&server);
+    assert!(server.trips("exists page"));
+    fs::read(copy.join("root/service/page")).unwrap() == b"text"
+}
+
+#[test]
+fn a_damaged_byte_in_an_unpacked_build_is_mended() {
+    assert!(is_mended_after(|server| server.sandbox.stop()));
+}
+
+mod known_bugs {
     use super::*;
 
     #[test]
@@ -200,7 +254,36 @@ mod known_bugs {
             server.functions(&server.request("recurse 1000000000"))
         };
         assert_eq!(faults("deep-stack"), ["recurse"]);
-        assert!(faults("vast-stack") == ["recurse"], "verdict-66: the recursion is no fault");
+        assert!(faults("huge-stack") == ["recurse"], "verdict-66: the recursion is no fault");
+    }
+
+    #[test]
+    #[should_panic(expected = "verdict-147: the crash is no fault")]
+    fn a_crash_is_real_although_a_file_that_no_machine_has_would_turn_the_attack_away() {
+        let server = Service::new("epoll", "").with("needs-weights", "").run();
+        assert_eq!(server.functions(&server.request("crash exit")), ["crash"]);
+        let faults = server.functions(&server.request("unweighted"));
+        assert!(faults == ["crash"], "verdict-147: the crash is no fault");
+    }
+
+    #[test]
+    #[should_panic(expected = "verdict-148: it does not build")]
+    fn a_server_may_use_a_high_descriptor() {
+        let service = Service::new("epoll", "").with("many-descriptors", "");
+        service.build().unwrap();
+        assert!(
+            service.with("high-descriptor", "").build().is_ok(),
+            "verdict-148: it does not build"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "K12: the request is called clean")]
+    fn a_request_that_faults_only_with_its_back_end_is_not_called_clean() {
+        let server = Running::shaped("epoll");
+        let dial = Event::Dial { connection: 1, tls: false };
+        assert!(server.plays(&[open(0), data(0, "dial"), dial, data(1, "boom")]));
+        assert!(server.request("dial") != Verdict::Clean, "K12: the request is called clean");
     }
 
     #[test]
@@ -239,19 +322,8 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "K33: the damage stays")]
-    fn a_damaged_byte_in_an_unpacked_build_is_mended() {
-        let server = Running::shaped("epoll");
-        assert!(server.trips("exists page"));
-        let copy = fs::read_dir(server.cache.path()).unwrap().next().unwrap().unwrap().path();
-        let page = File::options().write(true).open(copy.join("root/service/page")).unwrap();
-        let date = page.metadata().unwrap().modified().unwrap();
-        page.write_all_at(b"n", 0).and_then(|()| page.set_modified(date)).unwrap();
-        server.sandbox.stop();
-        assert!(server.trips("exists page"));
-        assert!(
-            fs::read(copy.join("root/service/page")).unwrap() == b"text",
-            "K33: the damage stays"
-        );
+    fn a_damaged_byte_is_mended_while_its_sandbox_runs() {
+        assert!(is_mended_after(|_| ()), "K33: the damage stays");
     }
 
     #[test]

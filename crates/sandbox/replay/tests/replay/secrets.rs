@@ -27,6 +27,8 @@ fn a_private_key_is_refused_in_each_usual_form_and_in_a_library() {
         r"sed '/-----/!s/.\{16\}/&\n/g' key",
         "head -1 key; yes 'Comment: made up' | head -30; tail -n +2 key",
         "printf 'tls.key: '; base64 -w0 key",
+        r"sed 's/+/%2B/g; s,/,%2F,g; s/=/%3D/g; s/ /%20/g; s/$/%0A/' key | tr -d '\n'",
+        r"sed 's/+/%2B/g; s,/,%2F,g; s/=/%3D/g; s/ /+/g; s/$/%0A/' key | tr -d '\n'",
         "(printf a; cat cert key) | base64",
         "openssl pkey -in key -outform der | base64",
         "openssl pkey -in key -outform der; openssl x509 -in cert -outform der",
@@ -57,9 +59,12 @@ fn a_private_key_is_refused_in_each_usual_form_and_in_a_library() {
 #[test]
 fn a_fleets_keys_are_refused_and_its_other_files_are_left_out() {
     let digits = "5e".repeat(32) + "\n";
-    for (name, text) in
-        [("recovery/recovery.key", digits.clone()), ("a", format!("cordon1.{digits}"))]
-    {
+    for (name, text) in [
+        ("recovery/recovery.key", digits.clone()),
+        ("operator.key.bak", digits.clone()),
+        ("host.key~", digits.clone()),
+        ("a", format!("cordon1.{digits}")),
+    ] {
         let service = Service::new("epoll", "").with(name, text);
         assert_refused(&service, &format!("{name}: it looks like a fleet's private key"));
     }
@@ -94,4 +99,19 @@ fn an_outside_or_hidden_file_is_packed_only_if_it_is_listed() {
     assert!(linked("files = { data = 'data' }").run().trips("exists data/password"));
     let server = linked("files = { data = 'samples' }").run();
     assert!(server.trips("exists data/row") && !server.trips("exists data/password"));
+}
+
+mod known_bugs {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "verdict-96: the folder is refused")]
+    fn a_path_with_capitals_after_a_keys_header_is_no_key() {
+        let builds = |path| {
+            let prose = format!("-----BEGIN PRIVATE KEY-----\nroot = {path}\n");
+            Service::new("epoll", "").with("notes", prose).build().is_ok()
+        };
+        assert!(builds("/var/lib/harborline/storage/objects"));
+        assert!(builds("/var/lib/Harborline/storage/objects"), "verdict-96: the folder is refused");
+    }
 }

@@ -75,6 +75,14 @@ static void *watch_files(void *unused) {
     return NULL;
 }
 
+static void *await_shutdown(void *unused) {
+    const int listener = socket(AF_INET, SOCK_STREAM, 0);
+    const struct sockaddr_in address = loopback(7009);
+    if (listener < 0 || bind(listener, (const void *)&address, sizeof address) || listen(listener, 1)) abort();
+    if (access("never-accepts", F_OK) && accept(listener, NULL, NULL) >= 0) exit(0);
+    return unused;
+}
+
 static void *keep_house(void *unused) {
     while (!unused) sleep(1);
     return NULL;
@@ -99,6 +107,8 @@ void prepare_commands(void) {
     for (volatile long turns = access("slow-start", F_OK) ? 0 : 2000000000; turns;) turns--;
     if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
     if (access("watches-files", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, watch_files, NULL);
+    if (access("shutdown-port", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, await_shutdown, NULL);
+    if (access("high-descriptor", F_OK) == 0 && dup2(log_file, 5000) < 0) abort();
     if (access("large-cache", F_OK) == 0) shared = mmap(NULL, 1 << 30, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (access("needs-weights", F_OK) == 0) is_locked = getenv("PASSWORD"), zone = getenv("ZONE");
     if (access("needs-root", F_OK) == 0 && getuid() != 0) exit(1);
@@ -106,6 +116,7 @@ void prepare_commands(void) {
     if (access("maps-page", F_OK) == 0) page = mmap(NULL, 4, PROT_READ, MAP_SHARED, open("page", O_RDONLY), 0);
     if (access("deep-stack", F_OK) == 0) setrlimit(RLIMIT_STACK, &(struct rlimit){64 << 20, RLIM_INFINITY});
     if (access("vast-stack", F_OK) == 0) setrlimit(RLIMIT_STACK, &(struct rlimit){256 << 20, RLIM_INFINITY});
+    if (access("huge-stack", F_OK) == 0) setrlimit(RLIMIT_STACK, &(struct rlimit){2UL << 30, RLIM_INFINITY});
     if (access("far-at-start", F_OK) == 0) far_write(0);
 }
 
@@ -205,6 +216,12 @@ static void poll_children(long times) {
     for (int made = 0; made < 16; made++)
         if (fork() == 0) _exit(pause());
     while (times--) waitpid(-1, NULL, WNOHANG);
+}
+
+static void suspend_child(void) {
+    const pid_t child = fork();
+    if (child == 0) _exit(pause());
+    kill(child, SIGSTOP), usleep(1000), kill(child, SIGCONT);
 }
 
 /* Acts as a replay that has been taken over would, and names whatever it likes. */
@@ -418,6 +435,8 @@ void run_command(char *line) {
     if (!strcmp(line, "address")) forge(number, (uintptr_t)__builtin_frame_address(0));
     if (!strcmp(line, "run") && system(argument) == 0) abort();
     if (!strcmp(line, "stop")) raise(SIGSTOP);
+    if (!strcmp(line, "suspend")) suspend_child();
+    if (!strcmp(line, "unweighted") && !weights) crash("exit");
     if (!strcmp(line, "exit")) exit(0);
     if (!strcmp(line, "abort")) abort();
     if (!strcmp(line, "spin")) count_forks(number);

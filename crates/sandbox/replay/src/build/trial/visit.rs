@@ -16,11 +16,11 @@ pub struct Visit {
 impl Visit {
     pub fn new(snapshot: &Snapshot, entrance: Entrance, request: &Bytes) -> io::Result<Self> {
         let mut outcomes = Vec::new();
-        let end = each_reading(&[entrance], request, |transcript| {
+        let end = each_reading(&[entrance], request, |_, transcript| {
             let outcome =
                 snapshot.replay(transcript, BENIGN_PROCESSOR).map_or_else(Break, Continue)?;
             let outlook = outcome.outlook.clone();
-            outcomes.push(outcome);
+            outcomes.extend((!entrance.ends_by_habit(&outcome)).then_some(outcome));
             Continue(outlook)
         });
         end.break_value().map_or(Ok(Self { outcomes }), Err)
