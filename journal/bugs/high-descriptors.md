@@ -4,7 +4,7 @@ Ids: verdict-148. Open.
 
 **Found by** following the leads of an independent attack on the sandbox.
 
-**How it showed.** Start-up raised its limit and called `dup2(log, 5000)`. That failed in the sandbox, and the server gave up.
+**How it showed.** Start-up raised its limit and called `dup2(2, 5000)`. That failed in the sandbox, and the server gave up.
 
 **Cause.** The numbers from 1,024 on are [the replay library's](descriptors-beyond-the-limit.md).
 

@@ -55,7 +55,7 @@ long record_change(const char *path, enum change_kind kind, int descriptor, mode
 long reopen(long descriptor, int flags) {
     char path[64];
     const int kept = O_ACCMODE | O_APPEND | O_NONBLOCK | O_CLOEXEC;
-    return RAW(openat, AT_FDCWD, numbered(path, "/proc/self/fd/", descriptor), flags & kept);
+    return RAW(openat, AT_FDCWD, numbered(path, "/proc/thread-self/fd/", descriptor), flags & kept);
 }
 
 static void copy_contents(long from, long to) {

@@ -55,8 +55,8 @@ static void survey(int number) {
     char target[32] = {0};
     struct stat status;
     if (RAW(fstat, number, &status) < 0) return;
-    RAW(readlinkat, AT_FDCWD, numbered(path, "/proc/self/fd/", number), target, sizeof target - 1);
-    const char *info = read_text(numbered(path, "/proc/self/fdinfo/", number));
+    RAW(readlinkat, AT_FDCWD, numbered(path, "/proc/thread-self/fd/", number), target, sizeof target - 1);
+    const char *info = read_text(numbered(path, "/proc/thread-self/fdinfo/", number));
     struct descriptor *it = &descriptors[descriptor_count++];
     *it = (struct descriptor){.number = number, .flags = (int)field(info, "flags:", 8), .object = status.st_ino};
     if (S_ISSOCK(status.st_mode)) {
@@ -84,7 +84,7 @@ static int numbers[DESCRIPTORS_MAX];
 
 int keep_memory_file(uint64_t inode) {
     struct stat status = {0};
-    for (size_t at = list_numbers("/proc/self/fd", numbers, DESCRIPTORS_MAX); at--;)
+    for (size_t at = list_numbers("/proc/thread-self/fd", numbers, DESCRIPTORS_MAX); at--;)
         if (RAW(fstat, numbers[at], &status) == 0 && S_ISREG(status.st_mode) && !status.st_nlink && status.st_ino == inode)
             return hide(reopen(numbers[at], O_RDWR));
     return -1;
@@ -110,7 +110,7 @@ void move_descriptors(const struct stat *packed, int file) {
 }
 
 void survey_descriptors(int rules) {
-    const size_t count = list_numbers("/proc/self/fd", numbers, DESCRIPTORS_MAX);
+    const size_t count = list_numbers("/proc/thread-self/fd", numbers, DESCRIPTORS_MAX);
     for (size_t at = 0; at < count; at++)
         if (numbers[at] != rules && numbers[at] != channel) survey(numbers[at]);
 }

@@ -83,7 +83,7 @@ static void make_file_for(uint64_t inode) {
 }
 
 void make_shared_memory_private(void) {
-    for (const char *line = read_text("/proc/self/maps"); *line; line = strchr(line, '\n') + 1) {
+    for (const char *line = read_text("/proc/thread-self/maps"); *line; line = strchr(line, '\n') + 1) {
         uint64_t start, end, offset, device, inode;
         next_field(&line, "", 16, &start);
         next_field(&line, "-", 16, &end);
@@ -123,7 +123,8 @@ void share_memory_again(void) {
 
 /* The library does not see a mapping being removed, so it asks the kernel whether a packed file is still there. */
 static bool is_still_mapped(const struct mapping *view) {
-    char path[64] = "/proc/self/map_files/", target[PATH_BYTES] = "";
+    char path[80], target[PATH_BYTES] = "";
+    strcat(numbered(path, "/proc/", RAW(gettid)), "/map_files/");
     char *end = write_number(path + strlen(path), (uint64_t)view->start, 16);
     *end = '-';
     write_number(end + 1, (uint64_t)view->start + view->size, 16);

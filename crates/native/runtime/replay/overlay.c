@@ -73,7 +73,7 @@ static const char *packed(const char *path, char real[PATH_BYTES]) {
     const bool in_device = strncmp(path, "/dev/null", 9) == 0 || strncmp(path, "/dev/zero", 9) == 0;
     if (in_device && (!path[9] || path[9] == '/')) return path;
     /* The C library finds the main thread's stack in here. */
-    if (strcmp(path, "/proc/self/maps") == 0) return path;
+    if (strcmp(path, "/proc/self/maps") == 0) return "/proc/thread-self/maps";
     if (strcmp(path, "/proc/self/exe") == 0) path = settings.program;
     if (lists_descriptors(path)) path = "/.cordon/empty";
     if (strcmp(path, "/dev/random") == 0) path = "/dev/urandom";

@@ -1,4 +1,5 @@
-/* Reads the kernel's description of this process. */
+/* Reads the kernel's description of this process. `/proc/self` has no descriptors or mappings once the main thread has
+ * ended, so callers use `/proc/thread-self`. */
 #include "replay.h"
 
 #include <dirent.h>

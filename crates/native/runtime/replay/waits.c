@@ -62,7 +62,7 @@ static void note_epoll_wait(long set) {
     uint64_t target;
     if (replaying || serves_requests) return;
     while (__atomic_test_and_set(&reading, __ATOMIC_ACQUIRE)) RAW(sched_yield);
-    const char *info = read_text(numbered(path, "/proc/self/fdinfo/", set));
+    const char *info = read_text(numbered(path, "/proc/thread-self/fdinfo/", set));
     while (next_field(&info, "tfd:", 10, &target)) note_wait_for((long)target);
     __atomic_clear(&reading, __ATOMIC_RELEASE);
 }

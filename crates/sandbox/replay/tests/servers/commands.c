@@ -108,7 +108,7 @@ void prepare_commands(void) {
     if (access("housekeeping", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, keep_house, NULL);
     if (access("watches-files", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, watch_files, NULL);
     if (access("shutdown-port", F_OK) == 0) pthread_create(&(pthread_t){0}, NULL, await_shutdown, NULL);
-    if (access("high-descriptor", F_OK) == 0 && dup2(log_file, 5000) < 0) abort();
+    if (access("high-descriptor", F_OK) == 0 && dup2(STDERR_FILENO, 5000) < 0) abort();
     if (access("large-cache", F_OK) == 0) shared = mmap(NULL, 1 << 30, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (access("needs-weights", F_OK) == 0) is_locked = getenv("PASSWORD"), zone = getenv("ZONE");
     if (access("needs-root", F_OK) == 0 && getuid() != 0) exit(1);
