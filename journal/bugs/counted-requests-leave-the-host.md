@@ -1,6 +1,6 @@
 # Requests that a fault needs only for their number leave the host
 
-Ids: verdict-90. Open.
+Ids: verdict-90. Fixed.
 
 **Found by** an independent attack on the fixes to recordings and builds.
 
@@ -8,6 +8,6 @@ Ids: verdict-90. Open.
 
 **Cause.** Dropping any client shifts the numbers, and reads are overwritten only if over 64 differ.
 
-**Fix.** None was tried. Stand-ins would have to keep each reply's number, so they must be made word by word.
+**Fix.** The minimiser's last step overwrites every word that the fault does not need, in every read that stays. Equal words get equal stand-ins, so a reply still matches its query. If time runs out in that step, nothing is reported. [The decision](../decisions/minimiser.md) has the cost.
 
-**Test.** [`numbered_queries.py`](../../testing/known-bugs/cases/recordings/numbered_queries.py), an expected failure. It depends on real time, so it does not gate CI.
+**Tests.** `requests_that_are_needed_only_for_their_number_are_overwritten` in `cordon-replay`, and [`numbered_queries.py`](../../testing/known-bugs/cases/recordings/numbered_queries.py), which depends on real time and so does not gate CI.

@@ -13,8 +13,14 @@ Among n reads, only a replay that lacks just one can show that this one is neede
 | Overwrite every byte that the fault does not need | Reasoned. It takes replays for each needed byte, and leaves evidence that an operator cannot recognise |
 | **Overwrite reads in groups if there are over 64 different ones, and try each that remains** | Chosen. It sent out none of the 1,500. Padding is needed only for its size, so one replay clears all of it |
 
-A stand-in has its read's length. It keeps the words at either end that a needed read has too, and a serial number between them, so a flood of commands with different keys still fills its table.
+A stand-in has its read's length. Text is overwritten word by word. Any other stand-in keeps the words at either end that a neighbouring read has too, and a serial number between them, so a flood of commands with different keys still fills its table.
+
+## Inside a needed read
+
+A read can be needed [only for its number](../bugs/counted-requests-leave-the-host.md), or [only in part](../bugs/requests-on-a-shared-connection.md). So the third option was later added as a last step, by words to keep it cheap. A lone line or datagram is left alone, since it can only be the attack, and so is filler of one repeated letter. Cutting reads short was rejected by reasoning: an overflow that is cut to one byte would look fixed in a build with a larger buffer. For that reason, an overwrite must also keep the overflow's extent.
 
 ## The cost
 
 An attack that needs the exact contents of thousands of different reads now runs out of time, and is logged as `unreproduced`. A plain attack of one read takes one replay to show that the read is needed, and a few for its lines.
+
+Any attack but a lone line or datagram takes further replays for each word or binary byte that it needs, and its evidence shows made-up words such as `a001` in place of the others. On a loaded machine, minimising 257 additions to a table took 1.6 s as text, and 5.6 s as binary data.

@@ -2,7 +2,7 @@
 
 Trigger: the bug comes after a check of the reply's number.
 Control: the evidence of a bug before that check shows its attack, and no password.
-Expected failure: the evidence holds other clients' passwords.
+Before the fix: the evidence holds other clients' passwords.
 It runs alone because the minimiser stops at a deadline in real time.
 """
 
@@ -10,7 +10,7 @@ import socket
 
 from rig.program import background, wait_for
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static void serve(int client) {
@@ -50,7 +50,7 @@ def evidence_of(name, attack, listener):
     return evidence
 
 
-@open_bug("verdict-90", alone=True)
+@fixed_bug("verdict-90", alone=True)
 def case():
     listener = socket.create_server(("127.0.0.1", 7900))
     assert b"password-of-" not in evidence_of("plain", b"PLAIN" * 8, listener)

@@ -4,16 +4,25 @@
 //! its size, so one replay can show that none of its contents are.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 
-/// Returns a stand-in for each of `reads`. It keeps the words at either end that `model` has too, such as a command's
+/// With more different reads than this, the search first tries to overwrite them.
+pub const UNMASKED_READS_MAX: usize = 64;
+/// Fewer bytes than this are not taken for a secret.
+pub const SECRET_BYTES_MIN: usize = 3;
+
+/// Returns a stand-in for each of `reads`. It keeps the words at either end that a neighbour has too, such as a command's
 /// name, and has a serial number in place of the rest. Reads that differ get different numbers, if those fit.
-pub fn stand_ins<'a>(reads: impl Iterator<Item = &'a Bytes>, model: &[u8]) -> Vec<Bytes> {
+pub fn stand_ins(reads: &[&Bytes]) -> Vec<Bytes> {
     let mut serials = HashMap::<usize, HashMap<&[u8], usize>>::new();
-    let stand_in = |read: &'a Bytes| {
-        let start = shared_words(read.iter(), model.iter());
-        let end = read.len() - shared_words(read[start..].iter().rev(), model.iter().rev());
+    let stand_in = |nth: usize| {
+        let read = reads[nth];
+        let Range { start, end } = own_part(reads, nth);
+        if end - start < SECRET_BYTES_MIN.min(read.len()) {
+            return read.clone();
+        }
         let of_length = serials.entry(end - start).or_default();
         let next = of_length.len();
         let mut serial = *of_length.entry(&read[start..end]).or_insert(next);
@@ -23,7 +32,18 @@ pub fn stand_ins<'a>(reads: impl Iterator<Item = &'a Bytes>, model: &[u8]) -> Ve
         }
         made.into()
     };
-    reads.map(stand_in).collect()
+    (0..reads.len()).map(stand_in).collect()
+}
+
+/// What is left of a read without the words at either end that its most similar neighbour has too.
+pub fn own_part(reads: &[impl AsRef<[u8]>], nth: usize) -> Range<usize> {
+    let read = reads[nth].as_ref();
+    let beside = |model: &[u8]| {
+        let start = shared_words(read.iter(), model.iter());
+        start..read.len() - shared_words(read[start..].iter().rev(), model.iter().rev())
+    };
+    let near = reads[nth.saturating_sub(2)..reads.len().min(nth + 3)].iter().map(AsRef::as_ref);
+    near.filter(|it| *it != read).map(beside).min_by_key(Range::len).unwrap_or(0..read.len())
 }
 
 /// The length of what two texts begin with, without a last word that may be only part of one.

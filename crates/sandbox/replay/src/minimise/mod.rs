@@ -2,17 +2,19 @@
 //!
 //! The recording holds other clients' plaintext, and the result goes to other hosts. Even the faulting connection
 //! may be a victim's or a proxy's. So a read stays only if a replay without it has failed to fault, or if it gives
-//! away nothing more: it equals such a read, or has been overwritten.
+//! away nothing more: it equals such a read, or has been overwritten. The same then goes for each word and byte.
 
 mod draft;
 mod find;
 mod mask;
+mod overwrite;
+mod sweep;
 mod thin;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use cordon_native::{Abstention, BugName, Clock, Event, Fault, Transcript, Verdict};
+use cordon_native::{Abstention, BugName, Class, Clock, Event, Fault, Transcript, Verdict};
 
 use crate::Sandbox;
 use crate::sandbox::Progress;
@@ -51,6 +53,8 @@ struct Search<'a> {
     replays_left: usize,
     /// The positions of the events that the server answered in the latest replay that had the fault.
     answered: BTreeSet<usize>,
+    /// How far outside its object the fault reached in that replay.
+    overrun_bytes: u64,
     /// The positions of the reads that have been overwritten.
     masked: BTreeSet<usize>,
     /// The digests of the transcripts that were tried while thinning, and lack the fault.
@@ -82,9 +86,19 @@ pub(crate) fn minimise_for(
     local.retain(|event| event.note_kind() != Some(Event::ORIGIN_NOTE));
     let remote = Some(&recording.events).filter(|it| it.len() > local.len());
     let search = |events: &Vec<Event>| {
-        let (answered, masked, failures) = Default::default();
+        let (answered, overrun_bytes, masked, failures) = Default::default();
         let (draft, replays_left) = (Draft::of_recording(events), usize::MAX);
-        Search { sandbox, draft, is_wanted, deadline, replays_left, answered, masked, failures }
+        Search {
+            sandbox,
+            draft,
+            is_wanted,
+            deadline,
+            replays_left,
+            answered,
+            overrun_bytes,
+            masked,
+            failures,
+        }
     };
     let mut searches = Vec::from_iter([&local].into_iter().chain(remote).map(search));
     let reaches = [Reach::Suspects, Reach::Near, Reach::All];
@@ -132,6 +146,9 @@ impl Search<'_> {
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {
                 self.answered = answered.into_iter().map(|nth| positions[nth]).collect();
+                let overruns = faults.iter().filter(|it| it.name.class == Class::Bounds);
+                let extents = overruns.filter(|it| (self.is_wanted)(it)).map(|it| it.extent);
+                self.overrun_bytes = extents.max().unwrap_or(0);
                 Trial::Reproduced(last.unwrap_or(usize::MAX))
             }
             Verdict::Abstained(Abstention::Unavailable) => return Err(GaveUp),

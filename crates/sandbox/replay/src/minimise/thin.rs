@@ -7,44 +7,14 @@ use bytes::Bytes;
 use cordon_native::{Event, Transcript};
 
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
-use super::mask::stand_ins;
+use super::mask::{UNMASKED_READS_MAX, stand_ins};
+use super::sweep::sweep;
 use super::{GaveUp, Search};
 
-/// With more different reads than this, the search first tries to overwrite them.
-const UNMASKED_READS_MAX: usize = 64;
 /// The replays for a step that the search can do without.
 const OPTIONAL_REPLAYS_MAX: usize = 64;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
-
-/// Goes through `parts`, and offers runs of them to `take`, which says whether it could do without that run. A run
-/// doubles after each success and halves after each failure, so each part that stays has been offered alone.
-///
-/// The exception is a part that would give away nothing, because it has no `secret`, or the same as one that had to
-/// stay. Once such a part has had to stay too, those like it that follow are not offered.
-fn sweep(
-    parts: &[Kept],
-    secrets: &[Vec<Bytes>],
-    mut take: impl FnMut(&[usize]) -> Result<bool, GaveUp>,
-) -> Result<(), GaveUp> {
-    // Most faults need only the last part.
-    let is_done = parts.len() > 2 && take(&parts[..parts.len() - 1].concat())?;
-    let (mut at, mut step) = (if is_done { parts.len() - 1 } else { 0 }, 1);
-    let mut known = HashSet::from([&[][..]]);
-    while at < parts.len() {
-        let run = &parts[at..parts.len().min(at + step)];
-        if take(&run.concat())? {
-            (at, step) = (at + run.len(), 2 * step);
-        } else if run.len() > 1 {
-            step = run.len() / 2;
-        } else if known.insert(&secrets[at]) {
-            at += 1;
-        } else {
-            at += secrets[at..].iter().take_while(|it| known.contains(&it[..])).count();
-        }
-    }
-    Ok(())
-}
 
 impl Search<'_> {
     pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
@@ -53,7 +23,11 @@ impl Search<'_> {
         if clock != self.draft.clock && !self.reproduces(&kept)? {
             self.draft.clock = clock;
         }
-        self.optionally(|search| search.mask(&mut kept));
+        for step in [Self::overwrite_words, Self::mask] {
+            if self.has_many_secrets(&kept) {
+                self.optionally(|search| step(search, &kept));
+            }
+        }
         // A part that had to stay may have been needed only by one that went later.
         let mut before = usize::MAX;
         while kept.len() < std::mem::replace(&mut before, kept.len()) {
@@ -63,7 +37,7 @@ impl Search<'_> {
             self.drop_parts(&mut kept, Self::clients)?;
         }
 
-        let now = Instant::now();
+        let (now, deadline) = (Instant::now(), self.deadline);
         self.deadline = now + self.deadline.saturating_duration_since(now) / POLISHING_SHARES;
         self.optionally(|search| search.drop_parts(&mut kept, Self::pauses));
         // A server may read a request's length apart from its body.
@@ -72,7 +46,9 @@ impl Search<'_> {
                 search.drop_parts(&mut kept, |it, kept| it.pairs(kept, skipped))
             });
         }
-        Ok(self.without_spare_lines(&kept))
+        let needed = self.without_spare_lines(&kept);
+        self.deadline = deadline;
+        self.overwritten(needed)
     }
 
     /// Runs a step that leaves a transcript with the fault wherever it stops.
@@ -181,46 +157,28 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn mask(&mut self, kept: &mut Kept) -> Result<(), GaveUp> {
-        let mut reads =
-            Vec::from_iter(kept.iter().copied().filter(|at| self.draft.input(*at).is_some()));
-        let different: HashSet<_> = reads.iter().map(|at| self.draft.input(*at)).collect();
-        if different.len() <= UNMASKED_READS_MAX {
-            return Ok(());
-        }
-        // The stand-ins repeat parts of their model, so that must be a read which has to stay.
-        let model = loop {
-            let last = reads.pop().ok_or(GaveUp)?;
-            if !self.try_without(kept, &[last])? {
-                break self.draft.input(last).cloned().unwrap_or_default();
-            }
-        };
-        let made = stand_ins(reads.iter().filter_map(|at| self.draft.input(*at)), &model);
-        let mut others = BTreeMap::from_iter(reads.iter().copied().zip(made));
-        let mut exchange = |draft: &mut Draft, run: &[usize]| {
-            for at in run {
-                if let (Event::Data { bytes, .. } | Event::Datagram { bytes, .. }, Some(other)) =
-                    (&mut draft.events[*at], others.get_mut(at))
-                {
-                    std::mem::swap(bytes, other);
-                }
-            }
-        };
-        // Headers come first, so padding is likelier at the end.
-        let parts = Vec::from_iter(reads.iter().rev().map(|at| vec![*at]));
+    fn unmasked_reads(&self, kept: &[usize]) -> impl Iterator<Item = (usize, &Bytes)> {
+        let unmasked = kept.iter().filter(|at| !self.masked.contains(at));
+        unmasked.filter_map(|at| Some((*at, self.draft.input(*at)?)))
+    }
+
+    fn has_many_secrets(&self, kept: &[usize]) -> bool {
+        let different: HashSet<_> = self.unmasked_reads(kept).map(|it| it.1).collect();
+        different.len() > UNMASKED_READS_MAX
+    }
+
+    fn mask(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        let (positions, reads): (Vec<_>, Vec<_>) = self.unmasked_reads(kept).unzip();
+        let others = BTreeMap::from_iter(positions.iter().copied().zip(stand_ins(&reads)));
+        // The last read is the attack's. Headers come first, so padding is likelier at the end.
+        let parts = Vec::from_iter(positions.iter().rev().skip(1).map(|at| vec![*at]));
         sweep(&parts, &self.secrets(&parts), |run| {
-            exchange(&mut self.draft, run);
-            let reproduces = self.reproduces(kept);
-            match reproduces {
-                Ok(true) => self.masked.extend(run),
-                _ => exchange(&mut self.draft, run),
-            }
-            reproduces
+            self.try_with(kept, run.iter().map(|at| (*at, others[at].clone())).collect())
         })
     }
 
     /// One read may hold several requests, or a request with a password that the fault does not need.
-    fn without_spare_lines(mut self, kept: &[usize]) -> Transcript {
+    fn without_spare_lines(&mut self, kept: &[usize]) -> Transcript {
         let Transcript { clock, events } = self.draft.transcript(kept).0;
         let (mut pieces, mut sends, mut lines) = (Vec::new(), Vec::new(), Vec::new());
         for (nth, event) in events.into_iter().enumerate() {

@@ -269,15 +269,72 @@ fn a_pause_lets_a_timer_run_out_several_times() {
     assert!(!server.plays(&events) && server.plays(&minimised_alone(&server, "boom", &events)));
 }
 
+fn binary(bytes: &[u8]) -> Event {
+    Event::Data { connection: 1, bytes: bytes.to_vec().into() }
+}
+
+/// Whether any two bytes of the secret are still side by side, once it has shared a read with an attack.
+fn leaks(server: &Running, before: &str, secret: &[u8], after: &str) -> bool {
+    let read = binary(&[before.as_bytes(), secret, after.as_bytes()].concat());
+    let found = minimised_alone(server, "boom", &[open(1), read]);
+    assert!(server.plays(&found));
+    let [_, Event::Data { bytes, .. }] = &found[..] else { panic!("{found:?}") };
+    bytes.windows(2).any(|pair| secret.windows(2).any(|it| it == pair))
+}
+
+#[test]
+fn a_request_that_is_no_line_goes_though_it_shares_a_read_with_the_attack() {
+    let (server, many) = (Running::shaped("epoll"), "quiet\n".repeat(40));
+    for secret in [&b"sycsyc"[..], b"\x81\x12\xf3\x2c\x95", b"p!w#d"] {
+        assert!(!leaks(&server, "boom\n", secret, ""));
+        assert!(!leaks(&server, "boom\0", secret, ""));
+        assert!(!leaks(&server, "arm ", secret, "\nfire"));
+        assert!(!leaks(&server, &format!("{many}arm \x01"), secret, &format!("\n{many}heard 80")));
+    }
+}
+
+#[test]
+fn requests_that_are_needed_only_for_their_number_are_overwritten() {
+    let server = Running::shaped("epoll");
+    let visit =
+        |client| [open(client), data(client, &format!("piece 1 user=ada&key=secret{client}"))];
+    let mut events = Vec::from_iter((2..24).flat_map(visit));
+    events.extend([open(1), data(1, "arm"), data(1, "heard 22 secret")]);
+    let found = minimised_alone(&server, "boom", &events);
+    assert!(server.plays(&found) && !has_secret(&found), "{found:?}");
+}
+
+#[test]
+fn requests_that_fill_a_table_still_fill_it_when_they_are_overwritten() {
+    let server = Running::shaped("epoll");
+    let texts = Vec::from_iter((0..257).map(|nth| data(1, &format!("add secret{nth}"))));
+    let key = |nth: u16| [128 + (nth / 64) as u8, 128 + (nth % 64) as u8];
+    let others =
+        Vec::from_iter((0..257).map(|nth| binary(&[b"add ", &key(nth)[..], b"\0secret"].concat())));
+    for additions in [texts, others] {
+        let attack = [vec![open(1)], additions, vec![data(1, "list")]].concat();
+        let found = minimised_alone(&server, "boom", &attack);
+        assert!(server.plays(&found) && !has_secret(&found));
+    }
+}
+
 mod known_bugs {
     use super::*;
 
     #[test]
     #[should_panic(expected = "replay-11: another request leaves the host")]
-    fn a_request_that_is_no_line_goes_though_it_shares_a_read_with_the_attack() {
+    fn binary_data_goes_from_the_middle_of_an_attack_that_needs_hundreds_of_bytes() {
         let server = Running::shaped("epoll");
-        let leaks = |text| has_secret(&minimised_alone(&server, "boom", &[open(1), data(1, text)]));
-        assert!(!leaks("boom\nsecret"));
-        assert!(!leaks("boom\0secret"), "replay-11: another request leaves the host");
+        let lines = Vec::from_iter((0..257).map(|nth| format!("add {nth}\n")));
+        let leaks = |at: usize| {
+            leaks(
+                &server,
+                &(lines[..at].concat() + "add \x01"),
+                b"tild",
+                &format!("\n{}list", lines[at + 1..].concat()),
+            )
+        };
+        assert!(!leaks(0));
+        assert!(!leaks(128), "replay-11: another request leaves the host");
     }
 }

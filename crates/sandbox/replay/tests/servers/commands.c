@@ -365,11 +365,22 @@ static void take_for_granted(long which) {
     if (which == 8) use(loaded("/srv/x"));
 }
 
+static long count_keys(const char *added) {
+    static char keys[1024][16];
+    static long count;
+    for (long at = 0; added && at < count; at++)
+        if (!strncmp(keys[at], added, sizeof *keys)) return count;
+    if (added && count < 1024) strncpy(keys[count++], added, sizeof *keys);
+    return count;
+}
+
 static bool condition(const char *name, const char *argument, long number) {
     char bytes[4] = {0};
     if (!strcmp(name, "boom")) return true;
     if (!strcmp(name, "fire")) return armed && time(NULL) - armed_at >= number;
     if (!strcmp(name, "heard")) return armed && quiet_lines >= number;
+    if (!strcmp(name, "add")) count_keys(argument);
+    if (!strcmp(name, "list")) return count_keys(NULL) > 256;
     if (!strcmp(name, "traces")) return count_traces() == number;
     if (!strcmp(name, "exists")) return access(argument, F_OK) == 0;
     if (!strcmp(name, "lacks")) return open(argument, O_RDONLY) < 0;

@@ -1,0 +1,226 @@
+//! Overwrites whatever a fault does not need inside the reads that it does need.
+//!
+//! A fault may need another client's request only because the server counts it, or because it shares a read with the
+//! attack. Nothing changes its length or its place, so every frame and offset stays valid.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use bytes::Bytes;
+use cordon_native::{Event, Transcript};
+
+use super::draft::Draft;
+use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, own_part};
+use super::sweep::sweep;
+use super::{GaveUp, Search};
+
+/// Shorter runs of printable bytes are common in any binary data.
+const BINARY_WORD_BYTES_MIN: usize = 6;
+/// The replays for trying binary data place by place, from each of its ends.
+const PLACE_REPLAYS_MAX: usize = 128;
+/// The events that those replays may have in all.
+const PLACE_EVENTS_MAX: usize = 8192;
+
+/// The same bytes are to be written at each place, which is a read's position and an offset in that read.
+struct Patch {
+    places: Vec<(usize, usize)>,
+    bytes: Vec<u8>,
+}
+
+/// A part of a read, with its place.
+type Piece<'a> = ((usize, usize), &'a [u8]);
+
+fn is_text(read: &[u8]) -> bool {
+    read.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace())
+}
+
+/// Cuts a piece wherever the `kind` of its bytes changes.
+fn runs<Kind: PartialEq>(piece: Piece, kind: fn(&u8) -> Kind) -> impl Iterator<Item = Piece> {
+    let ((at, offset), bytes) = piece;
+    bytes.chunk_by(move |one, next| kind(one) == kind(next)).scan(offset, move |offset, run| {
+        *offset += run.len();
+        Some(((at, *offset - run.len()), run))
+    })
+}
+
+/// A *phrase* is printable, and has no space.
+fn phrases(read: Piece) -> impl Iterator<Item = Piece> {
+    let shortest = if is_text(read.1) { SECRET_BYTES_MIN } else { BINARY_WORD_BYTES_MIN };
+    runs(read, u8::is_ascii_graphic)
+        .filter(move |(_, run)| run[0].is_ascii_graphic() && run.len() >= shortest)
+}
+
+fn words(piece: Piece) -> impl Iterator<Item = Piece> {
+    runs(piece, u8::is_ascii_alphanumeric).filter(|(_, run)| run[0].is_ascii_alphanumeric())
+}
+
+/// The `serial`th made-up word of this length, if there are so many.
+fn made_up_word(mut serial: usize, length: usize, is_number: bool) -> Option<Vec<u8>> {
+    let mut word = vec![b'0'; length];
+    for byte in word[1..].iter_mut().rev() {
+        (*byte, serial) = (b'0' + (serial % 10) as u8, serial / 10);
+    }
+    word[0] = if is_number { b'0'..=b'9' } else { b'a'..=b'z' }.nth(serial)?;
+    Some(word)
+}
+
+/// A count or a length must not grow, or the replay might outgrow a witness's budget.
+fn made_up_byte(byte: u8) -> u8 {
+    if byte >= b'0' { b'0' } else { byte.min(1) }
+}
+
+/// Gathers the places of equal pieces. The commonest come first, since those are the protocol's own, and a sweep is
+/// cheapest if the parts that must stay are neighbours.
+fn by_contents<'a>(
+    pieces: impl Iterator<Item = Piece<'a>>,
+) -> Vec<(&'a [u8], Vec<(usize, usize)>)> {
+    let mut places = HashMap::<_, Vec<_>>::new();
+    pieces.for_each(|(place, bytes)| places.entry(bytes).or_default().push(place));
+    let mut places = Vec::from_iter(places);
+    places.sort_by_key(|(_, places)| (std::cmp::Reverse(places.len()), places[0]));
+    places
+}
+
+/// Equal pieces stay equal and others stay different, so a reply still matches its query, and keys still fill a table.
+/// One byte that is repeated gives away nothing, and stays so that an operator can recognise an attack's filler.
+fn renamings<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<Patch> {
+    let mut pieces = by_contents(pieces);
+    let taken: HashSet<_> = pieces.iter().map(|it| it.0).collect();
+    pieces.retain(|(bytes, _)| bytes.iter().any(|byte| *byte != bytes[0]));
+    let mut serials = HashMap::new();
+    let rename = |(bytes, places): (&[u8], _)| {
+        let shape @ (length, is_number) = (bytes.len(), bytes[0].is_ascii_digit());
+        let serials = serials.entry(shape).or_insert(1..);
+        let mut made = serials.map_while(|serial| made_up_word(serial, length, is_number));
+        // A piece that would have been its own stand-in gives away nothing.
+        let made = made.find(|it| it == bytes || !taken.contains(&it[..]))?;
+        (made != bytes).then_some(Patch { places, bytes: made })
+    };
+    pieces.into_iter().filter_map(rename).collect()
+}
+
+impl Search<'_> {
+    pub(super) fn overwritten(mut self, transcript: Transcript) -> Result<Transcript, GaveUp> {
+        let kept = &Vec::from_iter(0..transcript.events.len());
+        self.draft = Draft::new(transcript.events);
+        self.draft.clock = transcript.clock;
+        if !self.is_one_request(kept) {
+            self.patch(kept, &renamings(self.reads(kept).flat_map(phrases)))?;
+            let is_compound = |phrase: &Piece| !phrase.1.iter().all(u8::is_ascii_alphanumeric);
+            let compounds = self.reads(kept).flat_map(phrases).filter(is_compound);
+            self.patch(kept, &renamings(compounds.flat_map(words)))?;
+            if !self.overwrite_places(kept, |_| ())? {
+                self.overwrite_values(kept)?;
+                self.overwrite_places(kept, <[_]>::reverse)?;
+            }
+        }
+        Ok(self.draft.transcript(kept).0)
+    }
+
+    /// Overwrites every word of text that the fault does not need, however short.
+    pub(super) fn overwrite_words(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        let texts = self.reads(kept).filter(|read| is_text(read.1));
+        self.patch(kept, &renamings(texts.flat_map(words)))
+    }
+
+    /// A lone line or datagram can only be the attack itself.
+    fn is_one_request(&self, kept: &[usize]) -> bool {
+        let [((at, _), read)] = Vec::from_iter(self.reads(kept))[..] else { return false };
+        matches!(self.draft.events[at], Event::Datagram { .. })
+            || (is_text(read) && !read.trim_ascii().contains(&b'\n'))
+    }
+
+    fn reads<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {
+        kept.iter().filter_map(|at| Some(((*at, 0), &self.draft.input(*at)?[..])))
+    }
+
+    /// The runs of equal bytes in binary reads, except those that overwriting would not change. A byte or two that
+    /// tell a flood's reads apart are serial numbers, and so is a stand-in's own part.
+    fn binary_runs<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {
+        let (places, binary): (Vec<_>, Vec<_>) =
+            self.reads(kept).filter(|read| !is_text(read.1)).unzip();
+        let runs = places.into_iter().enumerate().flat_map(move |(nth, place)| {
+            let own = own_part(&binary, nth);
+            let is_serial = binary.len() > UNMASKED_READS_MAX
+                && (own.len() < SECRET_BYTES_MIN.min(binary[nth].len())
+                    || binary[nth][own.clone()].iter().all(u8::is_ascii_digit));
+            runs((place, binary[nth]), |byte| *byte)
+                .filter(move |((_, offset), _)| !(is_serial && own.contains(offset)))
+        });
+        runs.filter(|(_, run)| made_up_byte(run[0]) != run[0])
+    }
+
+    /// Returns whether it tried every place. An attack may need more of them than there is time for.
+    fn overwrite_places(
+        &mut self,
+        kept: &[usize],
+        order: fn(&mut [Patch]),
+    ) -> Result<bool, GaveUp> {
+        let mut patches = Vec::from_iter(self.binary_runs(kept).map(|(place, run)| Patch {
+            places: vec![place],
+            bytes: vec![made_up_byte(run[0]); run.len()],
+        }));
+        order(&mut patches);
+        self.replays_left = PLACE_REPLAYS_MAX.min(PLACE_EVENTS_MAX / kept.len().max(1));
+        let outcome = self.patch(kept, &patches);
+        match std::mem::replace(&mut self.replays_left, usize::MAX) {
+            0 => Ok(outcome.is_ok()),
+            _ => outcome.map(|()| true),
+        }
+    }
+
+    /// Overwrites each value of a byte that the fault needs nowhere.
+    fn overwrite_values(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        let bytes = self.binary_runs(kept).flat_map(|((at, offset), run)| {
+            (offset..).map(move |offset| (at, offset)).zip(run.chunks(1))
+        });
+        let patch =
+            |(byte, places): (&[u8], _)| Patch { places, bytes: vec![made_up_byte(byte[0])] };
+        self.patch(kept, &Vec::from_iter(by_contents(bytes).into_iter().map(patch)))
+    }
+
+    /// Applies each of `patches` that keeps the fault.
+    fn patch(&mut self, kept: &[usize], patches: &[Patch]) -> Result<(), GaveUp> {
+        let parts = Vec::from_iter((0..patches.len()).map(|nth| vec![nth]));
+        let own_secret = |nth: usize| vec![Bytes::copy_from_slice(&nth.to_le_bytes())];
+        sweep(&parts, &Vec::from_iter((0..patches.len()).map(own_secret)), |run| {
+            let mut reads = BTreeMap::new();
+            for Patch { places, bytes } in run.iter().map(|nth| &patches[*nth]) {
+                for &(at, offset) in places {
+                    let original =
+                        || self.draft.input(at).map(|it| it.to_vec()).unwrap_or_default();
+                    let read = reads.entry(at).or_insert_with(original);
+                    read[offset..offset + bytes.len()].copy_from_slice(bytes);
+                }
+            }
+            self.try_with(kept, reads.into_iter().map(|(at, read)| (at, read.into())).collect())
+        })
+    }
+
+    /// Replaces these reads if the fault comes all the same. It must reach as far, since the evidence will be replayed
+    /// on later builds, whose buffer may be only a little larger.
+    pub(super) fn try_with(
+        &mut self,
+        kept: &[usize],
+        mut reads: Vec<(usize, Bytes)>,
+    ) -> Result<bool, GaveUp> {
+        let mut exchange = |draft: &mut Draft| {
+            for (at, other) in &mut reads {
+                if let Event::Data { bytes, .. } | Event::Datagram { bytes, .. } =
+                    &mut draft.events[*at]
+                {
+                    std::mem::swap(bytes, other);
+                }
+            }
+        };
+        let before = (self.overrun_bytes, self.answered.clone());
+        exchange(&mut self.draft);
+        let reproduces = self.reproduces(kept).map(|it| it && self.overrun_bytes >= before.0);
+        if matches!(reproduces, Ok(true)) {
+            self.masked.extend(reads.iter().map(|it| it.0));
+        } else {
+            exchange(&mut self.draft);
+            (self.overrun_bytes, self.answered) = before;
+        }
+        reproduces
+    }
+}
