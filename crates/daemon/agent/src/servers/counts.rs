@@ -154,15 +154,15 @@ fn keep_stop(agent: &Agent, group: &Group, server: Option<u64>, bug: BugName, co
 
 pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why: &str) {
     agent.metrics.on_server_fault(agent.label(&group.service), "unreproduced", 1);
-    if !group.may_log(agent) {
-        return;
-    }
     // The tallies are kept by site, and only for the builds' own, so that a server cannot invent any number.
     let name = BugName { object: SiteKey::NONE, ..fault.name };
     if build_with(agent, group, name).is_some()
         && let Some(signature) = signature_of(agent, group, name)
     {
         agent.event_log.tally(signature, |tally| tally.unreproduced += 1);
+    }
+    if !group.may_log(agent) {
+        return;
     }
     let count = Count { fault, outcome: Outcome::Undecided, times: 1, client: None };
     let message = format!("cannot reproduce a server's fault, so it gets no signature: {why}");
