@@ -193,3 +193,34 @@ fn liars_who_volunteer_first_do_not_take_every_input() {
         assert!(took <= ms(5000), "{percent}% lie, {bytes} bytes: {took:?}");
     }
 }
+
+mod known_bugs {
+    use super::*;
+
+    /// Whether a liar that is none of a detector's first witnesses gets the exploit by volunteering.
+    fn volunteer_sees_exploit(are_others_silent: bool) -> bool {
+        let chain = genesis(300, HOUR);
+        let detector = ordinary(&chain).next().unwrap();
+        let near = aggregators(&chain, detector, signature(1));
+        let liar = witnesses(&chain, detector).skip(200).find(|it| !near.contains(it)).unwrap();
+        let answers = |host| !are_others_silent || host == detector || chain.committee().has(host);
+        let mut world = World::start(&chain, |host| host != liar && answers(host));
+        let has_seen = std::rc::Rc::new(std::cell::Cell::new(false));
+        let seen = has_seen.clone();
+        world.liars = Some(Box::new(move |world, to, from, message| match message {
+            Intake(Ask(it)) if to == liar => world.send(to, from, Time::ZERO, Intake(Willing(it))),
+            Intake(intake::Message::Check { .. }) if to == liar => seen.set(true),
+            _ => {}
+        }));
+        world.detect(detector, input(1, 1, 1000));
+        world.run(ms(3000));
+        has_seen.get()
+    }
+
+    #[test]
+    #[should_panic(expected = "K30: a liar is sent the exploit")]
+    fn a_liar_who_volunteers_is_not_sent_the_exploit() {
+        assert!(!volunteer_sees_exploit(false), "the control");
+        assert!(!volunteer_sees_exploit(true), "K30: a liar is sent the exploit");
+    }
+}
