@@ -8,6 +8,6 @@ Ids: verdict-6. Partly fixed.
 
 **Cause.** Those calls bypassed the recorder, the replay's device was a fixed file, and a thread that had read nothing was not recorded.
 
-**Fix.** The program's own calls are recorded, and so is any thread just after an `accept`. The device gives the transcript's bytes while there are any. A shared library's calls stay unrecorded, since OpenSSL seeds its keys with them, and so do `arc4random_uniform` and `fread` of the device.
+**Fix.** The program's own calls are recorded, and so is any thread just after an `accept`. The device gives the transcript's bytes while there are any. A shared library's calls stay unrecorded, since OpenSSL seeds its keys with them, and so does `fread` of the device.
 
-**Test.** `recordings/what_the_bytes_do_not_say.py` in `testing/known-bugs/cases`.
+**Test.** `recordings/what_the_bytes_do_not_say.py` and `datagram_from_afar.py` in `testing/known-bugs/cases`.

@@ -1,6 +1,6 @@
 # An attack that `preadv2`, `splice` or `syscall` has read gets no signature
 
-Ids: clients-137. Open.
+Ids: clients-137. Partly fixed.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,8 @@ Ids: clients-137. Open.
 
 **Cause.** The recorder's wrappers in `contain/input.c` see none of those calls, so the transcript lacks the attack. The manual does not list them as limits.
 
-**Left to try.** Record `preadv2`, and `syscall` for reads. Name the others in the manual.
+**Fix.** `preadv2` is recorded.
+
+**Left to try.** Record `syscall` for reads. Name the others in the manual.
 
 **Test.** [`unrecorded_ways_to_read.py`](../../testing/known-bugs/cases/recordings/unrecorded_ways_to_read.py), an expected failure.

@@ -3,6 +3,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/random.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "../live/waits.h"
@@ -56,6 +57,7 @@ static void note_stream(int descriptor, struct descriptor *entry, const struct i
         serve(descriptor, entry);
         entry->finished = true;
         cordon_record(CORDON_CLOSE, descriptor, NULL, 0);
+        if (length < 0) cordon_record_reset(descriptor);
     }
 }
 
@@ -74,6 +76,7 @@ static ssize_t note_result(int descriptor, const struct msghdr *message, int fla
         cordon_serving.sender_bytes = named ? message->msg_namelen : 0;
         if (named) memcpy(&cordon_serving.sender, message->msg_name, message->msg_namelen);
         cordon_record(flags & MSG_PEEK ? RECORD_PEEKED_DATAGRAM : CORDON_DATAGRAM, descriptor, message->msg_iov, length);
+        cordon_record_sender();
     } else if (flags & MSG_PEEK) {
         if (!(flags & MSG_TRUNC)) note_peek(descriptor, entry, message->msg_iov, length);
     } else if (entry->role == ROLE_RANDOM) {
@@ -127,6 +130,18 @@ WRAPPER ssize_t readv(int descriptor, const struct iovec *parts, int count) {
     if (count < 0 || !try_as_socket(descriptor, parts, count, &result)) result = NEXT(readv)(descriptor, parts, count);
     return note(descriptor, &(struct msghdr){.msg_iov = (struct iovec *)parts, .msg_iovlen = count}, 0, result);
 }
+
+/* A socket can be read only at the offset -1. */
+#define WRAP_PREADV2(name)                                                                                   \
+    WRAPPER ssize_t name(int descriptor, const struct iovec *parts, int count, off_t offset, int flags) {    \
+        if (offset != -1 || !cordon_contain_enabled || !cordon_inode_of(descriptor, S_IFSOCK))               \
+            return NEXT(name)(descriptor, parts, count, offset, flags);                                      \
+        if (cordon_is_dropped(descriptor)) return refuse(descriptor);                                        \
+        const struct msghdr message = {.msg_iov = (struct iovec *)parts, .msg_iovlen = count};               \
+        return note(descriptor, &message, 0, NEXT(name)(descriptor, parts, count, offset, flags));           \
+    }
+WRAP_PREADV2(preadv2)
+WRAP_PREADV2(preadv64v2)
 
 WRAPPER ssize_t recv(int descriptor, void *buffer, size_t capacity, int flags) {
     if (cordon_is_dropped(descriptor)) return refuse(descriptor);
@@ -214,6 +229,15 @@ WRAPPER uint32_t arc4random(void) {
     uint32_t number = NEXT(arc4random)();
     if (IS_OWN_CALL) note_random(&(struct iovec){&number, sizeof number}, sizeof number);
     return number;
+}
+
+WRAPPER uint32_t arc4random_uniform(uint32_t bound) {
+    if (bound < 2 || !IS_OWN_CALL) return NEXT(arc4random_uniform)(bound);
+    /* Without the lowest numbers, each remainder is equally likely. */
+    uint32_t number = NEXT(arc4random)();
+    while (number < -bound % bound) number = NEXT(arc4random)();
+    note_random(&(struct iovec){&number, sizeof number}, sizeof number);
+    return number % bound;
 }
 #endif
 

@@ -18,7 +18,10 @@ static void record_note(int descriptor, enum cordon_note_kind kind, const void *
     if (!length || length > CORDON_NOTE_BYTES_MAX) return;
     struct cordon_note note = {CORDON_NOTE_MARK, kind, length};
     const struct iovec parts[] = {{&note, sizeof note}, {(void *)bytes, length}};
-    cordon_record(RECORD_NOTE, descriptor, parts, sizeof note + length);
+    /* Containment finds a request's input by its time. */
+    const uint64_t input_ns = cordon_serving.recorded_ns;
+    cordon_record(descriptor < 0 ? CORDON_RANDOM : RECORD_NOTE, descriptor, parts, sizeof note + length);
+    cordon_serving.recorded_ns = input_ns;
 }
 
 static enum cordon_origin origin_of_ipv4(uint32_t address) {
@@ -26,25 +29,28 @@ static enum cordon_origin origin_of_ipv4(uint32_t address) {
     return address >> 24 == 10 || address >> 20 == 0xac1 || address >> 16 == 0xc0a8 ? CORDON_FROM_PRIVATE : CORDON_FROM_PUBLIC;
 }
 
-static enum cordon_origin origin_of(int descriptor) {
-    union {
-        struct sockaddr any;
-        struct sockaddr_in four;
-        struct sockaddr_in6 six;
-    } peer = {0};
-    if (getpeername(descriptor, &peer.any, &(socklen_t){sizeof peer})) return CORDON_FROM_LOCALHOST;
-    if (peer.any.sa_family == AF_INET) return origin_of_ipv4(ntohl(peer.four.sin_addr.s_addr));
-    const struct in6_addr *six = &peer.six.sin6_addr;
-    if (peer.any.sa_family != AF_INET6 || IN6_IS_ADDR_LOOPBACK(six)) return CORDON_FROM_LOCALHOST;
+static enum cordon_origin origin_of(const struct sockaddr_storage *peer) {
+    if (peer->ss_family == AF_INET) return origin_of_ipv4(ntohl(((const struct sockaddr_in *)peer)->sin_addr.s_addr));
+    const struct in6_addr *six = &((const struct sockaddr_in6 *)peer)->sin6_addr;
+    if (peer->ss_family != AF_INET6 || IN6_IS_ADDR_LOOPBACK(six)) return CORDON_FROM_LOCALHOST;
     return IN6_IS_ADDR_V4MAPPED(six) ? origin_of_ipv4(ntohl(six->s6_addr32[3])) : CORDON_FROM_IPV6;
 }
 
 void cordon_record_origin(int descriptor) {
     const int saved_errno = errno;
-    const uint8_t origin = origin_of(descriptor);
+    struct sockaddr_storage peer = {0};
+    getpeername(descriptor, (struct sockaddr *)&peer, &(socklen_t){sizeof peer});
+    const uint8_t origin = origin_of(&peer);
     errno = saved_errno;
     if (origin != CORDON_FROM_LOCALHOST) record_note(descriptor, CORDON_NOTE_ORIGIN, &origin, sizeof origin);
 }
+
+void cordon_record_sender(void) {
+    const uint8_t origin = cordon_serving.sender_bytes ? origin_of(&cordon_serving.sender) : CORDON_FROM_LOCALHOST;
+    if (origin != CORDON_FROM_LOCALHOST) record_note(-1, CORDON_NOTE_ORIGIN, &origin, sizeof origin);
+}
+
+void cordon_record_reset(int descriptor) { record_note(descriptor, CORDON_NOTE_RESET, &(uint8_t){0}, 1); }
 
 /* It is apart, so that only a server with such clients needs the stack. */
 static __attribute__((noinline)) void record_certificate(int descriptor, const void *certificate) {

@@ -65,7 +65,10 @@ static inline struct record *record_at(const struct records *records, size_t off
 void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size_t length);
 /* These record a connection's notes. */
 void cordon_record_origin(int descriptor);
+void cordon_record_reset(int descriptor);
 void cordon_record_handshake(int descriptor, const void *session);
+/* Records the origin of the datagram that this thread has just recorded. */
+void cordon_record_sender(void);
 /* These come before and after a read through OpenSSL's filter for a chain of BIOs. */
 void cordon_filter_reads(void);
 void cordon_filter_has_read(void *session, void *buffer, size_t length);

@@ -24,6 +24,7 @@ struct name {
     const struct record *peek;
     uint32_t unread;
     bool is_past_peek;
+    bool is_dropped;
 };
 
 struct writer {
@@ -86,7 +87,16 @@ static void put_ending(struct writer *writer, struct scene scene) {
         put_event(writer, (struct cordon_event){.kind = CORDON_DATA, .connection = served->number}, NULL);
 }
 
+/* A server that takes one client at a time would wait for ever for one that was dropped. */
+static void put_drop(struct writer *writer, const struct record *record) {
+    struct name *name = name_of(writer, record);
+    if (!name->introduced || name->is_dropped) return;
+    name->is_dropped = true, writer->last = name;
+    put_event(writer, (struct cordon_event){.kind = CORDON_CLOSE, .connection = name->number}, NULL);
+}
+
 static void put_record(struct writer *writer, const struct record *record) {
+    if (record->kind == RECORD_WITHDRAWN && !writer->only) put_drop(writer, record);
     if (record->kind == RECORD_WITHDRAWN || (writer->only && record->connection != writer->only)) return;
     uint8_t kind = is_stream_input(record) ? CORDON_DATA : is_datagram(record) ? CORDON_DATAGRAM : record->kind;
     struct cordon_event event = {.kind = kind, .length = record->length};

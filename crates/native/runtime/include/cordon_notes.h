@@ -1,6 +1,6 @@
 /* A *note* tells a replay something about a connection that its bytes do not.
  *
- * Notes follow the connection's opening, each as a CORDON_RANDOM event. Any version's supervisor hands such events to
+ * Notes follow an opening, a datagram or a close, as CORDON_RANDOM events. Any version's supervisor hands such events to
  * the build's own replay library unread, so all hosts replay them alike. No client can write one. */
 #ifndef CORDON_NOTES_H
 #define CORDON_NOTES_H
@@ -14,6 +14,7 @@ enum cordon_note_kind {
     CORDON_NOTE_SERVER_NAME = 'n', /* The host that the client asked TLS for. */
     CORDON_NOTE_PROTOCOL = 'p',    /* What ALPN agreed on. */
     CORDON_NOTE_CERTIFICATE = 'c', /* The client's or the back end's, in DER form. */
+    CORDON_NOTE_RESET = 'r',       /* It follows a close that was a reset, and has one zero byte. */
 };
 
 /* A transcript holds no address, so a replay makes up one of the same kind. */

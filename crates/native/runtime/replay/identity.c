@@ -106,12 +106,17 @@ EXPORTED ssize_t getrandom(void *bytes, size_t size, unsigned flags) {
 
 ssize_t __read(int descriptor, void *bytes, size_t size);
 
+static ssize_t read_or_fail(int descriptor, void *bytes, size_t size) {
+    const long result = fail_if_reset(descriptor, __read(descriptor, bytes, size));
+    return result == -ECONNRESET ? (errno = ECONNRESET, -1) : result;
+}
+
 /* A file stands in for /dev/urandom, except while the transcript has bytes for it. */
 EXPORTED ssize_t read(int descriptor, void *bytes, size_t size) {
     enum { URANDOM = 0x109 };
     struct stat status;
     if (!world || world->random_taken >= world->random_length || fstat(descriptor, &status) || status.st_rdev != URANDOM)
-        return translate_signals(descriptor, bytes, __read(descriptor, bytes, size));
+        return translate_signals(descriptor, bytes, read_or_fail(descriptor, bytes, size));
     fill_random(bytes, size);
     return (ssize_t)size;
 }

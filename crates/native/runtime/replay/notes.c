@@ -33,3 +33,12 @@ struct bytes note_of(const struct virtual_socket *connection, enum cordon_note_k
             return (struct bytes){rest.start + sizeof(struct cordon_note), bytes - sizeof(struct cordon_note)};
     return (struct bytes){0};
 }
+
+long fail_if_reset(long descriptor, long received) {
+    if (received || !world || world->random_taken >= world->random_length) return received;
+    const struct virtual_socket *connection = socket_of(descriptor);
+    if (!connection || connection->datagrams || connection->twin) return received;
+    struct virtual_socket ending = {0};
+    take_notes(&ending);
+    return note_of(&ending, CORDON_NOTE_RESET).length ? -ECONNRESET : received;
+}

@@ -165,6 +165,7 @@ struct virtual_socket {
     uint16_t position; /* Among the sockets that take clients, from 1. Otherwise it is 0. */
     bool datagrams, dialled, plaintext, handshaken;
     struct bytes notes;
+    uint32_t noted_peer; /* For a datagram socket, the sender whom the notes describe. */
     /* What a skipped handshake has led to. */
     struct {
         char *name;
@@ -181,6 +182,8 @@ struct virtual_socket {
 struct virtual_socket *socket_of(long descriptor);
 /* Gives a connection that has just been accepted the notes that came with it. */
 void take_notes(struct virtual_socket *connection);
+/* Returns the result of a read, or an error if it found the end of a stream that the transcript says was reset. */
+long fail_if_reset(long descriptor, long received);
 /* The result is empty if there is no such note. */
 struct bytes note_of(const struct virtual_socket *connection, enum cordon_note_kind kind);
 /* Gives `socket` a new pair of kernel sockets, and returns the server's end. */

@@ -216,16 +216,22 @@ static long answer_sendmsg(const struct call *call) {
     return RAW(sendmsg, call->args[0], &message, call->args[2]);
 }
 
-static void write_sender(const struct virtual_socket *socket, long address, long size) {
-    if (socket->datagrams) write_address(socket, FIRST_CLIENT_PORT + world->peer % CLIENT_PORTS, address, size);
+static void write_sender(struct virtual_socket *socket, long address, long size) {
+    if (!socket->datagrams) return;
+    if (socket->noted_peer != world->peer) socket->notes = (struct bytes){0};
+    socket->noted_peer = world->peer;
+    if (socket->family == AF_INET || socket->family == AF_INET6) take_notes(socket);
+    struct virtual_socket sender = *socket;
+    sender.peer_port = FIRST_CLIENT_PORT + world->peer % CLIENT_PORTS;
+    write_address(&sender, sender.peer_port, address, size);
 }
 
 static long answer_recvfrom(const struct call *call) {
     const long *args = call->args;
     note_wait_for(args[0]);
     const socklen_t room = args[4] ? *(socklen_t *)args[5] : 0;
-    const long result = pass_on(call);
-    const struct virtual_socket *socket = args[4] || args[3] & MSG_PEEK ? socket_of(args[0]) : NULL;
+    const long result = fail_if_reset(args[0], pass_on(call));
+    struct virtual_socket *socket = args[4] || args[3] & MSG_PEEK ? socket_of(args[0]) : NULL;
     if (result < 0 || !socket) return result;
     if (args[4] && socket->datagrams) *(socklen_t *)args[5] = room;
     write_sender(socket, args[4], args[5]);
@@ -238,7 +244,7 @@ static long receive_message(long descriptor, struct msghdr *message, long flags)
     note_wait_for(descriptor);
     const socklen_t room = message->msg_namelen;
     const size_t control_room = message->msg_controllen;
-    const long result = RAW(recvmsg, descriptor, message, flags);
+    const long result = fail_if_reset(descriptor, RAW(recvmsg, descriptor, message, flags));
     struct virtual_socket *socket = message->msg_name || control_room ? socket_of(descriptor) : NULL;
     if (result < 0 || !socket || !socket->datagrams) return result;
     describe_datagram(socket, message, control_room);

@@ -2,11 +2,11 @@
 
 Trigger: the next attack needs two connections.
 Control: the same server's plain bug is signed.
-Expected failure: the detector sees the fault, and it gets no signature.
+Before the fix: the detector sees the fault, and it gets no signature.
 """
 
 from rig.recordings import Detector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
     static char stored[128];
@@ -18,7 +18,7 @@ SERVE = r"""
 """
 
 
-@open_bug("verdict-98", alone=True)
+@fixed_bug("verdict-98", alone=True)
 def case():
     detector = Detector(SERVE)
     with detector.connect() as client:

@@ -1,15 +1,15 @@
-"""No read or write fails in a replay, so a bug on an error path gets no signature.
+"""A bug lies on the error path of a read.
 
 Trigger: the client resets its connection.
 Control: the same server's plain bug is signed.
-Expected failure: the detector sees the fault, and it gets no signature.
+Before the fix: the detector sees the fault, and it gets no signature.
 """
 
 import socket
 import struct
 
 from rig.recordings import Detector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
     write(client, "ok", 2);
@@ -17,7 +17,7 @@ SERVE = r"""
 """
 
 
-@open_bug("verdict-7")
+@fixed_bug("verdict-7")
 def case():
     detector = Detector(SERVE)
     with detector.connect() as client:

@@ -1,7 +1,7 @@
-"""An attack gets no signature if the server reads it with `preadv2`, `splice` or `syscall`.
+"""An attack gets no signature if the server reads it with `splice` or `syscall`.
 
 Trigger: a detector that reads in one of those ways is attacked.
-Control: with `read` the same attack is signed. Each build's replay of the raw attack finds the fault.
+Control: with `read` or `preadv2` the same attack is signed. Each build's replay of the raw attack finds the fault.
 Expected failure: no signature comes.
 """
 
@@ -50,8 +50,9 @@ def attack(host, folder):
 
 @open_bug("clients-137")
 def case():
-    control, *triggers = (command_server(it, SOURCE, MAIN.replace("read(", f"by_{it}(")) for it in CALLS)
-    fleet = LabFleet(services=[control, *triggers])
+    control, vectored, *triggers = (command_server(it, SOURCE, MAIN.replace("read(", f"by_{it}(")) for it in CALLS)
+    fleet = LabFleet(services=[control, vectored, *triggers])
     wait_for(attack(fleet.hosts[-1], control))
+    wait_for(attack(fleet.hosts[-2], vectored))
     for host, folder in zip(fleet.hosts, triggers, strict=False):
         expect(eventually(attack(host, folder)), f"an attack that {folder.name} has read is signed")
