@@ -20,14 +20,17 @@ const PLACE_REPLAYS_MAX: usize = 128;
 /// The events that those replays may have in all.
 const PLACE_EVENTS_MAX: usize = 8192;
 
-/// The same bytes are to be written at each place, which is a read's position and an offset in that read.
+/// A read's position, and an offset in that read.
+type Place = (usize, usize);
+
+/// The same bytes are to be written at each place.
 struct Patch {
-    places: Vec<(usize, usize)>,
+    places: Vec<Place>,
     bytes: Vec<u8>,
 }
 
 /// A part of a read, with its place.
-type Piece<'a> = ((usize, usize), &'a [u8]);
+type Piece<'a> = (Place, &'a [u8]);
 
 fn is_text(read: &[u8]) -> bool {
     read.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace())
@@ -70,9 +73,7 @@ fn made_up_byte(byte: u8) -> u8 {
 
 /// Gathers the places of equal pieces. The commonest come first, since those are the protocol's own, and a sweep is
 /// cheapest if the parts that must stay are neighbours.
-fn by_contents<'a>(
-    pieces: impl Iterator<Item = Piece<'a>>,
-) -> Vec<(&'a [u8], Vec<(usize, usize)>)> {
+fn by_contents<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<(&'a [u8], Vec<Place>)> {
     let mut places = HashMap::<_, Vec<_>>::new();
     pieces.for_each(|(place, bytes)| places.entry(bytes).or_default().push(place));
     let mut places = Vec::from_iter(places);

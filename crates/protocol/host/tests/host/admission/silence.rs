@@ -199,17 +199,18 @@ mod known_bugs {
 
     /// Whether a liar that is none of a detector's first witnesses gets the exploit by volunteering.
     fn volunteer_sees_exploit(are_others_silent: bool) -> bool {
-        let chain = genesis(300, HOUR);
-        let detector = ordinary(&chain).next().unwrap();
-        let near = aggregators(&chain, detector, signature(1));
-        let liar = witnesses(&chain, detector).skip(200).find(|it| !near.contains(it)).unwrap();
-        let answers = |host| !are_others_silent || host == detector || chain.committee().has(host);
-        let mut world = World::start(&chain, |host| host != liar && answers(host));
+        let chain = genesis(2000, HOUR);
+        let detector = ordinary(&chain).find(|&host| !lies(&chain, host, 10)).unwrap();
+        let mut near = aggregators(&chain, detector, signature(1));
+        near.extend(witnesses(&chain, detector).take(64));
+        let is_silent = |host| are_others_silent && near.contains(&host);
+        let mut world = World::start(&chain, |it| !lies(&chain, it, 10) && !is_silent(it));
         let has_seen = std::rc::Rc::new(std::cell::Cell::new(false));
         let seen = has_seen.clone();
-        world.liars = Some(Box::new(move |world, to, from, message| match message {
-            Intake(Ask(it)) if to == liar => world.send(to, from, Time::ZERO, Intake(Willing(it))),
-            Intake(intake::Message::Check { .. }) if to == liar => seen.set(true),
+        world.liars = Some(Box::new(move |world, liar, from, message| match message {
+            _ if near.contains(&liar) => {}
+            Intake(Ask(it)) => world.send(liar, from, Time::ZERO, Intake(Willing(it))),
+            Intake(intake::Message::Check { .. }) => seen.set(true),
             _ => {}
         }));
         world.detect(detector, input(1, 1, 1000));
