@@ -183,9 +183,13 @@ impl CrashFolder {
                 Err(error) => self.on_unreadable(folder, &error),
             }
         }
+        // The folder may have been given as `.`, or by a link.
+        let is_crashes = self.folder.canonicalize().is_ok_and(|it| is_named_crashes(&it));
         let stamp = |path: PathBuf| {
-            let file =
-                is_crash(&path).then(|| fs::metadata(&path))?.ok().filter(|it| it.is_file())?;
+            let folder = path.parent()?;
+            let is_in_crashes = is_named_crashes(folder) || (is_crashes && folder == self.folder);
+            let file = is_crash(&name_of(&path), is_in_crashes).then(|| fs::metadata(&path))?;
+            let file = file.ok().filter(|it| it.is_file())?;
             Some((path, (file.len(), file.mtime(), file.mtime_nsec())))
         };
         let now: BTreeMap<_, _> = files.into_iter().filter_map(stamp).collect();
@@ -204,15 +208,24 @@ impl CrashFolder {
     }
 }
 
+fn name_of(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+fn is_named_crashes(folder: &Path) -> bool {
+    name_of(folder).split('.').next() == Some("crashes")
+}
+
 /// In a folder named `crashes`, any name will do but those that fuzzers give to their other files.
-fn is_crash(path: &Path) -> bool {
-    let name_of = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let (name, folder) = (name_of(path), path.parent().map(name_of).unwrap_or_default());
-    let is_other =
-        ["README", "timeout-", "oom-", "leak-", "slow-unit-"].iter().any(|it| name.contains(it));
+fn is_crash(name: &str, is_in_crashes: bool) -> bool {
+    // libFuzzer ends each name with the input's SHA-1.
+    let is_other_finding = name.rsplit_once('-').is_some_and(|(kind, hash)| {
+        let is_hash = hash.len() == 40 && hash.bytes().all(|it| it.is_ascii_hexdigit());
+        is_hash && ["timeout", "oom", "leak", "slow-unit"].iter().any(|it| kind.ends_with(it))
+    });
+    let is_other = is_other_finding || name.split('.').next() == Some("README");
     let is_named_so = name.contains("crash-") || name.starts_with("id:") || name.starts_with("id_");
-    !name.starts_with('.')
-        && (is_named_so || (folder.split('.').next() == Some("crashes") && !is_other))
+    !name.starts_with('.') && (is_named_so || (is_in_crashes && !is_other))
 }
 
 impl Feed for CrashFolder {
@@ -428,13 +441,18 @@ mod tests {
         let names = [
             "crashes/by-hand",
             "depot-crash-da39",
-            "crashes/depot-oom-da39",
+            "crashes/room-booking",
+            "crashes/info-leak-2",
+            "crashes/get-README",
+            "crashes/depot-oom-da39a3ee5e6b4b0d3255bfef95601890afd80709",
             "crashes/.half",
             "notes",
         ];
         names.iter().for_each(|name| fs::write(folder.path().join(name), name).unwrap());
         let mut feed = CrashFolder { folder: folder.path().into(), ..CrashFolder::default() };
-        assert_eq!(drain(&mut feed), names[..2]);
+        let mut crashes = names[..5].to_vec();
+        crashes.sort_unstable();
+        assert_eq!(drain(&mut feed), crashes);
     }
 
     #[test]

@@ -2,16 +2,16 @@
 
 Trigger: a name only contains `oom-` or `leak-`, or the folder is given as `.`.
 Control: each watcher submits another file from the same folder.
-Expected failure: the skipped exploits get no signature.
+Without the fix: the skipped exploits get no signature.
 """
 
 from rig.fleet import LabFleet
 from rig.program import WORK, spawn, wait_for
 from rig.services import bug, toy
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
-@open_bug("record-136")
+@fixed_bug("record-136")
 def case():
     host = LabFleet(services=[toy(bugs=4)]).split()[1][0]
 
