@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cordon_agent::replace_file;
 use cordon_ledger::{Digest, decode, encode};
 use serde::Serialize;
@@ -52,9 +52,20 @@ pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// Makes the folder of `path` if need be, and then calls [`replace_file`] for the file that it names or links to.
 pub(crate) fn write(path: &Path, bytes: &[u8], mode: u32, sync: bool) -> Result<()> {
+    ensure_replaceable(path)?;
     let folder = path.parent().map_or(Ok(()), std::fs::create_dir_all);
     let written = folder.and_then(|()| replace_file(&behind_links(path), bytes, mode, sync));
     written.with_context(|| format!("cannot write {}; choose a writable folder", path.display()))
+}
+
+/// Refuses a pipe, a socket or a device. A new file would take its place, and its reader would get nothing.
+pub(crate) fn ensure_replaceable(path: &Path) -> Result<()> {
+    ensure!(
+        path.metadata().ok().is_none_or(|it| it.is_file() || it.is_dir()),
+        "cannot write {}, as it is a pipe, a socket or a device; give the path of a regular file",
+        path.display()
+    );
+    Ok(())
 }
 
 /// The last link's target need not exist yet.

@@ -2,7 +2,7 @@
 
 Trigger: the path is a pipe, as when a backup is encrypted on its way to the disk.
 Control: an export to a plain file verifies.
-Expected failure: the command succeeds, the pipe's reader gets nothing, and the exploits lie unencrypted in its place.
+Without the fix: the command succeeds, the pipe's reader gets nothing, and the exploits lie unencrypted in its place.
 """
 
 import os
@@ -10,10 +10,10 @@ import os
 from rig.fleet import FoundedFleet
 from rig.program import WORK, background, cordon
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("tools-139")
+@fixed_bug("tools-139")
 def case():
     fleet = FoundedFleet(hosts=7)
     fleet.confirm(bug(1))

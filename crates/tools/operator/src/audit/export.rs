@@ -41,6 +41,7 @@ impl Export {
     /// Saves the export at `path` if its audit has `passed`, and it has all that the file there has.
     /// Otherwise it is saved beside `path`, and this returns a sentence that says so.
     pub(super) fn save_without_loss(&self, path: &Path, passed: bool) -> Result<Option<String>> {
+        file::ensure_replaceable(path)?;
         let is_vacant = path.metadata().map_or_else(|it| it.kind() == NotFound, |it| it.len() == 0);
         let why = if !passed {
             "the audit failed"
