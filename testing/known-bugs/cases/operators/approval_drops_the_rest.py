@@ -2,18 +2,18 @@
 
 Trigger: each command writes one draft, and the other operator approves it.
 Control: with one operator, both commands do all that they were asked.
-Expected failure: `approve` succeeds, nobody is told to run anything again, and the rest never happens.
+Without the fix: `approve` succeeds, nobody is told to run anything again, and the rest never happens.
 """
 
 import re
 
 from rig.fleet import FoundedFleet
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-136")
+@fixed_bug("tools-136")
 def case():
     fleet = FoundedFleet(hosts=11)
     names = [host.name for host in fleet.split()[1]][-4:]

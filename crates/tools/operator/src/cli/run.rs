@@ -223,9 +223,13 @@ fn host(command: Host) -> Result<()> {
         Host::Leave { hosts, now, force, options } => {
             let mut session = options.connect()?;
             let ids = hosts.iter().map(|host| find_host(session.chain().fleet(), host));
-            ids.collect::<Result<Vec<_>>>()?.into_iter().try_for_each(|host| {
+            ids.collect::<Result<Vec<_>>>()?.into_iter().enumerate().try_for_each(|(at, host)| {
                 let command = if now { Command::Expel(host) } else { Command::Leave(host) };
-                let index = submit_safely(&mut session, command, force)?;
+                let name_the_rest = |error| match &hosts[at + 1..] {
+                    [] => error,
+                    rest => AwaitsApproval::as_part(error, &rest.join(" ")),
+                };
+                let index = submit_safely(&mut session, command, force).map_err(name_the_rest)?;
                 options.print_entry(&session, index)
             })
         }

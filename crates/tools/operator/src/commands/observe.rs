@@ -11,7 +11,7 @@ use crate::client::session::Session;
 use crate::commands::builds::standing::Standing;
 use crate::commands::hosts::find_host;
 use crate::commands::observers::describe;
-use crate::commands::submit::submit_command;
+use crate::commands::submit::{AwaitsApproval, submit_command};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -64,7 +64,9 @@ impl Observe {
             }
             None if self.new => {
                 while let Some(pin) = pin_earlier(session.chain(), &service, &observers) {
-                    submit_command(session, pin).and_then(|entry| saved(session, entry))?;
+                    let entry = submit_command(session, pin)
+                        .map_err(|it| AwaitsApproval::as_part(it, "the new signatures"))?;
+                    saved(session, entry)?;
                 }
                 Command::ObserveNew { service, observers }
             }

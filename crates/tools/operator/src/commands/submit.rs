@@ -141,6 +141,14 @@ impl AwaitsApproval {
         }
         error
     }
+
+    /// If `error` is this, has it say that the draft is only a part of what was asked, and what the `rest` is.
+    pub fn as_part(mut error: anyhow::Error, rest: &str) -> anyhow::Error {
+        if let Some(draft) = error.downcast_mut::<Self>() {
+            draft.sequel = format!(". That is only the first step. Then run this again for {rest}");
+        }
+        error
+    }
 }
 
 /// Returns the command's entry, once a certificate proves that it is saved.
