@@ -2,18 +2,18 @@
 
 Trigger: an entry is observed on one host, which then leaves and joins again under its name, as the guide says.
 Control: before that, the host only counts the request, as the status says.
-Expected failure: the host blocks the request, and the status has not changed.
+Without the fix: the host blocks the request, and the status has not changed.
 """
 
 import shutil
 
 from rig.fleet import FoundedFleet
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import with_approvals
 
 
-@open_bug("tools-137")
+@fixed_bug("tools-137")
 def case():
     fleet = FoundedFleet()
     entry, host = fleet.confirm(bug(1)), fleet.split()[1][-1]

@@ -152,6 +152,10 @@ impl History {
         last.or_else(|| Some(self.blocks.get(height.0 as usize)?.previous.1))
     }
 
+    pub fn has_departed(&self, host: HostId) -> bool {
+        self.departed.contains_key(&host) && !self.chain.fleet().has(host)
+    }
+
     /// The name of any host that has ever been enrolled.
     pub fn name(&self, host: HostId) -> String {
         let enrolled = self.chain.fleet().name(host);

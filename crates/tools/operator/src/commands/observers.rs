@@ -45,7 +45,11 @@ pub(crate) fn describe(session: &Session, observers: &Observers) -> String {
     }
     let all = session.chain().fleet().datacenter_names().zip(0..=u8::MAX);
     let datacenters = all.filter(|it| observers.datacenters.contains(&it.1));
-    let hosts = observers.hosts.iter().map(|&host| session.history().name(host));
+    // Another host may have the name now, and an observation does not pass to it.
+    let hosts = observers.hosts.iter().map(|&host| match session.history().name(host) {
+        name if session.history().has_departed(host) => format!("a former {name} that has left"),
+        name => name,
+    });
     let places = Vec::from_iter(datacenters.map(|it| format!("datacenter {}", it.0)).chain(hosts));
     match (observers.except, places.is_empty()) {
         (true, true) => "on every host".into(),
