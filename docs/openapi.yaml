@@ -170,6 +170,15 @@ paths:
                 properties:
                   services: { type: array, items: { type: string } }
                   entries: { type: array, items: { type: integer } }
+                  bugs:
+                    type: array
+                    description: The bug of each of those entries
+                    items:
+                      type: object
+                      properties:
+                        entry: { type: integer }
+                        service: { type: string }
+                        bug: { type: string }
   /v1/reload:
     post:
       operationId: reload

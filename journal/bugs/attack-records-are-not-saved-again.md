@@ -1,6 +1,6 @@
 # Attack records are not saved again after a full disk
 
-Ids: record-135. Open.
+Ids: record-135. Fixed.
 
 An independent test of the core found it.
 
@@ -8,4 +8,6 @@ An independent test of the core found it.
 
 **Cause.** `save`, in `crates/daemon/agent/src/servers/stops.rs`, ignores a failed write, and `keep_saving` waits for the next record before it tries again.
 
-**Test.** [`attack_record_after_a_full_disk.py`](../../testing/known-bugs/cases/disks/attack_record_after_a_full_disk.py), an expected failure.
+**Fix.** A failed write counts as a new record, so it is tried again after the same delay, until it succeeds.
+
+**Test.** [`attack_record_after_a_full_disk.py`](../../testing/known-bugs/cases/disks/attack_record_after_a_full_disk.py).

@@ -29,6 +29,7 @@ use crate::files::config::Config;
 use crate::files::disk::FileDisk;
 use crate::files::key_folder::KeyFolder;
 use crate::files::key_writes::KeyWrite;
+use crate::files::overrides::Overrides;
 use crate::files::setup::{self, Secret};
 use crate::guard::Guard;
 use crate::guard::detection::DetectionQueue;
@@ -77,7 +78,9 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     if let Err(error) = servers::tables::save(&agent) {
         tracing::warn!(%error, "cannot save the tables before stopping");
     }
-    servers::stops::save(&agent);
+    if let Err(error) = servers::stops::save(&agent) {
+        tracing::warn!(%error, "cannot save the records of attacks before stopping");
+    }
     std::fs::remove_file(&config.api).ok();
     std::fs::remove_file(socket_path(&config.api)).ok();
     tracing::info!("stopped");
@@ -212,6 +215,9 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         events: Mutex::new(failures),
         waker: Waker::new(poll.registry(), Token(usize::MAX))?,
     });
+    if let Err(error) = Overrides::note_bugs(&agent.config, &agent.guard.services()) {
+        tracing::warn!(%error, "cannot note which bugs are overridden");
+    }
     agent.read_overrides()?;
     // The threads that start below inherit this.
     Urgency::Usual.assume();

@@ -36,8 +36,9 @@ impl Override {
         let has_names = !self.entry.is_empty() || !self.service.is_empty();
         let must_check = has_names && !self.force;
         // An agent that is down cannot check the names. The override must be there when it starts.
-        let guarded = must_check.then(|| cordon_client::guarded(&config.api));
-        if let Some(Ok(guarded)) = &guarded {
+        let guarded = has_names.then(|| cordon_client::guarded::<Guarded>(&config.api));
+        let known = guarded.as_ref().and_then(|it| it.as_ref().ok());
+        if let Some(guarded) = known.filter(|_| must_check) {
             self.check_names(guarded)?;
         }
         // Two commands at once would otherwise each save the file without the other's change.
@@ -50,12 +51,14 @@ impl Override {
         })?;
         let mut overrides =
             if self.clear { Overrides::default() } else { Overrides::load(&config)? };
-        overrides.entries.extend(self.entry.into_iter().map(LogIndex));
+        for entry in self.entry {
+            overrides.add_entry(LogIndex(entry), known.map_or(&[], |it| &it.bugs));
+        }
         overrides.services.extend(self.service);
         overrides.everything |= self.everything;
         overrides.save(&config)?;
         let in_force = cordon_client::reload(&config.api);
-        guarded.transpose().context(
+        guarded.filter(|_| must_check).transpose().context(
             "the override is saved, and holds from the agent's next start at the latest, but its \
              entries and services could not be checked; give this command again once the agent runs",
         )?;

@@ -2,7 +2,7 @@
 
 Trigger: space is freed, and the agent is killed well over 2 s later.
 Control: with no full disk, the record outlasts the same kill.
-Expected failure: `cordon explain` no longer finds the record.
+Without the fix: `cordon explain` no longer finds the record.
 """
 
 import re
@@ -12,11 +12,11 @@ import time
 from rig.fleet import LabFleet
 from rig.program import spawn, wait_for
 from rig.servers import armed_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, overrun, sign
 
 
-@open_bug("record-135", alone=True)
+@fixed_bug("record-135", alone=True)
 def case():
     folder = app(0)
     fleet = LabFleet(services=[folder])

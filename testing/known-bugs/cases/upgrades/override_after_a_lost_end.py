@@ -2,18 +2,18 @@
 
 Trigger: a host overrides bug 1's entry, which is then lost. Bug 2 is confirmed next.
 Control: another host blocks bug 2, and the overriding host blocks bug 3.
-Expected failure: the overriding host allows bug 2, which no operator has lifted.
+Without the fix: the overriding host allows bug 2, which no operator has lifted.
 """
 
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import cordon
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign
 
 
-@open_bug("tools-134")
+@fixed_bug("tools-134")
 def case():
     fleet = FoundedFleet(hosts=7)
     host, other = fleet.hosts[:2]

@@ -1,8 +1,8 @@
 """An override does not cover another entry of its bug.
 
 Trigger: one bug is revoked, allowed and signed again. Another is detected during a roll-out, so it has two entries.
-Control: each override lifts the entry that it names.
-Expected failure: the host blocks the first bug again, and its server of the older build goes on blocking the second.
+Control: each override lifts the entry that it names, and the first bug's new entry.
+Expected failure: the host's server of the older build goes on blocking the second.
 """
 
 from rig.fleet import FoundedFleet
@@ -25,4 +25,5 @@ def case():
     for command in "revoke", "allow":
         with_approvals(fleet, command, first)
     sign(fleet, overrun("A"))
-    expect(host.verdict(overrun("A"))["verdict"] != "block", "it lasts until it is cleared")
+    assert host.verdict(overrun("A"))["verdict"] != "block", "it lasts until it is cleared"
+    assert linked_server(host, new).serves(overrun("A"))

@@ -10,7 +10,7 @@ use cordon_host::{LoggedBlock, NotReady, Waiting};
 use cordon_ledger::{BuildId, Chain, Entry, Epoch, Height, HostId, LogIndex, Round, Signature};
 use serde::Serialize;
 
-use crate::files::overrides::{Guarded, Overrides};
+use crate::files::overrides::{EntryBug, Guarded, Overrides};
 use crate::limits::LOG_PAGE_ENTRIES;
 use crate::locks::lock_mutex;
 use crate::monitoring::stage_times::Stages;
@@ -296,19 +296,22 @@ pub(crate) fn confirmed(agent: &Agent) -> ConfirmedList {
 /// This reads only the guard's table, because an override must work while the engine is stuck.
 pub(crate) fn guarded(agent: &Agent) -> Guarded {
     let services = agent.guard.services();
-    let builds = (0..).map_while(|id| services.build(BuildId(id)));
-    let entries = |it: &cordon_ledger::Build| {
-        Vec::from_iter(it.ordered.iter().chain(it.revoked.iter()).map(|(_, &entry)| entry))
+    let builds = (0..).map(BuildId).map_while(|id| Some((id, services.build(id)?)));
+    let entries = |(build, it): (BuildId, &cordon_ledger::Build)| {
+        let bugs = it.ordered.iter().chain(it.revoked.iter());
+        Vec::from_iter(bugs.map(|(&bug, &entry)| (entry, Signature { build, bug })))
     };
-    let enforced = std::collections::BTreeSet::from_iter(
-        services.enforced().flat_map(|it| entries(it.1)).chain(services.bars().map(|it| it.entry)),
-    );
-    let is_guarded = |&entry: &LogIndex| {
+    let enforced = services.enforced().flat_map(entries).map(|it| it.0);
+    let enforced =
+        std::collections::BTreeSet::from_iter(enforced.chain(services.bars().map(|it| it.entry)));
+    let is_guarded = |&(entry, _): &(LogIndex, Signature)| {
         enforced.contains(&entry) || !services.heirs(entry).is_disjoint(&enforced)
     };
+    let guarded = Vec::from_iter(builds.flat_map(entries).filter(is_guarded));
     Guarded {
         services: services.iter().map(|(name, _)| name.to_owned()).collect(),
-        entries: builds.flat_map(entries).filter(is_guarded).collect(),
+        entries: guarded.iter().map(|it| it.0).collect(),
+        bugs: guarded.iter().filter_map(|it| EntryBug::new(&services, it.0, it.1)).collect(),
     }
 }
 

@@ -45,10 +45,11 @@ impl SignatureTable {
         bugs: impl Iterator<Item = (BugId, bool)>,
     ) -> Table {
         let services = &self.services;
-        let heirs = overrides.entries.iter().flat_map(|&entry| services.heirs(entry));
+        let heirs = overrides.entries_in(services).into_iter().flat_map(|it| services.heirs(it));
         let is_ours = |it: &Signature| services.sharing(build).any(|(other, _)| other == it.build);
         let lifted = heirs.filter_map(|entry| services.signature_at(entry)).filter(is_ours);
-        let lifted = BTreeSet::from_iter(lifted.map(|it| services.first_name(it)));
+        let mut lifted = BTreeSet::from_iter(lifted.map(|it| services.first_name(it)));
+        lifted.extend(overrides.first_names(services, build));
         let [mut certified, mut revoked, mut observed, mut overridden] = [const { Vec::new() }; 4];
         for (bug, is_enforced) in bugs {
             // The bugs of a build for the WebAssembly sandbox have no such names, and are left out.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -40,22 +40,24 @@ pub(crate) struct Stops {
     kept: VecDeque<Kept>,
 }
 
-/// Saves the records a moment after each new one, until the process ends.
+/// Saves the records a moment after each new one or failed attempt, until the process ends.
 pub(super) async fn keep_saving(agent: Arc<Agent>) {
     let lane = Lane::new(1);
     loop {
         agent.servers.has_new_stop.notified().await;
         tokio::time::sleep(STOPS_SAVED_AFTER).await;
-        let agent = agent.clone();
-        lane.turn().await.run(move || save(&agent)).await;
+        let shared = agent.clone();
+        // A failing disk has its own alert, and the log has had a line for each record.
+        if let Some(Err(_)) = lane.turn().await.run(move || save(&shared)).await {
+            agent.servers.has_new_stop.notify_one();
+        }
     }
 }
 
-pub(crate) fn save(agent: &Agent) {
+pub(crate) fn save(agent: &Agent) -> io::Result<()> {
     let _alone = lock_mutex(&agent.servers.saving_stops);
-    let Some((file, bytes)) = lock_mutex(&agent.servers.stops).to_save() else { return };
-    // A failing disk has its own alert, and the log has had a line for each record.
-    replace(&file, &[&bytes], false).ok();
+    let Some((file, bytes)) = lock_mutex(&agent.servers.stops).to_save() else { return Ok(()) };
+    replace(&file, &[&bytes], false)
 }
 
 /// The file begins with a hash of the rest, since damage could turn a client's address into another's.
