@@ -10,4 +10,6 @@ An independent test of the compiler and the checks found it. Once a 32-byte arra
 
 **What is left.** A guard inside a library that `cordon cc` did not compile is not noticed.
 
+**Failed attempt.** We treated every program as one that measures its stack. The library's guard then passed, but unnamed arrays lost their room, and 13 tests of containment failed.
+
 **Test.** `a_guard_measures_the_stack` in `crates/native/compiler/tests/programs/stacks.c`. The rest is `a_guard_in_a_library_sees_little_room` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.

@@ -6,6 +6,8 @@ A review of the journal and the manual found it. A variant passes if it has both
 
 **Cause.** A signature arms only its own site and object, so that an armed server stays fast. The quarantine and the holds are bounded, so that a client cannot exhaust memory or stall the server. Short reads are common in correct programs.
 
-**What to try.** None was attempted. Each bound guards legitimate traffic, and a false block is worse than a missed variant. For K8, every dormant function could keep records, at a cost to every dormant server.
+**Failed attempt.** For K8, every dormant function kept records. Its variant was stopped, but dormant frames grew, and a correct recursion on a coroutine's stack of 128 KB crashed with no signature.
+
+**What to try.** None of the others was attempted. Each bound guards legitimate traffic, and a false block is worse than a missed variant.
 
 **Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8, K9 and K20, and those in `crates/tools/cordon/tests/sidecar/main.rs` that name K10 and K21.
