@@ -10,6 +10,12 @@ An independent test of the core found it.
 
 **Fix.** Only a worker writes it. Answers that rest on the lift waited for its sync already. Writes to `keys` now share half of the workers, so that a hung disk leaves some for replays.
 
-**What is left.** The engine still reads the store and modules for peers, renames a pruned store and deletes a retired build's cached files on its own thread. A disk that hangs in one of those stops it as before. Moving the reads needs a store that can be read without its lock, which the engine takes to append.
+The engine also read the store and modules for peers, renamed a pruned store, checked the store's name and deleted a retired build's cached files. Other threads now do all of those, and no reader holds the store's lock during a read.
 
-**Tests.** The case `disks/lift_on_a_hung_disk.py`, and the expected failure `disks/read_on_a_hung_disk.py`. Two cases about a stuck engine had used this bug as their trigger, and now use that read.
+The engine waits up to 50 ms for a read, and for none while one is late. Not waiting at all was rejected by reasoning: a peer is charged only after its read, so a burst of requests would all pass its rate limit.
+
+**Cost.** Each read for a peer takes two switches between threads, and a host that has made one keeps one more thread. That was not measured.
+
+**What is left.** A roster of over 120,000 hosts stays on the disk, and the engine reads it itself. That has no test.
+
+**Tests.** The cases `disks/lift_on_a_hung_disk.py` and `disks/read_on_a_hung_disk.py`, and `a_pruned_copy_is_renamed_by_the_next_write_and_not_by_its_adoption`. Two cases about a stuck engine had used this bug as their trigger, and now hold the engine's thread with `ptrace`.

@@ -91,7 +91,7 @@ impl Shell {
                 answers.push_back(Input::Replayed { job, bugs: Some(bugs(&input)) });
             }
             Action::Serve { to, query } => {
-                answers.extend(self.store.serve(query).map(|message| Input::Served {
+                answers.extend(self.store.reader().serve(query).map(|message| Input::Served {
                     to,
                     message: Some(message),
                     took: Time::ZERO,

@@ -47,11 +47,10 @@ def candidate(fleet, reporters, signature, data):
     return signature + sized(data) + listed(seals)
 
 
-def hang_engine(host, peer):
-    """Has `peer`, which is killed, ask the host for a module whose file is a pipe. Returns whether it was silent."""
+def hang_read(host, peer):
+    """Has `peer`, which is killed, ask the host for a module whose file is a pipe."""
     peer.kill()
     (folder := host.data / "modules").mkdir(exist_ok=True)
     if not (pipe := folder / f"{'ab' * 32}.module").exists():
         os.mkfifo(pipe)
     ask_as(peer, host, b"\x08" + b"\xab" * 32 + b"\0", b"\x09")
-    return not host.status(timeout=2)

@@ -77,6 +77,10 @@ pub const FLUSH_EARLY: Duration = Duration::from_millis(500);
 /// A turn of the engine begins by checking that the store's file is still in its place, unless it
 /// did so this recently. Even an idle host then cannot tell `cordon status` that all is well.
 pub const STORE_CHECK_EVERY: Duration = Duration::from_millis(100);
+/// How long the engine waits for a read before it goes on without the result.
+pub const READ_WAIT_MAX: Duration = Duration::from_millis(50);
+/// While this many reads are late, peers' requests for stored data are dropped. They ask again, or ask another host.
+pub const LATE_READS_MAX: usize = 64;
 
 /// Each host adds a random part of this to its delays, so that a fleet does not write all at once.
 pub const FLUSH_JITTER: Duration = Duration::from_secs(1);

@@ -236,7 +236,7 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
         peers: Arc::new(Mutex::new(peers)),
         verifier,
         workers,
-        writer: Writer::start().context("cannot start a thread")?,
+        writer: Writer::start("store").context("cannot start a thread")?,
         on_logged: hooks.on_logged,
         state: EngineState::default(),
     })

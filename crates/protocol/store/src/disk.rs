@@ -41,6 +41,7 @@ pub trait Disk: Sized {
     /// Creates an empty file that can later take the place of this one.
     fn blank(&self) -> io::Result<Self>;
     /// Puts `copy` in this file's place. The change is durable by the end of the next sync.
+    /// Neither this nor [`Disk::discard`] may wait for the disk.
     fn adopt(&self, copy: Self) -> io::Result<()>;
     /// Frees the space of a copy that could not be finished, or is no longer wanted.
     fn discard(&self, copy: Self) {

@@ -15,7 +15,7 @@
 //! 4. [`Store::on_flushed`] takes the resulting [`Flushed`]. A record is durable only once a flush
 //!    has synced it.
 //!
-//! [`Store::serve`] answers peers that are catching up. The daemon and the simulator run this same
+//! [`Reader::serve`] answers peers that are catching up. The daemon and the simulator run this same
 //! code, each with its own [`Disk`]. `crates/protocol/README.md` specifies the formats.
 
 mod disk;
@@ -25,6 +25,7 @@ mod index;
 mod limits;
 mod newest_certificate;
 mod prune;
+mod reader;
 mod serve;
 mod snapshot;
 mod store;
@@ -33,5 +34,6 @@ mod unordered;
 pub use disk::{Disk, SideFile};
 pub use flush::{Flush, Flushed};
 pub use frame::FORMAT;
+pub use reader::Reader;
 pub use snapshot::first_anchors;
 pub use store::{Records, Store};

@@ -8,9 +8,10 @@ use cordon_ledger::{
 
 use crate::disk::Disk;
 use crate::limits::ANSWER_BYTES;
+use crate::reader::Reader;
 use crate::store::Store;
 
-impl<D: Disk> Store<D> {
+impl<D: Disk> Reader<'_, D> {
     /// The answer to a peer's query, if the store has one. Queries about modules and monitoring are
     /// answered by the agent instead.
     pub fn serve(&self, query: Query) -> Option<Message> {
@@ -23,28 +24,29 @@ impl<D: Disk> Store<D> {
             }
             Query::Evidence(height, signature) => {
                 return self.evidence(height, signature).map(Message::Evidence).or_else(|| {
-                    let record = self.read(*self.index.candidates.get(height, signature)?).ok()?;
+                    let record =
+                        self.read(|index| index.candidates.get(height, signature).copied()).ok()?;
                     let Record::Rivals(_, rivals) = record else { return None };
                     Some(Message::Rivals(rivals))
                 });
             }
             Query::FindOriginal(evidence) => {
-                let &(original, _) = self.index.originals.get(&evidence)?;
+                let (original, _) = self.with(|it| it.index.originals.get(&evidence).copied())?;
                 return Some(Message::HasOriginal { evidence, original });
             }
             Query::Original(digest) => {
-                let record = self.read(self.index.originals.get(&digest)?.1).ok()?;
+                let record = self.read(|index| Some(index.originals.get(&digest)?.1)).ok()?;
                 let Record::Original(_, input) = record else { return None };
                 return Some(Message::Original(input));
             }
             Query::History { first, last } => {
                 transfer::Message::History(first, self.page(first, last)?)
             }
-            Query::Offer => transfer::Message::Offer(self.saved.as_ref()?.manifest.clone()),
+            Query::Offer => transfer::Message::Offer(self.with(|it| it.saved.clone())?.manifest),
             Query::Chunk(height, number) => {
-                let saved =
-                    self.saved.as_ref().filter(|saved| saved.manifest.height() == height)?;
-                transfer::Message::Chunk(height, number, saved.chunk(&*self.disk, number)?)
+                let (saved, disk) = self.with(|it| (it.saved.clone(), it.disk.clone()));
+                let saved = saved.filter(|saved| saved.manifest.height() == height)?;
+                transfer::Message::Chunk(height, number, saved.chunk(&*disk, number)?)
             }
             Query::Handovers(first) => transfer::Message::Handovers(self.handovers(first)),
             Query::Committee { first, unlogged, committee } => {
@@ -71,26 +73,6 @@ impl<D: Disk> Store<D> {
         Some(Message::Transfer(answer))
     }
 
-    /// The last block up to `height` that the store cannot serve, or 0 if it can serve them all.
-    ///
-    /// A covered block is of no use without its cover. A power cut can tear the cover off a run with
-    /// which an archivist was filling a gap, and leave an older, ordinary copy of that block in its place.
-    pub fn missing_through(&self, height: Height) -> Height {
-        let gap = self.index.last_missing(height);
-        let (mut missing, mut first_covered) = (gap, None);
-        for (&at, slot) in self.index.blocks.range(gap.next()..=height.next()) {
-            if slot.kind == CertificateKind::Covered {
-                first_covered.get_or_insert(at);
-            } else if let Some(first) = first_covered.take()
-                && slot.kind == CertificateKind::Ordinary
-                && self.page(first, height).is_none()
-            {
-                missing = Height(at.0 - 1);
-            }
-        }
-        missing
-    }
-
     fn page(&self, first: Height, last: Height) -> Option<Vec<Block>> {
         let blocks = (first.0..=last.0).map_while(|height| Some(self.block(Height(height))?.block));
         Some(fill_page(blocks)).filter(|page| !page.is_empty())
@@ -114,7 +96,7 @@ impl<D: Disk> Store<D> {
 
     /// The block at `height` and, if it is covered, the rest of its run.
     fn excerpt(&self, height: Height) -> Option<Excerpt> {
-        let (first, top) = (self.block(height)?, self.index.certificate_for(height)?);
+        let (first, top) = (self.block(height)?, self.with(|it| it.index.certificate_for(height))?);
         if top == height {
             return first.into_excerpt();
         }
@@ -140,7 +122,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn handover(&self, epoch: Epoch) -> Option<Handover> {
-        let height = self.index.last_where(|slot| slot.epoch <= epoch)?;
+        let height = self.with(|it| it.index.last_where(|slot| slot.epoch <= epoch))?;
         self.block(height).filter(|logged| logged.epoch == epoch)?.into_excerpt()?.into_handover()
     }
 
@@ -155,5 +137,27 @@ impl<D: Disk> Store<D> {
         };
         let epochs = std::iter::successors(Some(first), |epoch| Some(epoch.next()));
         epochs.take(PER_ANSWER_MAX).map_while(handover).take_while(fits).collect()
+    }
+}
+
+impl<D: Disk> Store<D> {
+    /// The last block up to `height` that the store cannot serve, or 0 if it can serve them all.
+    ///
+    /// A covered block is of no use without its cover. A power cut can tear the cover off a run with
+    /// which an archivist was filling a gap, and leave an older, ordinary copy of that block in its place.
+    pub fn missing_through(&self, height: Height) -> Height {
+        let gap = self.index.last_missing(height);
+        let (mut missing, mut first_covered) = (gap, None);
+        for (&at, slot) in self.index.blocks.range(gap.next()..=height.next()) {
+            if slot.kind == CertificateKind::Covered {
+                first_covered.get_or_insert(at);
+            } else if let Some(first) = first_covered.take()
+                && slot.kind == CertificateKind::Ordinary
+                && self.reader().page(first, height).is_none()
+            {
+                missing = Height(at.0 - 1);
+            }
+        }
+        missing
     }
 }

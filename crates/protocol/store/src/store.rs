@@ -1,13 +1,10 @@
-//! [`Store`]: opening it after a restart, appending records, and reading them back.
+//! [`Store`]: opening it after a restart, and appending records.
 
 use std::io;
 use std::sync::Arc;
 
-use cordon_host::{KeptCheckpoint, LastVote, LoggedBlock, Prune, Record, Recovery};
-use cordon_ledger::{
-    Anchor, Candidate, CertificateKind, Chain, Epoch, Height, LogIndex, Signature, decode_start,
-    encode,
-};
+use cordon_host::{KeptCheckpoint, LastVote, Prune, Record, Recovery};
+use cordon_ledger::{Anchor, CertificateKind, Chain, Height, decode_start, encode};
 
 use crate::disk::{Disk, SideFile};
 use crate::flush::{Flush, Flushed};
@@ -23,11 +20,11 @@ use crate::unordered::UnorderedCopies;
 /// yet.
 pub struct Store<D> {
     pub(crate) disk: Arc<D>,
-    key: FrameKey,
+    pub(crate) key: FrameKey,
     /// The size of the file, not counting `unflushed`.
-    written: u64,
+    pub(crate) written: u64,
     /// The frames that have been appended since the last successful flush.
-    unflushed: Vec<u8>,
+    pub(crate) unflushed: Vec<u8>,
     /// The frames at the end of the file that no sync covers yet. After a failed sync the kernel may
     /// have dropped their pages and marked them clean, so the only safe retry is to write them again.
     unsynced: Vec<u8>,
@@ -48,6 +45,8 @@ pub struct Store<D> {
     pending_prune: Option<Box<Prune>>,
     /// The height through which the last flush prunes, while its copy may still take the store's place.
     pruning_through: Option<Height>,
+    /// How often a pruned copy has taken the file's place, which moves every record.
+    pub(crate) prunings: u64,
     last_vote: LastVote,
     /// Whether a binding vote has been appended since the note of the last vote was written.
     owes_last_vote: bool,
@@ -91,7 +90,8 @@ impl<D: Disk> Store<D> {
             recovery.add(record)
         })?;
         // The blocks that a host copied after a state transfer lie behind newer ones, which did not follow the log then.
-        let later = (recovery.chain().height().next().0..).map_while(|it| store.block(Height(it)));
+        let later =
+            (recovery.chain().height().next().0..).map_while(|it| store.reader().block(Height(it)));
         later.for_each(|logged| recovery.add(Record::Block(logged)));
         for record in copies.candidates() {
             if let Some((height, signature)) = record.proved()
@@ -157,6 +157,7 @@ impl<D: Disk> Store<D> {
             owes_snapshot: false,
             pending_prune: None,
             pruning_through: None,
+            prunings: 0,
             last_vote: LastVote::default(),
             owes_last_vote: false,
             copies: UnorderedCopies::default(),
@@ -185,7 +186,7 @@ impl<D: Disk> Store<D> {
                 Kind::Proof { .. } | Kind::Other => true,
             };
             if is_needed {
-                each(match self.read(span) {
+                each(match self.reader().read(|_| Some(span)) {
                     // The scan decodes only the start of a block, so its entries may be of unknown kinds.
                     Err(error) if error.kind() == index::UNKNOWN => return Err(error),
                     // The scan has read this record, so any other error means that it has just been damaged.
@@ -198,6 +199,11 @@ impl<D: Disk> Store<D> {
 
     /// Adds a record, which the next flush will write.
     pub fn append(&mut self, record: &Record) {
+        self.append_without_reading(record, self.is_ordered(record));
+    }
+
+    /// Like [`Store::append`], for a caller that knows whether the log has ordered the signature that `record` proves.
+    pub fn append_without_reading(&mut self, record: &Record, is_ordered: bool) {
         if let Record::Block(logged) = record {
             self.newest_certificate.on_block(logged);
             self.copies.on_block(logged);
@@ -211,7 +217,8 @@ impl<D: Disk> Store<D> {
         {
             (self.last_vote, self.owes_last_vote) = (vote, true);
         }
-        if !self.is_ordered(record) {
+        let is_stored = record.proved().is_some_and(|it| self.index.blocks.contains_key(&it.0));
+        if !(is_ordered && is_stored) {
             self.copies.add(record);
         }
         let Record::Certificate(newer) = record else { return self.buffer(record) };
@@ -223,7 +230,7 @@ impl<D: Disk> Store<D> {
     /// Whether the record is a member's candidate that is saved only as evidence for a stored block.
     fn is_ordered(&self, record: &Record) -> bool {
         let Some((height, signature)) = record.proved() else { return false };
-        self.block(height).is_some_and(|it| it.block.batch.has_signature(signature))
+        self.reader().block(height).is_some_and(|it| it.block.batch.has_signature(signature))
     }
 
     /// Adds a record's frame to the buffer and to the index.
@@ -322,6 +329,7 @@ impl<D: Disk> Store<D> {
         }
         if self.disk.adopt(disk).is_ok() {
             (self.index, self.written, self.unsynced) = (index, size, Vec::new());
+            self.prunings += 1;
             let mut at = 0;
             while let DiskFrame::Intact(body, bytes) = self.key.read(&self.unflushed[at..]) {
                 let span = FileSpan { offset: size + at as u64, bytes: bytes as u32 };
@@ -329,55 +337,6 @@ impl<D: Disk> Store<D> {
                 at += bytes;
             }
         }
-    }
-
-    /// Reads one record. It fails if the record has been damaged since it was written, which is
-    /// tolerable because peers have other copies.
-    pub(crate) fn read(&self, FileSpan { offset, bytes }: FileSpan) -> io::Result<Record> {
-        let mut frame = vec![0; bytes as usize];
-        match offset.checked_sub(self.written) {
-            Some(at) => frame.copy_from_slice(&self.unflushed[at as usize..][..bytes as usize]),
-            None => self.disk.read_at(offset, &mut frame)?,
-        }
-        match self.key.read(&frame) {
-            DiskFrame::Intact(body, _) => index::decode(body),
-            _ => Err(io::ErrorKind::InvalidData.into()),
-        }
-    }
-
-    pub fn block(&self, height: Height) -> Option<LoggedBlock> {
-        let record = self.read(self.index.blocks.get(&height)?.span).ok()?;
-        if let Record::Block(logged) = record { Some(logged) } else { None }
-    }
-
-    /// The block that holds this entry.
-    pub fn block_of(&self, index: LogIndex) -> Option<LoggedBlock> {
-        let logged = self.block(self.index.last_where(|slot| slot.previous < index)?)?;
-        let entries = logged.block.batch.entries().len() as u64;
-        (index.0 <= logged.previous.0.0 + entries).then_some(logged)
-    }
-
-    /// The index of the first entry of the unbroken series of stored blocks that ends at `height`.
-    pub fn first_entry(&self, height: Height) -> Option<LogIndex> {
-        let first = self.index.last_missing(height).next();
-        Some(self.index.blocks.get(&first)?.previous.next())
-    }
-
-    /// The candidate with which the block at `height` ordered `signature`, or else the one for which this host
-    /// vouched. A voucher stands in its own epoch and the next.
-    pub fn evidence(&self, height: Height, signature: Signature) -> Option<Candidate> {
-        let Some(&span) = self.index.candidates.get(height, signature) else {
-            let epoch = self.index.blocks.get(&height)?.epoch;
-            let epochs = [epoch, Epoch(epoch.0.saturating_sub(1))];
-            return epochs.into_iter().find_map(|epoch| self.staged(epoch, signature));
-        };
-        Some(self.read(span).ok()?.candidate()?.1.clone())
-    }
-
-    /// The candidate for which this host sealed its part of a voucher in `epoch`.
-    pub fn staged(&self, epoch: Epoch, signature: Signature) -> Option<Candidate> {
-        let record = self.read(*self.index.staged.get(&(epoch, signature))?).ok()?;
-        if let Record::Staged(_, candidate) = record { Some(candidate) } else { None }
     }
 }
 

@@ -146,7 +146,7 @@ fn served_after_any_damage(records: &[Record]) -> Vec<Option<Message>> {
             file[extended(&[], KEY, &records[..before]).len()] ^= 1;
         }
         let store = open(&extended(&file, KEY, &blocks), KEY).0;
-        store.serve(Query::Evidence(Height(2), candidate(0).signature))
+        store.reader().serve(Query::Evidence(Height(2), candidate(0).signature))
     };
     let mut answers: Vec<_> = (0..1 << blocks.len()).map(serve).collect();
     answers.dedup();
@@ -179,7 +179,7 @@ fn rival_copies_are_served_until_surer_ones_are_saved() {
 fn blocks_after_a_gap_are_not_served_until_the_gap_is_filled() {
     let file = extended(&[], KEY, &[block(1), block(3)]);
     let all = Query::Blocks { first: Height(1), last: Height(3) };
-    let served = |file| match open(file, KEY).0.serve(all.clone()) {
+    let served = |file| match open(file, KEY).0.reader().serve(all.clone()) {
         Some(Message::Gossip(gossip::Message::Blocks { blocks, .. })) => blocks.len(),
         _ => 0,
     };
@@ -195,7 +195,10 @@ fn old_records_after_newer_ones_hide_no_block() {
     store.append(&block(5));
     for store in [store, open(&extended(&file, KEY, &[block(5)]), KEY).0] {
         for height in 1..=5 {
-            assert_eq!(store.block(Height(height)).map(Record::Block), Some(block(height)));
+            assert_eq!(
+                store.reader().block(Height(height)).map(Record::Block),
+                Some(block(height))
+            );
         }
     }
 }

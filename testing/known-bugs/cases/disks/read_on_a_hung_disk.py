@@ -1,16 +1,21 @@
-"""A read for a peer stops the engine if the disk hangs.
+"""A read for a peer must not stop the engine if the disk hangs.
 
 Trigger: a peer asks for a module whose file is a pipe, so that opening it waits.
 Control: the host answers for its status before.
 """
 
 from rig.fleet import LabFleet
-from rig.verdict import expect, never, open_bug
-from rig.wire import hang_engine
+from rig.program import wait_for
+from rig.services import bug
+from rig.verdict import eventually, expect, fixed_bug
+from rig.wire import hang_read
 
 
-@open_bug("core-7")
+@fixed_bug("core-7")
 def case():
-    host, peer, *_ = LabFleet().split()[1]
+    host, peer, detector, *_ = LabFleet().split()[1]
     assert host.status()
-    expect(never(lambda: hang_engine(host, peer)), "the host goes on answering")
+    for _ in range(3):
+        hang_read(host, peer)
+    wait_for(lambda: detector.detect(bug(1))[0] in (200, 202))
+    expect(eventually(lambda: host.status(timeout=2).get("height")), "the host answers, and follows the log")

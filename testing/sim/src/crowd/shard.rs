@@ -261,11 +261,11 @@ impl Turn<'_> {
             Action::Serve { to, query } => {
                 let build = self.around.build.as_ref().filter(|_| self.resident().has_build);
                 let part = build.and_then(|build| build.serve(&query));
-                let (message, took) = (part.or_else(|| archive.serve(query)), Time::ZERO);
+                let (message, took) = (part.or_else(|| archive.reader().serve(query)), Time::ZERO);
                 self.answer(took, Input::Served { to, message, took });
             }
             Action::FindSigners { signature, height } => {
-                self.answer(Time::ZERO, archive.find_signers(signature, height))
+                self.answer(Time::ZERO, archive.reader().find_signers(signature, height))
             }
             Action::LoadModule { module, fetched, .. } => {
                 let is_large =

@@ -74,12 +74,14 @@ impl World {
                 let message = match query {
                     _ if part.is_some() => part,
                     Query::Module { digest, .. } => self.module_chunk(at, digest),
-                    query => self.machines[at].process().store.serve(query),
+                    query => self.machines[at].process().store.reader().serve(query),
                 };
                 return Ok(Some(Input::Served { to, message, took: Time::ZERO }));
             }
             Action::FindSigners { signature, height } => {
-                return Ok(Some(self.machines[at].process().store.find_signers(signature, height)));
+                return Ok(Some(
+                    self.machines[at].process().store.reader().find_signers(signature, height),
+                ));
             }
             Action::Replay { job, module, input, .. } => self.start_replay(at, job, module, &input),
             Action::Follow { origin, module, submitted, .. } => {

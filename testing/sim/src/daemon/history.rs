@@ -38,7 +38,8 @@ impl World {
             _ => return Ok(()),
         };
         let store = &machine.process().store;
-        let lacking = (1..=claimed.0).find(|&height| store.block(Height(height)).is_none());
+        let lacking =
+            (1..=claimed.0).find(|&height| store.reader().block(Height(height)).is_none());
         Promise::Checkpoints.holds(lacking.is_none(), || {
             format!("h{me} sends {message:?}, and lacks block {lacking:?}")
         })

@@ -124,7 +124,7 @@ impl World {
     /// Whether the host has saved a candidate for the bug, certified or not.
     pub fn has_a_candidate(&self, host: HostId, bug: u32) -> bool {
         let (signature, process) = (sandbox::signature(bug), self.machine(host).process.as_ref());
-        let staged = |epoch| process?.store.staged(cordon_ledger::Epoch(epoch), signature);
+        let staged = |epoch| process?.store.reader().staged(cordon_ledger::Epoch(epoch), signature);
         (0..=self.chain().committee().epoch().0).any(|epoch| staged(epoch).is_some())
             || (1..=self.chain().height().next().0)
                 .any(|at| self.candidate_for(host, Height(at), signature).is_some())
@@ -136,7 +136,7 @@ impl World {
         height: Height,
         signature: Signature,
     ) -> Option<Candidate> {
-        self.machine(host).process.as_ref()?.store.evidence(height, signature)
+        self.machine(host).process.as_ref()?.store.reader().evidence(height, signature)
     }
 
     pub fn disk_bytes(&self, host: HostId) -> usize {
@@ -148,7 +148,7 @@ impl World {
         self.machine(host).process.as_ref().is_some_and(|process| {
             let installed = &self.log()[..process.protocol.host().chain().height().0 as usize];
             installed.iter().all(|Logged { installed, .. }| {
-                let kept = process.store.block(installed.height);
+                let kept = process.store.reader().block(installed.height);
                 kept.is_some_and(|kept| kept.block.batch == installed.block.batch)
             })
         })

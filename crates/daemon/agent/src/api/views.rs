@@ -210,16 +210,16 @@ pub(crate) fn log(agent: &Agent, from: LogIndex) -> Result<LogPage, Missing> {
     if from > chain.last().0 {
         return Ok(LogPage { entries });
     }
-    let mut next = lock_mutex(&agent.store).block_of(from);
+    let mut next = agent.stored().block_of(from);
     while let Some(logged) = next.filter(|logged| logged.height <= chain.height()) {
         add_block(agent, &logged, from, &chain, &mut entries);
         let has_room = entries.len() < LOG_PAGE_ENTRIES;
-        next = has_room.then(|| lock_mutex(&agent.store).block(logged.height.next())).flatten();
+        next = has_room.then(|| agent.stored().block(logged.height.next())).flatten();
     }
     if !entries.is_empty() {
         return Ok(LogPage { entries });
     }
-    let first = lock_mutex(&agent.store).first_entry(chain.height()).filter(|&first| first > from);
+    let first = agent.stored().first_entry(chain.height()).filter(|&first| first > from);
     let pruned = |first| Missing::Pruned { first, archivists: chain.archivists().to_vec() };
     Err(first.map_or(Missing::Damaged, pruned))
 }
@@ -236,7 +236,7 @@ fn add_block(
         logged.block.batch.hashed(logged.previous).filter(|entry| entry.0 >= from)
     {
         let signature = entry.signature().map(|signature| {
-            let candidate = lock_mutex(&agent.store).evidence(logged.height, signature);
+            let candidate = agent.stored().evidence(logged.height, signature);
             SignatureEntry {
                 service: service_name(chain, signature).unwrap_or_default(),
                 build: signature.build,

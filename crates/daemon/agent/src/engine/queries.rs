@@ -3,20 +3,48 @@
 use std::fs::File;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cordon_host::{Message, Query, Stop, Timeline};
-use cordon_ledger::{Chain, Height, LogIndex};
+use cordon_host::{Input, Message, Query, Stop, Timeline};
+use cordon_ledger::{Context, Digest, Height, HostId, LogIndex, Time};
 
+use crate::clock::thread_time;
+use crate::engine::Engine;
 use crate::guard::programs::chunk_of;
 use crate::locks::lock_mutex;
 use crate::servers::census::census;
 use crate::shared::Agent;
 
+impl Engine {
+    /// Carries out [`cordon_host::Action::Serve`].
+    pub(super) fn serve(&mut self, cx: Context, to: HostId, query: Query) -> Option<Input> {
+        let is_in_memory =
+            matches!(query, Query::Activity | Query::Census(..) | Query::Stops { .. });
+        let (roster, height) = (cx.chain.fleet().id(), cx.chain.height());
+        let serve = move |agent: &Agent| {
+            let began = thread_time();
+            let message = answer(agent, roster, height, query);
+            Some(Input::Served { to, message, took: thread_time() - began })
+        };
+        if is_in_memory {
+            serve(&self.agent)
+        } else if self.state.reads.is_full() && to != cx.me {
+            Some(Input::Served { to, message: None, took: Time::ZERO })
+        } else {
+            self.read(serve)
+        }
+    }
+}
+
 /// The answer to `query`, or `None` if this host does not have what it asks for.
-pub(super) fn answer(agent: &Agent, chain: &Chain, query: Query) -> Option<Message> {
+pub(super) fn answer(
+    agent: &Agent,
+    roster: Digest,
+    height: Height,
+    query: Query,
+) -> Option<Message> {
     match query {
         // A joining host downloads the roster in the same way as a module, by its
         // digest.
-        Query::Module { digest, offset } if digest == chain.fleet().id() => {
+        Query::Module { digest, offset } if digest == roster => {
             File::open(&agent.config.roster).ok().and_then(|file| chunk_of(&file, digest, offset))
         }
         Query::Module { digest, offset } => agent.programs.chunk(digest, offset),
@@ -37,14 +65,14 @@ pub(super) fn answer(agent: &Agent, chain: &Chain, query: Query) -> Option<Messa
             let stops = records.page(agent.started.elapsed(), (started_us, first));
             Some(Message::Stops { started_us, first, stops })
         }
-        Query::Times(first) => Some(times(agent, chain, first)),
-        query => lock_mutex(&agent.store).serve(query),
+        Query::Times(first) => Some(times(agent, first, height)),
+        query => agent.stored().serve(query),
     }
 }
 
 /// When the signature at `index` passed each stage on this host, for the operator's dashboard.
 fn timeline(agent: &Agent, index: LogIndex) -> Option<Message> {
-    let store = lock_mutex(&agent.store);
+    let store = agent.stored();
     let logged = store.block_of(index)?;
     let (_, _, entry) =
         logged.block.batch.hashed(logged.previous).find(|entry| entry.0 == index)?;
@@ -61,8 +89,8 @@ fn timeline(agent: &Agent, index: LogIndex) -> Option<Message> {
 }
 
 /// When this host logged each block from the height `first` on, for `cordon log`.
-fn times(agent: &Agent, chain: &Chain, first: Height) -> Message {
-    let store = lock_mutex(&agent.store);
+fn times(agent: &Agent, first: Height, last: Height) -> Message {
+    let store = agent.stored();
     let time = |height| Some(store.block(Height(height))?.logged_at_us).filter(|&at| at > 0);
-    Message::Times(first, (first.0..=chain.height().0).take(Message::TIMES_MAX).map(time).collect())
+    Message::Times(first, (first.0..=last.0).take(Message::TIMES_MAX).map(time).collect())
 }

@@ -4,22 +4,23 @@
 
 use cordon_ledger::{BugId, Context, Digest, Signature};
 
-use crate::locks::lock_mutex;
 use crate::shared::Agent;
 
-/// Whether this host takes `input` to trip `bug`. Otherwise it abstains.
+/// Returns the test of whether this host takes an input to trip `bug`. Otherwise it abstains. The test reads the disk.
 pub(super) fn was_replayed(
-    agent: &Agent,
     cx: Context,
-    (module, bug): (Digest, BugId),
-    input: &[u8],
-) -> bool {
+    module: Digest,
+    bug: BugId,
+) -> impl Fn(&Agent, &[u8]) -> bool + use<> {
     let builds = cx.chain.services().enforced().filter(|it| it.1.module.digest == module);
-    let mut signatures = builds.map(|(build, _)| Signature { build, bug });
-    // A member of 0.1.0 stored only what it had replayed.
-    let is_own = |signature| {
-        let stored = lock_mutex(&agent.store).evidence(cx.chain.height().next(), signature);
-        stored.is_some_and(|it| it.input == input)
-    };
-    cx.chain.committee().has(cx.me) && signatures.any(|it| cx.is_confirmed(it) || is_own(it))
+    let signatures = Vec::from_iter(builds.map(|(build, _)| Signature { build, bug }));
+    let is_confirmed = signatures.iter().any(|&it| cx.is_confirmed(it));
+    let (is_member, height) = (cx.chain.committee().has(cx.me), cx.chain.height().next());
+    move |agent, input| {
+        // A member of 0.1.0 stored only what it had replayed.
+        let is_own = |&signature| {
+            agent.stored().evidence(height, signature).is_some_and(|it| it.input == input)
+        };
+        is_member && (is_confirmed || signatures.iter().any(is_own))
+    }
 }

@@ -1,4 +1,4 @@
-//! The thread that writes and syncs the store. It is not a pooled worker, since starting one costs more than most writes.
+//! The thread that writes and syncs the store, and the like one that [reads](super::reads). It is not a pooled worker, since starting one costs more than most writes.
 
 use std::io;
 use std::sync::mpsc::{Sender, channel};
@@ -9,9 +9,9 @@ use crate::niceness::set_niceness;
 pub(crate) struct Writer(Sender<Box<dyn FnOnce() + Send>>);
 
 impl Writer {
-    pub fn start() -> io::Result<Self> {
+    pub fn start(name: &str) -> io::Result<Self> {
         let (queue, jobs) = channel::<Box<dyn FnOnce() + Send>>();
-        let thread = std::thread::Builder::new().name("store".into());
+        let thread = std::thread::Builder::new().name(name.into());
         thread.spawn(move || jobs.into_iter().for_each(|job| job())).map(|_| Self(queue))
     }
 

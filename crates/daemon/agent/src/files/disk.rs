@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Result, bail};
 use cordon_store::SideFile;
@@ -38,6 +38,17 @@ pub(crate) struct FileDisk {
     name_is_durable: AtomicBool,
     /// See [`crate::Hooks::synced`].
     synced: Option<Box<dyn Fn(u64) + Send + Sync>>,
+    /// This is locked while its step is taken. No other pruning can end meanwhile, since each begins with a write.
+    last_step: Mutex<Option<LastStep>>,
+}
+
+/// What is left of a pruning once the engine has decided on its copy. The next write or check does it.
+enum LastStep {
+    /// Until the copy has the store's name, the old file holds the lock that keeps other agents out.
+    Rename {
+        _old: Option<Arc<File>>,
+    },
+    Delete,
 }
 
 impl FileDisk {
@@ -75,6 +86,7 @@ impl FileDisk {
             folder: folder.to_owned(),
             name_is_durable: false.into(),
             synced,
+            last_step: Mutex::default(),
         };
         let held = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
         // An agent that prunes its store unlocks and unlinks the old file, and locks the new one.
@@ -93,8 +105,12 @@ impl FileDisk {
     /// syncs would go on succeeding, but the next start would not find what they saved. Any other
     /// error is left for the writes to report.
     pub fn check_in_place(&self) -> io::Result<()> {
-        let length = self.length.load(Relaxed);
-        let Some(Ok(open)) = self.readable().map(|file| file.metadata()) else { return Ok(()) };
+        let (length, file) = match self.finish_pruning() {
+            Ok(_locked) => (self.length.load(Relaxed), self.readable()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(error),
+            Err(_) => return Ok(()),
+        };
+        let Some(Ok(open)) = file.map(|file| file.metadata()) else { return Ok(()) };
         let is_gone = match fs::metadata(&self.name) {
             Ok(named) => (named.dev(), named.ino()) != (open.dev(), open.ino()),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
@@ -108,6 +124,19 @@ impl FileDisk {
             return Err(io::Error::other(format!("{name} has been deleted or replaced")));
         }
         Ok(())
+    }
+
+    /// The store's file stays the same while the result is held.
+    fn finish_pruning(&self) -> io::Result<MutexGuard<'_, Option<LastStep>>> {
+        let mut last_step = lock_mutex(&self.last_step);
+        match *last_step {
+            Some(LastStep::Rename { .. }) => fs::rename(self.next_store(), &self.name)
+                .map_err(|error| name_file(&self.next_store(), &error))?,
+            Some(LastStep::Delete) => _ = fs::remove_file(self.next_store()),
+            None => {}
+        }
+        *last_step = None;
+        Ok(last_step)
     }
 
     fn readable(&self) -> Option<Arc<File>> {
@@ -168,6 +197,7 @@ impl cordon_store::Disk for FileDisk {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        drop(self.finish_pruning()?);
         self.check_in_place()?;
         self.writable()?.write_all_at(bytes, offset)?;
         self.length.fetch_max(offset + bytes.len() as u64, Relaxed);
@@ -175,6 +205,7 @@ impl cordon_store::Disk for FileDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
+        drop(self.finish_pruning()?);
         self.writable()?.sync_data()?;
         if !self.name_is_durable.load(Relaxed) {
             for folder in fs::canonicalize(&self.folder)?.ancestors().take(2) {
@@ -238,19 +269,21 @@ impl cordon_store::Disk for FileDisk {
             last_vote: Note::at(self.last_vote.path.clone()),
             name_is_durable: true.into(),
             synced: None,
+            last_step: Mutex::default(),
         })
     }
 
     fn adopt(&self, copy: Self) -> io::Result<()> {
-        fs::rename(self.next_store(), self.folder.join(STORE_FILE))?;
-        *lock_mutex(&self.writable) = copy.readable();
+        let mut last_step = lock_mutex(&self.last_step);
+        let _old = std::mem::replace(&mut *lock_mutex(&self.writable), copy.readable());
+        *last_step = Some(LastStep::Rename { _old });
         self.length.store(copy.length.into_inner(), Relaxed);
         self.name_is_durable.store(false, Relaxed);
         Ok(())
     }
 
-    fn discard(&self, copy: Self) {
-        drop((copy, fs::remove_file(self.next_store())));
+    fn discard(&self, _copy: Self) {
+        *lock_mutex(&self.last_step) = Some(LastStep::Delete);
     }
 }
 
@@ -279,6 +312,25 @@ mod tests {
             fs::write(store, b"a backup")
         }));
         assert!(!saves_after(|store| fs::write(store, b"old")));
+    }
+
+    #[test]
+    fn a_pruned_copy_is_renamed_by_the_next_write_and_not_by_its_adoption() -> io::Result<()> {
+        let home = tempfile::tempdir()?;
+        let store = home.path().join(STORE_FILE);
+        let disk = FileDisk::open(home.path(), home.path(), None).unwrap();
+        disk.write_at(0, b"old and new")?;
+        let copy = disk.blank()?;
+        copy.write_at(0, b"new")?;
+        disk.adopt(copy)?;
+        assert_eq!(fs::read(&store)?, b"old and new");
+        assert!(File::open(&store)?.try_lock().is_err(), "other agents are still kept out");
+        disk.write_at(3, b"er")?;
+        assert_eq!(fs::read(&store)?, b"newer");
+        disk.discard(disk.blank()?);
+        disk.check_in_place()?;
+        assert!(!disk.next_store().exists());
+        Ok(())
     }
 
     #[test]

@@ -222,7 +222,7 @@ impl Programs {
         Ok(())
     }
 
-    /// Unloads a program, and deletes the files in the code cache that no other program uses.
+    /// Unloads a program, without using the disk. The caller must [`delete_cached_files`].
     ///
     /// The program is returned so that the caller can drop it on a worker thread. A large server's
     /// files are hundreds of megabytes, and the system takes a while to free them.
@@ -234,8 +234,6 @@ impl Programs {
         if loaded.values().all(|(other, _)| executable(other) != executable(&program)) {
             program.native().inspect(|sandbox| sandbox.discard_files_when_dropped());
         }
-        drop(loaded);
-        program.cached_files().iter().for_each(|path| _ = fs::remove_file(path));
         Some(program)
     }
 
@@ -265,6 +263,10 @@ impl Programs {
         // Modules that are not loaded are served too, because an audit asks for retired builds.
         file.or_else(|| self.paths(digest).find_map(|path| File::open(path).ok()))
     }
+}
+
+pub fn delete_cached_files(program: &Program) {
+    program.cached_files().iter().for_each(|path| _ = fs::remove_file(path));
 }
 
 /// Syncs a module's file, its folder, and the folder above, in which that one may be new.
@@ -397,7 +399,7 @@ mod tests {
             assert!(programs.load(module, None, false).unwrap());
             module.digest
         });
-        programs.unload(retired);
+        delete_cached_files(&programs.unload(retired).unwrap());
         let paths = fs::read_dir(&cache).unwrap().map(|entry| entry.unwrap().path());
         let (unpacked, mut left): (Vec<_>, Vec<_>) = paths.partition(|path| path.is_dir());
         left.retain(|path| path.metadata().unwrap().len() > 0);

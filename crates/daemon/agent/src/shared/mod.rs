@@ -21,7 +21,7 @@ use bytes::Bytes;
 use cordon_host::{CheckedPage, Detection, Input, Lease, Protocol, Reply, Sandboxes, Standing};
 use cordon_ledger::{Digest, TRIMMED_BYTES};
 use cordon_sandbox::Program;
-use cordon_store::{Flushed, Store};
+use cordon_store::{Flushed, Reader, Store};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
@@ -47,6 +47,10 @@ use crate::servers::Servers;
 /// [`Agent::submit`] applies. Each other event ends a job that the engine began, or is the operator's doing.
 pub(crate) enum EngineEvent {
     Input(Input),
+    /// The result of a read for which the engine did not wait.
+    Read(Option<Input>),
+    /// The store's file has been taken from under the agent.
+    StoreGone(std::io::Error),
     /// A detection, any trimmed input, how long its replay took, and the channel for the host's reply.
     Detected(Detection, Option<Bytes>, Duration, oneshot::Sender<Reply>),
     /// The result of a page's check, and the page for the engine to free.
@@ -107,6 +111,10 @@ pub(crate) struct Agent {
 }
 
 impl Agent {
+    pub fn stored(&self) -> Reader<'_, FileDisk> {
+        Reader::Shared(&self.store)
+    }
+
     /// Queues an event for the engine, and wakes the engine.
     pub fn post(&self, event: EngineEvent) {
         lock_mutex(&self.events).push_back(event);
