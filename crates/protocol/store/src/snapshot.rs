@@ -13,6 +13,7 @@ use bytes::Bytes;
 use cordon_ledger::{Anchor, Digest, Manifest, STATE_CHUNK_BYTES, Snapshot, decode, encode};
 
 use crate::disk::{Disk, SideFile};
+use crate::notes::encode_anchors;
 
 /// The snapshot that is on the disk.
 #[derive(Clone)]
@@ -31,16 +32,6 @@ impl SavedSnapshot {
         let bytes = disk.load(SideFile::Snapshot, offset, STATE_CHUNK_BYTES).ok()?;
         (Digest::of_bytes(&bytes) == *hash).then(|| bytes.into())
     }
-}
-
-/// The initial contents of the anchors' file, for a new host that an operator has given `anchor`.
-pub fn first_anchors(anchor: Anchor) -> Vec<u8> {
-    encode(&vec![anchor])
-}
-
-pub(crate) fn read_anchors(disk: &impl Disk) -> Vec<Anchor> {
-    let bytes = disk.load(SideFile::Anchors, 0, usize::MAX).unwrap_or_default();
-    decode(&bytes).unwrap_or_default()
 }
 
 /// Reads the snapshot without checking it. A missing or unreadable snapshot is not an error,
@@ -64,7 +55,7 @@ pub(crate) fn write(
     let anchor = new.manifest.anchor().ok_or(io::ErrorKind::InvalidData)?;
     let sync = anchor.pruned_through.0 > 0;
     let anchors: Vec<Anchor> = [anchor].into_iter().chain(old).collect();
-    disk.replace(SideFile::Anchors, &[&encode(&anchors)], true)?;
+    disk.replace(SideFile::Anchors, &[&encode_anchors(&anchors)], true)?;
     let manifest = encode(&new.manifest);
     let size = (manifest.len() as u32).to_le_bytes();
     disk.replace(SideFile::Snapshot, &[&size, &manifest, &new.state], sync)?;

@@ -4,14 +4,15 @@ use std::io;
 use std::sync::Arc;
 
 use cordon_host::{KeptCheckpoint, LastVote, Prune, Record, Recovery};
-use cordon_ledger::{Anchor, CertificateKind, Chain, Height, decode_start, encode};
+use cordon_ledger::{Anchor, CertificateKind, Chain, Height, encode};
 
-use crate::disk::{Disk, SideFile};
+use crate::disk::Disk;
 use crate::flush::{Flush, Flushed};
 use crate::frame::{DiskFrame, FrameKey};
 use crate::index::{self, FileSpan, Index, Kind};
 use crate::limits::UNSYNCED_BYTES_KEPT_MAX;
 use crate::newest_certificate::NewestCertificate;
+use crate::notes;
 use crate::prune::{PrunePlan, Pruned};
 use crate::snapshot::{self, SavedSnapshot};
 use crate::unordered::UnorderedCopies;
@@ -66,10 +67,9 @@ impl<D: Disk> Store<D> {
     ) -> io::Result<(Self, Recovery)> {
         let (mut store, mut records) = Self::open(disk, key)?;
         let mut recovery = Recovery::new(genesis_chain);
-        let note = store.disk.load(SideFile::LastVote, 0, usize::MAX).unwrap_or_default();
-        store.last_vote = decode_start(&note).unwrap_or_default();
+        store.last_vote = notes::read_last_vote(&*store.disk)?;
         recovery.note_last_vote(store.last_vote);
-        let anchors = snapshot::read_anchors(&*store.disk);
+        let anchors = notes::read_anchors(&*store.disk)?;
         // The anchors are listed newest first. The older is trusted until the snapshot has been read,
         // because if the snapshot is lost, no peer may be able to supply the newer one's checkpoint yet.
         store.anchor = anchors.last().copied();

@@ -2,7 +2,7 @@
 
 Trigger: the bit is in the hash of the anchor's committee.
 Control: the same host catches up from an empty `data` before the bit is flipped.
-Expected failure: it stays `catching_up`, and its log does not name the file.
+Before the fix: it stays `catching_up`, and its log does not name the file.
 """
 
 import shutil
@@ -10,12 +10,12 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 IN_THE_LAST_HASH = -20
 
 
-@open_bug("record-133")
+@fixed_bug("record-133")
 def case():
     fleet = FoundedFleet(flags=["--checkpoint-every", "4"])
     for number in range(12):

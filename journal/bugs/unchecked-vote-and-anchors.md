@@ -1,0 +1,13 @@
+# A flipped bit in `last-vote` or `anchors` was believed
+
+Ids: core-111. Fixed.
+
+An independent test of the core listed it as a lead.
+
+**How it showed.** With a greater height in `keys/last-vote`, a member did not vote. With one in `keys/anchors`, a host that had lost its data was never ready.
+
+**Cause.** Neither file had a check. A read error also counted as an empty file, so a host forgot its vote, or trusted the first committee again.
+
+**Fix.** Both have a check, which 0.2.0 ignores. A file that fails it counts as lost, as `high-water` does. A read error stops the start, as one on the keys beside them does. A file of 0.2.0 gains its check when it is next written.
+
+**Test.** The case `disks/damaged_vote_and_anchors.py`. The read error has no test.
