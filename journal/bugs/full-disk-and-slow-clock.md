@@ -1,6 +1,6 @@
 # A full disk and a slow clock together cut a host off
 
-Ids: core-12. Open.
+Ids: core-12. Partly fixed.
 
 An independent test of the core found it.
 
@@ -8,6 +8,8 @@ An independent test of the core found it.
 
 **Cause.** A message from a peer whose clock is ahead waits until `keys/fast-clocks` is saved, or until the host's clock has passed it.
 
-**Why it is open.** The finding advises a limit of 100 ms on that wait. That would bring back [a datagram that is accepted twice](datagram-from-a-fast-clock.md), whose test has this very fault. Keeping both needs a note that can be written on a full disk, such as a file of a fixed size that is overwritten in place. There was no time to try that.
+**Fix.** After its first note, a host reserves 64 KiB in `keys/spare-clocks`. If the usual file cannot be replaced, the notes are written there in place. The finding advised a limit of 100 ms on the wait instead, which would bring back [a datagram that is accepted twice](datagram-from-a-fast-clock.md).
 
-**Test.** The expected failure `disks/full_disk_and_slow_clock.py`.
+**What is left.** The wait remains if that write fails too: the disk is read-only, or copies on write, or was full at the first start, or over 900 peers are ahead. A host that can write nothing must either wait or risk accepting a datagram twice.
+
+**Tests.** The case `disks/full_disk_and_slow_clock.py`, and the expected failure `disks/unwritable_disk_and_slow_clock.py`.

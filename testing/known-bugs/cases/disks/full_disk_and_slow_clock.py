@@ -1,4 +1,4 @@
-"""A host that cannot write to `keys` holds every message back while its clock is behind its peers'.
+"""A host that cannot write to `keys` must not hold every message back while its clock is behind its peers'.
 
 Trigger: its clock is a day behind, and the note on its peers' clocks cannot be written.
 Controls: hosts with only one of those faults are ready.
@@ -6,13 +6,15 @@ Controls: hosts with only one of those faults are ready.
 
 from rig.fleet import LabFleet
 from rig.program import wait_for, wrong_clock
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
-@open_bug("core-12")
+@fixed_bug("core-12")
 def case():
     slow, full, both, *_ = LabFleet().split()[1]
     for host in slow, full, both:
+        wait_for((host.keys / "fast-clocks").exists)
+        eventually((host.keys / "spare-clocks").exists)
         host.stop()
         if host is not slow:
             (host.keys / "fast-clocks.next").unlink(missing_ok=True)

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
-from rig.verdict import expect, fixed_bug
+from rig.verdict import eventually, expect, fixed_bug
 from rig.wire import ask_as, bound, link_between
 
 RECOVERY_QUERY, PRESENT = b"\3\1", b"\4\1"
@@ -34,6 +34,9 @@ def case():
             return True
         return False
 
+    eventually((spare := host.keys / "spare-clocks").exists)
+    spare.unlink(missing_ok=True)
+    spare.mkdir()
     (obstacle := host.home / "keys/fast-clocks.next").mkdir()
     udp.sendto(recorded[0], host.address)
     # The host reads its socket in order, so it has read the first query once it answers this one.
@@ -41,6 +44,7 @@ def case():
     host.kill()
     by_first_run = is_answered()
     obstacle.rmdir()
+    spare.rmdir()
     host.start()
     wait_for(host.is_ready)
     udp.sendto(recorded[0], host.address)

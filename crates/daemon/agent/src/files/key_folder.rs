@@ -18,6 +18,7 @@ use cordon_ledger::{
     Anchor, BuildId, Digest, Epoch, Height, HostId, PublicKey, SecretKey, Signature,
 };
 
+use crate::files::clock_notes;
 use crate::files::peers::{self, PeersFile};
 use crate::files::replace::{Note, replace, replace_file};
 use crate::files::setup::{HostPublicKeys, Secret};
@@ -28,7 +29,6 @@ const IDENTITY: &str = "identity.key";
 /// The store's key is separate from the identity, so the store stays readable if the identity
 /// changes.
 const DISK: &str = "disk.key";
-const FAST_CLOCKS: &str = "fast-clocks";
 const HOST: &str = "host";
 const LAST_LIFT: &str = "last-lift";
 /// How the name of a revocation's note begins. The rest is the build, and the bug in hexadecimal.
@@ -233,11 +233,11 @@ impl KeyFolder {
 
     /// The link's notes on peers whose clocks are ahead. A host that has met none has no such file.
     pub(crate) fn fast_clocks(&self) -> Vec<u8> {
-        fs::read(self.path.join(FAST_CLOCKS)).unwrap_or_default()
+        clock_notes::load(&self.path)
     }
 
     pub(crate) fn save_fast_clocks(&self, notes: &[u8]) -> io::Result<()> {
-        replace(&self.path.join(FAST_CLOCKS), &[notes], true)
+        clock_notes::save(&self.path, notes)
     }
 
     pub fn disk_key(&self) -> Result<[u8; 32]> {

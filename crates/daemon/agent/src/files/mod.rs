@@ -3,6 +3,7 @@
 //! The data folder (`disk`) may be lost or restored from a backup. The key folder (`key_folder`,
 //! `peers`, `overrides`) holds everything that must survive that.
 
+mod clock_notes;
 pub mod config;
 pub mod disk;
 pub mod formats;
