@@ -8,4 +8,6 @@ An independent test of the core found it.
 
 **Cause.** A `Bar` leaves the signature `Open`, so it is confirmed, and then ordered as revoked from the start. `is_needed` and `reply_if_known`, in `crates/protocol/host/src/detections/mod.rs`, go by that state and not by the service's `ruling`.
 
+**A failed attempt.** With both going by the ruling too, the case passed. But the simulator then failed four of its fixed seeds, one with `Verified: h9 answers Revoked`, and it is not known whether its checker or the change is wrong. The control of `earlier_export_after_allow.py` also waited for the 202.
+
 **Test.** [`barred_bug_is_reported.py`](../../testing/known-bugs/cases/upgrades/barred_bug_is_reported.py), an expected failure.

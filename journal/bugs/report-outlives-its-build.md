@@ -1,6 +1,6 @@
 # A detector's report is lost if its build is retired while its agent is down
 
-Ids: record-132. Open.
+Ids: record-132. Partly fixed.
 
 An independent test of the core found it.
 
@@ -8,4 +8,8 @@ An independent test of the core found it.
 
 **Cause.** `prepare`, in `crates/daemon/agent/src/servers/reports.rs`, replays the report on the builds that are left. `other_name` accepts only a fault that shares its site or its object with the server's, and a renamed bug shares neither.
 
-**Test.** [`report_outlives_its_build.py`](../../testing/known-bugs/cases/upgrades/report_outlives_its_build.py), an expected failure.
+**Fix.** If the build lacks the site of a reported write, a faulting write of the same class stands for it.
+
+**What is left.** A reported read is still dropped, since nothing tells it from a harmless read of the new build. That has no test.
+
+**Test.** [`report_outlives_its_build.py`](../../testing/known-bugs/cases/upgrades/report_outlives_its_build.py).

@@ -1,6 +1,6 @@
 # A detection's second bug is not signed if only an older build has it
 
-Ids: record-131. Open.
+Ids: record-131. Fixed.
 
 An independent test of the core found it.
 
@@ -8,4 +8,6 @@ An independent test of the core found it.
 
 **Cause.** `Agent::replay` stops at the newest build on which the input trips a new bug. For the other builds, `compare_builds`, in `crates/daemon/agent/src/shared/builds.rs`, looks only for the counterparts of those bugs, and ignores whatever else the replay there trips.
 
-**Test.** [`second_bug_of_an_old_build.py`](../../testing/known-bugs/cases/upgrades/second_bug_of_an_old_build.py), an expected failure.
+**Fix.** Each other build also gets signatures for whatever a guard would report of the input there, less the counterparts of its revoked bugs. It costs one more replay for each input and build.
+
+**Test.** [`second_bug_of_an_old_build.py`](../../testing/known-bugs/cases/upgrades/second_bug_of_an_old_build.py).

@@ -1,6 +1,6 @@
 """A flipped bit in `keys/last-vote` or `keys/anchors` is not believed.
 
-Trigger: the height in a member's note of its vote grows by 64. So does that in the anchor of a host that loses its data.
+Trigger: the height in a member's note of its vote grows by 64. So does that in the anchor of a wiped host.
 Control: both are ready before.
 Before the fix: the member does not vote, and the other host is never ready.
 """

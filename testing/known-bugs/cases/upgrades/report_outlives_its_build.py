@@ -2,14 +2,14 @@
 
 Trigger: meanwhile an upgrade renames the bug, and `cordon retire --older` succeeds.
 Control: the same, with no retirement.
-Expected failure: the bug gets no signature, although the transcript trips it on the new build.
+Before the fix: the bug gets no signature, although the transcript trips it on the new build.
 """
 
 import shutil
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 from rig.versions import app, linked_server, overrun
 
 
@@ -30,7 +30,7 @@ def returned_host(old, new, is_retired):
     return host
 
 
-@open_bug("record-132")
+@fixed_bug("record-132")
 def case():
     old, new = app(0), app(1, renamed="A")
     control = returned_host(old, new, is_retired=False)

@@ -2,13 +2,13 @@
 
 Trigger: the input makes an over-read, which both builds have, and then an overrun, which the newest has fixed.
 Control: with only the old build enrolled, the same input gets both signed.
-Expected failure: the old build's servers pass the overrun.
+Before the fix: the old build's servers pass the overrun.
 """
 
 from rig.fleet import LabFleet
 from rig.program import WORK, wait_for
 from rig.servers import command_server
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 from rig.versions import linked_server, sign
 
 SOURCE = """
@@ -34,7 +34,7 @@ def old_server(old, *later):
     return linked_server(fleet.hosts[0], old)
 
 
-@open_bug("record-131")
+@fixed_bug("record-131")
 def case():
     old, fixed = (command_server("app", SOURCE % size).rename(WORK / f"app{size}") for size in (17, 100))
     control = old_server(old)

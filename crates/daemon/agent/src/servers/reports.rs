@@ -292,9 +292,16 @@ fn other_name(
 ) -> Result<BugName, Refusal> {
     let why = match sandbox.replay(transcript, SERVER_REPLAY_BUDGET) {
         Verdict::Faulted(faults) => {
-            let mut names = faults.into_iter().filter(is_reportable).map(|fault| fault.name);
-            match names.find(|name| name.covers(reported.name)) {
-                Some(name) => return Ok(name),
+            let faults = || faults.iter().filter(|it| is_reportable(it));
+            // The server's build may have been retired since. A faulting write needs nobody's word to be a bug.
+            let may_be_renamed =
+                reported.write && sandbox.bundle().sites().get(reported.name.site).is_none();
+            let renamed = || {
+                faults()
+                    .find(|it| may_be_renamed && it.write && it.name.class == reported.name.class)
+            };
+            match faults().find(|it| it.name.covers(reported.name)).or_else(renamed) {
+                Some(fault) => return Ok(fault.name),
                 None => "a fresh copy has another fault on the recorded input",
             }
         }

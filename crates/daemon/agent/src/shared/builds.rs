@@ -13,7 +13,7 @@ use cordon_sandbox::{Elsewhere, Program};
 
 use crate::guard::trim::trim;
 use crate::shared::Agent;
-use crate::shared::fitting::cut_to_fit;
+use crate::shared::fitting::{cut_to_fit, shortest};
 
 pub(crate) struct Builds {
     /// The server's own build comes first, and then the others from the newest to the oldest.
@@ -83,19 +83,56 @@ impl Agent {
     }
 
     /// Gives `found` the counterpart on `program` of each bug that `origin` has on the `first`, unless that is revoked.
+    /// It adds any other fault that a guard would report there.
     fn compare_builds(
         &self,
         (origin, first): (&Detection, &Program),
         (found, program): (&mut Detection, &Program),
     ) -> Option<()> {
         let is_revoked = |it| self.guard.services().ruling(it).is_some_and(|it| it.is_revoked);
-        for Signature { bug, .. } in origin.signatures().filter(|&it| !is_revoked(it)) {
-            let outcome = first.follow(bug, &origin.input, program).ok()?;
-            if let (Elsewhere::Named(bug) | Elsewhere::OtherBug(bug), input) = outcome {
-                found.bugs.push(bug);
-                found.input = input;
+        let (revoked, wanted): (Vec<_>, _) = origin.signatures().partition(|&it| is_revoked(it));
+        let mut has_moved_read = false;
+        for Signature { bug, .. } in wanted {
+            let mut outcome = first.follow(bug, &origin.input, program).ok()?;
+            // The part of the input that uses up this build's budget may be one that the bug does not need.
+            if outcome.0 == Elsewhere::Unfinished
+                && let Some(shorter) = shortest(first, &origin.input, &origin.bugs)
+            {
+                outcome = first.follow(bug, &shorter, program).ok()?;
+            }
+            match outcome {
+                (Elsewhere::Named(bug) | Elsewhere::OtherBug(bug), input) => {
+                    found.bugs.push(bug);
+                    found.input = input;
+                }
+                // The detector's word made this read a bug, so it holds for the reads that the input makes in its place.
+                (Elsewhere::OtherRead, input)
+                    if origin.has_reads
+                        && !first.run(&origin.input).ok()?.reportable.contains(&bug) =>
+                {
+                    has_moved_read = true;
+                    if found.bugs.is_empty() {
+                        found.input = input;
+                    }
+                }
+                (Elsewhere::Unfinished, _) => tracing::warn!(
+                    service = program.name(),
+                    build = found.build.0,
+                    "an exploit's replay does not finish on this build, so it gets no signature there"
+                ),
+                _ => {}
             }
         }
+        let outcome = program.run(&found.input).ok()?;
+        let mut others = if has_moved_read { outcome.bugs } else { outcome.reportable };
+        for Signature { bug, .. } in revoked {
+            match first.follow(bug, &origin.input, program).ok()?.0 {
+                Elsewhere::Named(moved) => others.retain(|&it| !BugName::id_covers(moved, it)),
+                // Any of them could be the revoked one.
+                _ => others.clear(),
+            }
+        }
+        found.bugs.extend(others);
         Some(())
     }
 

@@ -1,4 +1,4 @@
-//! Cuts an accepted input down to the `max_request_bytes` of a build other than the one that it came for.
+//! Cuts an accepted input down to the `max_request_bytes`, or the budget, of a build other than the one that it came for.
 
 use bytes::Bytes;
 use cordon_ledger::BugId;
@@ -29,8 +29,7 @@ pub(super) fn cut_to_fit(
     let keeping = |bugs: &[BugId]| {
         shrink_to(request.clone(), size, size.div_ceil(16).max(1), |shorter| {
             cuts.next()?;
-            let tripped = program.screen(shorter).ok()?.bugs;
-            Some(bugs.iter().all(|it| tripped.contains(it)))
+            trips_all(program, shorter, bugs)
         })
     };
     let (together, apart) = (wanted.chunks(usize::MAX), wanted.chunks(1));
@@ -45,6 +44,25 @@ pub(super) fn cut_to_fit(
         }
     }
     Ok(None)
+}
+
+/// The shortest evidence that a bounded search finds for all these `bugs`, if that is shorter than `input`.
+pub(super) fn shortest(program: &Program, input: &Bytes, bugs: &[BugId]) -> Option<Bytes> {
+    if program.takes_transcripts() {
+        return None;
+    }
+    let (request, mut cuts) = (input.slice_ref(split(input).0), 0..FITTING_CUTS_MAX);
+    let header = &input[..input.len() - request.len()];
+    let shorter = shrink_to(request.clone(), 1, 1, |shorter| {
+        cuts.next()?;
+        trips_all(program, shorter, bugs)
+    });
+    (shorter.len() < request.len()).then(|| [header, &shorter].concat().into())
+}
+
+fn trips_all(program: &Program, request: &[u8], bugs: &[BugId]) -> Option<bool> {
+    let tripped = program.screen(request).ok()?.bugs;
+    Some(bugs.iter().all(|it| tripped.contains(it)))
 }
 
 /// Both ends together, each end, and then some parts in between. These serve a build that ignores the whole
