@@ -4,7 +4,7 @@ Ids: core-111. Fixed.
 
 An independent test of the core listed it as a lead.
 
-**How it showed.** With a greater height in `keys/last-vote`, a member did not vote. With one in `keys/anchors`, a host that had lost its data was never ready.
+**How it showed.** With the next height in `keys/last-vote`, a member did not vote on that block. With a greater height in `keys/anchors`, a host that had lost its data was never ready.
 
 **Cause.** Neither file had a check. A read error also counted as an empty file, so a host forgot its vote, or trusted the first committee again.
 

@@ -1,6 +1,6 @@
-"""A flipped bit in `keys/last-vote` or `keys/anchors` is not believed.
+"""Damage to `keys/last-vote` or `keys/anchors` is not believed.
 
-Trigger: the height in a member's note of its vote grows by 64. So does that in the anchor of a wiped host.
+Trigger: the height in a member's note of its vote becomes the next one. That in a wiped host's anchor grows by 64.
 Control: both are ready before.
 Before the fix: the member does not vote, and the other host is never ready.
 """
@@ -15,9 +15,9 @@ from rig.verdict import eventually, expect, fixed_bug
 ANCHOR_BYTES = 35
 
 
-def flip(file, at):
+def flip(file, at, bits):
     contents = bytearray(file.read_bytes())
-    contents[at] ^= 64
+    contents[at] ^= bits
     file.write_bytes(contents)
 
 
@@ -29,11 +29,14 @@ def case():
         fleet.confirm(bug(number))
     wait_for((host.keys / "anchors").exists)
     member = next(it for it in members if (it.keys / "last-vote").exists())
+    fleet.settle()
+    height = member.height()
     for victim in member, host:
         wait_for(victim.is_ready)
         victim.stop()
-    flip(member.keys / "last-vote", 0)
-    flip(host.keys / "anchors", -ANCHOR_BYTES)
+    note = member.keys / "last-vote"
+    flip(note, 0, note.read_bytes()[0] ^ (height + 1))
+    flip(host.keys / "anchors", -ANCHOR_BYTES, 64)
     shutil.rmtree(host.data)
     member.start()
     host.start()
