@@ -21,8 +21,8 @@ SOURCE = r"""
 long first, *items[2] = {&first};
 __attribute__((noinline)) static void do_GET(char *s) { sink = *items[*s == '1']; /* The planted bug. */ }
 static void *take_jobs(void *port) {
-    struct sockaddr_in address = {AF_INET, htons((long)port), {htonl(INADDR_LOOPBACK)}};
-    for (int broker; !connect(broker = socket(AF_INET, SOCK_STREAM, 0), (void *)&address, sizeof address); close(broker))
+    struct sockaddr_in to = {AF_INET, htons((long)port), {htonl(INADDR_LOOPBACK)}};
+    for (int broker; !connect(broker = socket(AF_INET, SOCK_STREAM, 0), (void *)&to, sizeof to); close(broker))
         for (char job; read(broker, &job, 1) > 0; send(broker, "k", 1, MSG_NOSIGNAL)) do_GET(&job);
     return 0;
 }

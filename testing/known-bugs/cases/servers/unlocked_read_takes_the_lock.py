@@ -18,7 +18,8 @@ SOURCE = r"""
 #include <unistd.h>
 static int orders[2], uses_stream;
 static void *take_orders(void *stream) {
-    for (char line[32];;) uses_stream ? (void)fgets_unlocked(line, sizeof line, stream) : (void)read(orders[0], line, 3);
+    for (char line[32];;)
+        uses_stream ? (void)fgets_unlocked(line, sizeof line, stream) : (void)read(orders[0], line, 3);
 }
 static void do_START(char *s) {
     uses_stream = *s == 's', pipe(orders);
