@@ -21,6 +21,18 @@ Independent tests found nine ways to lose an operator's decision. Each command h
 
 The rejected options were rejected by reading the code, and were not built.
 
+## Observations
+
+A signature gets the observers that it had, until this fleet's operators speak of it. What counts as that depends on why it had them.
+
+| It had them | They yield to |
+|---|---|
+| By `observe --entry`, or by being older than `observe --new` | An `observe --entry` here |
+| By `observe --new` | That, or a later `--new` here that applied to it |
+| By no word at all | Any observation here |
+
+Comparing only who observes, and not why, caused tools-131 and tools-132.
+
 ## What we guessed wrong
 
 - **That a bar never has an entry.** A detection of a barred bug is logged, and revoked from the start. The random commands found that `allow` then refused the bar's own number.

@@ -2,17 +2,17 @@
 
 Trigger: a new fleet imports the later export, and then the earlier one.
 Control: the first import bars nothing, and a detection of another bug is signed.
-Expected failure: the second import succeeds, and the bug is revoked, so no detection gets it signed.
+Before the fix: the second import succeeds, and the bug is revoked, so no detection gets it signed.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK, wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-70")
+@fixed_bug("tools-70")
 def case():
     lost = FoundedFleet(hosts=7)
     entry = sign(lost, bug(1))

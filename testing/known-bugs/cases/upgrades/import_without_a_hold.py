@@ -2,7 +2,7 @@
 
 Trigger: the export observes bug 1 everywhere. The new fleet has two operators, and tries new signatures on one host.
 Control: in a fleet without that `observe --new`, the bug is never blocked.
-Expected failure: that host blocks the bug until the second operator has approved.
+Before the fix: that host blocks the bug until the second operator has approved.
 """
 
 import re
@@ -10,7 +10,7 @@ import re
 from rig.fleet import FoundedFleet
 from rig.program import WORK, summary
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign
 
 
@@ -32,7 +32,7 @@ def blocks_during_import(service, *first):
     return "block" in verdicts
 
 
-@open_bug("tools-135")
+@fixed_bug("tools-135")
 def case():
     old = FoundedFleet(hosts=7)
     old.command("observe", "toy", "on", "--entry", sign(old, bug(1)))

@@ -3,7 +3,7 @@
 Trigger: the restored log observes bug 1, and new signatures. The lost end revokes, allows and signs bug 1 again, which
 ends its observation. It also signs bug 2, and enforces it with `off --entry`.
 Control: both were blocked before the loss. So was bug 3, whose `off --entry` the import does give again.
-Expected failure: the import succeeds, and bugs 1 and 2 pass.
+Before the fix: the import succeeds, and bugs 1 and 2 pass.
 """
 
 import shutil
@@ -12,11 +12,11 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-131")
+@fixed_bug("tools-131")
 def case():
     fleet = FoundedFleet(hosts=7)
     canary, other = fleet.hosts[:2]

@@ -2,17 +2,17 @@
 
 Trigger: the export's signature is observed as a new one. It is imported before and after `off --new`.
 Control: bug 2, which also got `off --entry`, stays blocked.
-Expected failure: the second import succeeds, and bug 1 passes.
+Before the fix: the second import succeeds, and bug 1 passes.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-132")
+@fixed_bug("tools-132")
 def case():
     old = FoundedFleet(hosts=7)
     with_approvals(old, "observe", "toy", "on", "--new")

@@ -2,7 +2,7 @@
 
 Trigger: the lost end observes the service, is exported, stops observing it, and is exported again.
 Control: the service's first signature matches its exploit.
-Expected failure: after both imports, that signature is only observed.
+Before the fix: after both imports, that signature is only observed.
 """
 
 import shutil
@@ -11,11 +11,11 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-71")
+@fixed_bug("tools-71")
 def case():
     fleet = FoundedFleet(hosts=7)
     fleet.settle()

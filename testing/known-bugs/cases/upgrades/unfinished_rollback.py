@@ -2,17 +2,17 @@
 
 Trigger: version 1 was the newest and is retired. The rollback to it fails, since the ordinary hosts are down.
 Control: an upgrade to version 3 fails in the same way, and is a gap. A finished rollback stops the exploit.
-Expected failure: the status says `protected`, with no gap, while a server of version 1 serves the exploit.
+Before the fix: the status says `protected`, with no gap, while a server of version 1 serves the exploit.
 """
 
 from rig.fleet import FoundedFleet
 from rig.host import Host
 from rig.program import each, wait_for
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, linked_server, overrun, sign
 
 
-@open_bug("tools-130")
+@fixed_bug("tools-130")
 def case():
     versions = [app(number, renamed="A") for number in range(4)]
     fleet = FoundedFleet(hosts=7, service=versions[0])

@@ -98,18 +98,23 @@ impl Observe {
 
 /// The log gives the `wanted` observers of new signatures to all since the first such command. So if that would lift
 /// one of those on some host, this returns the command that first has it keep its present observers.
-fn pin_earlier(chain: &Chain, service: &str, wanted: &Observers) -> Option<Command> {
+pub(super) fn pin_earlier(chain: &Chain, service: &str, wanted: &Observers) -> Option<Command> {
     let (services, fleet) = (chain.services(), chain.fleet());
     let build = services.get(service)?.active;
     let (_, present) = services.observations(build)?.new.as_ref()?;
-    let mut places = fleet.hosts().filter_map(|host| Some((host, fleet.datacenter_of(host)?)));
-    places.find(|it| wanted.include(it.0, it.1) && !present.include(it.0, it.1))?;
+    adds_hosts(fleet, present, wanted).then_some(())?;
     let (_, ruling) = services.each_ruling(build).find(|&(bug, ruling)| {
         let signature = Signature { build, bug };
         let is_new = services.named_observers(signature).is_none();
         !ruling.is_revoked && is_new && services.observers(signature).is_some()
     })?;
     Some(Command::ObserveEntry { entry: ruling.entry, observers: present.clone() })
+}
+
+/// Whether `wanted` has a host that `present` lacks.
+pub(super) fn adds_hosts(fleet: &Fleet, present: &Observers, wanted: &Observers) -> bool {
+    let mut places = fleet.hosts().filter_map(|host| Some((host, fleet.datacenter_of(host)?)));
+    places.any(|it| wanted.include(it.0, it.1) && !present.include(it.0, it.1))
 }
 
 /// A line for each signature that some host does not enforce.

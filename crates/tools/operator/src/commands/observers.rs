@@ -21,6 +21,10 @@ impl Hold {
         observers.hosts.contains(&self.mark())
     }
 
+    pub fn any_is_in(observers: &Observers) -> bool {
+        Self::Import.is_in(observers) || Self::Enrol.is_in(observers)
+    }
+
     /// A hold on the hosts of all these groups. It is on every host if no list can name them.
     pub fn on<'a>(self, groups: impl IntoIterator<Item = &'a Observers>) -> Observers {
         let mark = Observers { hosts: [self.mark()].into(), ..Observers::default() };

@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::audit::export::Export;
 use crate::client::session::Session;
 use crate::commands::builds::observing::Observing;
-use crate::commands::builds::{NativeBuild, lost_end, on_retired_engine};
+use crate::commands::builds::{NativeBuild, lost_changes, lost_end, on_retired_engine};
 use crate::commands::observers::Hold;
 use crate::commands::report::{Consent, Report};
 use crate::commands::submit::{AwaitsApproval, submit_with_module};
@@ -82,11 +82,14 @@ pub(crate) struct Imported {
     partly_observed: Vec<String>,
     /// The entries from a lost end of this fleet's own log whose build or evidence is missing.
     missed: Vec<LogIndex>,
+    /// That end's changes to operators, tokens, hosts and builds which this fleet still lacks.
+    not_restored: Vec<String>,
 }
 
 /// Carries another fleet's signatures, revocations and observations over to all of this fleet's builds.
 pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> {
     let (export, here) = (export.open()?, session.chain().shared_services());
+    let not_restored = lost_changes::restore(session, &export.history)?;
     let theirs = export.history.chain.services();
     // The signatures of drills protect nothing, so their service need not be enrolled.
     let needed =
@@ -104,7 +107,8 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
         services.push((name, then));
     }
     let missed = lost_end::give_again(session, &export)?;
-    let mut imported = Imported { doubtful: missed.len(), missed, ..Imported::default() };
+    let doubtful = missed.len() + not_restored.len();
+    let mut imported = Imported { doubtful, missed, not_restored, ..Imported::default() };
     for (name, then) in services {
         let observing = Observing::new(
             session.history(),
@@ -154,6 +158,9 @@ impl fmt::Display for Imported {
                 f,
                 "the export's entry {entry} is not restored: it lacks its build or its evidence"
             )?;
+        }
+        for change in &self.not_restored {
+            writeln!(f, "not restored from the lost end of the log: {change}")?;
         }
         for name in &self.partly_observed {
             writeln!(

@@ -7,6 +7,7 @@ use cordon_ledger::{
 };
 use cordon_native::BugName;
 
+use super::notes::PEG;
 use crate::client::history::History;
 
 /// Where a decision was made. Of two about one bug, the lesser wins.
@@ -34,14 +35,32 @@ pub(super) struct Decision {
     /// Every name that a revocation held for.
     pub revoked_names: Vec<BugId>,
     /// Who only observed the signature, if that is to be carried over.
-    pub observers: Option<Observers>,
-    /// For an export's signature in force, the bug's earlier revocations, which were undone. See [`foreign`].
+    pub observation: Option<Observation>,
+    /// For an export's bug that is not revoked, its earlier revocations, which were undone. See [`foreign`].
     pub undone: Vec<LogIndex>,
+}
+
+#[derive(Clone)]
+pub(super) struct Observation {
+    pub observers: Observers,
+    /// Whether the signature only went by `observe --new`, or by the lack of one.
+    pub follows_new: bool,
+}
+
+impl Observation {
+    fn of(services: &Services, signature: Signature) -> Self {
+        let observers = observers_in(services, signature);
+        let new = services.observations(signature.build).and_then(|it| it.new.as_ref());
+        let follows_new =
+            services.named_observers(signature).is_none() && new.is_none_or(|it| it.1 == observers);
+        Self { observers, follows_new }
+    }
 }
 
 impl Decision {
     pub fn new(origin: Origin, ruling: Ruling) -> Self {
-        let (is_undone, is_bar, is_pending, revoked_names, observers, undone) = Default::default();
+        let (is_undone, is_bar, is_pending, revoked_names, observation, undone) =
+            Default::default();
         let era = ruling.signature.build;
         Self {
             origin,
@@ -51,7 +70,7 @@ impl Decision {
             is_bar,
             is_pending,
             revoked_names,
-            observers,
+            observation,
             undone,
         }
     }
@@ -82,24 +101,24 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
         let bug = Moved::link(signature.bug, ruling.entry).to;
         let is_linked = active.is_some_and(|build| now.knows(Signature { build, bug }));
         let is_pending = is_export || (retired.is_some() && !is_linked);
-        let observers = match origin {
-            _ if ruling.is_revoked => None,
-            Origin::Shared => now.named_observers(signature).cloned(),
-            _ => is_pending.then(|| observers_in(then, signature)),
+        let has_observation = match origin {
+            _ if ruling.is_revoked => false,
+            Origin::Shared => now.named_observers(signature).is_some(),
+            _ => is_pending,
         };
         let names = (ruling.is_revoked && !is_undone).then(|| then.names_of(signature));
         let is_kin = |it: Signature| {
             log.service_name(it.build) == Some(service)
                 && then.first_name(it) == then.first_name(signature)
         };
-        let undone = allowed.iter().filter(|it| !ruling.is_revoked && is_kin(it.0));
+        let undone = allowed.iter().filter(|it| (is_undone || !ruling.is_revoked) && is_kin(it.0));
         Decision {
             undone: undone.map(|it| it.1).collect(),
             era: then.sharing(build).next().map_or(build, |it| it.0),
             revoked_names: names.unwrap_or_default(),
             is_undone,
             is_pending,
-            observers,
+            observation: has_observation.then(|| Observation::of(then, signature)),
             ..Decision::new(origin, ruling)
         }
     };
@@ -118,6 +137,7 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
     for (entry, command) in log.commands() {
         if let Command::Bar(signature) = *command
             && log.service_name(signature.build) == Some(service)
+            && signature.bug != PEG
             && now.ordered_at(signature).is_none()
         {
             let then = log.before_retirement_of(signature.build).unwrap_or(now);
@@ -177,7 +197,9 @@ mod tests {
         log.give(Command::ObserveNew { service: "toy".into(), observers: Observers::everyone() });
         let [_, revoked] = [1, 2].map(|bug| log.order(on(0, bug)));
         log.give(Command::Revoke(revoked));
-        let observers = decisions(log.history(), "toy", true).into_iter().map(|it| it.observers);
+        let observers = decisions(log.history(), "toy", true)
+            .into_iter()
+            .map(|it| it.observation.map(|it| it.observers));
         assert_eq!(Vec::from_iter(observers), [Some(Observers::everyone()), None]);
     }
 }

@@ -9,7 +9,7 @@ use cordon_host::Testimony;
 use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
-use super::decisions::{Decision, Origin, decisions, foreign};
+use super::decisions::{Decision, Observation, Origin, decisions, foreign};
 use super::observing::translate;
 use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
@@ -63,8 +63,8 @@ impl Findings {
         let is_first = shared.all(|it| it.1.module == *module);
         let with_finding = |mut decision: Decision| {
             let mut finding = self.finding(&decision, is_first && decision.is_pending);
-            if let (Origin::Export, Some(export), Some(observers)) =
-                (decision.origin, export, &mut decision.observers)
+            if let (Origin::Export, Some(export), Some(Observation { observers, .. })) =
+                (decision.origin, export, &mut decision.observation)
             {
                 let (here, is_partial) =
                     translate(observers, export.history.chain.fleet(), session.chain().fleet());
@@ -311,6 +311,7 @@ fn all_decisions(session: &Session, module: &Module, export: Option<&OpenExport>
         let is_outdated = it.ruling.is_revoked
             && active.is_some_and(|build| services.knows(Signature { build, bug }));
         it.is_pending &= !is_outdated;
+        it.is_undone |= is_outdated;
         all.push(it);
     }
     all

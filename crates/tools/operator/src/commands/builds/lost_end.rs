@@ -7,17 +7,19 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use cordon_ledger::{BugId, Command, Digest, LogIndex, MOVED_BUGS_MAX, Moved, Services, Signature};
+use cordon_ledger::{BugId, Command, Digest, LogIndex, Moved, Services, Signature};
 
 use super::decisions::{foreign_number, observers_in};
-use super::observing::translate;
+use super::notes::{PEG, record};
+use super::observing::{Observing, last_word_on_new, translate};
 use super::standing::{self, Standing};
 use crate::audit::export::OpenExport;
-use crate::client::evidence::{may_prove, read_module};
+use crate::client::evidence::may_prove;
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::exploits;
-use crate::commands::submit::{submit_command, submit_with_module};
+use crate::commands::observers::Hold;
+use crate::commands::submit::submit_command;
 
 /// What a command speaks of. A bug goes by its service and its first name.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -41,7 +43,7 @@ impl Topic {
 /// A command, with its entry.
 type Word = (LogIndex, Command);
 
-/// What an import records of a lost word. The log holds it as a link from any bug of the word's service.
+/// What an import records of a lost word.
 #[derive(serde::Serialize)]
 enum Note<'a> {
     /// The lost end had a later word on its topic.
@@ -51,12 +53,12 @@ enum Note<'a> {
 }
 
 impl Note<'_> {
-    fn link(&self, from: BugId) -> Moved {
-        Moved::link(from, foreign_number(Digest::of("cordon lost word", self)))
+    fn number(&self) -> LogIndex {
+        foreign_number(Digest::of("cordon lost word", self))
     }
 
     fn is_in(&self, services: &Services, topic: &Topic) -> bool {
-        let bug = self.link(BugId::default()).to;
+        let bug = Moved::link(BugId::default(), self.number()).to;
         let service = services.get(topic.service());
         service.is_some_and(|it| services.knows(Signature { build: it.active, bug }))
     }
@@ -71,7 +73,7 @@ fn agree(one: &Word, other: &Word) -> bool {
 /// The words on each topic, in order.
 fn words(log: &History) -> BTreeMap<Topic, Vec<Word>> {
     let bug = |entry, topic: fn(String, BugId) -> Topic| {
-        let signature = log.signature_at(entry)?;
+        let signature = log.signature_at(entry).filter(|it| it.bug != PEG)?;
         Some(topic(
             log.service_name(signature.build)?.into(),
             log.chain.services().first_name(signature),
@@ -79,18 +81,33 @@ fn words(log: &History) -> BTreeMap<Topic, Vec<Word>> {
     };
     let topic = |command: &Command| match command {
         Command::Observe { service, .. } => Some(Topic::Service(service.clone())),
-        Command::ObserveNew { service, .. } => Some(Topic::NewSignatures(service.clone())),
+        Command::ObserveNew { service, observers } if !Hold::any_is_in(observers) => {
+            Some(Topic::NewSignatures(service.clone()))
+        }
         Command::Revoke(entry) | Command::Allow(entry) => bug(*entry, Topic::Revocation),
         Command::ObserveEntry { entry, .. } => bug(*entry, Topic::Observation),
         _ => None,
     };
     let mut words = BTreeMap::<_, Vec<_>>::new();
     for (at, command) in log.commands() {
-        if let Some(topic) = topic(command) {
+        // A revocation also ends its signature's observation.
+        let ended = match *command {
+            Command::Revoke(entry) => bug(entry, Topic::Observation),
+            _ => None,
+        };
+        for topic in topic(command).into_iter().chain(ended) {
             words.entry(topic).or_default().push((at, command.clone()));
         }
     }
     words
+}
+
+/// How many blocks the logs share, if `theirs` is this fleet's and has others after those.
+pub(super) fn shared_blocks(log: &History, theirs: &History) -> Option<usize> {
+    let pairs = log.blocks.iter().zip(&theirs.blocks);
+    let shared = pairs.take_while(|it| it.0.block.batch == it.1.block.batch).count();
+    let is_own = log.chain.fleet().id() == theirs.chain.fleet().id();
+    (is_own && shared < theirs.blocks.len()).then_some(shared)
 }
 
 /// Returns the export's entries that could not be given again. It does nothing for another fleet's export.
@@ -98,13 +115,8 @@ fn words(log: &History) -> BTreeMap<Topic, Vec<Word>> {
 pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<Vec<LogIndex>> {
     let mut missed = Vec::new();
     let (log, theirs) = (session.history(), &export.history);
-    if log.chain.fleet().id() != theirs.chain.fleet().id() {
-        return Ok(missed);
-    }
-    let shared =
-        log.blocks.iter().zip(&theirs.blocks).take_while(|it| it.0.block.batch == it.1.block.batch);
-    let Some(first_lost) = theirs.blocks.get(shared.count()) else { return Ok(missed) };
-    let (last_shared, ours, theirs) = (first_lost.previous.0, words(log), words(theirs));
+    let Some(shared) = shared_blocks(log, theirs) else { return Ok(missed) };
+    let (last_shared, ours, theirs) = (theirs.blocks[shared].previous.0, words(log), words(theirs));
     let now = log.chain.shared_services();
     let (mut notes, mut due) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for (topic, lost) in &theirs {
@@ -126,63 +138,76 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<V
             notes
                 .entry(topic.service())
                 .or_default()
-                .extend(all.filter(|it| !it.is_in(&now, topic)));
+                .extend(all.filter(|it| !it.is_in(&now, topic)).map(|it| it.number()));
         }
-        // The rest of the import carries a topic of which this log has no word.
-        let is_due = own.last().is_some_and(|word| match (&word.1, &last.1) {
+        let is_due = match (own.last().map(|it| &it.1), &last.1) {
             // An `allow` that was given again may still lack the signature that followed it.
-            (Command::Allow(_), Command::Allow(_)) => true,
-            (Command::Observe { .. } | Command::ObserveNew { .. }, _) => {
-                is_older && !holds(&now, &last.1)
+            (Some(Command::Allow(_)), Command::Allow(_)) | (None, Command::Allow(_)) => true,
+            // Even if it changes nothing, this keeps an earlier export's word out.
+            (None, Command::Observe { only, .. }) => !only,
+            (None, Command::ObserveNew { observers, .. }) => observers.is_nobody(),
+            // The rest of the import carries any other topic of which this log has no word.
+            (None, _) => false,
+            (_, Command::Observe { .. } | Command::ObserveNew { .. }) => {
+                is_older && !holds(log, &last.1)
             }
             _ => is_older,
-        });
-        due.extend(is_due.then(|| last.1.clone()));
+        };
+        // The lost end lifted a signature that is in force here, and its `allow` needs that first.
+        if let (true, Command::Allow(entry), Some(revocation)) = (is_due, &last.1, earlier.last())
+            && is_lifted(export, *entry, &now, last_shared)
+        {
+            let both =
+                [Note::GivenAfter(revocation, own.len()), Note::GivenAfter(last, own.len() + 1)];
+            let both = both.iter().filter(|it| !it.is_in(&now, topic)).map(Note::number);
+            notes.entry(topic.service()).or_default().extend(both);
+            due.push((topic, revocation.1.clone()));
+        }
+        due.extend(is_due.then(|| (topic, last.1.clone())));
     }
     // The notes come first, since a word that needs an approval ends this run.
     for (service, notes) in notes {
         record(session, service, &notes)?;
     }
-    for lost in due {
-        give(session, export, lost, &mut missed)?;
+    for (topic, lost) in due {
+        give(session, export, topic, lost, &mut missed)?;
     }
     Ok(missed)
 }
 
 /// Whether this is a word about a whole service that would change nothing.
-fn holds(now: &Services, command: &Command) -> bool {
+fn holds(log: &History, command: &Command) -> bool {
     match command {
         Command::Observe { service, only } => {
-            now.get(service).is_some_and(|it| it.observe_only == *only)
+            log.chain.services().get(service).is_some_and(|it| it.observe_only == *only)
         }
         Command::ObserveNew { service, observers } => {
-            let new = now.get(service).and_then(|it| now.observations(it.active)?.new.as_ref());
-            new.map_or(observers.is_nobody(), |it| it.1 == *observers)
+            last_word_on_new(log, service).map_or(observers.is_nobody(), |it| it.1 == observers)
         }
         _ => false,
     }
 }
 
-/// A service of which the log knows no bug can hold no note.
-fn record(session: &mut Session, service: &str, notes: &[Note]) -> Result<()> {
-    let (log, now) = (session.history(), session.chain().shared_services());
-    let Some(build) = now.get(service).map(|it| it.active) else { return Ok(()) };
-    let named = log.commands().filter_map(|it| log.signature_at(Standing::of(it.1)?.1));
-    let bug = (now.each_ruling(build).map(|it| it.0).chain(named.map(|it| it.bug)))
-        .find(|&bug| now.knows(Signature { build, bug }));
-    let Some((bug, known)) = bug.zip(now.build(build)) else { return Ok(()) };
-    for notes in notes.chunks(MOVED_BUGS_MAX) {
-        let moved = notes.iter().map(|it| it.link(bug)).collect();
-        let command = Command::AddBuild { module: known.module.clone(), moved, is_newest: false };
-        let bytes = read_module(session, build)?;
-        submit_with_module(session, command, bytes.into())?;
-    }
-    Ok(())
+/// This log's name for the bug of the export's signature.
+fn bug_here(export: &OpenExport, named: Signature, now: &Services) -> Option<Signature> {
+    let build = now.get(export.history.service_name(named.build)?)?.active;
+    Some(Signature { build, bug: export.history.chain.services().first_name(named) })
+}
+
+/// Whether the export has no signature for the bug of its `entry`, while one from before the loss is in force here.
+fn is_lifted(export: &OpenExport, entry: LogIndex, now: &Services, last_shared: LogIndex) -> bool {
+    let (theirs, then) = (&export.history, export.history.chain.services());
+    let named = theirs
+        .signature_at(entry)
+        .filter(|&it| theirs.before_retirement_of(it.build).unwrap_or(then).standing(it).is_none());
+    let ruling = named.and_then(|it| now.standing(bug_here(export, it, now)?));
+    ruling.is_some_and(|it| !it.is_revoked && it.entry <= last_shared)
 }
 
 fn give(
     session: &mut Session,
     export: &OpenExport,
+    topic: &Topic,
     lost: Command,
     missed: &mut Vec<LogIndex>,
 ) -> Result<()> {
@@ -201,17 +226,17 @@ fn give(
         return submit_command(session, command).map(drop);
     };
     let Some(named) = theirs.signature_at(entry) else { return Ok(()) };
-    let Some(service) = theirs.service_name(named.build).and_then(|it| now.get(it)) else {
+    let Some(bug) = bug_here(export, named, &now).filter(|&it| now.knows(it)) else {
         return Ok(());
     };
-    let bug = Signature { build: service.active, bug: then.first_name(named) };
     let give_one = |session: &mut Session, wish: Standing| {
         let ruling = session.chain().services().standing(bug);
         ruling.map_or(Ok(()), |it| wish.give_one(session, it.entry).map(drop))
     };
-    if let Standing::Observed(_) = wish {
-        let observers = here(session, observers_in(then, named));
-        return give_one(session, Standing::Observed(observers));
+    let observers = here(session, observers_in(then, named));
+    if let Topic::Observation(..) = topic {
+        let has_ended = wish == Standing::Revoked && now.named_observers(bug).is_none();
+        return if has_ended { Ok(()) } else { give_one(session, Standing::Observed(observers)) };
     }
     give_one(session, wish)?;
 
@@ -231,7 +256,12 @@ fn give(
         Some(input) if ruling.is_revoked => {
             standing::revoke(session, signature, None, &input).map(drop)
         }
-        Some(input) => exploits::submit(session, [(signature, input)].into(), &program),
+        Some(input) => {
+            let groups = Vec::from_iter(Some(&observers).filter(|it| !it.is_nobody()));
+            Observing::new(session.history(), topic.service(), Hold::Import, None)
+                .hold(session, groups)?;
+            exploits::submit(session, [(signature, input)].into(), &program)
+        }
         None => {
             missed.push(ruling.entry);
             Ok(())

@@ -7,7 +7,9 @@
 mod decisions;
 mod findings;
 mod heirs;
+pub mod lost_changes;
 pub mod lost_end;
+mod notes;
 pub mod observing;
 mod plan;
 mod retired;
@@ -194,14 +196,19 @@ impl NativeBuild {
             await_modules(session);
         }
         exploits::submit(session, enforced, &self.findings.new)?;
-        observing.hold(session, observed.keys().map(|it| &observers[&it.bug]).collect())?;
+        observing.carry(session, build, &observers)?;
+        observing
+            .hold(session, observed.keys().map(|it| &observers[&it.bug].observers).collect())?;
         exploits::submit(session, observed, &self.findings.new)?;
         ensure!(self.id(session)? == build, OVERTAKEN);
-        observing.carry(session, build, observers)?;
+        observing.carry(session, build, &observers)?;
         if export.is_none() {
             observing.end(session)?;
         }
-        links.retain(|it| session.chain().services().knows(Signature { build, bug: it.from }));
+        let services = session.chain().shared_services();
+        let loose = links.extract_if(.., |it| !services.knows(Signature { build, bug: it.from }));
+        let notes = Vec::from_iter(loose.filter(is_foreign).filter_map(|it| it.linked_entry()));
+        notes::record(session, &self.module.name, &notes)?;
         links.chunks(MOVED_BUGS_MAX).try_for_each(|it| self.submit(session, it, false))?;
         Ok(report)
     }
@@ -301,13 +308,23 @@ impl NativeBuild {
 /// A line for each build whose upgrade or enrolment has not run to its end, so that its servers may lack signatures.
 pub(crate) fn unfinished_upgrades(log: &History) -> Vec<String> {
     let services = log.chain.services();
-    let has_been_newest = |module: &Module| {
-        let mut commands = log.commands().map(|it| it.1);
-        commands.any(|it| matches!(it, Command::AddBuild { module: its, is_newest: true, .. } if its == module))
-    };
-    let later = services
-        .iter()
-        .flat_map(|(name, it)| services.enrolled(name).filter(|build| build.0 > it.active));
+    // The modules that have been the newest since they were last enrolled.
+    let mut finished = BTreeSet::new();
+    for (_, command) in log.commands() {
+        match command {
+            Command::Enrol(module) | Command::AddBuild { module, is_newest: true, .. } => {
+                finished.insert(module);
+            }
+            Command::Retire { service } => finished.retain(|it| it.name != *service),
+            Command::RetireBuilds(builds) => {
+                for build in builds.iter().filter_map(|&it| services.build(it)) {
+                    finished.remove(&build.module);
+                }
+            }
+            _ => {}
+        }
+    }
+    let older = services.iter().flat_map(|(name, _)| services.enrolled(name).skip(1));
     let line = |(id, build): (BuildId, &Build)| {
         format!(
             "{}: the upgrade to build {} is unfinished; run `cordon upgrade` again",
@@ -321,7 +338,7 @@ pub(crate) fn unfinished_upgrades(log: &History) -> Vec<String> {
                 it.0
             )
         });
-    later.filter(|it| !has_been_newest(&it.1.module)).map(line).chain(enrolments).collect()
+    older.filter(|it| !finished.contains(&it.1.module)).map(line).chain(enrolments).collect()
 }
 
 /// Whether the module of `build` had an entry when its service was retired, whose bug the log has not known since.
@@ -370,6 +387,27 @@ mod tests {
         assert_eq!(unfinished_upgrades(log.history()).len(), 1);
         log.order(on(1, 1));
         assert_eq!(unfinished_upgrades(log.history()).len(), 0);
+    }
+
+    #[test]
+    fn a_rollback_to_a_retired_build_is_a_gap_even_after_a_later_upgrade() {
+        let add = |version, is_newest| Command::AddBuild {
+            module: toy(version),
+            moved: Vec::new(),
+            is_newest,
+        };
+        let mut log = ToyLog::new();
+        for (command, gaps) in [
+            (add(1, true), 0),
+            (add(2, true), 0),
+            (Command::RetireBuilds([BuildId(1)].into()), 0),
+            (add(1, false), 1),
+            (add(3, true), 1),
+            (add(1, true), 0),
+        ] {
+            log.give(command);
+            assert_eq!(unfinished_upgrades(log.history()).len(), gaps);
+        }
     }
 
     #[test]

@@ -6,11 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use cordon_ledger::{BugId, BuildId, Command, Fleet, Observers, Services, Signature};
+use anyhow::{Result, ensure};
+use cordon_ledger::{BugId, BuildId, Command, Fleet, LogIndex, Observers, Services, Signature};
 
+use super::decisions::Observation;
 use crate::client::history::History;
 use crate::client::session::Session;
+use crate::commands::observe::{adds_hosts, pin_earlier};
 use crate::commands::observers::Hold;
 use crate::commands::submit::submit_command;
 
@@ -36,19 +38,9 @@ impl Observing {
         let mut left = Self { service: service.into(), hold, is_whole, new, is_partial };
         let Some((then, fleet)) = then else { return left };
         let Some(old) = then.get(service) else { return left };
-        let (mut has_said_whole, mut has_said_new) = (false, false);
-        for (_, command) in log.commands() {
-            match command {
-                Command::Retire { service: it } if it == service => {
-                    (has_said_whole, has_said_new) = (false, false)
-                }
-                Command::Observe { service: it, .. } => has_said_whole |= it == service,
-                Command::ObserveNew { service: it, observers } => {
-                    has_said_new |= it == service && !hold.is_in(observers)
-                }
-                _ => {}
-            }
-        }
+        let has_said_whole = since_enrolment(log, service)
+            .any(|it| matches!(it.1, Command::Observe { service: it, .. } if it == service));
+        let has_said_new = last_word_on_new(log, service).is_some();
         left.is_whole = old.observe_only && !has_said_whole;
         let new = then.observations(old.active).and_then(|it| it.new.as_ref());
         if let Some((_, observers)) = new.filter(|_| !has_said_new) {
@@ -71,40 +63,80 @@ impl Observing {
 
     /// This comes after the enforced signatures are in. `groups` are the observers of those that are to follow.
     pub(super) fn hold(&self, session: &mut Session, groups: Vec<&Observers>) -> Result<()> {
-        let (present, is_needed) =
-            (self.present(session), !groups.is_empty() || !self.new.is_nobody());
-        let wanted = self.hold.on(groups.into_iter().chain([&self.new]).chain(&present));
-        if is_needed && present.is_none_or(|it| self.hold.is_in(&it) && it != wanted) {
+        if groups.is_empty() && self.new.is_nobody() {
+            return Ok(());
+        }
+        let present = self.present(session);
+        let wanted = self.hold.on(groups.iter().copied().chain([&self.new]).chain(&present));
+        if let Some(other) = present.as_ref().filter(|it| !self.hold.is_in(it)) {
+            let is_enough = !groups.iter().any(|it| adds_hosts(session.chain().fleet(), other, it));
+            if is_enough && (self.new.is_nobody() || !Hold::any_is_in(other)) {
+                return Ok(());
+            }
+            ensure!(
+                !Hold::any_is_in(other),
+                "another command for {} has yet to run to its end; see `cordon status`",
+                self.service
+            );
+            while let Some(pin) = pin_earlier(session.chain(), &self.service, &wanted) {
+                submit_command(session, pin)?;
+            }
+        }
+        if present.as_ref() != Some(&wanted) {
             self.observe_new(session, wanted)?;
         }
         Ok(())
     }
 
-    /// Gives each bug its observers, unless it has been given some, or will have these once the hold ends.
+    /// Gives each bug that is in force the observers that it had, unless this fleet's operators have spoken of it.
+    /// A word on one signature yields only to another such word. What came of `observe --new` also yields to that.
     pub(super) fn carry(
         &self,
         session: &mut Session,
         build: BuildId,
-        bugs: BTreeMap<BugId, Observers>,
+        bugs: &BTreeMap<BugId, Observation>,
     ) -> Result<()> {
-        for (bug, observers) in bugs {
+        for (&bug, Observation { observers, follows_new }) in bugs {
             let (services, signature) = (session.chain().services(), Signature { build, bug });
-            let is_right = match services.observers(signature) {
-                _ if services.named_observers(signature).is_some() => true,
-                Some(present) if self.hold.is_in(present) => observers == self.new,
-                present => observers.is_nobody() || present == Some(&observers),
+            let ruling = services.ruling(signature).filter(|it| !it.is_revoked);
+            let Some(entry) = ruling.map(|it| it.entry) else { continue };
+            let outcome = match services.observers(signature) {
+                Some(present) if self.hold.is_in(present) => self.after_hold(session.history()),
+                present => present.cloned().unwrap_or_default(),
             };
-            if !is_right && let Some(it) = services.ruling(signature).filter(|it| !it.is_revoked) {
-                submit_command(session, Command::ObserveEntry { entry: it.entry, observers })?;
+            let is_right = match follows_new {
+                _ if services.named_observers(signature).is_some() => true,
+                true => {
+                    outcome == *observers
+                        || observers.is_nobody()
+                        || self.is_decided_as_new(session.history(), entry)
+                }
+                // A later `observe off --new` must not enforce it.
+                false => observers.is_nobody() && outcome.is_nobody(),
+            };
+            if !is_right {
+                let observers = observers.clone();
+                submit_command(session, Command::ObserveEntry { entry, observers })?;
             }
         }
         Ok(())
     }
 
+    /// Whether `entry` came as a new signature, and operators have since said who observes those.
+    fn is_decided_as_new(&self, log: &History, entry: LogIndex) -> bool {
+        let before = words_on_new(log, &self.service).filter(|it| it.0 < entry).last();
+        before.is_some_and(|it| !it.1.is_nobody())
+            && last_word_on_new(log, &self.service).is_some_and(|it| it.0 > entry)
+    }
+
+    fn after_hold(&self, log: &History) -> Observers {
+        last_word_on_new(log, &self.service).map_or(&self.new, |it| it.1).clone()
+    }
+
     /// This comes once every build has its signatures.
     pub fn end(&self, session: &mut Session) -> Result<()> {
         if self.present(session).is_some_and(|it| self.hold.is_in(&it)) {
-            self.observe_new(session, self.new.clone())?;
+            self.observe_new(session, self.after_hold(session.history()))?;
         }
         Ok(())
     }
@@ -118,6 +150,35 @@ impl Observing {
         let command = Command::ObserveNew { service: self.service.clone(), observers };
         submit_command(session, command).map(drop)
     }
+}
+
+/// The commands since the service was last retired.
+fn since_enrolment<'a>(
+    log: &'a History,
+    service: &str,
+) -> impl Iterator<Item = (LogIndex, &'a Command)> {
+    let retires = |it: &_| matches!(it, Command::Retire { service: it } if it == service);
+    let retired = log.commands().filter(|it| retires(it.1)).last().map(|it| it.0);
+    log.commands().filter(move |it| Some(it.0) > retired)
+}
+
+/// Each `observe --new` of the service, and each hold.
+fn words_on_new<'a>(
+    log: &'a History,
+    service: &str,
+) -> impl Iterator<Item = (LogIndex, &'a Observers)> {
+    since_enrolment(log, service).filter_map(move |(at, command)| match command {
+        Command::ObserveNew { service: it, observers } if it == service => Some((at, observers)),
+        _ => None,
+    })
+}
+
+/// The last of those that is not a hold.
+pub(super) fn last_word_on_new<'a>(
+    log: &'a History,
+    service: &str,
+) -> Option<(LogIndex, &'a Observers)> {
+    words_on_new(log, service).filter(|it| !Hold::any_is_in(it.1)).last()
 }
 
 /// The hosts and datacenters with the same names in another fleet, and whether it lacks any.

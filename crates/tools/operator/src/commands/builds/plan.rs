@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cordon_ledger::{
-    BugId, BuildId, LogIndex, Module, Moved, Observers, Ruling, Services, Signature,
-};
+use cordon_ledger::{BugId, BuildId, LogIndex, Module, Moved, Ruling, Services, Signature};
 use cordon_native::BugName;
 
-use super::decisions::{Decision, Origin, last_words, observers_in};
+use super::decisions::{Decision, Observation, Origin, last_words, observers_in};
 use super::findings::{Finding, Name, OTHER_FAULT, STILL_STOPPED};
 use crate::client::history::History;
 use crate::commands::exploits::Exploits;
@@ -24,7 +22,7 @@ pub(super) struct Plan {
     /// The bugs to confirm, each with its evidence.
     pub exploits: BTreeMap<BugId, Bytes>,
     /// Who is to observe each bug whose observation no move carries over.
-    pub observers: BTreeMap<BugId, Observers>,
+    pub observers: BTreeMap<BugId, Observation>,
     /// Ties each entry of a build that was left behind to its bug, once the log has that bug.
     pub links: Vec<Moved>,
     pub report: Report,
@@ -57,7 +55,8 @@ impl Plan {
     pub fn take_exploits(&mut self, build: BuildId) -> (Exploits, Exploits) {
         let exploits = std::mem::take(&mut self.exploits).into_iter();
         let exploits = exploits.map(|(bug, it)| (Signature { build, bug }, it));
-        exploits.partition(|it| self.observers.get(&it.0.bug).is_none_or(Observers::is_nobody))
+        exploits
+            .partition(|it| self.observers.get(&it.0.bug).is_none_or(|it| it.observers.is_nobody()))
     }
 
     pub fn needs_only_moves(&self) -> bool {
@@ -139,7 +138,7 @@ impl Planner<'_> {
             doubt = doubt.or(names.is_empty().then_some(OTHER_FAULT));
         }
         let is_unsure = !names.is_empty() && !names.values().any(|it| it.is_same);
-        if is_unsure && decision.observers.as_ref().is_some_and(|it| !it.is_nobody()) {
+        if is_unsure && decision.observation.as_ref().is_some_and(|it| !it.observers.is_nobody()) {
             doubt = Some(
                 "it is observed, and its exploit trips what may be another bug; --force blocks that",
             );
@@ -148,6 +147,9 @@ impl Planner<'_> {
         names.iter().for_each(|(&bug, name)| self.add_name(decision, bug, name));
         self.link(decision, &names);
         if decision.is_undone {
+            if origin == Origin::Export && !decision.is_pending && decision.undone.is_empty() {
+                self.plan.report.add(true, entry, Fate::Overruled, Vec::new());
+            }
             return;
         }
         // The operator decides once, when the revocation first comes to a native build.
@@ -200,7 +202,7 @@ impl Planner<'_> {
             let is_apart =
                 self.last_word(bug).is_some() && self.first_name(bug) != self.first_name(from);
             if let Some(observers) =
-                decision.observers.as_ref().filter(|_| name.is_same && (!is_shared || is_apart))
+                decision.observation.as_ref().filter(|_| name.is_same && (!is_shared || is_apart))
             {
                 self.plan.observers.entry(bug).or_insert_with(|| observers.clone());
             }
@@ -247,7 +249,7 @@ impl Planner<'_> {
         let holds = telling.all(|(bug, _)| self.outcomes.get(bug) == Some(&Some(is_revoked)));
         let service = self.services.get(&self.services.build(self.build)?.module.name)?;
         let is_observed = |bug: &BugId| {
-            self.plan.observers.get(bug).is_some_and(|it| !it.is_nobody())
+            self.plan.observers.get(bug).is_some_and(|it| !it.observers.is_nobody())
                 || !observers_in(self.services, self.here(*bug)).is_nobody()
                 || service.observe_only
         };
