@@ -8,4 +8,14 @@ An independent test of the core found it.
 
 **Cause.** `Enrol` and each `Bar` are separate commands, and the service enforces from the first. [An earlier fix](traffic-overrules-revocation.md) revokes such a signature afterwards, but nothing holds new signatures back until the bars are in.
 
+**Options.** The log takes no bar or hold for a service that is not enrolled, and a draft is valid only after the command before it. So no order of today's commands closes the gap. These were weighed by reading the code, and none was built.
+
+| Option | Against it |
+|---|---|
+| Hosts refuse reports for a name that a retired build has revoked | They forget a retired service's bars, and that one was allowed, so a bug could stay unsigned for good. It misses renamed bugs |
+| Enrol a build that runs nothing, give the bars, and then add the real build | Two more approvals, with no protection until the last. The only such module passes for one of 0.1.0 |
+| A new kind of entry that enrols and bars at once | A new format, which hosts of 0.2.0 cannot follow. It is the likeliest fix |
+
+Until then, enrol the service before you start its servers.
+
 **Test.** [`revoked_during_a_second_enrolment.py`](../../testing/known-bugs/cases/upgrades/revoked_during_a_second_enrolment.py), an expected failure.

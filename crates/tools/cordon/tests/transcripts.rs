@@ -211,3 +211,11 @@ fn a_name_that_two_services_share_revokes_neither() {
 fn old_keys_last_until_the_new_ones_are_in_the_log() {
     run("crates/tools/cordon/tests/transcripts/renewal.md");
 }
+
+mod known_bugs {
+    #[test]
+    #[should_panic(expected = "K32: {")]
+    fn a_released_fleet_s_signatures_hold_before_its_service_is_upgraded() {
+        super::run_isolated("crates/tools/cordon/tests/transcripts/before_to_native.md");
+    }
+}

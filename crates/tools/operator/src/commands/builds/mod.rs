@@ -309,7 +309,7 @@ impl NativeBuild {
 pub(crate) fn unfinished_upgrades(log: &History) -> Vec<String> {
     let services = log.chain.services();
     // The modules that have been the newest since they were last enrolled.
-    let mut finished = BTreeSet::new();
+    let mut finished = BTreeSet::from_iter(&log.chain.fleet().genesis().services);
     for (_, command) in log.commands() {
         match command {
             Command::Enrol(module) | Command::AddBuild { module, is_newest: true, .. } => {
