@@ -1,0 +1,11 @@
+# The made-up `/proc/meminfo` decides verdicts
+
+Ids: verdict-180, verdict-185. Open.
+
+**Found by** an independent test of the rule for files that a replay lacks.
+
+**How it shows.** A harmless request is signed if it takes for granted a field that every kernel has, such as `Dirty:`. A server whose start-up does so does not build (verdict-180). `check` allows a confirmed exploit that a machine with 4 GiB would turn away (verdict-185).
+
+**Cause.** A regression from [giving builds that file](empty-file-of-the-kernel.md). It has twelve of the fields, with fixed figures, and reading it is no miss. So nothing casts doubt on what follows.
+
+**Test.** The cases `field_that_every_kernel_has.py` and `exploit_needs_more_memory.py`, both expected failures.
