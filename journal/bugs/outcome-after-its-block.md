@@ -1,11 +1,13 @@
 # `outcome` cannot see that a command is settled already
 
-Ids: tools-17. Open.
+Ids: tools-17. Partly fixed.
 
 An independent test of the operator's tools found it. The log had gained blocks since the command expired. An `outcome` that started afterwards waited, and exited with 3. Its message wrongly said that no block had been added, which is now corrected.
 
 **Cause.** It counts blocks from its own start, since a command's id has no height.
 
-**What would fix it.** The id must hold a height that members attested after the expiry. But a command usually expires because they do not answer, and an older height could call a command failed that still takes effect. Any other command settles the matter meanwhile.
+**Fix.** A command that expires reads the log once more. If 2f+1 members attest to its height, the id ends with that, as in `-12h`, and `outcome` counts blocks from there. Ids without a height still work.
 
-**Test.** `testing/known-bugs/cases/operators/outcome_after_its_block.py`.
+**What is left.** If no quorum answers at the expiry, the id has no height, since an older one could call a command failed that still takes effect. Blocks have no times, so nothing later can show that one came after the expiry. Any other command settles the matter meanwhile.
+
+**Test.** `testing/known-bugs/cases/operators/outcome_after_its_block.py`. The rest has an expected failure beside it, `outcome_after_an_outage.py`.

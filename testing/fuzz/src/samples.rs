@@ -339,6 +339,8 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::Census(1, Census { version: "1".into(), rows: vec![Default::default()] }),
         Message::WantStops { started_us: 1, first: 0 },
         Message::Stops { started_us: 1, first: 0, stops: Vec::new() },
+        Message::WantTallies(Default::default()),
+        Message::Tallies(Default::default(), Default::default()),
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),
     ];

@@ -387,6 +387,12 @@ pub const EVENT_LINE_DELAY: Duration = Duration::from_secs(1);
 /// This many lines may wait. A further event is counted, but gets no line.
 pub const EVENT_LINES_WAITING_MAX: usize = 1024;
 
+/// How many earlier agents' counts a host keeps for its operators. The oldest are dropped.
+pub const EARLIER_TALLIES_MAX: usize = 8;
+
+/// A longer file of those counts is taken to be damaged.
+pub const TALLIES_FILE_BYTES_MAX: u64 = 32 << 20;
+
 /// The times of stages are kept for this many signatures. Only recent outbreaks are of interest, so
 /// the oldest are forgotten.
 pub const STAGE_TIMES_SIGNATURES_MAX: usize = 512;

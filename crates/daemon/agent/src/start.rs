@@ -83,6 +83,9 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     }
     std::fs::remove_file(&config.api).ok();
     std::fs::remove_file(socket_path(&config.api)).ok();
+    if let Err(error) = agent.event_log.save() {
+        tracing::warn!(%error, "cannot save the counts of events before stopping");
+    }
     tracing::info!("stopped");
     outcome
 }
@@ -155,7 +158,8 @@ pub(crate) fn assemble(config: &Config, hooks: Hooks, workers: Option<Handle>) -
     let mut stage_times = StageTimes::default();
     stage_times.on_enforced(host.confirmed().iter(host.chain()).map(|(signature, _)| signature));
     let name = host.chain().fleet().name(me).unwrap_or(me.default_name());
-    let (event_log, hosts) = (EventLog::new(), host.chain().fleet().count());
+    let (event_log, hosts) =
+        (EventLog::load(config.data.join("tallies")), host.chain().fleet().count());
     let servers = Servers::new(config, secret, name, hosts, event_log.started_us);
     let lifter = guard.clone();
     let lifts = Arc::new(move |module, fault| lifter.lifts_fault(module, fault));

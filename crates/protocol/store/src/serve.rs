@@ -66,6 +66,7 @@ impl<D: Disk> Reader<'_, D> {
             | Query::Activity
             | Query::Census(..)
             | Query::Stops { .. }
+            | Query::Tallies(_)
             | Query::Times(_) => {
                 return None;
             }

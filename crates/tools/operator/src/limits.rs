@@ -93,6 +93,9 @@ pub const THOROUGH_PASSES: u32 = 3;
 /// How often a silent host is asked when other hosts, or the next survey, can make up for it.
 pub const QUICK_PASSES: u32 = 2;
 
+/// In how many polls a running host is asked for the same page of counts. A host of 0.2.0 never answers.
+pub const UNANSWERED_TALLY_POLLS_MAX: u32 = 5;
+
 /// How many random hosts, and how many archivists, are asked when they installed a block. A few
 /// wrong answers among them do not move the lower quartile.
 pub const BLOCK_TIME_HOSTS: usize = 12;

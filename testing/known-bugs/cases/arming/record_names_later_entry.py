@@ -2,16 +2,16 @@
 
 Trigger: the signature that stopped it is revoked, allowed and confirmed again.
 Control: the record first names the right entry.
-Expected failure: `cordon explain` looks the entry up anew.
+Without the fix: `cordon explain` looks the entry up anew.
 """
 
 from rig.names import TOWN, attack_feed, names_fleet
 from rig.program import wait_for
 from rig.servers import armed_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("clients-29")
+@fixed_bug("clients-29")
 def case():
     fleet, folder = names_fleet()
     entry = fleet.confirm(TOWN)

@@ -2,7 +2,7 @@
 
 Trigger: a host blocks bug 2, and its agent is restarted with SIGTERM. Meanwhile the follower is paused.
 Control: the block of bug 3, after the restart and in the same pause, is printed.
-Expected failure: the block of bug 2 is never printed.
+Without the fix: the block of bug 2 is never printed.
 """
 
 import signal
@@ -10,10 +10,10 @@ import signal
 from rig.fleet import FoundedFleet
 from rig.program import spawn, wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
-@open_bug("tools-138")
+@fixed_bug("tools-138")
 def case():
     fleet = FoundedFleet(hosts=7)
     for number in 1, 2, 3:

@@ -2,7 +2,7 @@
 
 Trigger: a command expires while the members cannot write. They restart, and log a signature.
 Control: the command is not in the log.
-Expected failure: `cordon outcome` still exits with 3.
+Without the fix: `cordon outcome` still exits with 3.
 """
 
 import re
@@ -10,10 +10,10 @@ import resource
 
 from rig.fleet import FoundedFleet
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("tools-17", alone=True)
+@fixed_bug("tools-17", alone=True)
 def case():
     fleet = FoundedFleet()
     members = fleet.split()[0]

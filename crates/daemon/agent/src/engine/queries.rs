@@ -54,6 +54,7 @@ pub(super) fn answer(
             let stops = lock_mutex(&agent.servers.stops).closed(agent.started.elapsed());
             Some(Message::Activity(agent.event_log.activity(stops)))
         }
+        Query::Tallies(at) => Some(Message::Tallies(at, agent.event_log.page(at))),
         Query::Census(nonce, Some(presence)) => {
             Some(Message::State(nonce, *presence, census(agent)))
         }

@@ -7,6 +7,7 @@ mod clock_notes;
 pub mod config;
 pub mod disk;
 pub mod formats;
+pub(crate) mod hashed;
 pub mod key_folder;
 pub(crate) mod key_writes;
 pub mod overrides;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use cordon_host::{Containment, Stop, StopDetail};
 use cordon_ledger::{RateLimiter, Signature};
+use cordon_native::identity::Identity;
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{BugName, Fault, SiteKey, Table};
 use cordon_sandbox::Program;
@@ -40,7 +41,13 @@ pub(super) struct CountLog {
 }
 
 impl CountLog {
-    pub fn record(&mut self, agent: &Agent, server: u64, group: &Arc<Group>, counts: &[Count]) {
+    pub fn record(
+        &mut self,
+        agent: &Agent,
+        server: (u64, Identity),
+        group: &Arc<Group>,
+        counts: &[Count],
+    ) {
         let (awaits_log, mut table) = (awaits_log(agent, group), None);
         for count @ &Count { fault, outcome, times, .. } in counts.iter().take(COUNTS_MAX) {
             agent.metrics.on_server_fault(
@@ -77,14 +84,14 @@ impl CountLog {
                 self.logged.extend(
                     (is_once && self.logged.len() < SERVER_NAMES_LOGGED_MAX).then_some(key),
                 );
-                write_line(agent, group, (event, message), bug, count);
+                write_line(agent, (group, server.1), (event, message), bug, count);
             }
         }
         // A message may list a containment before the stop that it follows.
         for &Count { fault, outcome, .. } in counts.iter().take(COUNTS_MAX) {
             if let Some(how) = containment(outcome) {
                 let mut stops = lock_mutex(&agent.servers.stops);
-                stops.contain(agent.started.elapsed(), (server, fault.name), how);
+                stops.contain(agent.started.elapsed(), (server.0, fault.name), how);
             }
         }
     }
@@ -136,27 +143,39 @@ fn containment(outcome: Outcome) -> Option<Containment> {
 }
 
 /// Records a stopped attack. Without its `server`, it is only counted, as part of a flood.
-fn keep_stop(agent: &Agent, group: &Group, server: Option<u64>, bug: BugName, count: &Count) {
+fn keep_stop(
+    agent: &Agent,
+    group: &Group,
+    server: Option<(u64, Identity)>,
+    bug: BugName,
+    count: &Count,
+) {
     let Some(signature) = signature_of(agent, group, bug) else { return };
-    let detail = server.map(|_| {
+    let detail = server.map(|(_, program)| {
         let cut = |text: String| text[..text.floor_char_boundary(Stop::TEXT_BYTES_MAX)].to_owned();
-        let [fault, function, source] = describe(agent, group, &count.fault).map(|it| it.map(cut));
+        let [fault, function, source] =
+            describe(agent, (group, program), &count.fault).map(|it| it.map(cut));
         let by_detector = count.outcome == Outcome::StoppedByDetector;
         let client = count.client.map(|it| it.ip().to_canonical());
         StopDetail { signature, by_detector, client, contained: None, fault, function, source }
     });
     let stop =
         Stop { at_us: wall_clock_us(), service: signature.build, count: count.times, detail };
-    let origin = server.map(|server| (server, count.fault.name));
+    let origin = server.map(|server| (server.0, count.fault.name));
     lock_mutex(&agent.servers.stops).add(agent.started.elapsed(), origin, stop);
     agent.servers.has_new_stop.notify_one();
 }
 
-pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why: &str) {
+pub(super) fn show_unreproduced(
+    agent: &Agent,
+    group: &Group,
+    (program, fault): (Identity, Fault),
+    why: &str,
+) {
     agent.metrics.on_server_fault(agent.label(&group.service), "unreproduced", 1);
     // The tallies are kept by site, and only for the builds' own, so that a server cannot invent any number.
     let name = BugName { object: SiteKey::NONE, ..fault.name };
-    if build_with(agent, group, name).is_some()
+    if build_with(agent, (group, program), name).is_some()
         && let Some(signature) = signature_of(agent, group, name)
     {
         agent.event_log.tally(signature, |tally| tally.unreproduced += 1);
@@ -166,22 +185,31 @@ pub(super) fn show_unreproduced(agent: &Agent, group: &Group, fault: Fault, why:
     }
     let count = Count { fault, outcome: Outcome::Undecided, times: 1, client: None };
     let message = format!("cannot reproduce a server's fault, so it gets no signature: {why}");
-    write_line(agent, group, ("unreproduced", &message), fault.name, &count);
+    write_line(agent, (group, program), ("unreproduced", &message), fault.name, &count);
 }
 
 fn signature_of(agent: &Agent, group: &Group, name: BugName) -> Option<Signature> {
     Some(agent.guard.signature_for(agent.guard.active_build(&group.service)?.build, name.id()))
 }
 
-/// The newest of the service's builds that has the site of `name`.
-fn build_with(agent: &Agent, group: &Group, name: BugName) -> Option<Arc<Program>> {
-    let mut programs = agent.builds(&group.service, None).loaded.into_iter().map(|it| it.1);
+/// The server's own build if that has the site of `name`, or else the service's newest that has it.
+fn build_with(
+    agent: &Agent,
+    (group, program): (&Group, Identity),
+    name: BugName,
+) -> Option<Arc<Program>> {
+    let mut programs =
+        agent.builds(&group.service, Some(program)).loaded.into_iter().map(|it| it.1);
     programs.find(|it| it.has_site_of(name.id()))
 }
 
 /// The fault's kind, its function, and its file and line.
-fn describe(agent: &Agent, group: &Group, fault: &Fault) -> [Option<String>; 3] {
-    let program = build_with(agent, group, fault.name).or_else(|| agent.program(&group.service));
+fn describe(
+    agent: &Agent,
+    server @ (group, _): (&Group, Identity),
+    fault: &Fault,
+) -> [Option<String>; 3] {
+    let program = build_with(agent, server, fault.name).or_else(|| agent.program(&group.service));
     let fault = program.and_then(|it| it.describe(fault));
     // The server may run a program that is not enrolled, and has other sites.
     let place = fault.as_ref().filter(|fault| !fault.function.is_empty());
@@ -194,12 +222,12 @@ fn describe(agent: &Agent, group: &Group, fault: &Fault) -> [Option<String>; 3] 
 
 fn write_line(
     agent: &Agent,
-    group: &Group,
+    server @ (group, _): (&Group, Identity),
     (event, message): (&str, &str),
     bug: BugName,
     count: &Count,
 ) {
-    let [fault, function, source] = describe(agent, group, &count.fault);
+    let [fault, function, source] = describe(agent, server, &count.fault);
     tracing::info!(
         event,
         service = group.service,

@@ -182,7 +182,7 @@ async fn read_from_sidecar(
                     alive_until = Some(Instant::now() + PAUSED_AFTER);
                     set_paused(agent, id, false);
                 }
-                log.record(agent, id, group, &counts);
+                log.record(agent, (id, program), group, &counts);
             }
             ToAgent::Report(fault) => {
                 let (ask, asked) = oneshot::channel();

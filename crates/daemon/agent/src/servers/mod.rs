@@ -72,6 +72,9 @@ struct Group {
     room_for_confirmations: Lane,
 }
 
+/// A stopped attack, with its server's group, number and program.
+type EarlyStop = (Arc<Group>, (u64, Identity), Count);
+
 pub(crate) struct Servers {
     /// The name for log lines. It is kept here so that no server waits for the protocol's lock.
     host_name: String,
@@ -96,7 +99,7 @@ pub(crate) struct Servers {
     pub election: Mutex<Election>,
     pub stops: Mutex<stops::Stops>,
     /// The attacks that have no record yet, each with its server's number. Further ones are dropped when it is full.
-    early_stops: Mutex<Vec<(Arc<Group>, u64, Count)>>,
+    early_stops: Mutex<Vec<EarlyStop>>,
     has_new_stop: Notify,
     /// Held while their file is replaced.
     saving_stops: Mutex<()>,

@@ -58,7 +58,7 @@ pub(super) async fn take(
     // Every name has a group of its own, so a transcript for each invented one would fill the memory.
     while agent.guard.active_build(&group.service).is_none() {
         if agent.current_builds(&group.service).is_some() || ask.is_closed() {
-            counts::show_unreproduced(&agent, &group, fault, "the service is not enrolled");
+            counts::show_unreproduced(&agent, &group, report, "the service is not enrolled");
             return answer(false);
         }
         sleep(SERVER_REPORT_RETRY).await;
@@ -134,7 +134,7 @@ async fn search(
             (_, None) => break "this host could not replay or submit it in time",
         }
     };
-    counts::show_unreproduced(agent, group, report.1, why);
+    counts::show_unreproduced(agent, group, report, why);
     false
 }
 

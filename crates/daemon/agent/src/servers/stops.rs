@@ -5,15 +5,15 @@
 //! a moment, and operators get it only once it is closed.
 
 use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use cordon_host::{Containment, Stop};
-use cordon_ledger::{Time, decode, encode};
+use cordon_ledger::Time;
 use cordon_native::BugName;
 
+use crate::files::hashed;
 use crate::files::replace::replace;
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
@@ -60,18 +60,10 @@ pub(crate) fn save(agent: &Agent) -> io::Result<()> {
     replace(&file, &[&bytes], false)
 }
 
-/// The file begins with a hash of the rest, since damage could turn a client's address into another's.
-fn read(file: &Path) -> Option<Vec<(Id, Stop)>> {
-    let mut bytes = Vec::new();
-    File::open(file).ok()?.take(STOPS_FILE_BYTES_MAX).read_to_end(&mut bytes).ok()?;
-    let (hash, records) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
-    (blake3::hash(records) == *hash).then(|| decode(records))?
-}
-
 impl Stops {
     /// Begins with the records that earlier agents left in `file`.
     pub(super) fn load(file: PathBuf, started_us: u64) -> Self {
-        let saved = read(&file).unwrap_or_default();
+        let saved: Vec<(Id, Stop)> = hashed::read(&file, STOPS_FILE_BYTES_MAX).unwrap_or_default();
         let closed = |(id, stop)| Kept { id, closes: Time::ZERO, origin: None, stop };
         let kept = saved.into_iter().take(STOPS_KEPT_MAX).map(closed).collect();
         Self { file, next: (started_us, 0), kept }
@@ -79,8 +71,8 @@ impl Stops {
 
     fn to_save(&self) -> Option<(PathBuf, Vec<u8>)> {
         (self.next.1 > 0).then(|| {
-            let records = encode(&Vec::from_iter(self.kept.iter().map(|it| (it.id, &it.stop))));
-            (self.file.clone(), [blake3::hash(&records).as_bytes(), &records[..]].concat())
+            let records = Vec::from_iter(self.kept.iter().map(|it| (it.id, &it.stop)));
+            (self.file.clone(), hashed::to_bytes(&records))
         })
     }
 

@@ -224,6 +224,7 @@ impl Host {
 
             Message::WantTimeline(index) if operator => self.serve(from, Query::Timeline(index)),
             Message::WantActivity if operator => self.serve(from, Query::Activity),
+            Message::WantTallies(at) if operator => self.serve(from, Query::Tallies(at)),
             Message::WantCensus(nonce) if operator => self.serve(from, Query::Census(nonce, None)),
             Message::WantState { nonce, .. } if operator => {
                 self.serve(from, Query::Census(nonce, Some(self.status().presence.into())))
@@ -239,12 +240,12 @@ impl Host {
             Message::Freshness(_) => {}
             Message::WantSealedPresence { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
-            Message::FindOriginal(_) | Message::WantOriginal(_) => {}
+            Message::FindOriginal(_) | Message::WantOriginal(_) | Message::WantTallies(_) => {}
             Message::WantCensus(_) | Message::WantState { .. } | Message::WantStops { .. } => {}
             // These are meant for an operator, or for the shell.
             Message::Census(..) | Message::State(..) | Message::Stops { .. } => {}
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
-            Message::HasOriginal { .. } | Message::Original(_) => {}
+            Message::HasOriginal { .. } | Message::Original(_) | Message::Tallies(..) => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}
         }
     }

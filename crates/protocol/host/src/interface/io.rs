@@ -212,6 +212,7 @@ pub enum Query {
     ModuleHashes(Digest),
     Timeline(LogIndex),
     Activity,
+    Tallies(super::message::TallyCursor),
     /// The version and the servers, in an answer with this nonce. A presence goes in the same answer.
     Census(u64, Option<Box<Presence>>),
     Stops {

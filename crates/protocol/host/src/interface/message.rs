@@ -112,6 +112,9 @@ pub enum Message {
         padding: [u8; 32],
     },
     State(u64, Presence, Census),
+    /// An operator asks for the counts that `Activity` leaves out: older ones, or an earlier agent's.
+    WantTallies(TallyCursor),
+    Tallies(TallyCursor, TallyPage),
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.
@@ -174,6 +177,27 @@ impl Activity {
     /// A host gives up to this many, if they have all risen within [`Self::RECENT_US`].
     pub const RECENT_TALLIES_MAX: usize = 1000;
     pub const RECENT_US: u64 = 30_000_000;
+}
+
+/// A place in the counts of the agent that started at `started_us`, which are in order of signature.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TallyCursor {
+    pub started_us: u64,
+    pub after: Option<Signature>,
+}
+
+impl TallyCursor {
+    pub fn start_of(started_us: u64) -> Self {
+        Self { started_us, after: None }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TallyPage {
+    /// Up to [`Activity::TALLIES_MAX`].
+    pub tallies: Vec<(Signature, Tally)>,
+    /// Where the counts go on, which may be with the next agent. It is `None` after the running agent's last.
+    pub next: Option<TallyCursor>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,7 +33,9 @@ pub use lag::{LagMeter, QueueMeter};
 pub use last_vote::LastVote;
 pub use lease::{Lease, NotReady, Standing};
 pub use lifts::{Lift, Lifts};
-pub use message::{Activity, Beacon, Message, Presence, Stage, Tally, TermAge, Timeline};
+pub use message::{
+    Activity, Beacon, Message, Presence, Stage, Tally, TallyCursor, TallyPage, TermAge, Timeline,
+};
 pub use page::{CheckedPage, Page};
 pub(crate) use record::SavedDetection;
 pub use record::{Detection, Finding, LoggedBlock, Record};

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use crate::commands::approvers::Approvers;
 use crate::commands::hosts::HostChanges;
 use crate::commands::operators::NamedOperator;
-use crate::commands::outcome::CommandId;
+use crate::commands::outcome::Expired;
 use crate::commands::report::Consent;
 use crate::commands::tokens::TokenOptions;
 use crate::founding::init;
@@ -147,7 +147,7 @@ pub enum ReadSubcommand {
     /// with 1 if it never will, and with 3 if that is still unknown
     Outcome {
         /// The id in that command's error
-        id: CommandId,
+        id: Expired,
         /// How long to wait
         #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
         timeout: std::time::Duration,

@@ -11,8 +11,8 @@ use cordon_agent::peers;
 use cordon_agent::setup::{Secret, load_roster};
 use cordon_host::{Message, gossip};
 use cordon_ledger::{
-    Block, Certificate, Chain, ConfirmedSignatures, Fleet, Height, HostId, Sequence, Signature,
-    SignedCommand, Time,
+    Block, Certificate, Chain, ConfirmedSignatures, Fleet, Height, HostId, LogIndex, Sequence,
+    Signature, SignedCommand, Time,
 };
 use rand::seq::IteratorRandom;
 
@@ -62,7 +62,24 @@ impl Session {
 
     /// Opens a session with the cached log. It sends nothing.
     pub(crate) fn open(config: &Path) -> Result<Self> {
-        let config = Config::load(config)?;
+        Self::with_config(Config::load(config)?)
+    }
+
+    /// If the fleet has given up entries that this session has, returns a new session with the current log, and
+    /// the last entry that both have. Like any command, that needs the operator to delete a cache with those entries.
+    pub(crate) fn after_lost_end(&self) -> Option<(Self, LogIndex)> {
+        if self.reached != Reached::SomeHosts {
+            return None;
+        }
+        let mut new = Self::with_config(self.config.clone()).ok()?;
+        (new.catch_up() == Reached::Quorum).then_some(())?;
+        let differs =
+            |&height: &Height| new.history.head_at(height) != self.history.head_at(height);
+        let first_lost = (1..=self.chain().height().0).map(Height).find(differs)?;
+        Some((new, self.history.blocks[first_lost.0 as usize - 1].previous.0))
+    }
+
+    fn with_config(config: Config) -> Result<Self> {
         let (roster, secret) =
             (load_roster(&config.roster, &config.fleet)?, Secret::load(&config.key)?);
         let history = History::cached(roster, &log_cache(&config))?;

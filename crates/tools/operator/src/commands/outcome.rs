@@ -9,7 +9,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use cordon_ledger::{Digest, LogIndex, SignedCommand};
+use cordon_ledger::{Digest, Height, LogIndex, SignedCommand};
 
 use crate::client::catch_up::Reached;
 use crate::client::session::Session;
@@ -34,7 +34,18 @@ impl CommandId {
         let signed = session.history().entry(index)?.1.command()?;
         (Self::of(signed) == self).then_some(index)
     }
+}
 
+/// A command that has expired. Its text is that of its id, and then any height, as in `-12h`. The letter shows that
+/// no digit was lost in copying, since too low a height could call the command failed too soon.
+#[derive(Clone, Copy)]
+pub struct Expired {
+    pub(crate) id: CommandId,
+    /// The log's height, if 2f+1 members attested to it after the expiry.
+    pub(crate) attested: Option<Height>,
+}
+
+impl Expired {
     /// The error for a command that was sent, and that has expired without an answer.
     pub(crate) fn unknown(self) -> Unknown {
         Unknown(format!(
@@ -52,13 +63,25 @@ impl fmt::Display for CommandId {
     }
 }
 
-impl FromStr for CommandId {
+impl fmt::Display for Expired {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}", self.id)?;
+        self.attested.map_or(Ok(()), |height| write!(f, "-{}h", height.0))
+    }
+}
+
+impl FromStr for Expired {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let id = || {
-            let (serial, hash) = text.split_once('-')?;
-            Some(Self { serial: serial.parse().ok()?, hash: hex::FromHex::from_hex(hash).ok()? })
+            let (serial, rest) = text.split_once('-')?;
+            let (hash, attested) = match rest.split_once('-') {
+                Some((hash, it)) => (hash, Some(Height(it.strip_suffix('h')?.parse().ok()?))),
+                None => (rest, None),
+            };
+            let (serial, hash) = (serial.parse().ok()?, hex::FromHex::from_hex(hash).ok()?);
+            Some(Self { id: CommandId { serial, hash }, attested })
         };
         id().ok_or("copy the id from the error of the command whose outcome is unknown")
     }
@@ -68,18 +91,19 @@ impl FromStr for CommandId {
 /// [`Unknown`]. An id is printed only once its command has expired, and this relies on that.
 pub(crate) fn await_outcome(
     config: &Path,
-    id: CommandId,
+    Expired { id, mut attested }: Expired,
     timeout: Duration,
 ) -> Result<(Session, LogIndex)> {
     // Status 1 means that the command has failed, so no other error may have that status.
     let unknown = |error: anyhow::Error| Unknown(format!("{error:#}"));
     let mut session = Session::open(config).map_err(unknown)?;
-    let (began, mut attested) = (Instant::now(), None);
+    let (began, mut is_current) = (Instant::now(), false);
     loop {
-        if attested.is_some() {
+        if is_current {
             session.poll_log();
         } else if session.catch_up() == Reached::Quorum {
-            attested = Some(session.chain().height());
+            is_current = true;
+            attested.get_or_insert(session.chain().height());
         }
         session.check_key().map_err(unknown)?;
         if let Some(index) = id.entry(&session) {
@@ -91,9 +115,9 @@ pub(crate) fn await_outcome(
             "that command did not take effect, and never will"
         );
         if began.elapsed() >= timeout {
-            let why = match attested {
-                None => "the current log could not be read; see `cordon status`",
-                Some(_) => {
+            let why = match is_current {
+                false => "the current log could not be read; see `cordon status`",
+                true => {
                     "the command is not in the log, and no block has been added during this wait. Any other \
                      command settles it. It is also safe to give the same one again"
                 }

@@ -18,10 +18,11 @@ use cordon_ledger::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::client::catch_up::Reached;
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::approvers::{Approvers, names};
-use crate::commands::outcome::CommandId;
+use crate::commands::outcome::{CommandId, Expired};
 use crate::file::Format;
 use crate::limits;
 use crate::output::quoted;
@@ -271,7 +272,12 @@ fn submit_sealed(
     let (entry, id) = (Entry::Command(Box::new(signed.clone())), CommandId::of(signed));
     let (deadline, mut resend) = (Instant::now() + lifetime + limits::EXPIRY_SLACK, Instant::now());
     while session.chain().serial() < signed.serial {
-        ensure!(Instant::now() < deadline, id.unknown());
+        if Instant::now() >= deadline {
+            let is_current = session.catch_up() == Reached::Quorum;
+            let expired = Expired { id, attested: is_current.then(|| session.chain().height()) };
+            ensure!(session.chain().serial() >= signed.serial, expired.unknown());
+            break;
+        }
         if resend <= Instant::now() {
             session.chain().admits(&entry).map_err(|why| anyhow!("refused: {why}"))?;
             session.send(session.members(), Message::Submit(entry.clone()));

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use cordon_host::{Activity, Message, Tally};
+use cordon_host::{Activity, Message, Tally, TallyCursor, TallyPage};
 use cordon_ledger::{HostId, Signature};
 use cordon_sandbox::Fault;
 
@@ -17,8 +17,7 @@ use crate::monitoring::attacks::AttackId;
 /// starts.
 #[derive(Default)]
 pub(crate) struct ActivityTracker {
-    /// For each host, when its agent started, and its highest totals since then.
-    hosts: BTreeMap<HostId, (u64, BTreeMap<Signature, Tally>)>,
+    hosts: BTreeMap<HostId, HostCounts>,
     next_attacks: BTreeMap<HostId, AttackId>,
     since_us: u64,
 }
@@ -40,13 +39,14 @@ impl ActivityTracker {
                 if let Message::Activity(activity) = message { Some(activity) } else { None }
             });
         let is_logged = |signature| session.chain().services().ordered_at(signature).is_some();
-        let mut news = Vec::new();
+        let (mut news, answered) = (Vec::new(), answers.keys().copied().collect());
         for (host, activity) in answers {
             let next = AttackId { host, started_us: activity.started_us, number: activity.stops };
             self.next_attacks.insert(host, next);
             let new = self.update(host, &activity, is_logged);
             news.extend(new.into_iter().map(|(signature, tally)| (signature, host, tally)));
         }
+        news.extend(self.read_pages(session, answered));
         news
     }
 
@@ -61,17 +61,99 @@ impl ActivityTracker {
         activity: &Activity,
         is_logged: impl Fn(Signature) -> bool,
     ) -> Vec<(Signature, Tally)> {
-        let since_us = if self.hosts.contains_key(&host) { 0 } else { self.since_us };
-        let (started_us, known) = self.hosts.entry(host).or_default();
-        if std::mem::replace(started_us, activity.started_us) != activity.started_us {
-            known.clear();
+        let &Activity { started_us, ref tallies, .. } = activity;
+        let counts = self.hosts.entry(host).or_insert_with(|| HostCounts {
+            first_agent: started_us,
+            running_agent: started_us,
+            known: BTreeMap::new(),
+            unread: (tallies.len() >= Activity::TALLIES_MAX)
+                .then_some(TallyCursor::start_of(started_us)),
+            silences: 0,
+            since_us: self.since_us,
+        });
+        let ended = std::mem::replace(&mut counts.running_agent, started_us);
+        if ended != started_us && counts.unread.is_none_or(|it| it.started_us == ended) {
+            (counts.unread, counts.silences) = (Some(TallyCursor::start_of(ended)), 0);
         }
-        let tallies = &activity.tallies[..activity.tallies.len().min(Activity::RECENT_TALLIES_MAX)];
-        // A lying host could otherwise fill this map with signatures that it has invented.
-        let listed = BTreeSet::from_iter(tallies.iter().map(|it| it.0));
-        known.retain(|old, _| listed.contains(old) || is_logged(*old));
+        counts.add(started_us, tallies, is_logged)
+    }
+
+    /// Asks for the counts that those hosts' answers have left out. What takes too long is left for the next poll.
+    fn read_pages(
+        &mut self,
+        session: &mut Session,
+        mut hosts: Vec<HostId>,
+    ) -> Vec<(Signature, HostId, Tally)> {
+        let (until, mut news) = (Instant::now() + session.reply_timeout(), Vec::new());
+        loop {
+            let unread = |&host: &HostId| Some((host, self.hosts.get(&host)?.unread?));
+            let asked = BTreeMap::from_iter(hosts.iter().filter_map(unread));
+            if asked.is_empty() || Instant::now() > until {
+                return news;
+            }
+            let mut pages = BTreeMap::from_iter(session.survey_each(
+                &Vec::from_iter(asked.keys().map(|&host| (host, 0))),
+                |(host, _)| Message::WantTallies(asked[&host]),
+                (limits::QUICK_PASSES, session.reply_timeout()),
+                |host, message| match message {
+                    Message::Tallies(at, page) if asked.get(&host) == Some(&at) => Some((0, page)),
+                    _ => None,
+                },
+            ));
+            hosts = pages.keys().copied().collect();
+            let is_logged = |signature| session.chain().services().ordered_at(signature).is_some();
+            for (host, at) in asked {
+                let counts = self.hosts.get_mut(&host).expect("it has unread counts");
+                let new = counts.on_page(at, pages.remove(&host), is_logged);
+                news.extend(new.into_iter().map(|(signature, tally)| (signature, host, tally)));
+            }
+        }
+    }
+}
+
+/// What one host has said. Each of its agents is known by when it started.
+struct HostCounts {
+    first_agent: u64,
+    running_agent: u64,
+    /// The highest totals of each agent.
+    known: BTreeMap<(u64, Signature), Tally>,
+    /// Where the counts begin that the host must still be asked for.
+    unread: Option<TallyCursor>,
+    /// For how many polls it has left that question unanswered.
+    silences: u32,
+    /// Until the first agent's counts have all been read, one that last rose before this is no news.
+    since_us: u64,
+}
+
+impl HostCounts {
+    fn on_page(
+        &mut self,
+        at: TallyCursor,
+        page: Option<TallyPage>,
+        is_logged: impl Fn(Signature) -> bool,
+    ) -> Vec<(Signature, Tally)> {
+        let Some(TallyPage { tallies, next }) = page else {
+            self.silences += 1;
+            self.unread.take_if(|_| self.silences >= limits::UNANSWERED_TALLY_POLLS_MAX);
+            return Vec::new();
+        };
+        (self.unread, self.silences) = (next, 0);
+        self.add(at.started_us, &tallies, is_logged)
+    }
+
+    /// Notes these totals of one agent, and returns by how much each has risen.
+    fn add(
+        &mut self,
+        agent: u64,
+        tallies: &[(Signature, Tally)],
+        is_logged: impl Fn(Signature) -> bool,
+    ) -> Vec<(Signature, Tally)> {
+        let tallies = &tallies[..tallies.len().min(Activity::RECENT_TALLIES_MAX)];
         let difference = |&(signature, now): &(Signature, Tally)| {
-            let before = known.entry(signature).or_default();
+            let is_old = agent == self.first_agent
+                && now.last_us < self.since_us
+                && !self.known.contains_key(&(agent, signature));
+            let before = self.known.entry((agent, signature)).or_default();
             let detections = now.detections.saturating_sub(before.detections);
             let blocks = now.blocks.saturating_sub(before.blocks);
             let unreproduced = now.unreproduced.saturating_sub(before.unreproduced);
@@ -80,10 +162,25 @@ impl ActivityTracker {
             before.detections += detections;
             before.blocks += blocks;
             before.unreproduced += unreproduced;
-            (detections > 0 || blocks > 0 || unreproduced > 0 || observed > 0)
+            (!is_old && (detections > 0 || blocks > 0 || unreproduced > 0 || observed > 0))
                 .then_some((signature, Tally { detections, blocks, unreproduced, observed, ..now }))
         };
-        tallies.iter().filter_map(difference).filter(|it| it.1.last_us >= since_us).collect()
+        let news = tallies.iter().filter_map(difference).collect();
+        if self.unread.is_none() {
+            self.since_us = 0;
+        }
+        let wanted = [Some(agent), Some(self.running_agent), self.unread.map(|it| it.started_us)];
+        let is_crowded = self.known.len() > Activity::RECENT_TALLIES_MAX;
+        if is_crowded || self.unread.is_none() {
+            self.known.retain(|it, _| wanted.contains(&Some(it.0)));
+        }
+        // A lying host could otherwise fill this map with signatures that it has invented.
+        let unlogged = self.known.keys().filter(|it| !is_logged(it.1));
+        if is_crowded && unlogged.count() > 2 * Activity::RECENT_TALLIES_MAX {
+            let listed = BTreeSet::from_iter(tallies.iter().map(|it| (agent, it.0)));
+            self.known.retain(|it, _| listed.contains(it) || is_logged(it.1));
+        }
+        news
     }
 }
 
@@ -142,6 +239,24 @@ mod tests {
         };
         let activity = Activity { started_us: 1, stops: 0, tallies: (0..100).map(tally).collect() };
         assert_eq!(ActivityTracker::since(30).update(HostId(0), &activity, |_| true).len(), 70);
+    }
+
+    #[test]
+    fn old_counts_beyond_the_first_answer_are_read_once() {
+        let tally = |bug, blocks, last_us| {
+            (crate::testing::on(0, bug), Tally { blocks, last_us, ..Tally::default() })
+        };
+        let old = |bugs: std::ops::Range<u8>| bugs.map(|bug| tally(bug, 1, 5)).collect();
+        let activity = |tallies| Activity { started_us: 1, stops: 0, tallies };
+        for (since_us, expected) in [(0, 61), (6, 1)] {
+            let (mut tracker, host) = (ActivityTracker::since(since_us), HostId(0));
+            let mut news = tracker.update(host, &activity(old(20..60)), |_| false);
+            let counts = tracker.hosts.get_mut(&host).unwrap();
+            let page = TallyPage { tallies: old(0..40), next: None };
+            news.extend(counts.on_page(counts.unread.unwrap(), Some(page), |_| false));
+            news.extend(tracker.update(host, &activity(vec![tally(0, 2, 7)]), |_| false));
+            assert_eq!(news.iter().map(|it| it.1.blocks).sum::<u64>(), expected);
+        }
     }
 
     #[test]

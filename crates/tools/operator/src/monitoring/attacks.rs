@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::client::session::Session;
 use crate::limits;
+use crate::monitoring::past_entries::{Moment, PastEntries};
 use crate::monitoring::times::format_time;
 use crate::output::printable;
 
@@ -50,6 +51,8 @@ pub(crate) struct Attack {
     fault: Option<String>,
     function: Option<String>,
     source: Option<String>,
+    #[serde(skip)]
+    moment: Option<Moment>,
 }
 
 impl Attack {
@@ -72,7 +75,17 @@ impl Attack {
             fault: text(|it| &it.fault),
             function: text(|it| &it.function),
             source: text(|it| &it.source),
+            moment: detail.map(|it| (id.host, stop.at_us, it.signature)),
         })
+    }
+
+    /// Gives each attack the entry of its own time, in place of its signature's present one.
+    fn backdate(attacks: &mut [Self], session: &mut Session, past: &mut PastEntries) {
+        let entries =
+            past.find(session, &Vec::from_iter(attacks.iter().filter_map(|it| it.moment)));
+        for it in attacks {
+            it.entry = it.moment.and_then(|it| entries.get(&it).copied()).or(it.entry);
+        }
     }
 
     pub fn find(session: &mut Session, id: AttackId) -> Result<Self> {
@@ -81,10 +94,13 @@ impl Attack {
         let page = fetch(session, &[id], limits::THOROUGH_PASSES).remove(&id.host);
         let (first, page) =
             page.with_context(|| format!("{name} keeps that record, and does not answer"))?;
-        page.first()
+        let mut attack = page
+            .first()
             .filter(|_| first.started_us == id.started_us)
             .and_then(|stop| Self::new(session, id, stop))
-            .with_context(|| format!("{name} has no such record; it keeps only its latest"))
+            .with_context(|| format!("{name} has no such record; it keeps only its latest"))?;
+        Self::backdate(std::slice::from_mut(&mut attack), session, &mut PastEntries::default());
+        Ok(attack)
     }
 }
 
@@ -116,12 +132,12 @@ fn fetch(
 }
 
 /// Follows every host's records. It holds the id of the next that each is to give, and when it began.
-pub(crate) struct AttackFeed(BTreeMap<HostId, AttackId>, u64);
+pub(crate) struct AttackFeed(BTreeMap<HostId, AttackId>, u64, PastEntries);
 
 impl AttackFeed {
     /// `ends` has the id that each host's next record will get.
     pub fn after(began_us: u64, ends: impl Iterator<Item = AttackId>) -> Self {
-        Self(ends.map(|end| (end.host, end)).collect(), began_us)
+        Self(ends.map(|end| (end.host, end)).collect(), began_us, PastEntries::default())
     }
 
     /// Returns new records in order of time, and how many were passed over because they came too fast.
@@ -164,6 +180,7 @@ impl AttackFeed {
             }
             self.0.insert(id.host, id);
         }
+        Attack::backdate(&mut attacks, session, &mut self.2);
         attacks.sort_by(|a, b| a.time.cmp(&b.time));
         (attacks, omitted)
     }

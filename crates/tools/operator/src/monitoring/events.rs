@@ -155,6 +155,11 @@ impl EventPoller {
         // detection. It is read again afterwards, so that any signature that has blocked a request
         // is known.
         self.session.catch_up();
+        if let Some((session, shared)) = self.session.after_lost_end() {
+            eprintln!("warning: the fleet has given up the entries after {shared}");
+            (self.session, self.read_to) = (session, self.read_to.min(shared));
+            self.faults = FaultCache::default();
+        }
         let (unread, logged) = (self.read_to.next(), self.read_log());
         let commands = self.commands_from(unread);
         let mut reported = std::mem::take(&mut self.postponed);

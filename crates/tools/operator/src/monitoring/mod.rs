@@ -15,6 +15,7 @@ pub mod explain;
 pub mod health;
 pub mod log;
 pub mod lost_evidence;
+mod past_entries;
 pub mod servers;
 pub mod status;
 pub mod times;

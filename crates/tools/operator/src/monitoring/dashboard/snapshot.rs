@@ -80,6 +80,9 @@ impl Collector {
     }
 
     pub fn collect(&mut self) -> Snapshot {
+        if let Some((session, _)) = self.session.after_lost_end() {
+            *self = Self::new(session);
+        }
         let mut status = fleet_status(&mut self.session);
         let is_up = |host: &HostId| status.unreachable.binary_search(host).is_err();
         let up: Vec<HostId> = self.session.chain().fleet().hosts().filter(is_up).collect();
