@@ -33,18 +33,20 @@ impl Input {
 
     /// Replaces each need by the first of `names` that covers it, or else adds it there. Returns whether any changed.
     fn adopt(&mut self, names: &mut Vec<String>) -> bool {
-        let parse = |text: &str| BugName::from_id(hex::FromHex::from_hex(text).ok()?);
         let before = self.needs.clone();
         for need in &mut self.needs {
-            let covers =
-                |name: &&String| parse(name).zip(parse(need)).is_some_and(|(a, b)| a.covers(b));
-            match names.iter().find(covers) {
+            match names.iter().find(|it| covers(it, need)) {
                 Some(name) => need.clone_from(name),
                 None => names.push(need.clone()),
             }
         }
         self.needs != before
     }
+}
+
+fn covers(name: &str, need: &str) -> bool {
+    let parse = |text: &str| BugName::from_id(hex::FromHex::from_hex(text).ok()?);
+    parse(name).zip(parse(need)).is_some_and(|(a, b)| a.covers(b))
 }
 
 /// The two fixture services that supply fresh bugs.
@@ -113,6 +115,19 @@ enum Variants {
 impl Exploit {
     pub fn signatures(&self) -> impl Iterator<Item = Signature> {
         self.bugs.iter().map(|bug| Signature::new(&self.service, bug))
+    }
+
+    /// Replaces each need that one of these `earlier` names covers, since it gets no signature of its own.
+    pub fn yield_to(&mut self, earlier: &[String]) {
+        let Variants::Files { seen, unseen } = &mut self.variants else { return };
+        let needs = seen.iter_mut().chain(unseen).flat_map(|it| &mut it.needs);
+        for need in needs.chain(&mut self.bugs) {
+            earlier
+                .iter()
+                .find(|it| covers(it, need))
+                .into_iter()
+                .for_each(|it| need.clone_from(it));
+        }
     }
 
     pub fn seen(&self, number: u64) -> Input {

@@ -2,12 +2,12 @@
 
 Trigger: two bugs of a scenario overrun one block.
 Control: the same scenario passes if each has a block of its own.
-Expected failure: the lab waits for the second bug's exact name.
+Without the fix: the lab waits for the second bug's exact name.
 """
 
 from rig.program import attempt
 from rig.services import build_service
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 HARNESS = """
 #include <stdlib.h>
@@ -38,7 +38,7 @@ def lab_passes(shared):
     return attempt("lab", "run", file, "--out", folder.with_suffix(".out")).returncode == 0
 
 
-@open_bug("lab-2", alone=True)
+@fixed_bug("lab-2", alone=True)
 def case():
     assert lab_passes(shared=0)
     expect(lab_passes(shared=1), "a bug that is covered already breaks no promise")

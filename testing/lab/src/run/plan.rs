@@ -1,6 +1,6 @@
 //! Assigns bugs to the scenario's steps. Every machine computes the same plan for itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -63,9 +63,23 @@ impl Plan {
             plan.spare.push(spare);
         }
         plan.supply_straddlers(scenario);
+        plan.merge_covered_bugs(scenario);
         let wanted: BTreeSet<_> = plan.exploits.iter().flat_map(Exploit::signatures).collect();
         plan.wanted = wanted.into_iter().collect();
         Ok(plan)
+    }
+
+    /// Has each outbreak wait for an earlier one's signature, if that covers its bug.
+    fn merge_covered_bugs(&mut self, scenario: &Scenario) {
+        let mut steps = Vec::from_iter(scenario.steps.iter().zip(self.outbreaks.clone()));
+        steps.sort_by_key(|(step, _)| step.at);
+        let mut names = BTreeMap::<String, Vec<String>>::new();
+        for outbreak in steps.into_iter().flat_map(|it| it.1) {
+            let exploit = &mut self.exploits[outbreak as usize];
+            let earlier = names.entry(exploit.service.clone()).or_default();
+            exploit.yield_to(earlier);
+            earlier.extend(exploit.bugs.iter().cloned());
+        }
     }
 
     pub fn wanted_id(&self, signature: &Signature) -> Option<WantedId> {
