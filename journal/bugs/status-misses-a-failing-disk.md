@@ -1,11 +1,13 @@
 # The status misses an ordinary host's failing disk, and two approvals can share an entry
 
-Ids: K34. Open.
+Ids: K34. Partly fixed.
 
 A review of the journal found both. A failing disk on an ordinary host shows only in its metrics. Two operators who approve one draft at the same moment both see its one entry as their success.
 
 **Cause.** A host's answer to the status has no field for its disk, unless it is a member. A command is known by its contents, whichever approvals it has.
 
-**What would fix it.** The first needs a new kind of message. The second would compare the entry's approvers, though the command has taken effect either way. Neither was tried.
+**Fix.** A host whose disk is failing answers `WantState` with the new message `DiskFailing`, and the status lists it as a gap. The command then asks that host for its presence and its census by themselves, as it would a silent one. A healthy fleet sends nothing more than before. If that one datagram is lost, that run of the status misses the disk.
 
-**Test.** `testing/known-bugs/cases/disks/status_misses_failing_disk.py` shows the first. The second has none.
+**What is left.** The two approvals were not changed. Each operator is told truly that the command is in force, and only the log's list of its approvers lacks one of them.
+
+**Test.** `testing/known-bugs/cases/disks/status_misses_failing_disk.py` is for the first. The second has none.

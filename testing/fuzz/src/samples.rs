@@ -341,6 +341,7 @@ fn looking_ahead(member: HostId) -> Conversation {
         Message::Stops { started_us: 1, first: 0, stops: Vec::new() },
         Message::WantTallies(Default::default()),
         Message::Tallies(Default::default(), Default::default()),
+        Message::DiskFailing(1),
         Message::WantOriginal(Default::default()),
         Message::Original(vec![1].into()),
     ];

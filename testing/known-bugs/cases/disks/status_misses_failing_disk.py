@@ -11,10 +11,10 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import WORK, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("K34")
+@fixed_bug("K34")
 def case():
     fleet = LabFleet()
     detector, host, *_ = fleet.split()[1]

@@ -55,6 +55,9 @@ pub(super) fn answer(
             Some(Message::Activity(agent.event_log.activity(stops)))
         }
         Query::Tallies(at) => Some(Message::Tallies(at, agent.event_log.page(at))),
+        Query::Census(nonce, Some(_)) if agent.metrics.disk_failing.get() > 0 => {
+            Some(Message::DiskFailing(nonce))
+        }
         Query::Census(nonce, Some(presence)) => {
             Some(Message::State(nonce, *presence, census(agent)))
         }

@@ -246,6 +246,7 @@ impl Host {
             Message::Census(..) | Message::State(..) | Message::Stops { .. } => {}
             Message::Timeline(..) | Message::Activity(_) | Message::Times(..) => {}
             Message::HasOriginal { .. } | Message::Original(_) | Message::Tallies(..) => {}
+            Message::DiskFailing(_) => {}
             Message::Challenge(_) | Message::Echo(_) | Message::Beacons(_) => {}
         }
     }

@@ -115,6 +115,8 @@ pub enum Message {
     /// An operator asks for the counts that `Activity` leaves out: older ones, or an earlier agent's.
     WantTallies(TallyCursor),
     Tallies(TallyCursor, TallyPage),
+    /// Answers `WantState` in place of `State`. Operators of any version then ask for its two parts by themselves.
+    DiskFailing(u64),
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.

@@ -1,6 +1,7 @@
 //! Adds up what hosts say of their versions and their servers, and finds the gaps in a service's protection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
 
 use cordon_host::{Census, CensusRow, Message, Presence};
 use cordon_ledger::{BuildId, HostId};
@@ -40,9 +41,9 @@ pub struct Servers {
     pub builds: Vec<BuildServers>,
 }
 
-/// The answer of each host that gave one.
+/// The answer of each host that gave one, and the hosts that say that their disks are failing.
 #[derive(Default)]
-pub(crate) struct FleetCensus(ByHost<Census>);
+pub(crate) struct FleetCensus(ByHost<Census>, BTreeSet<HostId>);
 
 impl FleetCensus {
     pub fn take(session: &mut Session, hosts: &[HostId], passes: u32) -> Self {
@@ -51,7 +52,7 @@ impl FleetCensus {
         for (host, census) in session.survey(hosts, &Message::WantCensus(asked), passes, read) {
             all.insert(host, census);
         }
-        Self(all)
+        Self(all, BTreeSet::new())
     }
 
     /// Asks `hosts` for their health too, which it puts in `presences`.
@@ -66,7 +67,13 @@ impl FleetCensus {
         presences: &mut ByHost<Presence>,
     ) {
         let (asked, timeout) = (rand::random(), session.reply_timeout());
-        let read = |_, message| match message {
+        let failing = Mutex::new(&mut self.1);
+        let read = |host, message| match message {
+            // This does not count as an answer, so the host is asked again.
+            Message::DiskFailing(nonce) if nonce == asked => {
+                failing.lock().ok()?.insert(host);
+                None
+            }
             Message::State(nonce, presence, census) if nonce == asked => {
                 Some((0, (Some(Box::new(presence)), Some(bounded(census)))))
             }
@@ -96,6 +103,11 @@ impl FleetCensus {
         let silent = hosts.iter().filter(|it| answered.get(it).is_none());
         let each = [Message::RecoveryQuery { nonce: asked }, Message::WantCensus(asked)];
         survey(silent.flat_map(|&it| [(it, 0), (it, 1)]).collect(), &each, (passes, timeout));
+    }
+
+    pub fn disk_gap(&self, session: &Session) -> Option<String> {
+        let names = session.history().some_names(&Vec::from_iter(self.1.iter().copied()));
+        (!self.1.is_empty()).then(|| format!("a disk is failing on {names}"))
     }
 
     pub fn version(&self, host: HostId) -> Option<&str> {
