@@ -65,7 +65,7 @@ impl Session {
         Self::with_config(Config::load(config)?)
     }
 
-    /// If the fleet has given up entries that this session has, returns a new session with the current log, and
+    /// If the fleet has given up entries of this log, returns a new session with the current log, and
     /// the last entry that both have. Like any command, that needs the operator to delete a cache with those entries.
     pub(crate) fn after_lost_end(&self) -> Option<(Self, LogIndex)> {
         if self.reached != Reached::SomeHosts {
