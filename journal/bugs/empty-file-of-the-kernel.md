@@ -8,7 +8,7 @@ Ids: verdict-113. Fixed.
 
 **Cause.** A clean request is now [played again](second-missing-thing.md) with an empty file for each that it missed in `/proc`. No kernel's is empty. The server divides by zero, and that crash is taken for a sign that the file hides something.
 
-**Fix.** A build has `/proc/meminfo` and `/proc/loadavg`, with the figures that `sysinfo` gives. A clean request is never played with an empty file in `/proc`.
+**Fix.** A build has `/proc/meminfo` and `/proc/loadavg`, with the figures that `sysinfo` gives.
 
 **Cost.** A request that reads any other file there is [`unchecked`](../decisions/full-machine.md), since an exploit may lie behind its contents.
 

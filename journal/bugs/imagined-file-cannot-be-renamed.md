@@ -1,6 +1,6 @@
 # An imagined file cannot be renamed or deleted
 
-Ids: verdict-181. Open.
+Ids: verdict-181. Fixed.
 
 **Found by** an independent test of the rule for files that a replay lacks.
 
@@ -8,4 +8,6 @@ Ids: verdict-181. Open.
 
 **Cause.** A regression from [the full machine](../decisions/full-machine.md). `imagine` returns the path of a stand-in, and no longer makes a file at the path that was asked for. Calls that change a file still find nothing there.
 
-**Test.** The case `imagined_file_cannot_be_renamed.py`, an expected failure.
+**Fix.** Each imagined path has a file of its own. Only those beyond 128 changed files, or 16 in a server that has forked, still share one.
+
+**Test.** The case `imagined_file_cannot_be_renamed.py`.

@@ -1,6 +1,6 @@
 # All imagined files are one file
 
-Ids: verdict-182. Open.
+Ids: verdict-182. Fixed.
 
 **Found by** an independent test of the rule for files that a replay lacks.
 
@@ -8,4 +8,6 @@ Ids: verdict-182. Open.
 
 **Cause.** A regression from [the full machine](../decisions/full-machine.md). Every imagined path leads to `/.cordon/stand-in`, so they share locks and contents.
 
-**Test.** The case `imagined_files_share_a_lock.py`, an expected failure.
+**Fix.** Each imagined path has a file of its own. Only those beyond 128 changed files, or 16 in a server that has forked, still share one.
+
+**Test.** The case `imagined_files_share_a_lock.py`.

@@ -1,6 +1,6 @@
 # Naming a thread makes a request `unchecked`
 
-Ids: verdict-184. Open.
+Ids: verdict-184. Fixed.
 
 **Found by** an independent test of the rule for files that a replay lacks.
 
@@ -8,4 +8,6 @@ Ids: verdict-184. Open.
 
 **Cause.** A regression from [the full machine](../decisions/full-machine.md). The C library writes the name to `/proc/self/task/N/comm`. Any miss in `/proc` counts as a need for contents, even an opening to write.
 
-**Test.** The case `named_thread_is_unchecked.py`, an expected failure.
+**Fix.** That path counts as one that the request only asks about.
+
+**Test.** The case `named_thread_is_unchecked.py`.

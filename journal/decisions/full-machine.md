@@ -21,4 +21,6 @@ A real machine lies between the sandbox, which has nothing outside the build, an
 
 **Two assumptions remain.** No machine has a file for every name of three letters, or for every number of seven digits. And none has an endless row of files, so every 2,000th file that the first replay did not ask for is missing.
 
+**Wrong at first.** All imagined paths shared one file, so renaming or locking them failed. Now only those beyond 128 changed files do, or 16 in a server that has forked. Files that a timer watches were left off the full machine, which allowed exploits behind them.
+
 **Cost.** A request is `unchecked` if it calls `stat` on a path outside the packed folders, or reads a file in `/proc` or `/sys` that the build lacks. Before, it was allowed if an empty file changed nothing. A fault behind a name that the server cuts to one or two letters is not signed. A build carries its own replay library, so a stored one needs `cordon upgrade`.

@@ -88,6 +88,8 @@ int store_file(long descriptor) {
     return table->spare_files[spare];
 }
 
+bool can_spare_file(void) { return table->count < CHANGES_MAX / 8 && table->spare_files_taken < SHARED_FILES_MAX / 2; }
+
 void share_changes(void) {
     if (is_shared()) return;
     const long address = RAW(mmap, NULL, sizeof *table, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);

@@ -40,16 +40,28 @@ static bool is_imagined(const char *name, const char *wildcard) {
     return false;
 }
 
+/* Asking for one path again and again makes no row. */
+static bool ends_row(const char *path) {
+    static unsigned files;
+    static uint64_t seen[2 * ROW_FILES_MAX];
+    uint64_t hash = 0;
+    while (*path) hash = (hash ^ (uint8_t)*path++) * 1099511628211U;
+    if (__atomic_exchange_n(&seen[hash % COUNT(seen)], hash, __ATOMIC_RELAXED) == hash) return false;
+    return __atomic_add_fetch(&files, 1, __ATOMIC_RELAXED) % ROW_FILES_MAX == 0;
+}
+
+/* Each path gets a file of its own while there is room. All further ones share one. */
 const char *imagine(const char *path, enum interest interest) {
-    static const char stand_in[] = "/.cordon/stand-in";
-    static unsigned unnamed;
-    if (!is_imagined(path, interest == IN_FILE || interest == IN_FOLDER ? "*" : "?")) return path;
-    if (change_of(path) || stat_path(path, &(struct stat){0}) != -ENOENT) return path;
-    if (!is_imagined(path, "") && __atomic_add_fetch(&unnamed, 1, __ATOMIC_RELAXED) % ROW_FILES_MAX == 0) return path;
+    const struct change *change = change_of(path);
+    if (change && change->is_imagined) note_missing(path, interest);
+    if (change || !is_imagined(path, interest == IN_FILE || interest == IN_FOLDER ? "*" : "?")) return path;
+    if (stat_path(path, &(struct stat){0}) != -ENOENT || (!is_imagined(path, "") && ends_row(path))) return path;
     note_missing(path, interest);
-    if (interest == IN_FOLDER) return record_change(path, FOLDER, -1, S_IRWXU), path;
-    if (!change_of(stand_in)) record_change(stand_in, WRITTEN, store_file(-1), S_IRWXU);
-    return stand_in;
+    const bool is_folder = interest == IN_FOLDER;
+    if (!is_folder && !can_spare_file()) path = "/.cordon/stand-in";
+    if (!change_of(path)) record_change(path, is_folder ? FOLDER : WRITTEN, is_folder ? -1 : store_file(-1), S_IRWXU);
+    change_of(path)->is_imagined = true;
+    return path;
 }
 
 static bool is_in_program(void *code) {

@@ -239,6 +239,7 @@ struct change {
     enum change_kind { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
     int descriptor; /* For a written file, one from `store_file`. */
     mode_t mode;
+    bool is_imagined;
     char path[PATH_BYTES];
 };
 
@@ -252,6 +253,8 @@ long reopen(long descriptor, int flags);
 long copy_file(long descriptor);
 /* The same, for a file that is to be recorded as a change. */
 int store_file(long descriptor);
+/* Whether one more file would leave the program plenty of room for its own. */
+bool can_spare_file(void);
 /* Lets the processes that this replay is about to fork see each other's changes. */
 void share_changes(void);
 

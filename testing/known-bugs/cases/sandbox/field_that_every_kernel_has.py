@@ -7,7 +7,7 @@ Expected failure: the guard blocks the request, and the fleet signs it.
 
 from rig.fleet import LabFleet
 from rig.servers import Server, command_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, never, fixed_bug
 
 SOURCE = r"""
 static long kilobytes(const char *field) {
@@ -24,7 +24,7 @@ void do_name(const char *text) { char *volatile name = malloc(16); strcpy(name, 
 """
 
 
-@open_bug("verdict-180")
+@fixed_bug("verdict-180")
 def case():
     folder = command_server("app", SOURCE)
     fleet = LabFleet(services=[folder])

@@ -8,7 +8,7 @@ Expected failure: `check` allows the confirmed exploit, and the fleet signs the 
 from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.servers import Server, command_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, never, fixed_bug
 
 SOURCE = r"""
 #include <unistd.h>
@@ -24,7 +24,7 @@ void do_claim(const char *text) { if (!access(DATA "/job", F_OK) && !rename(DATA
 LONG = b"A" * 40
 
 
-@open_bug("verdict-181")
+@fixed_bug("verdict-181")
 def case():
     (data := WORK / "data").mkdir()
     (data / "log").touch()

@@ -8,7 +8,7 @@ Expected failure: the guard does not block the confirmed exploit, and the fleet 
 from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.servers import Server, command_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, never, fixed_bug
 
 SOURCE = r"""
 #include <sys/file.h>
@@ -26,7 +26,7 @@ void do_wait(const char *text) {
 LONG = b"A" * 40
 
 
-@open_bug("verdict-182")
+@fixed_bug("verdict-182")
 def case():
     def is_served(request):
         for file in data / "index", data / "ledger":

@@ -7,7 +7,7 @@ Expected failure: `check` answers `unchecked`.
 
 from rig.fleet import LabFleet
 from rig.servers import command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <pthread.h>
@@ -23,7 +23,7 @@ void do_name(const char *text) { char *volatile name = malloc(16); strcpy(name, 
 """
 
 
-@open_bug("verdict-184")
+@fixed_bug("verdict-184")
 def case():
     fleet = LabFleet(services=[command_server("app", SOURCE)])
     host = fleet.split()[1][0]

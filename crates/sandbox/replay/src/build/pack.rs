@@ -32,13 +32,7 @@ const SYSTEM_FILES: [(&str, &str); 3] = [
 /// What every kernel says of its machine. The figures are those of `sysinfo` in a replay.
 const KERNEL_FILES: [(&str, &str); 4] = [
     ("/proc/loadavg", "1.00 1.00 1.00 1/200 1000\n"),
-    (
-        "/proc/meminfo",
-        "MemTotal:        4194304 kB\nMemFree:         2097152 kB\nMemAvailable:    3145728 kB\n\
-         Buffers:           65536 kB\nCached:          1048576 kB\nSwapCached:            0 kB\n\
-         Active:          1048576 kB\nInactive:         786432 kB\nSwapTotal:             0 kB\n\
-         SwapFree:              0 kB\nShmem:             16384 kB\nHugepagesize:       2048 kB\n",
-    ),
+    ("/proc/meminfo", include_str!("meminfo.txt")),
     // The C library reads these for `initgroups` and `free`.
     ("/proc/sys/kernel/ngroups_max", "65536\n"),
     ("/proc/sys/vm/overcommit_memory", "0\n"),

@@ -71,14 +71,13 @@ impl Inquiry<'_> {
         if self.needs_details(lacks)? {
             return Ok(true);
         }
-        let asked = of_kind(lacks, Lack::Asked);
-        if asked.is_empty() {
+        if lacks.values().all(|it| matches!(it, Lack::Variable | Lack::InStartUp)) {
             return Ok(false);
         }
-        // Only a timer has examined these.
-        let timers = Vec::from_iter(of_kind(lacks, Lack::Examined).into_iter().map(kept_missing));
-        let rules = [&borrowed(&timers)[..], &NONE_OF_KERNEL, &[ALL_ASKED]].concat();
-        let again = self.play_on_full_machine(self.transcript, &asked, &rules)?;
+        // The input may ask for a file that a timer watches too.
+        let (files, rules) =
+            (at_least(lacks, Lack::OfKernel), [&NONE_OF_KERNEL[..], &[ALL_ASKED]].concat());
+        let again = self.play_on_full_machine(self.transcript, &files, &rules)?;
         Ok(again.stop.is_some()
             || self.names(&again).iter().any(|name| !found.contains(name))
             || self.needs_details(&again.heard.lacks)?)

@@ -65,6 +65,10 @@ impl KnownFolders {
         (!self.hold(name) && !name.ends_with('/') && !is_old_pid).then_some(
             match (in_start_up, interest) {
                 _ if name.starts_with('$') => Lack::Variable,
+                // The C library opens this to name a thread.
+                (false, _) if name.starts_with("/proc/self/task/") && name.ends_with("/comm") => {
+                    Lack::Asked
+                }
                 _ if name.starts_with("/proc/") || name.starts_with("/sys/") => Lack::OfKernel,
                 (true, _) => Lack::InStartUp,
                 (false, 0) => Lack::Asked,
