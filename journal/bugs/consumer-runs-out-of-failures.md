@@ -1,6 +1,6 @@
 # A worker that takes jobs from a broker ends after a few attacks
 
-Ids: undo-134. Open.
+Ids: undo-134. Fixed.
 
 **Found by** an independent test of [the allowance for failing a back end](back-end-is-blamed.md). It is a regression since commit 485952e9.
 
@@ -8,4 +8,6 @@ Ids: undo-134. Open.
 
 **Cause.** Only a client's traffic adds to `failures_left` in `owner.c`. Neither time nor a job that ends well does.
 
-**Test.** `testing/known-bugs/run undo-134` is an expected failure.
+**The fix.** A thread that has never had a client earns one failure for each 16 inputs in a row that it answers. [More frequent attacks](frequent-attacks-end-a-consumer.md) still end it.
+
+**Test.** `testing/known-bugs/run undo-134`, and the scene with a login in `containment/owners.c`.

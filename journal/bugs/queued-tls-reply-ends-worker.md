@@ -1,6 +1,6 @@
 # A pipelined overrun ends a TLS server that queues its own output
 
-Ids: undo-135. Open.
+Ids: undo-135. Fixed.
 
 **Found by** an independent test of [the search behind encrypted replies](sent-reply-is-failed.md). It is a regression since commit 485952e9.
 
@@ -8,4 +8,6 @@ Ids: undo-135. Open.
 
 **Cause.** By reading, the log now stays open across `SSL_write`, whose callback stores with the log paused. A repeated run skips that call, so the queue holds other bytes than were sent. The search finds a different reply, and can then only end the worker.
 
-**Test.** `testing/known-bugs/run undo-135` is an expected failure.
+**The fix.** The log stays open across `SSL_write` only if `SSL_get_wfd` gives the client's socket. A `BIO` that queues, and yet gives that descriptor, is not recognised. That was not tried.
+
+**Test.** `testing/known-bugs/run undo-135`.

@@ -1,6 +1,6 @@
 # A rewind erases the store of a process that `_Fork` made
 
-Ids: undo-131. Open.
+Ids: undo-131. Fixed.
 
 **Found by** an independent test of [the fix for scoreboards](shared-volatile-store-commits.md). It is a regression since commit 485952e9.
 
@@ -8,4 +8,6 @@ Ids: undo-131. Open.
 
 **Cause.** `mappings.c` counts forks only by `pthread_atfork`, which `_Fork` and a bare `clone` bypass. So the mapping still counts as private, and the store is logged as a plain one.
 
-**Test.** `testing/known-bugs/run undo-131` is an expected failure.
+**The fix.** After a call of `_Fork` or `clone`, or a fork through `syscall`, every shared mapping counts as shared. [A fork in assembly](fork-in-assembly.md) is still missed.
+
+**Test.** `testing/known-bugs/run undo-131`, and three scenes in `containment/sightings.c`.

@@ -321,13 +321,13 @@ private:
 
     // The runtime is in the program, which cannot see the OpenSSL of a module that it has loaded.
     void nameTlsFunctions(CallBase &call) {
-        Value *getDescriptor = module.getNamedValue("SSL_get_fd");
-        if (!getDescriptor) {
+        auto getter = [&](StringRef name) -> Value * {
+            if (Value *known = module.getNamedValue(name)) return known;
             auto *type = FunctionType::get(builder.getInt32Ty(), {builder.getPtrTy()}, false);
-            getDescriptor = Function::Create(type, GlobalValue::ExternalWeakLinkage, "SSL_get_fd", module);
-        }
+            return Function::Create(type, GlobalValue::ExternalWeakLinkage, name, module);
+        };
         before(isOriginal() ? runtime.ifPresent(&call) : &call);
-        callRuntime(builder, "tls", {call.getCalledOperand(), getDescriptor});
+        callRuntime(builder, "tls", {call.getCalledOperand(), getter("SSL_get_fd"), getter("SSL_get_wfd")});
     }
 
     void callStandIn(CallBase &call, const Effects &effects) {

@@ -45,10 +45,9 @@ const Row Rows[] = {
      "recvmmsg:ipiip fgets:pip fread:pllp getline:ppp getdelim:ppip SSL_read:ppi epoll_wait:ipii epoll_pwait:ipiip "
      "poll:pli ppoll:plpp select:ipppp SSL_peek:ppi pselect:ippppp epoll_pwait2:ipipp __fread_chk:plllp fscanf:pp"},
     {{Effect::ReadsInput, NoArgument, NoArgument, false, "SSL_read_ex"}, "SSL_read_ex:pplp SSL_peek_ex:pplp"},
-    {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p getc_unlocked:p fgetc_unlocked:p __uflow:p"},
-    {{Effect::ReadsInput, NoArgument, NoArgument, false, "fgets"}, "fgets_unlocked:pip"},
-    {{Effect::ReadsInput, NoArgument, NoArgument, false, "fread"}, "fread_unlocked:pllp"},
-    {{Effect::ReadsInput, NoArgument, NoArgument, false, "__fread_chk"}, "__fread_unlocked_chk:plllp"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc"}, "getc:p fgetc:p"},
+    {{Effect::ReadsInput, NoArgument, NoArgument, false, "getc_unlocked"}, "getc_unlocked:p fgetc_unlocked:p __uflow:p"},
+    {{Effect::ReadsInput}, "fgets_unlocked:pip fread_unlocked:pllp __fread_unlocked_chk:plllp"},
     {{Effect::StandIn},
      "write:ipl writev:ipi send:ipli sendto:iplipi sendmsg:ipi sendmmsg:ipii sendfile:iipl SSL_write:ppi SSL_write_ex:pplp open:pi openat:ipi close:i shutdown:ii "
      "pread:ipll epoll_ctl:iiip pthread_mutex_lock:p pthread_mutex_trylock:p pthread_mutex_unlock:p "

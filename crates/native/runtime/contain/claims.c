@@ -35,8 +35,10 @@ static bool lasts(uint64_t *period) {
     return false;
 }
 
+bool cordon_expects_faults(void) { return lasts(&claiming_until_ms); }
+
 void cordon_claim(const struct lock *lock) {
-    if (!lasts(&claiming_until_ms)) return;
+    if (!cordon_expects_faults()) return;
     struct claim *claim = &claims[index_of(lock->address)];
     __atomic_store_n(lock->shows_readers ? &claim->writer : &claim->reader, &cordon_undo, __ATOMIC_RELAXED);
     cordon_undo.has_claims = true;

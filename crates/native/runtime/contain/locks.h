@@ -29,6 +29,7 @@ static inline int give_back(void *lock, enum lock_kind kind) {
     return kind == MUTEX ? NEXT(pthread_mutex_unlock)(lock) : NEXT(pthread_rwlock_unlock)(lock);
 }
 
+bool cordon_expects_faults(void);
 /* Claims a lock that the thread is about to release, if faults are expected. */
 void cordon_claim(const struct lock *lock);
 void cordon_withdraw_claim(const void *lock);

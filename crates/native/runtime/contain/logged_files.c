@@ -147,22 +147,25 @@ int cordon_logged_fseek(FILE *stream, long offset, int whence) {
         __VA_ARGS__;                                                                                            \
     }
 
+typedef __typeof__(fgets) line_reader;
+typedef __typeof__(fread) item_reader;
+
 /* Returns how many bytes `fgets` has stored. The line may have zeros of its own. */
-static size_t stage_line(char *staged, int capacity, FILE *stream) {
-    return fgets(memset(staged, 1, capacity), capacity, stream) ? (char *)memrchr(staged, 0, capacity) + 1 - staged : 0;
+static size_t stage_line(line_reader *reader, char *staged, int capacity, FILE *stream) {
+    return reader(memset(staged, 1, capacity), capacity, stream) ? (char *)memrchr(staged, 0, capacity) + 1 - staged : 0;
 }
 
-static char *receive_line(char *line, int capacity, FILE *stream, size_t *stored) {
+static char *receive_line(line_reader *reader, char *line, int capacity, FILE *stream, size_t *stored) {
     char *staged = capacity > 0 ? cordon_stage_input(stream->_fileno, capacity, 0) : NULL;
-    if (!staged) return fgets(line, capacity, stream);
-    cordon_deliver_input(&(struct iovec){line, capacity}, staged, *stored = stage_line(staged, capacity, stream));
+    if (!staged) return reader(line, capacity, stream);
+    cordon_deliver_input(&(struct iovec){line, capacity}, staged, *stored = stage_line(reader, staged, capacity, stream));
     return *stored ? line : NULL;
 }
 
-static size_t receive_items(void *buffer, size_t size, size_t count, FILE *stream, size_t *stored) {
+static size_t receive_items(item_reader *reader, void *buffer, size_t size, size_t count, FILE *stream, size_t *stored) {
     char *staged = size ? cordon_stage_input(stream->_fileno, size * count, 0) : NULL;
-    if (!staged) return fread(buffer, size, count, stream);
-    cordon_deliver_input(&(struct iovec){buffer, size * count}, staged, *stored = fread(staged, 1, size * count, stream));
+    if (!staged) return reader(buffer, size, count, stream);
+    cordon_deliver_input(&(struct iovec){buffer, size * count}, staged, *stored = reader(staged, 1, size * count, stream));
     return *stored / size;
 }
 
@@ -171,46 +174,50 @@ static char *staging_for(FILE *stream, size_t capacity) {
 }
 
 /* These are inlined so that the checkpoint finds the program's frame. */
-static inline __attribute__((always_inline)) char *get_line(char *line, int capacity, FILE *stream) {
+static inline __attribute__((always_inline)) char *get_line(line_reader *reader, char *line, int capacity, FILE *stream) {
     char *staged = capacity > 0 ? staging_for(stream, capacity) : NULL;
     size_t stored = 0;
     if (!staged)
-        RECEIVE_FROM_STREAM(stream, char *, receive_line(line, capacity, stream, &stored), result != NULL,
+        RECEIVE_FROM_STREAM(stream, char *, receive_line(reader, line, capacity, stream, &stored), result != NULL,
                             cordon_take_back_input(&(struct iovec){line, stored}, 0, stored))
-    cordon_unstage(line, staged, (ssize_t)(stored = PAUSED(stage_line(staged, capacity, stream))));
+    cordon_unstage(line, staged, (ssize_t)(stored = PAUSED(stage_line(reader, staged, capacity, stream))));
     return stored ? line : NULL;
 }
 
-static inline __attribute__((always_inline)) size_t get_items(void *buffer, size_t size, size_t count, FILE *stream) {
+static inline __attribute__((always_inline)) size_t get_items(item_reader *reader, void *buffer, size_t size, size_t count, FILE *stream) {
     char *staged = size ? staging_for(stream, size * count) : NULL;
     size_t stored = 0;
     if (!staged)
-        RECEIVE_FROM_STREAM(stream, size_t, receive_items(buffer, size, count, stream, &stored), result > 0,
+        RECEIVE_FROM_STREAM(stream, size_t, receive_items(reader, buffer, size, count, stream, &stored), result > 0,
                             cordon_take_back_input(&(struct iovec){buffer, stored}, 0, stored))
-    size_t length = PAUSED(fread(staged, 1, size * count, stream));
+    size_t length = PAUSED(reader(staged, 1, size * count, stream));
     cordon_unstage(buffer, staged, (ssize_t)length);
     return length / size;
 }
 
-char *cordon_logged_fgets(char *line, int capacity, FILE *stream) { return get_line(line, capacity, stream); }
-
-size_t cordon_logged_fread(void *buffer, size_t size, size_t count, FILE *stream) { return get_items(buffer, size, count, stream); }
-
-size_t cordon_logged___fread_chk(void *buffer, size_t capacity, size_t size, size_t count, FILE *stream) {
-    if (size && count > capacity / size) __chk_fail();
-    return get_items(buffer, size, count, stream);
-}
-
 /* One checkpoint lasts for all the bytes of a request that the stream has buffered. */
-int cordon_logged_getc(FILE *stream) {
-    if (cordon_undo_find(close_stream, stream)) return PAUSED(getc(stream));
+static inline __attribute__((always_inline)) int get_byte(int reader(FILE *), FILE *stream) {
+    if (cordon_undo_find(close_stream, stream)) return PAUSED(reader(stream));
     if (cordon_undo_open() && cordon_undo.checkpoint.kind == AT_READ && is_owner(stream->_fileno) && cordon_undo.owner_awaits_reply &&
         !cordon_undo.redo.input_bytes && stream->_IO_read_ptr < stream->_IO_read_end) {
         cordon_undo.repeatable = false;
-        return getc(stream);
+        return reader(stream);
     }
-    RECEIVE_FROM_STREAM(stream, int, getc(stream), result != EOF)
+    RECEIVE_FROM_STREAM(stream, int, reader(stream), result != EOF)
 }
+
+#define STAND_IN_FOR_READS(fgets, fread, getc)                                                                             \
+    char *cordon_logged_##fgets(char *line, int capacity, FILE *stream) { return get_line(fgets, line, capacity, stream); } \
+    size_t cordon_logged_##fread(void *buffer, size_t size, size_t count, FILE *stream) {                                  \
+        return get_items(fread, buffer, size, count, stream);                                                              \
+    }                                                                                                                      \
+    size_t cordon_logged___##fread##_chk(void *buffer, size_t capacity, size_t size, size_t count, FILE *stream) {         \
+        if (size && count > capacity / size) __chk_fail();                                                                 \
+        return get_items(fread, buffer, size, count, stream);                                                              \
+    }                                                                                                                      \
+    int cordon_logged_##getc(FILE *stream) { return get_byte(getc, stream); }
+STAND_IN_FOR_READS(fgets, fread, getc)
+STAND_IN_FOR_READS(fgets_unlocked, fread_unlocked, getc_unlocked)
 
 int cordon_logged_fscanf(FILE *stream, const char *format, ...) {
 #define SCAN                                           \

@@ -15,12 +15,13 @@ int SSL_write_ex(void *session, const void *bytes, size_t length, size_t *count)
 
 /* A module may have an OpenSSL that the program cannot see, so each caller says which functions it means. */
 static __thread void *meant;
-static __thread int (*get_descriptor)(const void *session);
+static __thread int (*get_descriptor)(const void *session), (*get_output)(const void *session);
 
 /* The pass calls this just before each stand-in. */
-void cordon_undo_tls(void *callee, int (*SSL_get_fd)(const void *)) {
+void cordon_undo_tls(void *callee, int (*SSL_get_fd)(const void *), int (*SSL_get_wfd)(const void *)) {
     meant = callee;
     get_descriptor = SSL_get_fd;
+    get_output = SSL_get_wfd;
 }
 
 #define MEANT(usual) ((__typeof__(usual))__atomic_exchange_n(&meant, NULL, __ATOMIC_RELAXED) ?: (usual))
@@ -90,13 +91,15 @@ static ssize_t reply(__typeof__(SSL_write) *plain, __typeof__(SSL_write_ex) *cou
                      struct frame *caller) {
     cordon_undo_pause();
     int descriptor = descriptor_of(session);
+    /* A repeated run skips the call, so it would lack any output that OpenSSL hands back to the program. */
+    bool is_direct = get_output && get_output(session) == descriptor;
     cordon_undo_unpause();
     cordon_note_output(descriptor);
     ssize_t sent = cordon_redo_swallow(descriptor, &text, text.iov_len != 0);
     if (sent >= 0 && !cordon_redo_is_over()) return sent;
     if (sent < 0) {
         size_t count = 0;
-        bool keeps = cordon_redo_can_keep(descriptor, &text, text.iov_len != 0);
+        bool keeps = is_direct && cordon_redo_can_keep(descriptor, &text, text.iov_len != 0);
         keeps ? cordon_undo_pause() : cordon_undo_commit();
         if (plain) sent = plain(session, text.iov_base, (int)text.iov_len);
         if (counting && counting(session, text.iov_base, text.iov_len, &count)) sent = (ssize_t)count;

@@ -14,6 +14,8 @@ static struct mapping {
     uint64_t shared_from;
 } mappings[MAPPINGS_MAX];
 static uint64_t forks;
+/* Nothing shows when such a fork is over, so every mapping counts as shared from then on. */
+static bool has_bare_fork;
 /* No entry beyond the first `used_count` has ever been taken. */
 static size_t used_count;
 static bool has_overflowed;
@@ -27,6 +29,20 @@ static void count_fork(void) {
 }
 
 __attribute__((constructor(101))) static void start_mappings(void) { pthread_atfork(count_fork, count_fork, count_fork); }
+
+void cordon_undo_bare_fork(void) {
+    __atomic_store_n(&has_bare_fork, true, __ATOMIC_SEQ_CST);
+    count_fork();
+}
+
+/* The C library declares this with variable arguments, and always reads seven. */
+typedef long any_clone(long run, long stack, long flags, long argument, long parent_id, long storage, long child_id);
+WRAPPER any_clone cordon_clone __asm__("clone");
+
+long cordon_clone(long run, long stack, long flags, long argument, long parent_id, long storage, long child_id) {
+    cordon_undo_bare_fork();
+    __attribute__((musttail)) return ((any_clone *)NEXT(clone))(run, stack, flags, argument, parent_id, storage, child_id);
+}
 
 static void *noted(void *start, size_t bytes, uint64_t shared_from) {
     if (start == MAP_FAILED) return start;
@@ -64,7 +80,8 @@ static const struct mapping *find(const char *address) {
 
 bool cordon_is_shared_memory(const char *address) {
     for (size_t index = 0; index < used_count; index++)
-        if (address >= mappings[index].start && address < mappings[index].end && forks >= mappings[index].shared_from) return true;
+        if (address >= mappings[index].start && address < mappings[index].end && (has_bare_fork || forks >= mappings[index].shared_from))
+            return true;
     return has_overflowed && !cordon_is_on_heap(address) &&
            !(address >= cordon_stack_bottom() && address < (const char *)(cordon_undo.saved_frame.frame + 1));
 }

@@ -127,15 +127,26 @@ static bool answers_for_owner(const struct descriptor *source) {
 }
 
 /* Each attack comes with a client's read or write, which pays for a few tries at a back end. */
-enum { SPARE_FAILURES = 16, FAILURES_PER_CALL = 4, FAILURES_MAX = 1024 };
+enum { SPARE_FAILURES = 16, FAILURES_PER_CALL = 4, JOBS_PER_FAILURE = 16, FAILURES_MAX = 1024 };
 static int failures_left = SPARE_FAILURES;
+static __thread bool has_clients;
+static __thread unsigned jobs_in_a_row;
+
+static void allow_failures(int count) {
+    if (__atomic_load_n(&failures_left, __ATOMIC_RELAXED) < FAILURES_MAX) __atomic_add_fetch(&failures_left, count, __ATOMIC_RELAXED);
+}
 
 static void note_traffic(int descriptor) {
-    if (__atomic_load_n(&failures_left, __ATOMIC_RELAXED) < FAILURES_MAX && (has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM)))
-        __atomic_add_fetch(&failures_left, FAILURES_PER_CALL, __ATOMIC_RELAXED);
+    if (has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM)) has_clients = true, allow_failures(FAILURES_PER_CALL);
+}
+
+/* A thread with no clients may get its jobs from a back end. A login looks like a few jobs, and must not pay for its own try. */
+static void note_answer(void) {
+    if (!has_clients && ++jobs_in_a_row % JOBS_PER_FAILURE == 0) allow_failures(1);
 }
 
 bool cordon_may_fail_back_end(void) {
+    jobs_in_a_row = 0;
     return __atomic_load_n(&failures_left, __ATOMIC_RELAXED) > 0 && __atomic_fetch_sub(&failures_left, 1, __ATOMIC_RELAXED) > 0;
 }
 
@@ -172,6 +183,7 @@ void cordon_note_output(int descriptor) {
     if (undo->pauses) return;
     if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;
     if (undo->owner != descriptor) return;
+    if (undo->owner_awaits_reply) note_answer();
     if (undo->owned && undo->verdict == SUSPECTED) {
         /* It had been answered before the fault, so this is the reply to the attack. */
         undo->verdict = UNJUDGED;

@@ -9,7 +9,7 @@
 
 #include "locks.h"
 
-enum { CELL_BITS = 17, SHOWN_MAX = 1 << 15, REWIND_WAIT_MS_MAX = 1000 };
+enum { CELL_BITS = 17, SHOWN_MAX = 1 << 15, REWIND_WAIT_MS_MAX = 1000, ADDITION_WAIT_NS_MAX = 10000000, TIME_PER_WAIT = 16 };
 
 union cell {
     uint64_t word;
@@ -104,7 +104,30 @@ void cordon_sight(const void *variable, enum change change) {
     }
 }
 
+static bool has_only_other_writers(uint32_t index) {
+    return (union cell){__atomic_load_n(&cells[index], __ATOMIC_SEQ_CST)}.writers && !find(index);
+}
+
+static int64_t now_ns(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+/* Every request may add to one counter, so a sighting of an attack's addition is likely. While faults are expected, a reader
+ * first lets those requests end. It earns the time for that as the clock runs. No rewind needs this to be safe. */
+static void await_additions(uint32_t index) {
+    static __thread int64_t spent_until_ns;
+    if (__libc_single_threaded || !has_only_other_writers(index) || !cordon_expects_faults()) return;
+    const int64_t start_ns = now_ns();
+    int64_t earned_ns = (start_ns - spent_until_ns) / TIME_PER_WAIT, waited_ns = 0;
+    if (earned_ns > ADDITION_WAIT_NS_MAX) earned_ns = ADDITION_WAIT_NS_MAX;
+    for (; waited_ns < earned_ns && has_only_other_writers(index); waited_ns = now_ns() - start_ns) sched_yield();
+    spent_until_ns = start_ns - (earned_ns - waited_ns) * TIME_PER_WAIT;
+}
+
 bool cordon_undo_loaded(const void *variable) {
+    await_additions(cell_of(variable, ADDITION));
     cordon_sight(variable, ADDITION);
     cordon_sight(variable, STORE);
     const uint64_t known = known_rewinds;

@@ -49,6 +49,8 @@ void cordon_undo_allocated(void *block, size_t bytes, void (*release)(void *));
 bool cordon_undo_at_commit(void (*action)(void *), void *argument, size_t bytes);
 /* Gives up the checkpoint, and does what was waiting for that. */
 void cordon_undo_commit(void);
+/* Comes before a call that may make a process, but runs no handlers of `pthread_atfork`. */
+void cordon_undo_bare_fork(void);
 /* Comes before a call that may leave the module. It commits unless the callee logs its stores. */
 void cordon_undo_call(const void *callee);
 /* How many zeroed bytes to add to a block from this site, because it was overrun before a rewind. Or it

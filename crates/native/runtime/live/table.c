@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include "../contain/next.h"
+#include "cordon_undo.h"
 #include "live.h"
 
 #pragma weak cordon_replay_arm
@@ -145,6 +146,7 @@ static void before_fork(void) {
 /* This runs no handlers of `pthread_atfork`. */
 WRAPPER pid_t _Fork(void) {
     cordon_poll();
+    cordon_undo_bare_fork();
     return NEXT(_Fork)();
 }
 

@@ -12,7 +12,7 @@ from contextlib import suppress
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 #include <arpa/inet.h>
@@ -47,7 +47,7 @@ def outlives(server, broker, attacks):
     return True
 
 
-@open_bug("undo-134")
+@fixed_bug("undo-134")
 def case():
     folder = command_server("jobs", SOURCE, flags=["-pthread"])
     fleet = LabFleet(services=[folder])

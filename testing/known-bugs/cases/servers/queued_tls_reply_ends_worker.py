@@ -14,7 +14,7 @@ from rig.fleet import LabFleet
 from rig.program import PATIENCE, WORK
 from rig.servers import MAIN, armed_server, command_server
 from rig.tls import IDENTITY
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <openssl/ssl.h>
@@ -69,7 +69,7 @@ def outlives_attack(host, folder, output):
     return False
 
 
-@open_bug("undo-135", needs=["libssl-dev", "openssl"])
+@fixed_bug("undo-135", needs=["libssl-dev", "openssl"])
 def case():
     subprocess.run(IDENTITY.split(), cwd=WORK, check=True, capture_output=True)
     flags = [f'-DPEM="{WORK}/id.pem"', "-lssl", "-lcrypto"]

@@ -7,7 +7,7 @@ Expected failure: the price is the one from before both.
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 #include <stdio.h>
@@ -40,7 +40,7 @@ def keeps_price(host, folder, fork):
     return "the price is 42" in said
 
 
-@open_bug("undo-131")
+@fixed_bug("undo-131")
 def case():
     folder = command_server("shop", SOURCE, flags=["-D_GNU_SOURCE"])
     fleet = LabFleet(services=[folder])

@@ -10,7 +10,7 @@ import socket
 
 from rig.fleet import LabFleet
 from rig.servers import Server, command_server
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 SOURCE = r"""
 #include <pthread.h>
@@ -41,7 +41,7 @@ def flushes(server):
     return True
 
 
-@open_bug("undo-130")
+@fixed_bug("undo-130")
 def case():
     folder = command_server("orders", SOURCE, flags=["-pthread", "-D_GNU_SOURCE"])
     fleet = LabFleet(services=[folder])

@@ -1,4 +1,6 @@
 /* Scenes that show open bugs. Each passes unless the variable TRIGGER is set, and then ends with status 2. */
+#include <sys/mman.h>
+
 #include "scene.h"
 
 // NOLINTBEGIN: a call that fails shows in the scene's result.
@@ -97,5 +99,29 @@ SCENE(a_back_end_is_not_failed_for_ever) {
         TURN();
     }
     SHOULD(false);
+}
+
+static void give_up(void) { SHOULD(false); }
+
+SCENE(a_consumer_outlives_frequent_attacks) {
+    rig_at_end = give_up;
+    for (int attacks = 0; attacks < 60; attacks++) {
+        int broker = peers[client("")];
+        for (int jobs = is_triggered ? 2 : 16; jobs--;) say(broker, "job"), read(broker, input, 3), write(broker, "ok", 2);
+        say(broker, "!");
+        if (read(broker, input, 1) == 1) crash();
+    }
+}
+
+static volatile long *price;
+static void set_price_in_sight(void) { *price = 1, await_visit(); }
+
+SCENE(a_fork_in_assembly_shares_a_mapping) {
+    price = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    pipe(orders), pipe(receipts);
+    if (!(is_triggered ? unseen(SYS_fork, 0, NULL, 0) : syscall(SYS_fork)))
+        read(orders[0], input, 1), *price = 42, write(receipts[1], "x", 1), _exit(0);
+    attack(set_price_in_sight);
+    SHOULD(*price == 42);
 }
 // NOLINTEND

@@ -197,4 +197,17 @@ SCENE(a_loop_that_would_ask_its_back_end_for_ever_is_ended) {
 SCENE(a_loop_that_gives_each_attack_three_tries_goes_on) {
     for (int own = client(""), attacks = 0; attacks < 100; attacks++) say(own, "!"), receive(own), ask_back_end(), ask_back_end(), ask_back_end();
 }
+
+static void end_well(void) { _exit(0); }
+
+SCENE(a_login_does_not_pay_for_another_try_at_a_back_end) {
+    rig_at_end = end_well;
+    for (int tries = 0; tries < 60; tries++) {
+        int back_end = peers[client("")];
+        for (int steps = 15; steps--;) say(back_end, "?"), read(back_end, (char[1]){0}, 1), write(back_end, "me", 2);
+        say(back_end, "!");
+        if (read(back_end, (char[1]){0}, 1) == 1) crash();
+    }
+    EXPECT(false);
+}
 // NOLINTEND

@@ -32,6 +32,11 @@ SCENE(a_reply_that_is_too_long_to_repeat_is_not_failed) { keep_count_or_end("\n!
 SCENE(a_reply_that_depends_on_a_file_is_not_failed) { keep_count_or_end("\n!", 2, true); }
 SCENE(a_reply_is_not_failed_if_the_attack_shares_its_line) { keep_count_or_end(";!", 2, false); }
 
+SCENE(nor_is_the_last_of_several_replies_on_that_line) {
+    rig_at_end = leave;
+    EXPECT(count_deliveries(client(";;!"), 2, false) == 2);
+}
+
 SCENE(an_allocation_that_follows_a_reply_and_a_commit_is_not_failed) {
     static char *volatile receipt;
     int own = client("\n!");

@@ -326,4 +326,9 @@ fn an_attack_is_undone_behind_a_reply_with_a_random_number() {
     let mut server = Server::start(&TOKENS, &[]);
     assert_eq!(server.attack("s\nw"), ("the same".repeat(2), How::Rewound));
     assert_eq!(server.attack("r\nw").1, How::Rewound);
+    // Nothing shows where a request ends within a line.
+    for requests in ["sw", "rw"] {
+        let (reply, how) = Server::start(&TOKENS, &[]).attack(requests);
+        assert_eq!((reply.len(), how), (8, How::WorkerEnded));
+    }
 }

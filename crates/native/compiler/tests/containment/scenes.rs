@@ -147,4 +147,22 @@ mod known_bugs {
             "undo-27: every try is failed"
         );
     }
+
+    #[test]
+    #[should_panic(expected = "undo-121: the worker ends")]
+    fn a_consumer_outlives_frequent_attacks() {
+        assert!(
+            survives_trigger("a_consumer_outlives_frequent_attacks"),
+            "undo-121: the worker ends"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "undo-120: the child's store is erased")]
+    fn a_fork_in_assembly_shares_a_mapping() {
+        assert!(
+            survives_trigger("a_fork_in_assembly_shares_a_mapping"),
+            "undo-120: the child's store is erased"
+        );
+    }
 }

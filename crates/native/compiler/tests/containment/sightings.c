@@ -17,6 +17,7 @@ static void load_other(void) { seen = __atomic_load_n(&other_word, __ATOMIC_RELA
 static void exchange(void) { seen = __atomic_exchange_n(word, 0, __ATOMIC_RELAXED); }
 static void compare(void) { seen = __sync_val_compare_and_swap(word, 1, 5); }
 static void add_and_load(void) { add(), load(); }
+static void load_and_reset(void) { load(), reset(); }
 
 static void *visit(void *use) {
     read(orders[0], (char[1]){0}, 1), ((void (*)(void))use)(), write(receipts[1], "x", 1);
@@ -44,13 +45,57 @@ SCENE(a_count_that_was_collected_is_not_subtracted) { EXPECT(!is_undone(add, exc
 SCENE(a_count_that_was_reset_is_not_subtracted) { EXPECT(!is_undone(add, reset, false) && *word == 0); }
 SCENE(a_store_that_was_compared_stays) { EXPECT(!is_undone(store, compare, false) && *word == 5); }
 SCENE(a_store_that_was_added_to_stays) { EXPECT(!is_undone(store, add, false) && *word == 2); }
+SCENE(work_that_another_thread_has_taken_over_stays) { EXPECT(!is_undone(store, load_and_reset, false) && seen == 1); }
 SCENE(another_threads_addition_sees_nothing) { EXPECT(is_undone(add, add, false) && *word == 1); }
 SCENE(its_own_load_and_one_of_another_variable_see_nothing) { EXPECT(is_undone(add_and_load, load_other, false) && *word == 0); }
+
+static bool holds_waiter;
+
+/* The attack goes on once the visitor waits, and the visitor once the attack is over. */
+int sched_yield(void) {
+    if (holds_waiter) unseen(SYS_write, receipts[1], "x", 1), unseen(SYS_read, orders[0], (char[1]){0}, 1);
+    return unseen(SYS_sched_yield, 0, NULL, 0);
+}
+
+SCENE(a_reader_of_a_count_lets_the_attack_be_undone) {
+    holds_waiter = true, seen = -1;
+    EXPECT(is_undone(add, load, false));
+    close(orders[1]), read(receipts[0], (char[1]){0}, 1);
+    EXPECT(*word == 0 && seen == 0);
+}
 
 SCENE(an_anonymous_mapping_is_not_shared_before_a_fork) {
     word = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     undo(store), undo(add);
     EXPECT(*word == 0);
+}
+
+static int leave_child(void *unused) { _exit(0); }
+
+static void keep_store_after(long child) {
+    if (!child) leave_child(NULL);
+    attack(store);
+    EXPECT(child > 0 && *word == 1);
+}
+
+static void share_word(void) { word = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0); }
+
+SCENE(a_fork_with_no_handlers_shares_a_mapping) { share_word(), keep_store_after(_Fork()); }
+SCENE(a_system_call_shares_a_mapping) { share_word(), keep_store_after(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); }
+SCENE(a_clone_shares_a_mapping) { share_word(), keep_store_after(clone(leave_child, (char *)malloc(1 << 16) + (1 << 16), SIGCHLD, NULL)); }
+
+static void flush_work(bool crashes) {
+    __atomic_add_fetch(word, work, __ATOMIC_RELAXED), work = 0;
+    if (crashes) crash();
+}
+
+static void expect_one(void) { EXPECT(*word == 1), _exit(0); }
+
+SCENE(a_count_that_is_moved_to_shared_memory_arrives_once) {
+    share_word(), work = 1, rig_at_end = expect_one;
+    if (!fork()) _exit(0);
+    flush_work(read(client("attack"), (char[8]){0}, 8) > 0);
+    expect_one();
 }
 
 static void *watch(void *unused) {
