@@ -165,8 +165,10 @@ impl AttackFeed {
             // A host that missed the first survey gives old records too.
             let is_followed = self.0.contains_key(&id.host);
             let is_new = |stop: &Stop| is_followed || stop.at_us >= self.1;
+            let next = self.0.get(&id.host).filter(|it| it.started_us == id.started_us);
+            // A start that this page has only just shown may be later than the survey's.
+            let is_over = next.is_some() && id.started_us != ends[&id.host].started_us;
             if page.first().is_none_or(is_new) {
-                let next = self.0.get(&id.host).filter(|it| it.started_us == id.started_us);
                 omitted = omitted.saturating_add(id.number - next.map_or(0, |it| it.number));
             }
             for stop in &page {
@@ -175,7 +177,7 @@ impl AttackFeed {
             }
             if id.number == Stop::NEXT_START {
                 id = AttackId { number: 0, ..ends[&id.host] };
-            } else if id.started_us != ends[&id.host].started_us && page.len() < Stop::PAGE_MAX {
+            } else if is_over && page.len() < Stop::PAGE_MAX {
                 id.number = Stop::NEXT_START;
             }
             self.0.insert(id.host, id);
