@@ -1,6 +1,6 @@
 # A tail call to a pure function of the C library prevents a rewind
 
-Ids: undo-136. Open.
+Ids: undo-136. Fixed.
 
 **Found by** an independent test of [the fix for pure functions' caches](rewind-frees-a-pure-cache.md). It is a regression since commit 485952e9.
 
@@ -8,4 +8,6 @@ Ids: undo-136. Open.
 
 **Cause.** `logPureCall` in `undo.cpp` cannot look for allocations after a tail call, so it commits before any that `undo_effects.cpp` does not list.
 
-**Test.** `testing/known-bugs/run undo-136` is an expected failure.
+**The fix.** In armed code, such a call is an ordinary one if it leaves the compiled code of its program or library. A tail call through a pointer already was.
+
+**Test.** `testing/known-bugs/run undo-136`.

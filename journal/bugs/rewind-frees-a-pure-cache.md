@@ -8,6 +8,6 @@ Ids: clients-130. Fixed.
 
 **Cause.** `Logger::logEverything` skips each call that LLVM believes to write nothing. A header's `const` or `pure` says so, though the function may allocate. So the call does not commit, and the rewind frees its blocks but leaves the library's pointers to them.
 
-**The fix.** Such a call commits afterwards if it has allocated or freed. A tail call to unchecked code commits beforehand. Pausing the log was rejected, since a crash inside the function could then not be undone. An allocation is still missed behind a checked function that touches no memory at all, if that is reached by a tail call.
+**The fix.** Such a call commits afterwards if it has allocated or freed. A tail call to unchecked code [becomes an ordinary call](pure-tail-call-ends-worker.md), or commits beforehand if the program demands a jump. Pausing the log was rejected, since a crash inside the function could then not be undone. An allocation is still missed behind a checked function that touches no memory at all, if that is reached by a tail call.
 
 **Test.** [`rewind_frees_a_pure_cache.py`](../../testing/known-bugs/cases/servers/rewind_frees_a_pure_cache.py).

@@ -91,7 +91,9 @@ Value *needsFrame(CallInst &call) {
     Value *frame = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
     const Runtime runtime(*call.getModule());
     Value *isNeeded = runtime.callSparingly(builder, "cordon_stack_needs_frame", {frame}, builder.getInt1Ty());
-    return call.isIndirectCall() ? builder.CreateOr(isNeeded, leavesCompiledCode(call)) : isNeeded;
+    // The undo log must see afterwards whether a library's pure function has allocated.
+    const bool needsReturn = call.isIndirectCall() || (call.onlyReadsMemory() && call.getCalledFunction()->isDeclaration());
+    return needsReturn ? builder.CreateOr(isNeeded, leavesCompiledCode(call)) : isNeeded;
 }
 
 } // namespace

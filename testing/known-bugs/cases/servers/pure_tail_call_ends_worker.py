@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 long first, *items[2] = {&first};
@@ -30,7 +30,7 @@ def outlives_attack(fleet, host, folder):
     return False
 
 
-@open_bug("undo-136")
+@fixed_bug("undo-136")
 def case():
     control, trigger = (command_server(f"adds{it}", SOURCE, flags=["-D_GNU_SOURCE", f"-DADDED={it}"]) for it in (1, 0))
     fleet = LabFleet(services=[control, trigger])

@@ -219,4 +219,8 @@ void jump_unchecked(int number) {
     static void (*volatile jump)(sigjmp_buf, int) = siglongjmp;
     jump(recovery, 1);
 }
+
+__attribute__((const)) int is_odd(long number);
+int is_even(long number) { return number ? is_odd(number - 1) : 1; }
+SCENE(pure_functions_in_two_files_hand_on_with_no_stack) { EXPECT(is_even(100000000)); }
 // NOLINTEND

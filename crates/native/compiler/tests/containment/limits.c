@@ -124,4 +124,15 @@ SCENE(a_fork_in_assembly_shares_a_mapping) {
     attack(set_price_in_sight);
     SHOULD(*price == 42);
 }
+
+SCENE(a_timer_is_not_the_only_clients_work) {
+    int own = client("get"), other = client("");
+    fd_set watched = {0};
+    FD_SET(own, &watched);
+    if (!is_triggered) FD_SET(other, &watched);
+    read(own, input, sizeof input), write(own, "ok", 2);
+    select(other + 1, &watched, NULL, NULL, &(struct timeval){0});
+    overrun();
+    SHOULD(!is_dropped(own));
+}
 // NOLINTEND

@@ -165,4 +165,13 @@ mod known_bugs {
             "undo-120: the child's store is erased"
         );
     }
+
+    #[test]
+    #[should_panic(expected = "undo-122: the client is dropped")]
+    fn a_timer_is_not_the_only_clients_work() {
+        assert!(
+            survives_trigger("a_timer_is_not_the_only_clients_work"),
+            "undo-122: the client is dropped"
+        );
+    }
 }
