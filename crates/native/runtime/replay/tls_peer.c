@@ -13,7 +13,7 @@ void *X509_new(void), *SSL_get_certificate(const void *tls), *SSL_CTX_get_cert_s
 int X509_up_ref(void *certificate), ERR_set_mark(void), ERR_pop_to_mark(void);
 void *OPENSSL_sk_new_null(void), *OPENSSL_sk_shift(void *list);
 int OPENSSL_sk_push(void *list, const void *item), OPENSSL_sk_num(const void *list);
-void *X509_STORE_CTX_new(void), *X509_STORE_CTX_get0_chain(const void *verification);
+void *X509_STORE_CTX_new(void);
 int X509_STORE_CTX_init(void *verification, void *trusted, void *certificate, void *others);
 int X509_STORE_CTX_set_ex_data(void *verification, int index, const void *data), X509_verify_cert(void *verification);
 void X509_STORE_CTX_set_flags(void *verification, unsigned long flags);
@@ -35,35 +35,67 @@ static void *new_verification(const void *tls, void *certificate) {
 }
 
 /* Only the peer's own certificate is recorded, so its chain is whole only if the build has all the others. */
-static void *verified(const void *tls, void *certificate) {
-    void *verification = new_verification(tls, certificate);
+static bool builds_whole_chain(void *verification) {
     REAL(ERR_set_mark)();
-    if (REAL(X509_verify_cert)(verification) != 1) doubt_crashes();
+    const bool is_whole = REAL(X509_verify_cert)(verification) == 1;
     REAL(ERR_pop_to_mark)();
     REAL(X509_STORE_CTX_set_error)(verification, 0);
-    return verification;
+    return is_whole;
 }
 
-void imitate_verification(void *tls, struct virtual_socket *connection, chain_callback *on_chain, void *argument) {
-    struct bytes note = note_of(connection, CORDON_NOTE_CERTIFICATE);
-    if (!connection->dialled && !(REAL(SSL_get_verify_mode)(tls) & ASKS_FOR_CERTIFICATE)) return;
-    void *certificate = note.length ? REAL(d2i_X509)(NULL, &note.start, (long)note.length) : NULL;
-    link_callback *on_link = REAL(SSL_get_verify_callback)(tls);
-    connection->tls.certificate = certificate;
-    if (!on_link && !on_chain) return;
-    if (!certificate) {
-        if (connection->dialled || is_demanded(tls)) doubt_crashes();
-        return;
+static void *stand_in_certificate(const void *tls) {
+    void *own = REAL(SSL_get_certificate)(tls);
+    return own ? own : REAL(X509_new)();
+}
+
+/* The verification that a callback is being shown, if it differs from the real one. That matters once the callback looks. */
+static THREAD_LOCAL const void *unfaithful;
+
+#define LOOKS_AT_CHAIN(type, name)                       \
+    EXPORTED type name(const void *verification) {       \
+        if (verification == unfaithful) doubt_crashes(); \
+        return REAL(name)(verification);                 \
     }
-    if (on_chain && on_chain(new_verification(tls, certificate), argument) != 1) doubt_crashes();
-    if (!on_link) return;
-    void *verification = verified(tls, certificate);
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get_current_cert)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_current_issuer)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_cert)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_chain)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get1_chain)
+LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_untrusted)
+LOOKS_AT_CHAIN(int, X509_STORE_CTX_get_num_untrusted)
+LOOKS_AT_CHAIN(int, X509_STORE_CTX_get_error_depth)
+
+static void show_each_link(void *verification, link_callback *on_link) {
     const void *chain = REAL(X509_STORE_CTX_get0_chain)(verification);
+    if (REAL(OPENSSL_sk_num)(chain) < 1) doubt_crashes();
     for (int depth = REAL(OPENSSL_sk_num)(chain) - 1; depth >= 0; depth--) {
         REAL(X509_STORE_CTX_set_error_depth)(verification, depth);
         REAL(X509_STORE_CTX_set_current_cert)(verification, REAL(OPENSSL_sk_value)(chain, depth));
         if (!on_link(1, verification)) doubt_crashes();
     }
+}
+
+/* Where a certificate is missing, one replay skips the callbacks and the other shows them a stand-in. */
+void imitate_verification(void *tls, struct virtual_socket *connection, chain_callback *on_chain, void *argument) {
+    struct bytes note = note_of(connection, CORDON_NOTE_CERTIFICATE);
+    if (!connection->dialled && !(REAL(SSL_get_verify_mode)(tls) & ASKS_FOR_CERTIFICATE)) return;
+    void *recorded = note.length ? REAL(d2i_X509)(NULL, &note.start, (long)note.length) : NULL;
+    link_callback *on_link = REAL(SSL_get_verify_callback)(tls);
+    connection->tls.certificate = recorded;
+    if (!on_link && !on_chain) return;
+    if (!recorded && !((connection->dialled || is_demanded(tls)) && may_refuse())) return;
+    void *certificate = recorded ? recorded : stand_in_certificate(tls);
+    if (on_chain) {
+        void *verification = new_verification(tls, certificate);
+        if (!recorded) unfaithful = verification;
+        if (on_chain(verification, argument) != 1) doubt_crashes();
+    }
+    if (on_link) {
+        void *verification = new_verification(tls, certificate);
+        if (!builds_whole_chain(verification) || !recorded) unfaithful = verification;
+        show_each_link(verification, on_link);
+    }
+    unfaithful = NULL;
 }
 
 /* A server that demands a certificate may take one for granted, and so may a back end's client. So a fault that follows
@@ -73,8 +105,7 @@ static void *certificate_of(const void *tls, const struct virtual_socket *connec
     const bool is_missing = !connection->tls.certificate && (is_demanded(tls) || connection->dialled);
     if (!is_missing || !may_refuse()) return connection->tls.certificate;
     doubt_crashes();
-    void *own = REAL(SSL_get_certificate)(tls);
-    return own ? own : REAL(X509_new)();
+    return stand_in_certificate(tls);
 }
 
 EXPORTED void *SSL_get0_peer_certificate(const void *tls) {
@@ -89,7 +120,11 @@ EXPORTED void *SSL_get1_peer_certificate(const void *tls) {
 }
 
 static void *chain_of(const void *tls, const struct virtual_socket *connection) {
-    if (connection->tls.certificate) return REAL(X509_STORE_CTX_get0_chain)(verified(tls, connection->tls.certificate));
+    if (connection->tls.certificate) {
+        void *verification = new_verification(tls, connection->tls.certificate);
+        if (!builds_whole_chain(verification)) doubt_crashes();
+        return REAL(X509_STORE_CTX_get0_chain)(verification);
+    }
     const void *stand_in = certificate_of(tls, connection);
     void *chain = stand_in ? REAL(OPENSSL_sk_new_null)() : NULL;
     if (chain) REAL(OPENSSL_sk_push)(chain, stand_in);

@@ -12,6 +12,10 @@ progress_callback *SSL_get_info_callback(const void *tls), *SSL_CTX_get_info_cal
 void *SSL_get_ciphers(const void *tls);
 int SSL_version(const void *tls);
 void *SSL_SESSION_new(void);
+EXPORTED void *SSL_get_session(const void *tls);
+int SSL_set_session(void *tls, void *session);
+long SSL_get_verify_result(const void *tls);
+void SSL_set_verify_result(void *tls, long result);
 int SSL_SESSION_up_ref(void *session), SSL_SESSION_set_protocol_version(void *session, int version);
 int SSL_SESSION_set_cipher(void *session, const void *cipher), SSL_SESSION_set1_hostname(void *session, const char *name);
 int SSL_SESSION_set1_id(void *session, const uint8_t *id, unsigned length);
@@ -103,12 +107,20 @@ static bool is_welcome(void *tls, bool has_name) {
     return has_name;
 }
 
+/* OpenSSL's own functions take a session for granted. Setting one also sets the result of verification. */
+static void attach_session(void *tls) {
+    const long result = REAL(SSL_get_verify_result)(tls);
+    REAL(SSL_set_session)(tls, SSL_get_session(tls));
+    REAL(SSL_set_verify_result)(tls, result);
+}
+
 /* A note may be a liar's, so the replay ends if no real handshake could have led to it. */
 void imitate_handshake(void *tls, struct virtual_socket *connection) {
     const struct bytes name = note_of(connection, CORDON_NOTE_SERVER_NAME);
     const struct bytes protocol = note_of(connection, CORDON_NOTE_PROTOCOL);
     if (name.length > NAME_BYTES_MAX || protocol.length > NAME_BYTES_MAX) give_up("imitate a TLS handshake");
     if (name.length) connection->tls.name = strndup((const char *)name.start, name.length);
+    attach_session(tls);
     report_progress(tls, HANDSHAKE_START);
     if (!connection->dialled && !is_welcome(tls, name.length)) give_up("agree on a TLS server's name");
     if (protocol.length) {

@@ -2,12 +2,12 @@
 
 Trigger: the callback calls `SSL_get_negotiated_group` when the handshake is done.
 Control: the real server answers a harmless request.
-Expected failure: an overflow gets no signature.
+Before the fix: an overflow gets no signature.
 """
 
 from rig.program import wait_for
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static void on_progress(const SSL *tls, int step, int _) {
@@ -26,7 +26,7 @@ static void serve(int client) {
 """
 
 
-@open_bug("verdict-200", needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-200", needs=["libssl-dev", "openssl"])
 def case():
     detector = FreshDetector("logging", SOURCE)
     assert detector.serves_tls(b"hello") and not detector.serves_tls(b"!" * 40)

@@ -80,3 +80,6 @@ def case():
         Path("harmless.transcript").write_bytes(transcript(certificate, request))
         found = json.loads(cordon("service", "replay", WORK / "services" / "mutual", "harmless.transcript"))
         expect(found["verdict"] == "clean", f"{request} is no attack: {found}")
+        Path("bare.transcript").write_bytes(transcript(b"", request))
+        found = json.loads(cordon("service", "replay", WORK / "services" / "mutual", "bare.transcript"))
+        expect(not found["verdict"].startswith("fault"), f"{request} is no attack without its certificate: {found}")

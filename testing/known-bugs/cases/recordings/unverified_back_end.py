@@ -2,7 +2,7 @@
 
 Trigger: the attack crashes the server after it has asked the back end.
 Control: the real server answers a harmless request. `back_end_certificate_field.py` has no callback, and is signed.
-Expected failure: the attack gets no signature.
+Before the fix: the attack gets no signature.
 """
 
 import socket
@@ -10,7 +10,7 @@ import ssl
 
 from rig.program import background, wait_for
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static char *volatile nowhere;
@@ -41,7 +41,7 @@ def back_end(listener):
             link.sendall(link.recv(1))
 
 
-@open_bug("verdict-205", needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-205", needs=["libssl-dev", "openssl"])
 def case():
     detector = FreshDetector("front", SOURCE)
     background(back_end, socket.create_server(("127.0.0.1", 7900)))

@@ -2,7 +2,7 @@
 
 Trigger: an attacker stores a null pointer, and another customer's request trips over it.
 Control: the crash is signed, and its evidence has the attacker's request.
-Expected failure: the evidence also has the victim's certificate. Evidence without certificates, which is what
+Before the fix: the evidence also has the victim's certificate. Evidence without certificates, which is what
 0.2.0 stored, no longer shows the crash, so an upgrade would stop.
 """
 
@@ -13,7 +13,7 @@ from pathlib import Path
 
 from rig.program import WORK, cordon, wait_for
 from rig.recordings import FreshDetector, make_identity
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static char *volatile banner = "welcome";
@@ -33,7 +33,7 @@ static void serve(int client) {
 """
 
 
-@open_bug("verdict-204", "verdict-206", needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-204", "verdict-206", needs=["libssl-dev", "openssl"])
 def case():
     make_identity("issuer.pem")
     for name in ("attacker.pem", "victim.pem"):
