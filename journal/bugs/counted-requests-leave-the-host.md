@@ -8,6 +8,6 @@ Ids: verdict-90. Fixed.
 
 **Cause.** Dropping any client shifts the numbers, and reads are overwritten only if over 64 differ.
 
-**Fix.** The minimiser's last step overwrites every word that the fault does not need, in every read that stays. Equal words get equal stand-ins, so a reply still matches its query. If time runs out in that step, nothing is reported. [The decision](../decisions/minimiser.md) has the cost.
+**Fix.** The minimiser's last step overwrites every word that the fault does not need, in every read that stays. Equal words get equal stand-ins, so a reply still matches its query. If time runs out before several senders' words have been tried, nothing is reported. The step has [other limits](attack-needs-every-word.md). [The decision](../decisions/minimiser.md) has the cost.
 
 **Tests.** `requests_that_are_needed_only_for_their_number_are_overwritten` in `cordon-replay`, and [`numbered_queries.py`](../../testing/known-bugs/cases/recordings/numbered_queries.py), which depends on real time and so does not gate CI.

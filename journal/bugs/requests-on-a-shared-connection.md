@@ -8,6 +8,6 @@ Ids: replay-11. Partly fixed.
 
 **Fix.** Every read must now be shown to be needed, or be overwritten, or nothing is reported. [The decision](../decisions/minimiser.md) has the options and the cost. The minimiser then tries without each line of the reads that remain, and [overwrites](counted-requests-leave-the-host.md) each word and each binary byte that the fault does not need. That clears a binary request before, after or inside an attack.
 
-**Still open.** Binary bytes are tried place by place for 128 replays from each end of the input. Between those, a byte is overwritten only if the fault needs its value nowhere, or if it is in a printable run of six or more. Trying every place would leave any compressed attack of a few kilobytes unsigned. A text's words of one or two letters stay too, as does a word of which the fault needs a part.
+**Still open.** Binary bytes are tried place by place for 128 replays from each end of the input. Between those, a byte is overwritten only if the fault needs its value nowhere, or if it is in a printable run of six or more. Trying every place would leave any compressed attack of a few kilobytes unsigned. A text's words of one or two letters stay too, as does a word of which the fault needs a part. So does whatever has not been tried when [the step's limits](attack-needs-every-word.md) are reached, which for one connection is after 0.4 s.
 
 **Tests.** `other_requests_among_the_many_reads_of_an_attack_go`, `padding_of_many_different_reads_is_overwritten`, `a_request_goes_though_it_shares_a_read_with_the_attack`, `a_request_that_is_no_line_goes_though_it_shares_a_read_with_the_attack` and the expected failure, in `minimising.rs` of `cordon-replay`.

@@ -23,4 +23,4 @@ A read can be needed [only for its number](../bugs/counted-requests-leave-the-ho
 
 An attack that needs the exact contents of thousands of different reads now runs out of time, and is logged as `unreproduced`. A plain attack of one read takes one replay to show that the read is needed, and a few for its lines.
 
-Any attack but a lone line or datagram takes further replays for each word or binary byte that it needs, and its evidence shows made-up words such as `a001` in place of the others. On a loaded machine, minimising 257 additions to a table took 1.6 s as text, and 5.6 s as binary data.
+Any attack but a lone line or datagram takes further replays for each word or binary byte that it needs, [within limits](../bugs/attack-needs-every-word.md), and its evidence shows made-up words such as `a001` in place of the others. On a loaded machine, minimising 257 additions to a table took 1.6 s as text, and 5.6 s as binary data.

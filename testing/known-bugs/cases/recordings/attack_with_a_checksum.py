@@ -2,14 +2,14 @@
 
 Trigger: the attack is one message of 8,000 different words, in under 64 KB.
 Control: the same server's plain bug is signed.
-Expected failure: the minimiser runs out of time, and the attack gets no signature.
+Before the fix: the minimiser runs out of time, and the attack gets no signature.
 It runs alone because the minimiser stops at a deadline in real time.
 """
 
 import zlib
 
 from rig.recordings import Detector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
     static unsigned char body[1 << 16];
@@ -22,7 +22,7 @@ SERVE = r"""
 """
 
 
-@open_bug("verdict-201", alone=True)
+@fixed_bug("verdict-201", alone=True)
 def case():
     detector = Detector(SERVE)
     body = b" ".join(b"w%d" % nth for nth in range(1000, 9000))

@@ -4,6 +4,7 @@
 //! attack. Nothing changes its length or its place, so every frame and offset stays valid.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Instant;
 
 use bytes::Bytes;
 use cordon_native::{Event, Transcript};
@@ -13,8 +14,14 @@ use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, own_part};
 use super::sweep::sweep;
 use super::{GaveUp, Search};
 
+/// One connection's reads are most often the attack alone, so they get only one such share of the time that is left.
+const ONE_SENDER_SHARES: u32 = 25;
+/// Several senders' words must all be tried. Their binary data then gets one such share.
+const SEVERAL_SENDERS_SHARES: u32 = 2;
 /// Shorter runs of printable bytes are common in any binary data.
 const BINARY_WORD_BYTES_MIN: usize = 6;
+/// So many needed words are told apart from their neighbours. Each further one keeps the rest of a read's words.
+const NEEDED_WORDS_MAX: usize = 64;
 /// The replays for trying binary data place by place, from each of its ends.
 const PLACE_REPLAYS_MAX: usize = 128;
 /// The events that those replays may have in all.
@@ -105,22 +112,50 @@ impl Search<'_> {
         self.draft = Draft::new(transcript.events);
         self.draft.clock = transcript.clock;
         if !self.is_one_request(kept) {
-            self.patch(kept, &renamings(self.reads(kept).flat_map(phrases)))?;
-            let is_compound = |phrase: &Piece| !phrase.1.iter().all(u8::is_ascii_alphanumeric);
-            let compounds = self.reads(kept).flat_map(phrases).filter(is_compound);
-            self.patch(kept, &renamings(compounds.flat_map(words)))?;
-            if !self.overwrite_places(kept, |_| ())? {
-                self.overwrite_values(kept)?;
-                self.overwrite_places(kept, <[_]>::reverse)?;
+            let shares = if self.has_several_senders(kept) {
+                self.overwrite_phrases(kept)?;
+                SEVERAL_SENDERS_SHARES
+            } else {
+                ONE_SENDER_SHARES
+            };
+            // The transcript has the fault wherever these steps stop.
+            let now = Instant::now();
+            self.deadline = now + self.deadline.saturating_duration_since(now) / shares;
+            if !self.has_several_senders(kept) {
+                _ = self.overwrite_phrases(kept);
             }
+            _ = self.overwrite_binary(kept);
         }
         Ok(self.draft.transcript(kept).0)
+    }
+
+    fn has_several_senders(&self, kept: &[usize]) -> bool {
+        let sender = |((at, _), _): Piece| match self.draft.events[at] {
+            Event::Data { connection, .. } => Ok(connection),
+            _ => Err(at),
+        };
+        self.reads(kept).map(sender).collect::<HashSet<_>>().len() > 1
+    }
+
+    fn overwrite_phrases(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        self.patch(kept, &renamings(self.reads(kept).flat_map(phrases)), NEEDED_WORDS_MAX)?;
+        let is_compound = |phrase: &Piece| !phrase.1.iter().all(u8::is_ascii_alphanumeric);
+        let compounds = self.reads(kept).flat_map(phrases).filter(is_compound);
+        self.patch(kept, &renamings(compounds.flat_map(words)), NEEDED_WORDS_MAX)
+    }
+
+    fn overwrite_binary(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        if !self.overwrite_places(kept, |_| ())? {
+            self.overwrite_values(kept)?;
+            self.overwrite_places(kept, <[_]>::reverse)?;
+        }
+        Ok(())
     }
 
     /// Overwrites every word of text that the fault does not need, however short.
     pub(super) fn overwrite_words(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         let texts = self.reads(kept).filter(|read| is_text(read.1));
-        self.patch(kept, &renamings(texts.flat_map(words)))
+        self.patch(kept, &renamings(texts.flat_map(words)), usize::MAX)
     }
 
     /// A lone line or datagram can only be the attack itself.
@@ -162,7 +197,7 @@ impl Search<'_> {
         }));
         order(&mut patches);
         self.replays_left = PLACE_REPLAYS_MAX.min(PLACE_EVENTS_MAX / kept.len().max(1));
-        let outcome = self.patch(kept, &patches);
+        let outcome = self.patch(kept, &patches, usize::MAX);
         match std::mem::replace(&mut self.replays_left, usize::MAX) {
             0 => Ok(outcome.is_ok()),
             _ => outcome.map(|()| true),
@@ -176,16 +211,28 @@ impl Search<'_> {
         });
         let patch =
             |(byte, places): (&[u8], _)| Patch { places, bytes: vec![made_up_byte(byte[0])] };
-        self.patch(kept, &Vec::from_iter(by_contents(bytes).into_iter().map(patch)))
+        self.patch(kept, &Vec::from_iter(by_contents(bytes).into_iter().map(patch)), usize::MAX)
     }
 
-    /// Applies each of `patches` that keeps the fault.
-    fn patch(&mut self, kept: &[usize], patches: &[Patch]) -> Result<(), GaveUp> {
+    /// Applies each of `patches` that keeps the fault. Once `needed_max` have failed, each further failure settles one
+    /// read, whose own patches are then not tried. So an attack's words cannot use up the replays for another's read.
+    fn patch(
+        &mut self,
+        kept: &[usize],
+        patches: &[Patch],
+        needed_max: usize,
+    ) -> Result<(), GaveUp> {
+        let (mut needed, mut settled) = (0, HashSet::new());
         let parts = Vec::from_iter((0..patches.len()).map(|nth| vec![nth]));
         let own_secret = |nth: usize| vec![Bytes::copy_from_slice(&nth.to_le_bytes())];
         sweep(&parts, &Vec::from_iter((0..patches.len()).map(own_secret)), |run| {
+            let open_read = |patch: &Patch| {
+                patch.places.iter().map(|it| it.0).rfind(|at| !settled.contains(at))
+            };
+            let run = run.iter().map(|nth| &patches[*nth]);
+            let run = Vec::from_iter(run.filter(|it| open_read(it).is_some()));
             let mut reads = BTreeMap::new();
-            for Patch { places, bytes } in run.iter().map(|nth| &patches[*nth]) {
+            for Patch { places, bytes } in &run {
                 for &(at, offset) in places {
                     let original =
                         || self.draft.input(at).map(|it| it.to_vec()).unwrap_or_default();
@@ -193,7 +240,13 @@ impl Search<'_> {
                     read[offset..offset + bytes.len()].copy_from_slice(bytes);
                 }
             }
-            self.try_with(kept, reads.into_iter().map(|(at, read)| (at, read.into())).collect())
+            let reads = reads.into_iter().map(|(at, read)| (at, read.into())).collect();
+            let is_taken = run.is_empty() || self.try_with(kept, reads)?;
+            if let (false, [patch]) = (is_taken, &run[..]) {
+                needed += 1;
+                settled.extend(open_read(patch).filter(|_| needed > needed_max));
+            }
+            Ok(is_taken)
         })
     }
 
