@@ -50,6 +50,9 @@ pub const STALE_AFTER: Time = Time::from_millis(250);
 /// How long a detector waits for its bug to be confirmed, before it is told to ask again. This is four
 /// times the deadline, so that a fleet which is only slow still answers `Reported`.
 pub const CONFIRMATION_WAIT: Time = Time::from_secs(4);
+
+/// How long a notice of removal counts at most, since a command that was given up may have a very long lifetime.
+pub const REMOVAL_NOTICE_MAX: Time = Time::from_secs(3600);
 /// With this many detectors waiting for a reply, further ones are told that the host is busy.
 pub const WAITING_DETECTORS_MAX: usize = 1024;
 /// A host keeps this many different inputs for one signature. A further one is not answered as kept.

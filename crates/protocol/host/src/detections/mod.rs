@@ -28,7 +28,7 @@ use crate::interface::{
 };
 use crate::limits::{
     CONFIRMATION_WAIT, FOLLOW_RETRY_AFTER, FOLLOW_RETRY_DOUBLINGS, INPUTS_PER_SIGNATURE_MAX,
-    SPARE_ROOM, WAITING_DETECTORS_MAX,
+    REMOVAL_NOTICE_MAX, SPARE_ROOM, WAITING_DETECTORS_MAX,
 };
 use crate::outbox::{AfterSync, Outbox};
 use crate::storage::Modules;
@@ -51,6 +51,8 @@ pub(crate) struct Detections {
     current_until: Time,
     /// Whether anything else that the captures depend on has changed since that step.
     has_news: bool,
+    /// Until this time, a command of which an operator has given notice may remove the host.
+    may_leave_until: Time,
 }
 
 struct WaitingDetector {
@@ -176,6 +178,16 @@ impl Detections {
         if !request_ids.is_empty() {
             out.sync(AfterSync::Kept(request_ids));
         }
+    }
+
+    pub fn on_notice_of_removal(&mut self, now: Time, within: Time) {
+        self.may_leave_until = self.may_leave_until.max(now + within.min(REMOVAL_NOTICE_MAX));
+    }
+
+    /// Whether the host may answer [`Reply::Kept`]. Nobody listens to a host once it is removed, so one that may soon
+    /// be leaves the input with its detector. It still saves and submits its own copy.
+    pub fn can_keep(&self, cx: Context) -> bool {
+        !is_removed(cx) && !cx.chain.fleet().is_leaving(cx.me) && cx.now >= self.may_leave_until
     }
 
     pub fn next_tick(&self) -> Option<Time> {

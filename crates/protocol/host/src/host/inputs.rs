@@ -6,7 +6,6 @@ use cordon_intake as intake;
 use cordon_ledger::{Entry, HostId, Signature};
 
 use super::Host;
-use crate::health::is_removed;
 use crate::interface::{
     Action, Copies, Finding, Input, Job, Message, Presence, Query, Reply, Role, Stage, freshness,
     restoration, transfer,
@@ -114,9 +113,7 @@ impl Host {
                 self.membership.on_copies_synced(cx, synced, &mut out.committee)
             }
             AfterSync::Kept(request_ids) => {
-                // No host listens to one that has been removed meanwhile, and a member that is leaving soon will be.
-                let is_going = is_removed(cx) || cx.chain.fleet().is_leaving(cx.me);
-                let reply = if is_going { Reply::Busy } else { Reply::Kept };
+                let reply = if self.detections.can_keep(cx) { Reply::Kept } else { Reply::Busy };
                 out.actions.extend(request_ids.into_iter().map(|it| Action::Reply(it, reply)))
             }
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
@@ -160,9 +157,14 @@ impl Host {
 
             Message::RecoveryQuery { .. }
             | Message::WantState { .. }
+            | Message::Leaving { .. }
             | Message::WantSealedPresence { .. }
                 if !self.server.admits_presence_query(cx, from) => {}
             Message::RecoveryQuery { nonce } => self.answer_recovery_query(from, nonce),
+            Message::Leaving { nonce, within } if operator => {
+                self.detections.on_notice_of_removal(cx.now, within);
+                self.answer_recovery_query(from, nonce)
+            }
             Message::WantSealedPresence { nonce, .. } if operator => {
                 self.answer_with_seal(from, nonce)
             }
@@ -238,7 +240,7 @@ impl Host {
 
             // The sender has no right to send these.
             Message::Freshness(_) => {}
-            Message::WantSealedPresence { .. } => {}
+            Message::WantSealedPresence { .. } | Message::Leaving { .. } => {}
             Message::WantTimeline(_) | Message::WantActivity | Message::WantTimes(_) => {}
             Message::FindOriginal(_) | Message::WantOriginal(_) | Message::WantTallies(_) => {}
             Message::WantCensus(_) | Message::WantState { .. } | Message::WantStops { .. } => {}

@@ -117,6 +117,11 @@ pub enum Message {
     Tallies(TallyCursor, TallyPage),
     /// Answers `WantState` in place of `State`. Operators of any version then ask for its two parts by themselves.
     DiskFailing(u64),
+    /// An operator's `RecoveryQuery`, with notice that a command may remove the receiver `within` this time.
+    Leaving {
+        nonce: u64,
+        within: Time,
+    },
 }
 
 /// The lowest ticket among the hosts that run a detector for a service. It does not say whose it is.

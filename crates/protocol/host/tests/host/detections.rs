@@ -81,6 +81,20 @@ fn a_member_that_is_leaving_does_not_promise_to_keep_a_detection() {
     }
 }
 
+#[test]
+fn only_an_operators_notice_of_removal_stops_a_host_from_keeping_and_only_for_its_time() {
+    let ([me, other], within) = (ordinary(), Time::from_secs(60));
+    for (from, expected) in [(other, Reply::Kept), (HostId(u32::MAX), Reply::Busy)] {
+        let (mut host, mut now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);
+        let message = cordon_host::Message::Leaving { nonce: 1, within };
+        step(&mut host, now, Input::Message { from, message });
+        assert_eq!(reply(&detect(&mut host, &mut now, 1)), Some(expected));
+        assert!(host.is_submitting());
+        now = within;
+        assert_eq!(reply(&detect(&mut host, &mut now, 2)), Some(Reply::Kept));
+    }
+}
+
 /// Block 2 was damaged, and its new copy comes after the detection, as do those of the later blocks.
 #[test]
 fn a_detection_outlasts_every_restart_after_damage_to_a_block_before_its_revocation() {

@@ -163,12 +163,20 @@ impl Session {
         hosts: &[HostId],
         passes: u32,
     ) -> BTreeMap<HostId, Presence> {
+        self.query_presence_with(hosts, passes, |nonce| Message::RecoveryQuery { nonce })
+    }
+
+    /// The same, with any `question` that takes a nonce and has that answer.
+    pub(crate) fn query_presence_with(
+        &mut self,
+        hosts: &[HostId],
+        passes: u32,
+        question: impl FnOnce(u64) -> Message,
+    ) -> BTreeMap<HostId, Presence> {
         let asked = rand::random();
-        self.survey(hosts, &Message::RecoveryQuery { nonce: asked }, passes, |_, message| {
-            match message {
-                Message::Present { nonce, presence, .. } if nonce == asked => Some(presence),
-                _ => None,
-            }
+        self.survey(hosts, &question(asked), passes, |_, message| match message {
+            Message::Present { nonce, presence, .. } if nonce == asked => Some(presence),
+            _ => None,
         })
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use cordon_host::Presence;
+use cordon_host::{Message, Presence};
 use cordon_ledger::{Chain, Command, HostId};
 
 use crate::client::session::Session;
@@ -113,6 +113,14 @@ fn await_detections(session: &mut Session, host: HostId) -> Result<()> {
                 "warning: {name} does not answer; keep its disk if it may have detections that are not confirmed"
             );
         }
+        if keeps == Some(false) {
+            keeps = give_notice(session, host).map(|it| it.keeps_detection);
+            if keeps.is_none() {
+                eprintln!(
+                    "warning: {name} has an older agent, or has stopped answering; keep its disk if it may still be getting detections"
+                );
+            }
+        }
         if keeps != Some(true) {
             break;
         }
@@ -127,6 +135,16 @@ fn await_detections(session: &mut Session, host: HostId) -> Result<()> {
         session.poll_log();
     }
     Ok(())
+}
+
+/// Has `host` promise to keep no further detection for as long as the command could take effect. Without that, its
+/// answer could be out of date by then.
+fn give_notice(session: &mut Session, host: HostId) -> Option<Presence> {
+    let chosen = session.config().command_lifetime.unwrap_or_default();
+    // The command has yet to be sealed, and it expires by the members' clocks.
+    let within = 2 * chosen.clamp(limits::COMMAND_TIMEOUT, limits::COMMAND_LIFETIME_MAX);
+    let notice = |nonce| Message::Leaving { nonce, within };
+    session.query_presence_with(&[host], limits::THOROUGH_PASSES, notice).remove(&host)
 }
 
 /// Waits until `host` has left. A member stays until its seat is filled, so that removing hosts never
