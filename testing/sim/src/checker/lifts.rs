@@ -19,7 +19,7 @@ impl Checker {
             let logged = chain.signature_state(signature);
             if logged == SignatureState::Revoked
                 && standing.has_log()
-                && !lifts.may_come_back(signature)
+                && !lifts.may_come_back(chain.services(), signature)
             {
                 obeyed
                     .extend(self.decisions.revoked_in(signature, height).map(|at| (signature, at)));

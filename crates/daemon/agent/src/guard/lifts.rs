@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use cordon_host::Lifts;
+use cordon_host::{Lifts, Standing};
 use tokio::time::timeout_at;
 
 use crate::guard::Guard;
@@ -15,6 +15,13 @@ use crate::locks::{read_lock, write_lock};
 impl Guard {
     pub(super) fn lifts(&self) -> Arc<Lifts> {
         read_lock(&self.table).lifts.clone()
+    }
+
+    /// The host's `standing`, as it applies to one service.
+    pub fn standing_for(&self, service: &str, standing: Standing) -> Standing {
+        let table = read_lock(&self.table);
+        let is_suspended = table.lifts.suspends_service(&table.services, service);
+        Standing { may_block: standing.may_block && !is_suspended, ..standing }
     }
 
     /// Returns whether they have changed.

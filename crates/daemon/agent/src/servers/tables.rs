@@ -30,7 +30,7 @@ use crate::shared::builds::Builds;
 /// The table for a server of this `program`, by what this host knows now. A file's table is for no program.
 pub(super) fn current(agent: &Agent, service: &str, program: Option<Identity>) -> Table {
     // Readiness is read first, so that a table that is not provisional has all that the host caught up on.
-    let standing = agent.standing();
+    let standing = agent.guard.standing_for(service, agent.standing());
     let mut table = agent.guard.arming_table(service);
     let Builds { loaded, own, lacks_some } = agent.builds(service, program);
     let lacks_module = lacks_some && own.is_none();
@@ -154,6 +154,7 @@ fn publish(agent: &Agent, may_wait: bool) -> bool {
             election.is_chosen(post) && rivals.map(|other| other.lot).min() == Some(server.lot);
         let mut table = table.clone();
         // Only a module is missing, which a starting server waits for. A running one must obey the log's lifts.
+        let standing = agent.guard.standing_for(&server.group.service, standing);
         let has_whole_log = standing.has_log() && standing.may_block;
         if table.provisional && has_whole_log && table.tolerated.is_some() && server.armed.is_some()
         {

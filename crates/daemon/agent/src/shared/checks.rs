@@ -90,6 +90,7 @@ impl Agent {
         use Verdict::{Allow, Block, CatchingUp, Observed, Unchecked};
         // No log could change the answer of a host with a local override.
         let is_switched_off = self.guard.is_switched_off(service);
+        let standing = self.guard.standing_for(service, standing);
         let verdict = match (verdict, standing.not_ready) {
             (Block(_) | Unchecked { block: true, .. }, _) if !standing.may_block => CatchingUp,
             (Block(_) | Unchecked { block: true, .. }, _) => verdict,

@@ -15,7 +15,10 @@ impl Host {
     /// What `action` lifts, if it gives the shell a longer log.
     pub(super) fn lifts_in(&self, action: &Action) -> Vec<Lift> {
         match action {
-            Action::Install(it) if let Some(command) = it.block.batch.command() => {
+            Action::Install(it)
+                if let Some(command) = it.block.batch.command()
+                    && Lift::applies_to(&self.chain, self.me, command) =>
+            {
                 Lift::all_of(&self.chain, it.height, command)
             }
             Action::KeepCheckpoint(keep) if keep.skipped => {

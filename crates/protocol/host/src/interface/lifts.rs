@@ -8,12 +8,22 @@
 
 use std::collections::BTreeMap;
 
-use cordon_ledger::{Chain, Command, Height, Signature, Time};
+use cordon_ledger::{BugId, BuildId, Chain, Command, Height, HostId, Services, Signature, Time};
+
+const EVERY_BUG: BugId = [0xff; 16];
+
+/// Stands for every signature of `service`. It names the service's first build, which is the same in any log that has one.
+fn whole_service(services: &Services, service: &str) -> Option<Signature> {
+    let mut builds = (0..).map(BuildId).map_while(|id| Some((id, services.build(id)?)));
+    builds
+        .find(|it| it.1.module.name == service)
+        .map(|it| Signature { build: it.0, bug: EVERY_BUG })
+}
 
 /// The block at `height` has made the host allow what it used to block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lift {
-    /// The signature that was revoked. `None` stands for any number of signatures.
+    /// The signature that was revoked, or one that stands for a whole service. `None` stands for any number of signatures.
     pub signature: Option<Signature>,
     pub height: Height,
 }
@@ -36,8 +46,21 @@ impl Lift {
                 .into_iter()
                 .map(|it| lift(services.signature_at(it)))
                 .collect(),
-            Command::Observe { only: true, .. } | Command::ObserveNew { .. } => vec![lift(None)],
+            Command::Observe { ref service, only: true }
+            | Command::ObserveNew { ref service, .. } => {
+                vec![lift(whole_service(services, service))]
+            }
             _ => Vec::new(),
+        }
+    }
+
+    /// Whether the lifts of `command` apply to `host`.
+    pub(crate) fn applies_to(chain: &Chain, host: HostId, command: &Command) -> bool {
+        match command {
+            Command::ObserveEntry { observers, .. } | Command::ObserveNew { observers, .. } => {
+                chain.fleet().datacenter_of(host).is_none_or(|it| observers.include(host, it))
+            }
+            _ => true,
         }
     }
 
@@ -99,9 +122,23 @@ impl Lifts {
         self.ahead.contains_key(&Some(signature))
     }
 
+    /// Whether the log lacks a block that may have lifted any signature of `service`. If the log lacks the service
+    /// too, that goes for a note on any service that it lacks.
+    pub fn suspends_service(&self, services: &Services, service: &str) -> bool {
+        let mut whole = self.ahead.keys().flatten().filter(|it| it.bug == EVERY_BUG);
+        whole.any(|it| match services.build(it.build) {
+            Some(build) => build.module.name == service,
+            None => whole_service(services, service).is_none(),
+        })
+    }
+
     /// Whether a power cut could bring back `signature`, if the log has lifted it.
-    pub fn may_come_back(&self, signature: Signature) -> bool {
-        [None, Some(signature)].iter().any(|it| self.unsynced.contains_key(it))
+    pub fn may_come_back(&self, services: &Services, signature: Signature) -> bool {
+        let service = |it: Signature| services.build(it.build).map(|it| &it.module.name);
+        let includes = |it: Signature| {
+            it == signature || (it.bug == EVERY_BUG && service(it) == service(signature))
+        };
+        self.unsynced.keys().any(|it| it.is_none_or(includes))
     }
 
     /// When each lift that is not synced was noted.

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use cordon_committee::{UnsealedVote, WalRecord};
 use cordon_ledger::{
-    Anchor, Certificate, CertificateKind, Chain, Command, Entry, Excerpt, Height, LogLoader,
-    Signature, Snapshot, Time,
+    Anchor, Certificate, CertificateKind, Chain, Command, Entry, Excerpt, Height, HostId,
+    LogLoader, Signature, Snapshot, Time,
 };
 
 use super::unordered::Unordered;
@@ -57,8 +57,8 @@ pub struct Recovery {
     pub(crate) has_forgotten: bool,
     pub(crate) term_age: TermAge,
     pub(crate) noted_lifts: Vec<Lift>,
-    /// The lifts in the blocks that have been read.
-    logged_lifts: Vec<Lift>,
+    /// The lifts in the blocks that have been read, each with its command.
+    logged_lifts: Vec<(Lift, Command)>,
 }
 
 impl Recovery {
@@ -105,9 +105,11 @@ impl Recovery {
     }
 
     /// A power cut can keep a lift's block and lose its note, which a later loss of the data would need.
-    pub(crate) fn unnoted_lifts(&self) -> Vec<Lift> {
+    pub(crate) fn unnoted_lifts(&self, me: HostId) -> Vec<Lift> {
         let is_unnoted = |&lift: &Lift| !self.noted_lifts.iter().any(|note| note.covers(lift));
-        self.logged_lifts.iter().copied().filter(is_unnoted).collect()
+        let own =
+            self.logged_lifts.iter().filter(|it| Lift::applies_to(self.log.unproved(), me, &it.1));
+        own.map(|it| it.0).filter(is_unnoted).collect()
     }
 
     /// Takes the copy of an unordered signature's record, from beside the host's keys.
@@ -220,9 +222,10 @@ impl Recovery {
             self.lost = true;
             return;
         }
-        let lifts =
-            command.iter().flat_map(|it| Lift::all_of(self.log.unproved(), logged.height, it));
-        self.logged_lifts.extend(lifts);
+        if let Some(command) = command {
+            let lifts = Lift::all_of(self.log.unproved(), logged.height, &command);
+            self.logged_lifts.extend(lifts.into_iter().map(|it| (it, command.clone())));
+        }
         self.unkept = unkept.or(self.unkept.take());
         self.wal_records.retain(|&height, _| height > logged.height);
         self.unordered.on_installed(self.log.unproved());
