@@ -33,6 +33,7 @@ struct cordon_limits cordon_limits_hand_over(void) { return (struct cordon_limit
 void cordon_limits_take_back(struct cordon_limits wide) { (void)wide; }
 void cordon_contain_enable(bool enabled) { recording = enabled; }
 bool cordon_contain_wind_down(void) { return true; }
+void cordon_undo_bare_fork(void) {}
 
 size_t cordon_record_copy(void *buffer, size_t capacity) { return snprintf(buffer, capacity, "recent input"); }
 
