@@ -12,4 +12,4 @@ Ids: tools-133. Fixed.
 
 Giving every lost command again was rejected, and not built. An export need not be the last word, so it could let in a key that was removed later. A higher threshold, or the removal of the importing operator, could lock everyone out for good. Nothing can protect the time between the restart and the import, since no host has the lost entries.
 
-**Test.** [`lost_end_lets_keys_back.py`](../../testing/known-bugs/cases/upgrades/lost_end_lets_keys_back.py), and `lost_end_names_the_rest.py` beside it.
+**Test.** [`lost_end_lets_keys_back.py`](../../testing/known-bugs/cases/upgrades/lost_end_lets_keys_back.py), with `lost_end_names_the_rest.py` and `lost_retirement.py` beside it.

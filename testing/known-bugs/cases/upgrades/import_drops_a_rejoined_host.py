@@ -2,7 +2,7 @@
 
 Trigger: in the lost end, the excepted host left, joined again, and was excepted again.
 Control: before the loss, that host blocked a new signature.
-Expected failure: once the host has joined as the import asks, the import succeeds, and no host blocks a new signature.
+Before the fix: once the host has joined as the import asks, the import succeeds, and no host blocks a new signature.
 """
 
 import shutil
@@ -11,11 +11,11 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign
 
 
-@open_bug("tools-155")
+@fixed_bug("tools-155")
 def case():
     fleet = FoundedFleet()
     name = fleet.split()[1][-1].name

@@ -2,7 +2,7 @@
 
 Trigger: the lost end gave a host new keys. After the loss, an operator makes that host ineligible.
 Control: another host, with no such command, gets its new keys back.
-Expected failure: the import succeeds, and neither restores the first host's keys nor names it.
+Before the fix: the import succeeds, and neither restores the first host's keys nor names it.
 """
 
 import re
@@ -11,10 +11,10 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK, cordon
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("tools-153")
+@fixed_bug("tools-153")
 def case():
     fleet = FoundedFleet()
     host, other = fleet.split()[1][:2]

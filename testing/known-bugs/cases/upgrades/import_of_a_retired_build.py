@@ -2,7 +2,7 @@
 
 Trigger: the lost end upgraded to a build that fixes a signed bug, and retired the old build.
 Control: an export from before that retirement is imported.
-Expected failure: the import asks for `cordon retire`, and afterwards says that the exploit trips nothing.
+Before the fix: the import asks for `cordon retire`, and afterwards says that the exploit trips nothing.
 """
 
 import shutil
@@ -10,11 +10,11 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, overrun, sign
 
 
-@open_bug("tools-154")
+@fixed_bug("tools-154")
 def case():
     fleet, fixed = FoundedFleet(hosts=7, service=app(0)), app(1, size=64)
     sign(fleet, overrun("A"))

@@ -2,7 +2,7 @@
 
 Trigger: commands need two operators. The lost end added Carol, removed Bob and revoked a signature.
 Control: before the loss, Alice and Carol could give commands.
-Expected failure: the import's first draft removes Bob, with no word of Carol. Commands then need the recovery key.
+Before the fix: the import's first draft removes Bob, with no word of Carol. Commands then need the recovery key.
 """
 
 import re
@@ -13,11 +13,11 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK, cordon
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-152")
+@fixed_bug("tools-152")
 def case():
     fleet = FoundedFleet(hosts=7)
     entry = sign(fleet, bug(1))
@@ -39,3 +39,8 @@ def case():
     listed = fleet.query("operator", "list")
     at_hand = [it for it in listed["operators"] if it["name"] != "recovery"]
     expect(len(at_hand) >= listed["needed"], "commands can still be given without the recovery key")
+
+    with_approvals(fleet, "operator", "add", "carol", "--card", card)
+    assert "bob" in fleet.attempt("import", WORK / "export").stderr
+    fleet.command("approve", fleet.draft("operator", "remove", "bob"), by="carol")
+    assert "lost end" not in fleet.attempt("import", WORK / "export").stderr

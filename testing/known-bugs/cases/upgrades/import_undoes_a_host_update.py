@@ -2,7 +2,7 @@
 
 Trigger: the lost end made a host ineligible and then eligible. After the loss, an operator makes it ineligible.
 Control: the same later command holds for a host that the lost end left alone.
-Expected failure: the import makes the first host eligible again.
+Before the fix: the import makes the first host eligible again.
 """
 
 import shutil
@@ -10,10 +10,10 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("tools-151")
+@fixed_bug("tools-151")
 def case():
     fleet = FoundedFleet()
     host, other = (it.name for it in fleet.split()[1][:2])

@@ -2,7 +2,7 @@
 
 Trigger: the last block that was kept and the first that was lost each have a signature.
 Control: the export verifies, and a new fleet imports it.
-Expected failure: the import says `the signers are not 2f+1 distinct members`, and the lost signature's exploit passes.
+Before the fix: the import says `the signers are not 2f+1 distinct members`, and the lost signature's exploit passes.
 """
 
 import shutil
@@ -11,11 +11,11 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK, cordon
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign
 
 
-@open_bug("tools-150")
+@fixed_bug("tools-150")
 def case():
     fleet = FoundedFleet(hosts=7)
     sign(fleet, bug(1))

@@ -106,9 +106,11 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
         );
         services.push((name, then));
     }
-    let missed = lost_end::give_again(session, &export)?;
-    let doubtful = missed.len() + not_restored.len();
-    let mut imported = Imported { doubtful, missed, not_restored, ..Imported::default() };
+    let lost_end::Missed { entries: missed, observers: partly_observed } =
+        lost_end::give_again(session, &export)?;
+    let doubtful = missed.len() + partly_observed.len() + not_restored.len();
+    let mut imported =
+        Imported { doubtful, partly_observed, missed, not_restored, ..Imported::default() };
     for (name, then) in services {
         let observing = Observing::new(
             session.history(),
@@ -123,7 +125,8 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
                 .push(NativeBuild::enrolled(session, build)?.import(session, &export, &observing)?);
         }
         observing.end(session)?;
-        imported.add(reports);
+        imported
+            .add(reports, |it| lost_end::is_signed_here(&export, it, session.chain().services()));
         if observing.is_partial {
             imported.doubtful += 1;
             imported.partly_observed.push(name.into());
@@ -133,12 +136,13 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
 }
 
 impl Imported {
-    /// Adds the reports for all the builds of one service.
-    fn add(&mut self, mut reports: Vec<Report>) {
+    /// Adds the reports for all the builds of one service. An entry that `is_here` already needs no exploit.
+    fn add(&mut self, mut reports: Vec<Report>, is_here: impl Fn(LogIndex) -> bool) {
         reports.retain(|it| it.imported.is_some());
         let mut all = Vec::from_iter(reports.iter_mut().filter_map(|it| it.imported.as_mut()));
         let fixed = all.iter().map(|it| BTreeSet::from_iter(it.fixed.iter().copied()));
-        let lost = fixed.reduce(|a, b| &a & &b).unwrap_or_default();
+        let mut lost = fixed.reduce(|a, b| &a & &b).unwrap_or_default();
+        lost.retain(|&it| !is_here(it));
         for fates in &mut all {
             let why = "its exploit trips nothing on this fleet's builds";
             fates.fixed.retain(|it| !lost.contains(it));

@@ -110,10 +110,19 @@ pub(super) fn shared_blocks(log: &History, theirs: &History) -> Option<usize> {
     (is_own && shared < theirs.blocks.len()).then_some(shared)
 }
 
-/// Returns the export's entries that could not be given again. It does nothing for another fleet's export.
+/// What could not be given again.
+#[derive(Default)]
+pub(crate) struct Missed {
+    /// The export's entries whose build or evidence is missing.
+    pub entries: Vec<LogIndex>,
+    /// The services whose `observe --new` named hosts or datacenters that this fleet lacks.
+    pub observers: Vec<String>,
+}
+
+/// This does nothing for another fleet's export.
 /// If this is interrupted, running it again carries on where it stopped.
-pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<Vec<LogIndex>> {
-    let mut missed = Vec::new();
+pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<Missed> {
+    let mut missed = Missed::default();
     let (log, theirs) = (session.history(), &export.history);
     let Some(shared) = shared_blocks(log, theirs) else { return Ok(missed) };
     let (last_shared, ours, theirs) = (theirs.blocks[shared].previous.0, words(log), words(theirs));
@@ -194,6 +203,12 @@ fn bug_here(export: &OpenExport, named: Signature, now: &Services) -> Option<Sig
     Some(Signature { build, bug: export.history.chain.services().first_name(named) })
 }
 
+/// Whether this log has a signature for the bug of the export's `entry`.
+pub(crate) fn is_signed_here(export: &OpenExport, entry: LogIndex, now: &Services) -> bool {
+    let bug = export.history.signature_at(entry).and_then(|it| bug_here(export, it, now));
+    bug.is_some_and(|it| now.standing(it).is_some())
+}
+
 /// Whether the export has no signature for the bug of its `entry`, while one from before the loss is in force here.
 fn is_lifted(export: &OpenExport, entry: LogIndex, now: &Services, last_shared: LogIndex) -> bool {
     let (theirs, then) = (&export.history, export.history.chain.services());
@@ -209,17 +224,23 @@ fn give(
     export: &OpenExport,
     topic: &Topic,
     lost: Command,
-    missed: &mut Vec<LogIndex>,
+    missed: &mut Missed,
 ) -> Result<()> {
     let (theirs, now) = (&export.history, session.chain().shared_services());
     let then = theirs.chain.services();
     let here =
-        |session: &Session, it| translate(&it, theirs.chain.fleet(), session.chain().fleet()).0;
+        |session: &Session, it| translate(&it, theirs.chain.fleet(), session.chain().fleet());
     let Some((wish, entry)) = Standing::of(&lost) else {
         let command = match lost {
             Command::Observe { ref service, .. } if now.get(service).is_some() => lost,
             Command::ObserveNew { service, observers } if now.get(&service).is_some() => {
-                Command::ObserveNew { service, observers: here(session, observers) }
+                let (observers, is_partial) = here(session, observers);
+                // The next run would take a part of the word for a later decision, and never give the rest.
+                if is_partial {
+                    missed.observers.push(service);
+                    return Ok(());
+                }
+                Command::ObserveNew { service, observers }
             }
             _ => return Ok(()),
         };
@@ -233,7 +254,7 @@ fn give(
         let ruling = session.chain().services().standing(bug);
         ruling.map_or(Ok(()), |it| wish.give_one(session, it.entry).map(drop))
     };
-    let observers = here(session, observers_in(then, named));
+    let observers = here(session, observers_in(then, named)).0;
     if let Topic::Observation(..) = topic {
         let has_ended = wish == Standing::Revoked && now.named_observers(bug).is_none();
         return if has_ended { Ok(()) } else { give_one(session, Standing::Observed(observers)) };
@@ -247,7 +268,7 @@ fn give(
     let proved = ruling.signature;
     let module = then.build(proved.build).map(|it| &it.module);
     let Some((build, _)) = now.live().find(|it| Some(&it.1.module) == module) else {
-        missed.push(ruling.entry);
+        missed.entries.push(ruling.entry);
         return Ok(());
     };
     let (program, signature) = (export.program(proved.build)?, Signature { build, ..proved });
@@ -263,7 +284,7 @@ fn give(
             exploits::submit(session, [(signature, input)].into(), &program)
         }
         None => {
-            missed.push(ruling.entry);
+            missed.entries.push(ruling.entry);
             Ok(())
         }
     }
