@@ -10,6 +10,8 @@ An independent attack on the fix of record-12 found it.
 
 **Fix.** The guard's replay has no such limit, so the host first learns which new bugs the whole input trips on that build. It then makes the cuts that keep them, as trimming does. Reads count if the input was reported for a read, and only those that the whole input makes. The blind parts remain for a build that shows nothing for the whole, and now pass over decided bugs. It costs up to 257 more replays for each such input and build.
 
-**What is left.** Members take no evidence over the build's limit. So an exploit that needs more bytes than that gets no signature there, and the host drops it with a warning. A recorded transcript that is too long is only cut blindly, and of several bugs that do not fit together only one is kept. Those two have no test. Closing this needs members to replay longer evidence than the build allows.
+If a cut keeps only some of those bugs, the host follows the input to that build again, for the rest. Each round needs a new bug, so the rounds end.
 
-**Tests.** The case `detections/cut_keeps_the_reported_bugs.py`, and the expected failure `detections/exploit_that_cannot_fit.py`.
+**What is left.** Members take no evidence over the build's limit. So an exploit that needs more bytes than that gets no signature there, and the host drops it with a warning. Closing this needs members to replay longer evidence than the build allows. That was rejected by reading, and not tried: a released agent counts such evidence as tripping no bug, and blames its sender. It therefore needs a new wire version.
+
+**Tests.** The cases `detections/cut_keeps_the_reported_bugs.py` and `bugs_that_do_not_fit_together.py`, and the expected failure `detections/exploit_that_cannot_fit.py`.

@@ -59,9 +59,13 @@ impl Agent {
         let loaded = first.and_then(|it| self.programs.get(it)).filter(|it| !it.is_retired());
         let own = submitted.iter().copied().filter_map(BugName::from_id);
         let mut known = Vec::from_iter(self.guard.decided_names(build).into_iter().chain(own));
+        let mut has_more = false;
         match loaded.filter(|_| is_enrolled && program.check_size(&origin.input).is_ok()) {
             Some(first) => self.compare_builds((origin, &first), (&mut detection, &program))?,
-            None => self.detect_afresh((origin, first), (&mut detection, &program), &known)?,
+            None => {
+                has_more =
+                    self.detect_afresh((origin, first), (&mut detection, &program), &known)?
+            }
         }
         detection.bugs.retain(|&bug| {
             let new = new_name(bug, &known);
@@ -79,7 +83,7 @@ impl Agent {
             return Some(nothing.into());
         }
         let (trimmed, takes) = trim(&program, &detection.input).unzip();
-        Some(Finding { detection, trimmed, took: takes.unwrap_or(took) })
+        Some(Finding { detection, trimmed, took: takes.unwrap_or(took), has_more })
     }
 
     /// Gives `found` the counterpart on `program` of each bug that `origin` has on the `first`, unless that is revoked.
@@ -137,12 +141,13 @@ impl Agent {
     }
 
     /// Gives `found` what the input trips on `program`, where it cannot be compared with its replay on the `first` module.
+    /// Returns whether further bugs were left out because they did not fit.
     fn detect_afresh(
         &self,
         (origin, first): (&Detection, Option<Digest>),
         (found, program): (&mut Detection, &Program),
         known: &[BugName],
-    ) -> Option<()> {
+    ) -> Option<bool> {
         // A real server may have replaced a harness.
         let is_converted =
             program.takes_transcripts() && !origin.input.starts_with(TRANSCRIPT_FORMAT);
@@ -152,25 +157,28 @@ impl Agent {
         if program.check_size(&found.input).is_err() {
             let is_new = |&bug: &BugId| new_name(bug, known).is_some();
             match cut_to_fit(program, &found.input, origin.has_reads, is_new).ok()? {
-                Some(cut) => (found.input, found.bugs) = cut,
+                Some(cut) => {
+                    (found.input, found.bugs) = (cut.evidence, cut.bugs);
+                    return Some(cut.is_partial);
+                }
                 None => tracing::warn!(
                     service = program.name(),
                     build = found.build.0,
                     "an exploit is over this build's max_request_bytes, and no part that fits trips a new bug there"
                 ),
             }
-            return Some(());
+            return Some(false);
         }
         if is_converted || origin.has_reads {
             let outcome = program.run(&found.input).ok()?;
             found.bugs = if origin.has_reads { outcome.bugs } else { outcome.reportable };
-            return Some(());
+            return Some(false);
         }
         for &bug in &origin.bugs {
             let module = Digest(program.digest());
             found.bugs.extend(self.programs.overtaken_bugs((first, bug), module, &found.input)?);
         }
-        Some(())
+        Some(false)
     }
 }
 

@@ -8,14 +8,22 @@ use cordon_sandbox::{Error, Program};
 use crate::guard::trim::shrink_to;
 use crate::limits::{FITTING_CUTS_MAX, FITTING_PARTS_MAX};
 
-/// Returns evidence that fits `program`, and the new bugs to submit for it. Faulting reads count only if the input
+pub(super) struct Cut {
+    pub evidence: Bytes,
+    /// The new bugs to submit for it.
+    pub bugs: Vec<BugId>,
+    /// Whether it has some of the whole input's new bugs, but not all.
+    pub is_partial: bool,
+}
+
+/// Returns evidence that fits `program`. Faulting reads count only if the input
 /// was reported for some, which `has_reads` says, and only if the whole input makes them too.
 pub(super) fn cut_to_fit(
     program: &Program,
     input: &Bytes,
     has_reads: bool,
     is_new: impl Fn(&BugId) -> bool,
-) -> Result<Option<(Bytes, Vec<BugId>)>, Error> {
+) -> Result<Option<Cut>, Error> {
     let (request, size) = (input.slice_ref(split(input).0), program.max_request_bytes());
     let header = &input[..input.len() - request.len()];
     // The guard's replay is not bound by the limit, so it can tell what the whole input does on this build.
@@ -40,7 +48,8 @@ pub(super) fn cut_to_fit(
         let mut bugs = outcome.bugs;
         bugs.retain(|it| wanted.contains(it) || (outcome.reportable.contains(it) && is_new(it)));
         if !bugs.is_empty() {
-            return Ok(Some((evidence, bugs)));
+            let kept = wanted.iter().filter(|it| bugs.contains(it)).count();
+            return Ok(Some(Cut { evidence, bugs, is_partial: (1..wanted.len()).contains(&kept) }));
         }
     }
     Ok(None)

@@ -47,7 +47,7 @@ impl Capture {
     }
 
     /// Takes on the signatures that the input has on one build.
-    pub fn add(&mut self, Finding { detection, trimmed, took }: Finding) {
+    pub fn add(&mut self, Finding { detection, trimmed, took, .. }: Finding) {
         let input = trimmed.unwrap_or_else(|| detection.input.clone());
         self.open.extend(detection.signatures().map(|it| (it, (input.clone(), took))));
     }

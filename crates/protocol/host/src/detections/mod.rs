@@ -309,6 +309,9 @@ impl Detections {
         if !found.detection.bugs.is_empty() || capture.origin.signatures().any(is_overtaken) {
             save(cx, &found, out);
         }
+        if found.has_more && !found.detection.bugs.is_empty() {
+            capture.tried.remove(&build);
+        }
         capture.add(found);
     }
 

@@ -21,7 +21,7 @@ impl Host {
             Input::Message { from, message } => self.on_message(from, message),
             Input::Detected { request_id, detection, trimmed, took } => {
                 self.storage.restoration.on_detected(cx, &detection);
-                let found = Finding { detection, trimmed, took };
+                let found = Finding { detection, trimmed, took, has_more: false };
                 self.detections.on_detected(cx, request_id, found, &mut self.intake, out)
             }
             Input::Replayed { job: Job::Intake(job), bugs } => {

@@ -205,11 +205,13 @@ pub struct Finding {
     pub trimmed: Option<Bytes>,
     /// How long the replay of what is submitted took.
     pub took: Time,
+    /// The input has further bugs on this build, which need other evidence. The host then follows it there again.
+    pub has_more: bool,
 }
 
 impl From<Detection> for Finding {
     fn from(detection: Detection) -> Self {
-        Self { detection, trimmed: None, took: Time::ZERO }
+        Self { detection, trimmed: None, took: Time::ZERO, has_more: false }
     }
 }
 
