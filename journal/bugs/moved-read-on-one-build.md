@@ -1,6 +1,6 @@
 # An over-read that has moved is signed on only one build
 
-Ids: record-130. Fixed.
+Ids: record-130. Open.
 
 An independent test of the core found it.
 
@@ -8,6 +8,6 @@ An independent test of the core found it.
 
 **Cause.** `compare_builds`, in `crates/daemon/agent/src/shared/builds.rs`, takes only `Named` and `OtherBug` from the comparison. A read that shares neither its function nor its extent is `OtherRead`, which counts as no bug even if the detection `has_reads`. The input is then settled and dropped. `detect_afresh` does sign that read if the first build has been retired.
 
-**Fix.** If the bug is a read that only a detector's word got signed, the other build gets signatures for the reads that the input makes there, as if it had been detected there. The counterparts of the input's revoked reads are left out. If one of those cannot be found, no read is signed, since any could be it.
+**A failed attempt.** The other build got signatures for every read that the input makes there. That [signed a harmless read](harmless-read-of-another-build.md) of a build without the bug, and was undone. A fix must show that the two reads are one bug.
 
-**Test.** [`moved_read_on_one_build.py`](../../testing/known-bugs/cases/upgrades/moved_read_on_one_build.py).
+**Test.** [`moved_read_on_one_build.py`](../../testing/known-bugs/cases/upgrades/moved_read_on_one_build.py), an expected failure.

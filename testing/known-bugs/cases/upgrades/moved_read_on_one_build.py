@@ -2,14 +2,14 @@
 
 Trigger: the other build's block has 24 bytes. The detection comes during a roll-out, or is kept during the upgrade.
 Control: its block has 16 bytes, as in the first build.
-Before the fix: one build's servers pass the exploit.
+Expected failure: one build's servers pass the exploit.
 """
 
 from rig.fleet import LabFleet
 from rig.network import cut, heal
 from rig.program import WORK, wait_for
 from rig.servers import command_server
-from rig.verdict import eventually, expect, fixed_bug
+from rig.verdict import eventually, expect, open_bug
 from rig.versions import linked_server, sign
 
 SOURCE = """
@@ -47,7 +47,7 @@ def kept_during_the_upgrade(old, new):
     return linked_server(other, new)
 
 
-@fixed_bug("record-130", needs=["nftables"])
+@open_bug("record-130", needs=["nftables"])
 def case():
     old, renamed, resized = build("echo", 16), build("repeat", 16), build("repeat", 24)
     control = during_a_roll_out(old, renamed)

@@ -95,7 +95,6 @@ impl Agent {
     ) -> Option<()> {
         let is_revoked = |it| self.guard.services().ruling(it).is_some_and(|it| it.is_revoked);
         let (revoked, wanted): (Vec<_>, _) = origin.signatures().partition(|&it| is_revoked(it));
-        let mut has_moved_read = false;
         for Signature { bug, .. } in wanted {
             let mut outcome = first.follow(bug, &origin.input, program).ok()?;
             // The part of the input that uses up this build's budget may be one that the bug does not need.
@@ -109,16 +108,6 @@ impl Agent {
                     found.bugs.push(bug);
                     found.input = input;
                 }
-                // The detector's word made this read a bug, so it holds for the reads that the input makes in its place.
-                (Elsewhere::OtherRead, input)
-                    if origin.has_reads
-                        && !first.run(&origin.input).ok()?.reportable.contains(&bug) =>
-                {
-                    has_moved_read = true;
-                    if found.bugs.is_empty() {
-                        found.input = input;
-                    }
-                }
                 (Elsewhere::Unfinished, _) => tracing::warn!(
                     service = program.name(),
                     build = found.build.0,
@@ -127,8 +116,7 @@ impl Agent {
                 _ => {}
             }
         }
-        let outcome = program.run(&found.input).ok()?;
-        let mut others = if has_moved_read { outcome.bugs } else { outcome.reportable };
+        let mut others = program.run(&found.input).ok()?.reportable;
         for Signature { bug, .. } in revoked {
             match first.follow(bug, &origin.input, program).ok()?.0 {
                 Elsewhere::Named(moved) => others.retain(|&it| !BugName::id_covers(moved, it)),
