@@ -31,7 +31,7 @@ def case():
 
     # Of all that the operator sends from here on, only the sealed command is this long.
     rule = f"udp sport != {ports} udp dport {ports} udp length > 150 counter drop"
-    nft("table inet held { chain input { type filter hook input priority 0; %s; }; }" % rule)
+    nft(f"table inet held {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}")
     nft("delete table inet cut")
     wait_for(lambda: other.blocks(bug(1)))
     wait_for(lambda: "packets 0 " not in nft("list table inet held"))
