@@ -1,6 +1,6 @@
 //! The contents of the two small files beside a host's keys on which its safety rests: its last vote and its anchors.
 //!
-//! Each has a check, in a place where versions up to 0.2.0 ignore it. A damaged file counts as lost. A read error
+//! The anchors have a check, in a place where versions up to 0.2.0 ignore it, and count as lost if damaged. A read error
 //! is returned instead, because the file may be whole, and going on would overwrite it.
 
 use std::io;
@@ -10,9 +10,6 @@ use cordon_ledger::{Anchor, Digest, Epoch, Height, decode, decode_start, encode}
 
 use crate::disk::{Disk, SideFile};
 
-/// Where the check of a vote begins. No vote is this long.
-const VOTE_BYTES: usize = 48;
-
 fn load(disk: &impl Disk, file: SideFile, name: &str) -> io::Result<Vec<u8>> {
     match disk.load(file, 0, usize::MAX) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
@@ -20,17 +17,10 @@ fn load(disk: &impl Disk, file: SideFile, name: &str) -> io::Result<Vec<u8>> {
     }
 }
 
-pub(crate) fn encode_last_vote(vote: LastVote) -> Vec<u8> {
-    let mut bytes = encode(&vote);
-    bytes.resize(VOTE_BYTES, 0);
-    bytes.extend(Digest::of("cordon last vote", &vote).0);
-    bytes
-}
-
+/// A vote is always believed. Version 0.2.0 writes over only the start of the file, so a check could not tell its vote
+/// from damage, and forgetting a vote is unsafe.
 pub(crate) fn read_last_vote(disk: &impl Disk) -> io::Result<LastVote> {
-    let bytes = load(disk, SideFile::LastVote, "keys/last-vote")?;
-    let is_intact = |&vote: &LastVote| bytes.len() < VOTE_BYTES || bytes == encode_last_vote(vote);
-    Ok(decode_start(&bytes).filter(is_intact).unwrap_or_default())
+    Ok(decode_start(&load(disk, SideFile::LastVote, "keys/last-vote")?).unwrap_or_default())
 }
 
 /// The first item of the list. No checkpoint has its height.

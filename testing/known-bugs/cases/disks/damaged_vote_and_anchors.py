@@ -1,8 +1,8 @@
 """Damage to `keys/last-vote` or `keys/anchors` is not believed.
 
 Trigger: the height in a member's note of its vote becomes the next one. That in a wiped host's anchor grows by 64.
-Control: both are ready before.
-Before the fix: the member does not vote, and the other host is never ready.
+Control: both are ready before, and the wiped host is afterwards.
+Expected failure: the member does not vote.
 """
 
 import shutil
@@ -10,7 +10,7 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, fixed_bug
+from rig.verdict import eventually, expect, open_bug
 
 ANCHOR_BYTES = 35
 
@@ -21,7 +21,7 @@ def flip(file, at, bits):
     file.write_bytes(contents)
 
 
-@fixed_bug("core-111")
+@open_bug("core-111")
 def case():
     fleet = FoundedFleet(flags=["--checkpoint-every", 2])
     members, (host, *_) = fleet.split()
@@ -41,4 +41,4 @@ def case():
     member.start()
     host.start()
     expect(eventually(lambda: member.is_ready() and not member.status().get("paused_because")), "the member votes")
-    expect(eventually(host.is_ready), "the other host is ready")
+    wait_for(host.is_ready)
