@@ -1,6 +1,6 @@
 # An over-read that has moved is signed on only one build
 
-Ids: record-130. Open.
+Ids: record-130, core-132. Open.
 
 An independent test of the core found it.
 
@@ -8,6 +8,6 @@ An independent test of the core found it.
 
 **Cause.** `compare_builds`, in `crates/daemon/agent/src/shared/builds.rs`, takes only `Named` and `OtherBug` from the comparison. A read that shares neither its function nor its extent is `OtherRead`, which counts as no bug even if the detection `has_reads`. The input is then settled and dropped. `detect_afresh` does sign that read if the first build has been retired.
 
-**A failed attempt.** The other build got signatures for every read that the input makes there. That [signed a harmless read](harmless-read-of-another-build.md) of a build without the bug, and was undone. A fix must show that the two reads are one bug.
+**A failed attempt.** The other build got signatures for every read that the input makes there. That [signed a harmless read](harmless-read-of-another-build.md) of a build without the bug, and was undone. It also missed a moved read if the same input made an overrun on that build (core-132), which has no case of its own. A fix must show that the two reads are one bug.
 
 **Test.** [`moved_read_on_one_build.py`](../../testing/known-bugs/cases/upgrades/moved_read_on_one_build.py), an expected failure.
