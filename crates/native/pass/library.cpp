@@ -287,7 +287,7 @@ void liftFortifiedBound(CallBase &call, Value *site, Value *buffer, const Runtim
     const unsigned at = callee.starts_with("__f") ? 1 : callee.starts_with("recv") ? 3 : call.arg_size() - 1;
     IRBuilder<> builder(&call);
     Value *bound = call.getArgOperand(at);
-    call.setArgOperand(at, runtime.call(builder, "cordon_limit_fortified", {site, buffer, bound}, bound->getType()));
+    call.setArgOperand(at, runtime.call(builder, "cordon_limit_fortified_at", {site, buffer, bound}, bound->getType()));
 }
 
 // Returns the argument that says where `recv` and its kin store, or null for a call that only discards its input.

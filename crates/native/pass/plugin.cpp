@@ -88,8 +88,9 @@ public:
         requireWrappedLibraries(module);
         const Waits waits(module);
         for (Function *function : functions) {
-            exposeIndirectCopies(*(checked[function] = cloneForChecks(*function)));
-            markJumps(*checked[function], /*isChecked=*/true);
+            markJumps(*(checked[function] = cloneForChecks(*function)), /*isChecked=*/true);
+            // This would hide a jump from `markJumps`, which leaves an ordinary call for targets in the C library.
+            exposeIndirectCopies(*checked[function]);
             // Any other dormant function keeps its tail calls, since nothing is added to its end.
             if (waits.livesLong(*function)) markJumps(*function, /*isChecked=*/false);
         }

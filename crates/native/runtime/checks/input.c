@@ -52,13 +52,16 @@ void cordon_check_delivery(char *buffer, const char *place, long result, size_t 
 
 /* A bound that ends before the object does is that of a field, which only the C library checks. It also keeps
  * the bound wherever an overrun would go unseen. */
-size_t cordon_limit_fortified(const struct cordon_site *site, const char *buffer, size_t bound) {
+size_t cordon_limit_fortified_at(const struct cordon_site *site, const char *buffer, size_t bound) {
     struct object object;
     if (!cordon_find_object(buffer, &object) || bound != (size_t)(object.start + object.bytes - buffer)) return bound;
-    const bool is_watched = cordon_mode & WATCHES_EVERYTHING || roles_of(named_site(site)->key) & SITE_OF_BOUNDS ||
+    const bool is_watched = cordon_mode & WATCHES_EVERYTHING || (site && roles_of(named_site(site)->key) & SITE_OF_BOUNDS) ||
                             roles_of(object.key) & NAMED_FOR_BOUNDS;
     return is_watched ? SIZE_MAX : bound;
 }
+
+/* A library that an earlier pass compiled calls this. */
+size_t cordon_limit_fortified(const char *buffer, size_t bound) { return cordon_limit_fortified_at(NULL, buffer, bound); }
 
 /* On TCP, this flag makes a call drop the bytes that it receives. */
 bool cordon_check_discards(long socket, long flags) {

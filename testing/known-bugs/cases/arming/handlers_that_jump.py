@@ -2,13 +2,13 @@
 
 Trigger: each handler takes two pointers, returns one, and ends by calling the next through a table.
 Control: a dormant server parses the same text, and so does an armed one whose handlers return a number.
-Expected failure: a server that is armed for another bug drops the request, and so does a detector.
+Before the fix: a server that was armed for another bug dropped the request, and so did a detector.
 """
 
 from rig.fleet import LabFleet
 from rig.names import SOURCE, TOWN
 from rig.servers import Server, armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 PARSER = r"""
 typedef RESULT KIND_step(long *, const char *);
@@ -29,7 +29,7 @@ PARSERS = "".join(
 CONTROL, TRIGGER = b"NUMBER 1000000", b"PLACE 1000000"
 
 
-@open_bug("cc-130")
+@fixed_bug("cc-130")
 def case():
     folder = command_server("names", SOURCE + PARSERS)
     fleet = LabFleet(services=[folder])

@@ -2,13 +2,13 @@
 
 Trigger: the program fills 3,000 buffers of 16 KB to 4 MB, and trims each to 100 bytes.
 Control: its plain build stays small, and so does this one if all buffers have one size.
-Expected failure: it takes about 1 GB.
+Before the fix: it took about 1 GB.
 """
 
 import subprocess
 
 from rig.program import WORK, cordon
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <stdio.h>
@@ -33,7 +33,7 @@ def is_small(program, *words):
     return int(subprocess.check_output([WORK / program, *words])) < 200
 
 
-@open_bug("cc-131")
+@fixed_bug("cc-131")
 def case():
     (WORK / "cache.c").write_text(SOURCE)
     subprocess.run(["clang-19", "-O2", "cache.c", "-o", "plain"], cwd=WORK, check=True)

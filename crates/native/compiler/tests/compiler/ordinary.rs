@@ -95,6 +95,7 @@ fn a_block_that_shrinks_stays_where_it_is() {
     assert!(program.run("a_shrunk_block_is_overrun", signed).is_some());
     for armed in [Armed::Not, Armed::Fully, signed] {
         assert_eq!(program.run("shrunk_blocks_stay", armed), None);
+        assert_eq!(program.run("shrunk_blocks_of_many_sizes_stay", armed), None);
         assert_eq!(program.run("a_cache_of_shrunk_blocks_stays_small", armed), None);
     }
 }
@@ -158,4 +159,10 @@ fn a_child_of_vfork_leaves_its_parents_crash_handler() {
         }"#,
     );
     never_faults(&folder.build("-O2 spawner.c"));
+}
+
+#[test]
+fn an_older_library_keeps_its_fortified_bound() {
+    let program = Program::build("-O2 -D_GNU_SOURCE slips.c");
+    assert_eq!(program.run("an_older_library_keeps_its_bound", Armed::Fully), None);
 }

@@ -32,6 +32,10 @@ CASE(shrunk_blocks_stay) {
     }
 }
 
+CASE(shrunk_blocks_of_many_sizes_stay) {
+    for (int turn = 0; turn < 5000; turn++) free(shrink_and_keep_old_pointer((16384 + rand() % 16384) << turn % 8, 13));
+}
+
 CASE(a_shrunk_block_is_overrun) { ((volatile char *)shrink_and_keep_old_pointer(5000, 13))[number(13)] = 1; }
 
 CASE(a_cache_of_shrunk_blocks_stays_small) {
@@ -87,4 +91,13 @@ CASE(a_global_is_overrun_after_time_outs) {
         for (;;) has_finished = true;
     }
     fill(sizeof table + 1);
+}
+
+size_t cordon_limit_fortified(const char *buffer, size_t bound);
+
+/* An earlier pass put this call before a fortified `fread`. */
+CASE(an_older_library_keeps_its_bound) {
+    const size_t bound = cordon_limit_fortified(opaque(malloc(100)), 100);
+    EXPECT(bound == 100 || bound == SIZE_MAX);
+    EXPECT(cordon_limit_fortified(opaque(malloc(100)), 37) == 37);
 }
