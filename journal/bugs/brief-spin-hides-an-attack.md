@@ -1,6 +1,6 @@
 # A brief spin hides an attack
 
-Ids: verdict-186. Open.
+Ids: verdict-186. Fixed.
 
 **Found by** an independent test of fixes to the sandbox.
 
@@ -8,4 +8,6 @@ Ids: verdict-186. Open.
 
 **Cause.** A regression from [pacing empty reads](spinning-read.md). Each try after the 300th waits for the clock. A replay probably ends before it has taken that many steps. An empty line is held up too, so [the waiting connection](stuck-request-is-clean.md) casts no doubt.
 
-**Test.** The case `brief_spin_hides_an_attack.py`, an expected failure.
+**Fix.** Empty reads are no longer paced, which opens clients-141 again.
+
+**Test.** The case `brief_spin_hides_an_attack.py`.

@@ -1,6 +1,6 @@
 # The made-up `/proc/meminfo` decides verdicts
 
-Ids: verdict-180, verdict-185. Partly fixed.
+Ids: verdict-180, verdict-185, verdict-150. Partly fixed.
 
 **Found by** an independent test of the rule for files that a replay lacks.
 
@@ -8,8 +8,8 @@ Ids: verdict-180, verdict-185. Partly fixed.
 
 **Cause.** A regression from [giving builds that file](empty-file-of-the-kernel.md). It has twelve of the fields, with fixed figures, and reading it is no miss. So nothing casts doubt on what follows.
 
-**Fix.** The file has the 54 fields of a usual kernel, which ends verdict-180.
+**Fix.** The file has the 54 fields of a usual kernel, which ends verdict-180. A request that reads it is also played with figures for 1 TiB, and is clean only if it is clean with both. That ends verdict-185.
 
-**What remains.** Its figures are believed, as those of `sysinfo` are (verdict-185). Doubting them would make [the harmless request](empty-file-of-the-kernel.md) `unchecked` again. No other fix was tried.
+**What remains.** Figures that start-up reads are believed, as those of `sysinfo` are (verdict-150). A second start with 1 TiB was not tried: a server that sizes its cache by that would not fit its budget.
 
-**Test.** The case `field_that_every_kernel_has.py`. The expected failure is `exploit_needs_more_memory.py`.
+**Test.** The cases `field_that_every_kernel_has.py` and `exploit_needs_more_memory.py`. The expected failure is `memory_read_in_start_up.py`.

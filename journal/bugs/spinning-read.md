@@ -1,6 +1,6 @@
 # A server that spins on a non-blocking read gets no signature
 
-Ids: clients-141. Fixed.
+Ids: clients-141. Open.
 
 **Found by** an independent test of protected servers.
 
@@ -8,6 +8,6 @@ Ids: clients-141. Fixed.
 
 **Cause.** Its replay never looked idle. A thread was made to block after 64 empty polls, but nothing counted empty reads.
 
-**Fix.** Once `read`, `recv` or `accept` has failed with `EAGAIN` 300 times, with no input or wait between, each further failure waits for the descriptor, for up to 1 ms of virtual time. `readv` is not counted. A build carries its own replay library, so a stored one needs `cordon upgrade`.
+**Failed attempts.** After 300 empty reads in a row, each further one waited for 1 ms of virtual time. That got this attack signed, but [allowed another](brief-spin-hides-an-attack.md), so it was undone. In a second attempt only every 300th read waited, and that counted as a refused call. The other attack was not allowed, but this one got no signature. The reason was not found.
 
-**Test.** [`spinning_read.py`](../../testing/known-bugs/cases/sandbox/spinning_read.py).
+**Test.** [`spinning_read.py`](../../testing/known-bugs/cases/sandbox/spinning_read.py), an expected failure.

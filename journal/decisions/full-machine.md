@@ -23,4 +23,4 @@ A real machine lies between the sandbox, which has nothing outside the build, an
 
 **Wrong at first.** All imagined paths shared one file, so renaming or locking them failed. Now only those beyond 128 changed files do, or 16 in a server that has forked. Files that a timer watches were left off the full machine, which allowed exploits behind them.
 
-**Cost.** A request is `unchecked` if it calls `stat` on a path outside the packed folders, or reads a file in `/proc` or `/sys` that the build lacks. Before, it was allowed if an empty file changed nothing. A fault behind a name that the server cuts to one or two letters is not signed. A build carries its own replay library, so a stored one needs `cordon upgrade`.
+**Cost.** A request is `unchecked` if it calls `stat` on a path outside the packed folders, or reads a file in `/proc` or `/sys` that the build lacks. Before, it was allowed if an empty file changed nothing. A fault behind a name that the server cuts to one or two letters is not signed. A build carries its own replay library, so a stored one needs `cordon upgrade`. Until then, [its misses cast doubt](../bugs/older-library-lacks-the-full-machine.md).

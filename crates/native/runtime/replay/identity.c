@@ -108,7 +108,6 @@ ssize_t __read(int descriptor, void *bytes, size_t size);
 
 static ssize_t read_or_fail(int descriptor, void *bytes, size_t size) {
     const long result = fail_if_reset(descriptor, __read(descriptor, bytes, size));
-    if (world) pace_read(descriptor, result == -1 ? -errno : result);
     return result == -ECONNRESET ? (errno = ECONNRESET, -1) : result;
 }
 

@@ -149,6 +149,8 @@ static long check_making(const char *path) {
     struct stat status;
     memcpy(folder, path, strrchr(path, '/') - path);
     const long found = stat_path(folder, &status);
+    /* What was imagined as a file may as well be a folder. */
+    if (found == 0 && change_of(folder) && change_of(folder)->is_imagined) return 0;
     if (found == 0) return S_ISDIR(status.st_mode) ? check_access(&status, W_OK) : -ENOTDIR;
     return found != -ENOENT || change_of(folder) || (!has_made_inside(folder) && may_refuse()) ? found : 0;
 }

@@ -145,8 +145,6 @@ void wake_at(uint64_t deadline_ns);
 /* The same, for each thread that has its bit in `threads`. */
 void wake_threads_at(uint64_t deadline_ns, uint64_t threads);
 long sleep_until(uint64_t deadline_ns);
-/* Returns the `result` of a read. A thread that only repeats reads which find nothing is made to block briefly. */
-long pace_read(int descriptor, long result);
 /* Makes the timer descriptors that are due readable, and rings the alarm if that is due. */
 void fire_timers(void);
 void cancel_alarm(void);

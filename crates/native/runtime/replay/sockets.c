@@ -146,7 +146,7 @@ static long answer_accept(const struct call *call) {
     note_wait_for(call->args[0]);
     bool plaintext;
     int received[3];
-    const long result = pace_read((int)call->args[0], receive_with((int)call->args[0], &plaintext, 1, received));
+    const long result = receive_with((int)call->args[0], &plaintext, 1, received);
     if (result <= 0 || received[0] < 0) return result < 0 ? result : -ECONNABORTED;
     /* A snapshot gives the listener a new inode while this call waits, but keeps its record. */
     struct virtual_socket *connection = remember((struct virtual_socket){
@@ -230,7 +230,7 @@ static long answer_recvfrom(const struct call *call) {
     const long *args = call->args;
     note_wait_for(args[0]);
     const socklen_t room = args[4] ? *(socklen_t *)args[5] : 0;
-    const long result = pace_read((int)args[0], fail_if_reset(args[0], pass_on(call)));
+    const long result = fail_if_reset(args[0], pass_on(call));
     struct virtual_socket *socket = args[4] || args[3] & MSG_PEEK ? socket_of(args[0]) : NULL;
     if (result < 0 || !socket) return result;
     if (args[4] && socket->datagrams) *(socklen_t *)args[5] = room;
@@ -244,7 +244,7 @@ static long receive_message(long descriptor, struct msghdr *message, long flags)
     note_wait_for(descriptor);
     const socklen_t room = message->msg_namelen;
     const size_t control_room = message->msg_controllen;
-    const long result = pace_read((int)descriptor, fail_if_reset(descriptor, RAW(recvmsg, descriptor, message, flags)));
+    const long result = fail_if_reset(descriptor, RAW(recvmsg, descriptor, message, flags));
     struct virtual_socket *socket = message->msg_name || control_room ? socket_of(descriptor) : NULL;
     if (result < 0 || !socket || !socket->datagrams) return result;
     describe_datagram(socket, message, control_room);

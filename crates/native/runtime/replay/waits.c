@@ -8,10 +8,7 @@
 
 /* After this many polls in a row have found nothing, a thread counts as waiting. */
 enum { EMPTY_POLLS_MAX = 64, MILLISECOND_NS = 1000000 };
-/* The same for reads. This is more than a replay has connections, so one pass over them all never counts. */
-enum { EMPTY_READS_MAX = 300 };
 
-static THREAD_LOCAL unsigned empty_reads;
 static const struct timespec no_time;
 /* With a time-out, the kernel reports an interruption instead of restarting the call by itself. */
 static const struct timespec ages = {.tv_sec = INT32_MAX};
@@ -29,7 +26,7 @@ static long wait_for(struct wait wait) {
     for (;;) {
         const unsigned before = wakes;
         const bool due = uptime_ns() >= wait.deadline_ns;
-        if (!due) wake_at(wait.deadline_ns), empty_reads = 0;
+        if (!due) wake_at(wait.deadline_ns);
         const long result = wait.attempt(wait.call, due ? no_time : ages, wait.signal_mask ? &mask : NULL);
         if (result != -EINTR || wakes == before) return result;
     }
@@ -86,16 +83,6 @@ static long answer_poll(const struct call *call) {
     const bool plain = call->number == SYS_poll;
     const uint64_t deadline = plain ? after_ms((int)call->args[2]) : after(call->args[2]);
     return wait_for_descriptors((struct wait){call, deadline, plain ? NULL : (uint64_t *)call->args[3], attempt_poll});
-}
-
-long pace_read(int descriptor, long result) {
-    if (result != -EAGAIN) return empty_reads = 0, result;
-    if (++empty_reads < EMPTY_READS_MAX) return result;
-    struct pollfd wanted = {.fd = descriptor, .events = POLLIN};
-    const struct call poll = {SYS_ppoll, {(long)&wanted, 1}, NULL};
-    wait_for((struct wait){&poll, uptime_ns() + MILLISECOND_NS, NULL, attempt_poll});
-    empty_reads = EMPTY_READS_MAX;
-    return result;
 }
 
 static long attempt_select(const struct call *call, struct timespec timeout, const uint64_t *mask) {

@@ -47,7 +47,7 @@ enum message_kind {
 };
 
 /* In the `id` of MESSAGE_FROZEN, whose lowest bit says whether start-up has unknown bytes. */
-enum { FOLLOWS_UNKNOWNS = 2 };
+enum { FOLLOWS_UNKNOWNS = 2, HAS_FULL_MACHINE = 4 };
 
 enum request_end { REQUEST_RETURNED, REQUEST_EXITED, REQUEST_FAULTED };
 

@@ -7,7 +7,7 @@ Expected failure: `check` allows it, although it trips that same bug.
 
 from rig.fleet import LabFleet
 from rig.servers import MAIN, Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <fcntl.h>
@@ -19,7 +19,7 @@ void do_name(const char *text) { char *volatile name = malloc(16); strcpy(name, 
 """
 
 
-@open_bug("verdict-186")
+@fixed_bug("verdict-186")
 def case():
     main = MAIN.replace("LLVMFuzzer", "look_for_orders(request[5] == '!' ? 100 : 400); LLVMFuzzer")
     folder = command_server("app", SOURCE, main)

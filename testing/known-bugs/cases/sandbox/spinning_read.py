@@ -9,7 +9,7 @@ from rig.fleet import LabFleet
 from rig.names import NAME, SOURCE, signatures
 from rig.program import wait_for
 from rig.servers import MAIN, Server, command_server
-from rig.verdict import eventually, expect, fixed_bug
+from rig.verdict import eventually, expect, open_bug
 
 RETRY = r"""
 #include <errno.h>
@@ -32,7 +32,7 @@ def attack(host, folder):
     return lambda: signatures(host) == [1]
 
 
-@fixed_bug("clients-141", alone=True)
+@open_bug("clients-141", alone=True)
 def case():
     main = MAIN.replace("read(", "retry(")
     control, trigger = (command_server(f"retry{it}", SOURCE + RETRY, main, [f"-DSLEEPS={it}"]) for it in (1, 0))

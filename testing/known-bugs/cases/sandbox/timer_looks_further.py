@@ -7,7 +7,7 @@ Expected failure: `check` answers `unchecked`.
 
 from rig.fleet import LabFleet
 from rig.servers import MAIN, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <pthread.h>
@@ -21,7 +21,7 @@ void do_name(const char *text) { char *volatile name = malloc(16); strcpy(name, 
 """
 
 
-@open_bug("verdict-188")
+@fixed_bug("verdict-188")
 def case():
     main = MAIN.replace("for (;;)", "pthread_create(&(pthread_t){0}, 0, watch, 0); for (;;)")
     fleet = LabFleet(services=[command_server(f"app{it}", SOURCE, main, [f"-DALWAYS={it}"]) for it in (1, 0)])

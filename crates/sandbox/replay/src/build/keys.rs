@@ -42,7 +42,7 @@ pub fn is_fleet_secret(source: &Path, bytes: &[u8]) -> bool {
     let name = source.file_name().unwrap_or_default().as_encoded_bytes();
     text.len() == 64
         && text.iter().all(u8::is_ascii_hexdigit)
-        && source.extension().is_none_or(|it| it != "sha256")
+        && source.extension().is_none_or(|it| it != "sha256" && it != "pub")
         && (memmem::find(name, b".key").is_some()
             || source.metadata().is_ok_and(|it| it.mode() & 0o004 == 0))
 }

@@ -30,7 +30,8 @@ const SYSTEM_FILES: [(&str, &str); 3] = [
     ),
 ];
 /// What every kernel says of its machine. The figures are those of `sysinfo` in a replay.
-const KERNEL_FILES: [(&str, &str); 4] = [
+const KERNEL_FILES: [(&str, &str); 5] = [
+    ("/.cordon/meminfo", include_str!("meminfo-full.txt")),
     ("/proc/loadavg", "1.00 1.00 1.00 1/200 1000\n"),
     ("/proc/meminfo", include_str!("meminfo.txt")),
     // The C library reads these for `initgroups` and `free`.

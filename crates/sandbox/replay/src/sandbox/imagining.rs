@@ -68,23 +68,31 @@ impl Inquiry<'_> {
 
     /// Whether the files that the input missed may hide something other than the faults that it `found`.
     fn may_go_further(&self, lacks: &Lacks, found: &[BugName]) -> io::Result<bool> {
-        if self.needs_details(lacks)? {
+        if self.needs_details(lacks, |idle| self.play(self.snapshot, idle, &[]))? {
             return Ok(true);
         }
         if lacks.values().all(|it| matches!(it, Lack::Variable | Lack::InStartUp)) {
             return Ok(false);
         }
+        if !self.snapshot.has_full_machine {
+            return Ok(true);
+        }
         // The input may ask for a file that a timer watches too.
         let (files, rules) =
             (at_least(lacks, Lack::OfKernel), [&NONE_OF_KERNEL[..], &[ALL_ASKED]].concat());
-        let again = self.play_on_full_machine(self.transcript, &files, &rules)?;
+        let play = |it: &Transcript| self.play_on_full_machine(it, &files, &rules);
+        let again = play(self.transcript)?;
         Ok(again.stop.is_some()
             || self.names(&again).iter().any(|name| !found.contains(name))
-            || self.needs_details(&again.heard.lacks)?)
+            || self.needs_details(&again.heard.lacks, play)?)
     }
 
     /// Whether the input wanted to know more of a missing file than that it is there. No stand-in can answer that.
-    fn needs_details(&self, lacks: &Lacks) -> io::Result<bool> {
+    fn needs_details(
+        &self,
+        lacks: &Lacks,
+        on_same_machine: impl Fn(&Transcript) -> io::Result<Outcome>,
+    ) -> io::Result<bool> {
         let has_opened = !of_kind(lacks, Lack::Opened).is_empty();
         let watched = [of_kind(lacks, Lack::OfKernel), of_kind(lacks, Lack::Examined)].concat();
         if has_opened || watched.is_empty() {
@@ -94,7 +102,7 @@ impl Inquiry<'_> {
         let pauses = self.transcript.events.iter().filter(|it| matches!(it, Event::Pause { .. }));
         let events = pauses.cloned().chain(LINGER_MS.map(|ms| Event::Pause { ns: ms * 1_000_000 }));
         let no_client = Transcript { events: events.collect(), ..self.transcript.clone() };
-        let idle = self.play(self.snapshot, &no_client, &[])?;
+        let idle = on_same_machine(&no_client)?;
         Ok(watched.iter().any(|it| !idle.heard.lacks.contains_key(*it)))
     }
 
@@ -136,6 +144,9 @@ impl Inquiry<'_> {
         if missed.is_empty() || faults.is_empty() {
             return Ok(Vec::new());
         }
+        if !self.snapshot.has_full_machine {
+            return Ok(faults);
+        }
         let again = self.play_on_full_machine(self.transcript, missed, rules)?;
         faults.retain(|it| !self.has(&again, *it));
         let mut renamings = renamings(self.transcript, missed);
@@ -163,6 +174,12 @@ impl Inquiry<'_> {
 
     /// Whether the crash needs a variable to be unset, and no client can choose which.
     fn rests_on_variable(&self, crash: BugName, lacks: &Lacks) -> io::Result<bool> {
+        if !self.snapshot.has_full_machine {
+            return Ok(lacks
+                .values()
+                .chain(self.snapshot.lacks.values())
+                .any(|it| *it == Lack::Variable));
+        }
         let Some(variable) = self.unset_variable_in(crash, lacks)? else { return Ok(false) };
         Ok(self.snapshot.lacks.contains_key(&variable)
             || !self.avoided_by(&[&variable], &[ALL_VARIABLES], vec![crash])?.is_empty())

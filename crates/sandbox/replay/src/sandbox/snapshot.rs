@@ -95,6 +95,8 @@ pub struct Snapshot {
     pub start_up_faults: Vec<Fault>,
     pub has_unknown: bool,
     pub follows_unknowns: bool,
+    /// Whether the build's library knows the rules that make a full machine. An older one ignores them.
+    pub has_full_machine: bool,
     pub unknown_paths: BTreeSet<String>,
     pub(super) known_folders: Arc<KnownFolders>,
     pub lacks: Lacks,
@@ -187,6 +189,7 @@ impl Snapshot {
             start_up_faults: watch.heard.faults,
             has_unknown: watch.heard.has_unknown,
             follows_unknowns: watch.heard.follows_unknowns,
+            has_full_machine: watch.heard.has_full_machine,
             unknown_paths: watch.heard.unknown_paths,
             known_folders: watch.known_folders,
             lacks: watch.heard.lacks,

@@ -15,7 +15,9 @@ use super::crashes::Crashes;
 use super::lacks::{self, KnownFolders, Lacks};
 use super::peers::Peers;
 use super::tasks::{Tasks, Usage, own_time};
-use super::wire::{Answer, Channel, FOLLOWS_UNKNOWNS, HAS_UNKNOWN, Kind, Message, Word, World};
+use super::wire::{
+    Answer, Channel, FOLLOWS_UNKNOWNS, HAS_FULL_MACHINE, HAS_UNKNOWN, Kind, Message, Word, World,
+};
 use crate::Harness;
 
 /// The most different faults that are kept. The one that ends a replay is kept in any case.
@@ -107,6 +109,7 @@ pub struct Heard {
     /// Whether start-up has used or kept bytes from outside its objects.
     pub has_unknown: bool,
     pub follows_unknowns: bool,
+    pub has_full_machine: bool,
     /// The process of a harness that has made no thread or child, and so has frozen itself.
     pub lone_process: Option<i32>,
     pub plaintext: bool,
@@ -456,6 +459,7 @@ impl Watch {
                 self.heard.frozen = true;
                 self.heard.has_unknown = id as u8 & HAS_UNKNOWN != 0;
                 self.heard.follows_unknowns = id as u8 & FOLLOWS_UNKNOWNS != 0;
+                self.heard.has_full_machine = id as u8 & HAS_FULL_MACHINE != 0;
                 self.heard.lone_process = self.heard.waiting.is_none().then_some(number as i32);
             }
             (Kind::Ready, listener) if trusted => {

@@ -74,6 +74,7 @@ pub struct Answer {
 /// Bits of the `id` of [`Kind::Frozen`].
 pub const HAS_UNKNOWN: u8 = 1;
 pub const FOLLOWS_UNKNOWNS: u8 = 2;
+pub const HAS_FULL_MACHINE: u8 = 4;
 
 /// What a request depends on, of the bytes that it has read outside its objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]

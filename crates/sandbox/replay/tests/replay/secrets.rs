@@ -68,6 +68,7 @@ fn a_fleets_keys_are_refused_and_its_other_files_are_left_out() {
         let service = Service::new("epoll", "").with(name, text);
         assert_refused(&service, &format!("{name}: it looks like a fleet's private key"));
     }
+    Service::new("epoll", "").with("release.key.pub", digits).build().unwrap();
     let service = Service::new("epoll", "");
     let plain = service.build().unwrap().bundle;
     let service = service.with("add.command", "cordon command 4\n").with("a", "cordon export 2\n");
