@@ -1,6 +1,6 @@
 # A rewind subtracts a count that another thread has collected
 
-Ids: undo-140. Open.
+Ids: undo-140. Fixed.
 
 **Found by** an independent test of [the wait of a counter's readers](counted-request-ends-worker.md). That wait brings back a part of [an older bug](unlocked-store-is-undone.md).
 
@@ -8,4 +8,6 @@ Ids: undo-140. Open.
 
 **Cause.** `commitAndReport` in `undo.cpp` calls `cordon_undo_loaded` before and after an exchange, which cannot be repeated. The addition may come between the first call and the exchange. The second call then waits for the attack's rewind before it counts a sighting, and its result is ignored. By reading, the same holds for a compare-and-swap and for an addition whose result is used.
 
-**Test.** `testing/known-bugs/run undo-140` is an expected failure.
+**Fix.** The second call counts its sighting at once. The older bug's narrow race remains: a whole rewind can still fit between the exchange and that call.
+
+**Test.** `testing/known-bugs/run undo-140`.

@@ -228,10 +228,10 @@ private:
     void commitAndReport(Instruction &update, Value *variable) {
         commit();
         if (!needsEntry(variable)) return;
-        for (Instruction *place : {&update, update.getNextNode()}) {
-            before(place);
-            runtime.call(builder, "cordon_undo_loaded", {variable}, builder.getInt1Ty());
-        }
+        before(&update);
+        runtime.call(builder, "cordon_undo_loaded", {variable}, builder.getInt1Ty());
+        before(update.getNextNode());
+        callRuntime(builder, "used", {variable});
     }
 
     bool isSharedWord(const StoreInst &store) const {

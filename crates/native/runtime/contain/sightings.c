@@ -126,10 +126,15 @@ static void await_additions(uint32_t index) {
     spent_until_ns = start_ns - (earned_ns - waited_ns) * TIME_PER_WAIT;
 }
 
-bool cordon_undo_loaded(const void *variable) {
-    await_additions(cell_of(variable, ADDITION));
+/* This must not wait for an addition's rewind, since an exchange may have taken that addition for good. */
+void cordon_undo_used(const void *variable) {
     cordon_sight(variable, ADDITION);
     cordon_sight(variable, STORE);
+}
+
+bool cordon_undo_loaded(const void *variable) {
+    await_additions(cell_of(variable, ADDITION));
+    cordon_undo_used(variable);
     const uint64_t known = known_rewinds;
     known_rewinds = __atomic_load_n(&rewinds, __ATOMIC_SEQ_CST);
     return known != known_rewinds;

@@ -353,6 +353,8 @@ void cordon_show(const void *variable, enum change change);
 void cordon_sight(const void *variable, enum change change);
 /* Compiled code calls this after it reads an atomic or volatile variable, and reads it again if the result is true. */
 bool cordon_undo_loaded(const void *variable);
+/* The same for a use that cannot be repeated. */
+void cordon_undo_used(const void *variable);
 /* Makes other threads wait until one of the next two calls, and returns whether they have seen nothing. */
 bool cordon_freeze_shown(void);
 void cordon_thaw_shown(void);

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 #include <pthread.h>
@@ -53,7 +53,7 @@ def goes_negative(host, folder, request, tries):
     return False
 
 
-@open_bug("undo-140", alone=True)
+@fixed_bug("undo-140", alone=True)
 def case():
     folder = command_server("counts", SOURCE, flags=["-D_GNU_SOURCE", "-pthread"])
     fleet = LabFleet(services=[folder])

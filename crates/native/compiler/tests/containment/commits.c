@@ -42,7 +42,7 @@ static void pay(int own, bool answers_stumps) {
         total += amount;
         if (write(own, "ok", 2) > 0 && strchr(input, '!')) crash();
     }
-    EXPECT(false);
+    EXPECT(total == 1234567);
 }
 
 SCENE(a_message_is_not_cut_short) { pay(client_of(AF_UNIX, SOCK_SEQPACKET, "pay order 1234567 !"), true); }
