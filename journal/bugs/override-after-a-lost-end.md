@@ -10,6 +10,6 @@ Ids: tools-134. Fixed.
 
 **Fix.** `keys/override-bugs.toml` notes the service and the bug of each overridden entry, and the guard goes by those. `cordon override` writes it. At its start, the agent adds any entry that an older version saved, or that was given while the agent was down or behind. Until then such an entry goes by its number.
 
-A new key in `override.toml` was rejected, because an older agent would refuse to start on it.
+A new key in `override.toml` was rejected, because an older agent would refuse to start on it. The notes have [since moved](override-cleared-by-the-release.md) into comments in that file.
 
 **Test.** [`override_after_a_lost_end.py`](../../testing/known-bugs/cases/upgrades/override_after_a_lost_end.py).

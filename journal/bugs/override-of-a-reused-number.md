@@ -1,6 +1,6 @@
 # An override of a reused number lifts nothing if the agent is down
 
-Ids: tools-161. Open.
+Ids: tools-161. Fixed.
 
 **Found by** an independent test of the fixes to overrides.
 
@@ -8,4 +8,6 @@ Ids: tools-161. Open.
 
 **Cause.** With no answer from the agent, `Overrides::add_entry` changes nothing. The number still has the note of the lost bug, so `note_bugs` passes over it.
 
-**Test.** [`override_of_a_reused_number.py`](../../testing/known-bugs/cases/upgrades/override_of_a_reused_number.py), an expected failure.
+**Fix.** An entry that is given without its bug is marked as pending. It goes by its number until the agent notes the bug. The earlier bug stays lifted too, since nobody has cleared it.
+
+**Test.** [`override_of_a_reused_number.py`](../../testing/known-bugs/cases/upgrades/override_of_a_reused_number.py).

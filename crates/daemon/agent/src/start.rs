@@ -50,8 +50,8 @@ use crate::net::sockets::Sockets;
 use crate::niceness::{self, Urgency};
 use crate::seals::member_keys::MemberKeyVerifier;
 use crate::servers::{self, Servers};
-use crate::shared::event_lines;
 use crate::shared::{Agent, EngineEvent};
+use crate::shared::{event_lines, override_notes};
 
 /// Runs an agent on the calling thread until it receives SIGTERM or SIGINT.
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
@@ -94,6 +94,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
 fn start_serving(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
     let workers = start_api(agent, listeners)?;
     workers.spawn(event_lines::keep_writing(agent.clone()));
+    workers.spawn(override_notes::keep_noting(agent.clone()));
     if let Some(address) = agent.config.metrics {
         scrape::start(agent.clone(), address)?;
     }

@@ -36,14 +36,14 @@ impl Override {
         let has_names = !self.entry.is_empty() || !self.service.is_empty();
         let must_check = has_names && !self.force;
         // An agent that is down cannot check the names. The override must be there when it starts.
-        let guarded = has_names.then(|| cordon_client::guarded::<Guarded>(&config.api));
+        let guarded = must_check.then(|| cordon_client::guarded::<Guarded>(&config.api));
         let known = guarded.as_ref().and_then(|it| it.as_ref().ok());
-        if let Some(guarded) = known.filter(|_| must_check) {
+        if let Some(guarded) = known {
             self.check_names(guarded)?;
         }
         // Two commands at once would otherwise each save the file without the other's change.
         let lock = File::open(&config.keys).and_then(|folder| folder.lock().map(|()| folder));
-        let _lock = lock.with_context(|| {
+        let lock = lock.with_context(|| {
             format!(
                 "cannot lock {}; run this as root or as the agent's user",
                 config.keys.display()
@@ -57,8 +57,10 @@ impl Override {
         overrides.services.extend(self.service);
         overrides.everything |= self.everything;
         overrides.save(&config)?;
+        // The agent needs the lock to note the bugs of forced entries.
+        drop(lock);
         let in_force = cordon_client::reload(&config.api);
-        guarded.filter(|_| must_check).transpose().context(
+        guarded.transpose().context(
             "the override is saved, and holds from the agent's next start at the latest, but its \
              entries and services could not be checked; give this command again once the agent runs",
         )?;

@@ -2,17 +2,17 @@
 
 Trigger: `override --force` names the next entry. That bug is signed, revoked, allowed and signed again.
 Control: the override lifts the first entry, and it lasts on a host whose agent has restarted since.
-Expected failure: the host whose agent kept running blocks the bug again.
+Without the fix: the host whose agent kept running blocks the bug again.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import cordon
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign, with_approvals
 
 
-@open_bug("tools-162")
+@fixed_bug("tools-162")
 def case():
     fleet = FoundedFleet(hosts=7)
     _, host, other = fleet.split()[1]

@@ -3,18 +3,18 @@
 Trigger: bug 1's entry is overridden, and then lost. The override is cleared and given for bug 2, which has that number
 now. Both times its file is replaced as 0.2.0 does it. Then this version's agent starts.
 Control: a host on which this version's command did both lifts only bug 2.
-Expected failure: the first host allows bug 1, and blocks bug 2.
+Without the fix: the first host allows bug 1, and blocks bug 2.
 """
 
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import cordon
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign
 
 
-@open_bug("tools-160")
+@fixed_bug("tools-160")
 def case():
     fleet = FoundedFleet(hosts=7)
     _, host, other = fleet.split()[1]

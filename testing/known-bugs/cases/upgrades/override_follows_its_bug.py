@@ -32,7 +32,8 @@ def case():
     fleet.confirm(bug(2))
     assert other.blocks(bug(1))
     for host in given, older:
-        assert (host.keys / "override.toml").read_text() == text
+        lines = (host.keys / "override.toml").read_text().splitlines(keepends=True)
+        assert "".join(it for it in lines if not it.startswith("#cordon ")) == text
         expect("would_block" in host.verdict(bug(1)), f"the override of {host.name} lasts until it is cleared")
         cordon("override", "--config", host.config, "--clear")
         assert host.blocks(bug(1))

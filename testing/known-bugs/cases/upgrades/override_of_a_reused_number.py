@@ -2,17 +2,17 @@
 
 Trigger: bug 1's entry is overridden, and then lost. Bug 2 gets its number, and is overridden while the agent is down.
 Control: the same command lifts bug 2 on a host that had no override.
-Expected failure: the command says that it holds from the next start, but the host goes on blocking bug 2.
+Without the fix: the command says that it holds from the next start, but the host goes on blocking bug 2.
 """
 
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import attempt, cordon
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("tools-161")
+@fixed_bug("tools-161")
 def case():
     fleet = FoundedFleet(hosts=7)
     _, host, other = fleet.split()[1]

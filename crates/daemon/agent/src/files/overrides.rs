@@ -4,12 +4,10 @@
 //! reach the API, and a service that has been broken into must not be able to turn off its guard.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
 use cordon_ledger::{BugId, BuildId, LogIndex, Services, Signature};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::files::config::Config;
@@ -17,8 +15,8 @@ use crate::files::replace::replace_file;
 use crate::files::setup::parse_toml;
 
 const FILE: &str = "override.toml";
-/// This is a file of its own, because older versions refuse a key that they do not know.
-const BUGS_FILE: &str = "override-bugs.toml";
+/// Starts a line that holds a [`Note`]. An older version skips it as a comment, and drops it when it saves the file.
+const NOTE: &str = "#cordon ";
 
 /// The requests that the guard only counts, and does not block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +31,9 @@ pub struct Overrides {
     /// again, and an entry's number goes to another bug if the end of the log is given up.
     #[serde(skip)]
     bugs: BTreeSet<EntryBug>,
+    /// The entries that were last given without their bugs. They may stand for more than `bugs` says.
+    #[serde(skip)]
+    pending: BTreeSet<LogIndex>,
 }
 
 /// An entry's bug, in terms that do not depend on the log.
@@ -51,9 +52,11 @@ impl EntryBug {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct NotedBugs {
-    bugs: BTreeSet<EntryBug>,
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Note {
+    Lifts(EntryBug),
+    Pending(LogIndex),
 }
 
 /// What an override can name on a host, by that host's own log.
@@ -79,12 +82,24 @@ impl Overrides {
     /// Adds an entry. It stands for its bug among `known`, as well as for any that it stood for before.
     pub fn add_entry(&mut self, entry: LogIndex, known: &[EntryBug]) {
         self.entries.insert(entry);
-        self.bugs.extend(known.iter().filter(|it| it.entry == entry).cloned());
+        self.pending.insert(entry);
+        known.iter().filter(|it| it.entry == entry).for_each(|it| self.add_bug(it.clone()));
+    }
+
+    fn add_bug(&mut self, bug: EntryBug) {
+        self.pending.remove(&bug.entry);
+        self.bugs.insert(bug);
     }
 
     /// The entries whose bugs have not been noted. Only these go by their numbers.
     fn bare_entries(&self) -> BTreeSet<LogIndex> {
-        &self.entries - &self.bugs.iter().map(|it| it.entry).collect()
+        &(&self.entries - &self.bugs.iter().map(|it| it.entry).collect()) | &self.pending
+    }
+
+    /// The bugs that this log has for the entries that still go by their numbers.
+    pub(crate) fn bugs_to_note(&self, services: &Services) -> Vec<EntryBug> {
+        let bug_at = |entry| EntryBug::new(services, entry, services.signature_at(entry)?);
+        self.bare_entries().into_iter().filter_map(bug_at).collect()
     }
 
     /// The entries that this log has for the overridden bugs.
@@ -109,57 +124,88 @@ impl Overrides {
     }
 
     pub fn load(config: &Config) -> Result<Self> {
-        let mut overrides: Self = read(&config.keys.join(FILE))?;
-        if !overrides.entries.is_empty() {
-            overrides.bugs = read::<NotedBugs>(&config.keys.join(BUGS_FILE))?.bugs;
-            overrides.bugs.retain(|it| overrides.entries.contains(&it.entry));
+        Ok(read(config)?.0)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let mut overrides: Self = parse_toml(text)?;
+        let Self { entries, bugs, pending, .. } = &mut overrides;
+        for note in text.lines().filter_map(|line| line.strip_prefix(NOTE)) {
+            match serde_json::from_str(note) {
+                Ok(Note::Lifts(it)) => bugs.extend(entries.contains(&it.entry).then_some(it)),
+                Ok(Note::Pending(entry)) => pending.extend(entries.get(&entry)),
+                Err(error) => tracing::warn!(%error, "skipping a damaged note in {FILE}"),
+            }
         }
         Ok(overrides)
     }
 
     /// The caller must have locked the key folder since it loaded the override.
     pub fn save(&self, config: &Config) -> Result<()> {
-        self.save_bugs(config)?;
-        write(config, FILE, self)
+        write(config, &self.with_notes(&toml::to_string(self)?)?)
     }
 
-    fn save_bugs(&self, config: &Config) -> Result<()> {
-        if self.bugs.is_empty() && !config.keys.join(BUGS_FILE).exists() {
-            return Ok(());
+    /// Replaces the notes in `text`, and keeps its other lines.
+    fn with_notes(&self, text: &str) -> Result<String> {
+        let kept = text.lines().filter(|line| !line.starts_with(NOTE));
+        let mut text = String::from_iter(kept.flat_map(|line| [line, "\n"]));
+        let bugs = self.bugs.iter().cloned().map(Note::Lifts);
+        for note in bugs.chain(self.pending.iter().copied().map(Note::Pending)) {
+            text += &format!("{NOTE}{}\n", serde_json::to_string(&note)?);
         }
-        write(config, BUGS_FILE, &NotedBugs { bugs: self.bugs.clone() })
+        Ok(text)
     }
 
-    /// Notes the bugs of entries that an older version saved, or that were given while the agent was down or behind.
+    /// Notes the bugs of entries that an older version saved, or that were forced or given while the agent was down.
     pub(crate) fn note_bugs(config: &Config, services: &Services) -> Result<()> {
-        if Self::load(config)?.bare_entries().is_empty() {
+        if Self::load(config)?.bugs_to_note(services).is_empty() {
             return Ok(());
         }
         // A command that holds the lock may be waiting for this agent.
         let folder = fs::File::open(&config.keys)?;
         folder.try_lock()?;
-        let mut overrides = Self::load(config)?;
-        let bug_at = |entry| EntryBug::new(services, entry, services.signature_at(entry)?);
-        overrides.bugs.extend(overrides.bare_entries().into_iter().filter_map(bug_at));
-        overrides.save_bugs(config)
+        let (mut overrides, text) = read(config)?;
+        overrides.bugs_to_note(services).into_iter().for_each(|it| overrides.add_bug(it));
+        write(config, &overrides.with_notes(&text)?)
     }
 }
 
-fn read<T: Default + DeserializeOwned>(path: &Path) -> Result<T> {
+fn read(config: &Config) -> Result<(Overrides, String)> {
+    let path = config.keys.join(FILE);
     let advice = || format!("cannot use {}; run `cordon override --clear`", path.display());
-    match fs::read_to_string(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
-        text => parse_toml(&text.with_context(advice)?).with_context(advice),
-    }
+    let text = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
+        text => text.with_context(advice)?,
+    };
+    Ok((Overrides::parse(&text).with_context(advice)?, text))
 }
 
-fn write(config: &Config, name: &str, value: &impl Serialize) -> Result<()> {
+fn write(config: &Config, text: &str) -> Result<()> {
     // The file is readable by all, because root may write it and the agent's user must read it.
-    let (path, text) = (config.keys.join(name), toml::to_string(value)?);
+    let path = config.keys.join(FILE);
     replace_file(&path, text.as_bytes(), 0o644, true).with_context(|| {
         format!(
             "cannot write in {}; run this as root or as the agent's user",
             config.keys.display()
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_is_cut_short_leaves_its_entry_overridden() {
+        let (keys, entry) = ("# ticket 7\nentries = [3]\n", LogIndex(3));
+        let mut given = Overrides::default();
+        let bug = EntryBug { entry, service: "toy".into(), bug: Default::default() };
+        given.add_entry(entry, &[bug]);
+        let text = given.with_notes(keys).unwrap();
+        assert!(text.starts_with(keys));
+        assert_eq!(Overrides::parse(&text).unwrap(), given);
+        for end in keys.len()..text.len() - 1 {
+            assert_eq!(Overrides::parse(&text[..end]).unwrap().bare_entries(), [entry].into());
+        }
+    }
 }

@@ -10,6 +10,7 @@ mod detections;
 pub mod event_lines;
 mod fitting;
 mod holding;
+pub mod override_notes;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
