@@ -117,13 +117,18 @@ static int64_t now_ns(void) {
 /* Every request may add to one counter, so a sighting of an attack's addition is likely. While faults are expected, a reader
  * first lets those requests end. It earns the time for that as the clock runs. No rewind needs this to be safe. */
 static void await_additions(uint32_t index) {
+    /* All threads' first waits share one allowance, or a server with a thread for each client would have no limit. */
+    static int64_t first_spent_until_ns;
     static __thread int64_t spent_until_ns;
     if (__libc_single_threaded || !has_only_other_writers(index) || !cordon_expects_faults()) return;
     const int64_t start_ns = now_ns();
+    const bool is_first = !spent_until_ns;
+    if (is_first) spent_until_ns = __atomic_load_n(&first_spent_until_ns, __ATOMIC_RELAXED);
     int64_t earned_ns = (start_ns - spent_until_ns) / TIME_PER_WAIT, waited_ns = 0;
     if (earned_ns > ADDITION_WAIT_NS_MAX) earned_ns = ADDITION_WAIT_NS_MAX;
     for (; waited_ns < earned_ns && has_only_other_writers(index); waited_ns = now_ns() - start_ns) sched_yield();
     spent_until_ns = start_ns - (earned_ns - waited_ns) * TIME_PER_WAIT;
+    if (is_first) __atomic_store_n(&first_spent_until_ns, spent_until_ns, __ATOMIC_RELAXED);
 }
 
 /* This must not wait for an addition's rewind, since an exchange may have taken that addition for good. */

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from rig.names import LISTENING, TOWN, names_fleet, signatures
 from rig.program import wait_for
 from rig.servers import Server
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 THREAD = r"""
 #include <pthread.h>
@@ -47,7 +47,7 @@ def is_fast_beside(server, slow_request):
     return seconds < 0.5
 
 
-@open_bug("undo-142", alone=True)
+@fixed_bug("undo-142", alone=True)
 def case():
     fleet, folder = names_fleet(THREAD + LISTENING + LOOP, ["-pthread"])
     server = Server(host := fleet.hosts[0], folder)
