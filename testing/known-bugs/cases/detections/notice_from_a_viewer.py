@@ -9,10 +9,10 @@ from rig.fleet import FoundedFleet
 from rig.network import cut
 from rig.program import cordon, summary, wait_for
 from rig.services import bug
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("core-140", needs=["nftables"])
+@fixed_bug("core-140", needs=["nftables"])
 def case():
     fleet = FoundedFleet()
     card = fleet.folder / "wall.card"

@@ -162,7 +162,11 @@ impl Host {
                 if !self.server.admits_presence_query(cx, from) => {}
             Message::RecoveryQuery { nonce } => self.answer_recovery_query(from, nonce),
             Message::Leaving { nonce, within } if operator => {
-                self.detections.on_notice_of_removal(cx.now, within);
+                // A viewer can remove no host.
+                let sender = from.as_operator().and_then(|it| cx.chain.fleet().operators().get(it));
+                if sender.is_some_and(|it| it.key.is_some()) {
+                    self.detections.on_notice_of_removal(cx.now, within);
+                }
                 self.answer_recovery_query(from, nonce)
             }
             Message::WantSealedPresence { nonce, .. } if operator => {
