@@ -2,7 +2,7 @@
 
 Trigger: the message has 70 words, all of which the fault needs.
 Control: with 10 words, the other client's password is overwritten.
-Expected failure: the evidence has that password.
+Before the fix: the evidence has that password.
 It runs alone because the minimiser stops at a deadline in real time.
 """
 
@@ -10,7 +10,7 @@ import zlib
 
 from rig.program import wait_for
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static void serve(int client) {
@@ -27,7 +27,7 @@ static void serve(int client) {
 """
 
 
-@open_bug("verdict-211", alone=True, needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-211", alone=True, needs=["libssl-dev", "openssl"])
 def case():
     detector = FreshDetector("board", SOURCE)
 

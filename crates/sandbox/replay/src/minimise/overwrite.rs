@@ -4,6 +4,7 @@
 //! attack. Nothing changes its length or its place, so every frame and offset stays valid.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::Hash;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -34,6 +35,14 @@ type Place = (usize, usize);
 struct Patch {
     places: Vec<Place>,
     bytes: Vec<u8>,
+}
+
+/// Whose needed words count towards one [`NEEDED_WORDS_MAX`].
+#[derive(Clone, Copy, PartialEq)]
+enum Limit {
+    Off,
+    Shared,
+    PerSender,
 }
 
 /// A part of a read, with its place.
@@ -112,8 +121,9 @@ impl Search<'_> {
         self.draft = Draft::new(transcript.events);
         self.draft.clock = transcript.clock;
         if !self.is_one_request(kept) {
+            let mut has_words_left = false;
             let shares = if self.has_several_senders(kept) {
-                self.overwrite_phrases(kept)?;
+                has_words_left = !self.overwrite_phrases(kept, Limit::Shared)?;
                 SEVERAL_SENDERS_SHARES
             } else {
                 ONE_SENDER_SHARES
@@ -122,26 +132,40 @@ impl Search<'_> {
             let now = Instant::now();
             self.deadline = now + self.deadline.saturating_duration_since(now) / shares;
             if !self.has_several_senders(kept) {
-                _ = self.overwrite_phrases(kept);
+                _ = self.overwrite_phrases(kept, Limit::Shared);
             }
             _ = self.overwrite_binary(kept);
+            // An attack may have used up the shared limit. This comes last, since many senders can make it long.
+            if has_words_left {
+                _ = self.overwrite_phrases(kept, Limit::PerSender);
+            }
         }
         Ok(self.draft.transcript(kept).0)
     }
 
-    fn has_several_senders(&self, kept: &[usize]) -> bool {
-        let sender = |((at, _), _): Piece| match self.draft.events[at] {
+    /// A read's connection, or a datagram's position.
+    fn sender(&self, at: usize) -> impl Eq + Hash + use<> {
+        match self.draft.events[at] {
             Event::Data { connection, .. } => Ok(connection),
             _ => Err(at),
-        };
-        self.reads(kept).map(sender).collect::<HashSet<_>>().len() > 1
+        }
     }
 
-    fn overwrite_phrases(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
-        self.patch(kept, &renamings(self.reads(kept).flat_map(phrases)), NEEDED_WORDS_MAX)?;
+    fn has_several_senders(&self, kept: &[usize]) -> bool {
+        self.reads(kept).map(|((at, _), _)| self.sender(at)).collect::<HashSet<_>>().len() > 1
+    }
+
+    /// Returns whether it stayed within `limit`.
+    fn overwrite_phrases(&mut self, kept: &[usize], limit: Limit) -> Result<bool, GaveUp> {
+        let mut patches = renamings(self.reads(kept).flat_map(phrases));
+        if limit == Limit::PerSender {
+            // Time may run out, and a victim's read comes after the attack.
+            patches.sort_by_key(|it| std::cmp::Reverse(it.places.last().copied()));
+        }
+        let is_within = self.patch(kept, &patches, limit)?;
         let is_compound = |phrase: &Piece| !phrase.1.iter().all(u8::is_ascii_alphanumeric);
         let compounds = self.reads(kept).flat_map(phrases).filter(is_compound);
-        self.patch(kept, &renamings(compounds.flat_map(words)), NEEDED_WORDS_MAX)
+        Ok(self.patch(kept, &renamings(compounds.flat_map(words)), limit)? && is_within)
     }
 
     fn overwrite_binary(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
@@ -155,7 +179,7 @@ impl Search<'_> {
     /// Overwrites every word of text that the fault does not need, however short.
     pub(super) fn overwrite_words(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         let texts = self.reads(kept).filter(|read| is_text(read.1));
-        self.patch(kept, &renamings(texts.flat_map(words)), usize::MAX)
+        self.patch(kept, &renamings(texts.flat_map(words)), Limit::Off).map(drop)
     }
 
     /// A lone line or datagram can only be the attack itself.
@@ -197,10 +221,10 @@ impl Search<'_> {
         }));
         order(&mut patches);
         self.replays_left = PLACE_REPLAYS_MAX.min(PLACE_EVENTS_MAX / kept.len().max(1));
-        let outcome = self.patch(kept, &patches, usize::MAX);
+        let outcome = self.patch(kept, &patches, Limit::Off);
         match std::mem::replace(&mut self.replays_left, usize::MAX) {
             0 => Ok(outcome.is_ok()),
-            _ => outcome.map(|()| true),
+            _ => outcome,
         }
     }
 
@@ -211,18 +235,14 @@ impl Search<'_> {
         });
         let patch =
             |(byte, places): (&[u8], _)| Patch { places, bytes: vec![made_up_byte(byte[0])] };
-        self.patch(kept, &Vec::from_iter(by_contents(bytes).into_iter().map(patch)), usize::MAX)
+        self.patch(kept, &Vec::from_iter(by_contents(bytes).into_iter().map(patch)), Limit::Off)
+            .map(drop)
     }
 
-    /// Applies each of `patches` that keeps the fault. Once `needed_max` have failed, each further failure settles one
-    /// read, whose own patches are then not tried. So an attack's words cannot use up the replays for another's read.
-    fn patch(
-        &mut self,
-        kept: &[usize],
-        patches: &[Patch],
-        needed_max: usize,
-    ) -> Result<(), GaveUp> {
-        let (mut needed, mut settled) = (0, HashSet::new());
+    /// Applies each of `patches` that keeps the fault. Beyond `limit`, each further failure settles one read, whose own
+    /// patches are then not tried. Returns whether it stayed within `limit`.
+    fn patch(&mut self, kept: &[usize], patches: &[Patch], limit: Limit) -> Result<bool, GaveUp> {
+        let (mut needed, mut settled) = (HashMap::<_, usize>::new(), HashSet::new());
         let parts = Vec::from_iter((0..patches.len()).map(|nth| vec![nth]));
         let own_secret = |nth: usize| vec![Bytes::copy_from_slice(&nth.to_le_bytes())];
         sweep(&parts, &Vec::from_iter((0..patches.len()).map(own_secret)), |run| {
@@ -242,12 +262,16 @@ impl Search<'_> {
             }
             let reads = reads.into_iter().map(|(at, read)| (at, read.into())).collect();
             let is_taken = run.is_empty() || self.try_with(kept, reads)?;
-            if let (false, [patch]) = (is_taken, &run[..]) {
-                needed += 1;
-                settled.extend(open_read(patch).filter(|_| needed > needed_max));
+            if let (false, [patch]) = (is_taken || limit == Limit::Off, &run[..]) {
+                let read = open_read(patch);
+                let sender = read.filter(|_| limit == Limit::PerSender).map(|at| self.sender(at));
+                let needed = needed.entry(sender).or_default();
+                *needed += 1;
+                settled.extend(read.filter(|_| *needed > NEEDED_WORDS_MAX));
             }
             Ok(is_taken)
-        })
+        })?;
+        Ok(settled.is_empty())
     }
 
     /// Replaces these reads if the fault comes all the same. It must reach as far, since the evidence will be replayed
