@@ -1,6 +1,6 @@
 # The made-up `/proc/meminfo` decides verdicts
 
-Ids: verdict-180, verdict-185, verdict-150. Partly fixed.
+Ids: verdict-180, verdict-185. Fixed. Ids: verdict-150. Open.
 
 **Found by** an independent test of the rule for files that a replay lacks.
 

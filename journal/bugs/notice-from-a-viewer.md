@@ -10,4 +10,4 @@ An independent test of the fix of K24 found it.
 
 **Fix.** A host obeys the notice only from an operator who can seal commands.
 
-**Test.** The expected failure `detections/notice_from_a_viewer.py`.
+**Test.** The case `detections/notice_from_a_viewer.py`.

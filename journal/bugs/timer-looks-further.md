@@ -1,6 +1,6 @@
 # A timer that looks for a second file makes every check `unchecked`
 
-Ids: verdict-188, verdict-151. Partly fixed.
+Ids: verdict-188. Fixed. Ids: verdict-151. Open.
 
 **Found by** an independent test of fixes to the sandbox.
 

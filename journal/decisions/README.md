@@ -94,7 +94,8 @@ Each entry opens with the decision, and then gives the problem, the options with
 - [Recording a server's input](recorder.md): a ring, and a second list that keeps a quiet connection's whole input.
 - [Sessions in the sandbox](sessions-in-the-sandbox.md): a message costs the same to check however long its session is.
 - [Behind a lifted write](behind-lifted-writes.md): how a replay finds the bug that a revoked one hides.
-- [Missing files](missing-files.md): which faults rest on a file that the build lacks.
+- [Missing files](missing-files.md): which faults rest on a file that the build lacks. *Superseded in part.*
+- [The full machine](full-machine.md): a verdict must also hold on a machine that has every file.
 - [The minimiser](minimiser.md): what may leave in a transcript when time is short.
 - [When work is committed](when-work-commits.md): what a rewind may undo, and what that costs in workers.
 - [Exact stack records](exact-stack-records.md): keeping variables' bounds through jumps, exceptions and coroutines.

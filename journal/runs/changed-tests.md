@@ -921,6 +921,23 @@ A later reader accepted these, the first only as fixes that were undone, since t
 - f0a4d6dd, in the replay tests: `cached lovelace` in `machines.rs` became an expected failure (verdict-60). `a_benign_sample_excuses_no_damage_*` in `readings.rs` is renamed, and expects `poke 12` to be tolerated (verdict-114). Its old assertion is an expected failure (verdict-61). The cases of verdict-110, 111 and 114 must now pass.
 - 0f6969df: the helpers of `import_of_a_lost_end.py` moved to `rig/lost_end.py`.
 
+## Since 485952e9
+
+An expected failure that only became a passing test, or was narrowed to what is still open, is not listed.
+
+| Change | Verdict |
+|---|---|
+| `ledger.c` hides the store that wakes its visitor | As strict. The old rig demanded a rewind across a store that another thread had acted on |
+| Six inputs of `rewinding.rs`, and the pipelined scenes of `commits.c`, expect an ended worker | As strict about data, and **looser about survival**. They demanded that an answered request's reply be failed, which loses work |
+| The three `pay` scenes of `commits.c` demanded an ended worker | Rejected, since their rewind was sound. They accept either outcome with the right total, which is **looser**. Survival is undo-132's expected failure |
+| undo-27's control in `limits.c` passes on an ended worker | **Looser.** It had asked a null pointer to run on |
+| The wrapper in `master.c` executes its worker | A shell that stays as the parent is no longer tested. `workers.rs` is stricter |
+| `detector_with_useless_worker.py` awaits both outcomes | **Looser in time only** |
+| The test of unloading in `programs.rs` deletes the cached files itself | **Looser:** it no longer shows that an unload does. It should be restored |
+| `full_disk_and_slow_clock.py` waits for the spare file | **Looser.** The rest is a new expected failure |
+| The two cases of a stuck engine hold its thread by `ptrace`; `datagram_before_its_note.py`, `feed.rs`, `event_log.rs`, `minimising.rs`, `machines.rs` | As strict |
+| `lost_end_lets_keys_back.py`, `override_misses_another_entry.py`, `rest_of_a_handshake.py` | Stricter |
+
 ## Unread
 
 No second reader has checked these.
@@ -931,3 +948,4 @@ No second reader has checked these.
 - 2f6b28b3: the audit's list of bugs, `promises/bugs.py`.
 - The unit tests of the operator's `plan.rs` use new types, and `command_server` in `rig/servers.py` takes flags.
 - The request for the hello in `handshake_callbacks.py` became an expected failure, when that part of verdict-93's fix was undone.
+- The lab's `plan.rs` lets an earlier signature meet a covered need (lab-2), and `finds 0` in `commands.c` opens another file of `/proc`.
