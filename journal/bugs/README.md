@@ -11,29 +11,26 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-38, K40 | [A read error on a page of its own program killed the agent](unreadable-program.md) |
 | cc-7, cc-5 | [Stack arrays in coroutines lost their bounds](arrays-in-coroutines.md) |
 | cc-8 | [Five ordinary ways to execute a worker left it unarmed](executed-worker-is-unarmed.md) |
-| cc-13 | [The heap had limits that no document gave](hidden-limits-of-the-heap.md) |
-| cc-31 | [`fread` on an unbuffered connection reads a byte at a time](unbuffered-connection-is-read-bytewise.md) |
 | cc-34 | [Room for armed arrays tripped a server's own guard of depth](rooms-trip-a-stack-guard.md) |
 | cc-35 | [Small differences from a plain build](small-differences-while-dormant.md) |
-| cc-37 | [A large `main` is never armed while it runs](large-main-is-never-armed.md) |
 | cc-42, public-3, cc-25 | [One bug had two names, or two had one](names-that-depend-on-the-build.md) |
 | cc-45 | [Slips that the C library forgives corrupted a dormant server's data](less-room-than-the-c-library.md) |
 | cc-46 | [One tolerated copy into a `std::string` excuses all the others](tolerated-copy-excuses-others.md) |
 | cc-47 | [A listed arena that is saved whole loses its data](listed-arena-lacks-its-data.md) |
-| cc-49 | [`--gc-sections` drops no function](unused-functions-stay-linked.md) |
+| cc-49 | [`--gc-sections` dropped no function](unused-functions-stay-linked.md) |
+| cc-140 | [A library's variable named `clone` crashes the program](variable-named-clone.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | clients-5, K25 | [Attacks that were stopped while the agent was down are lost if the server restarts](counts-end-with-their-server.md) |
-| clients-16 | [Only 40 bugs of a host were counted](only-forty-tallies.md) |
-| clients-21 | [Two restarts of a cut-off agent hide its attacks](attacks-between-restarts.md) |
-| clients-29 | [A record of an attack names a later entry, and another build's line](record-names-later-entry.md) |
 | clients-41 | [A burst of checks makes a host skip its samples](burst-skips-samples.md) |
 | clients-62, clients-63, clients-71, clients-28 | [A server that restarted itself through a shell came back unarmed](restart-through-a-shell.md) |
-| clients-65, clients-68 | [A detector counts as protection although its worker can detect nothing](detector-with-useless-worker.md) |
 | clients-67 | [Attacks lose their client if a server and its sidecar are of different versions](mixed-versions-name-no-client.md) |
+| clients-137 | [An attack that `preadv2`, `splice` or `syscall` has read gets no signature](unrecorded-ways-to-read.md) |
+| clients-140 | [A call of the C library through a pointer is not checked](library-call-through-a-pointer.md) |
+| clients-141 | [A server that spins on a non-blocking read gets no signature](spinning-read.md) |
 | committee-14 | [Traitors who lead in a row hold up the log for seconds](split-rounds.md) |
 | contain-1 | [A stopped attack ends its worker](stopped-attack-ends-worker.md) |
 | contain-6 | [An attack drops the last client of a batch](bystander-of-a-batch.md) |
-| contain-8, K2, undo-50, undo-70, undo-71, undo-77, undo-81, undo-82 | [Failing a reply that has arrived undoes the work that followed it](sent-reply-is-failed.md) |
+| contain-9, K2 | [A rewind undoes a store that another thread has read with no lock](unlocked-store-is-undone.md) |
 | contain-10, K3 | [A stopped use after free that runs on is steered by the freed bytes](freed-block-steers-a-request.md) |
 | contain-11, K4 | [A stopped overrun with no known client is served](unowned-attack-is-served.md) |
 | contain-12, K11 | [A stored attack drops the clients that trip it](stored-attack-drops-its-reader.md) |
@@ -43,14 +40,15 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-20 | [If only pruned hosts survive, an operator with no cache can give no command](only-pruned-hosts-survive.md) |
 | core-31 | [Giving a datacenter its seats back uses up a term's substitutes](balancing-spends-substitutes.md) |
 | core-32 | [A kept exploit lost its bug when it was cut to fit a lower limit](cut-that-lost-the-bug.md) |
-| K2, contain-9 | [A rewind undoes a store that another thread has read with no lock](unlocked-store-is-undone.md) |
+| core-110 | [An exploit whose replay did not finish on another build got no signature there](unfinished-on-another-build.md) |
+| core-111 | [A flipped bit in `last-vote` or `anchors` was believed](unchecked-vote-and-anchors.md) |
+| core-141 | [A kept over-read gets a harmless read signed, once its own build is retired](harmless-read-after-a-retirement.md) |
 | K5, K8, K9, K10, K20, K21 | [Some variants lie outside what a signature arms](variants-that-a-signature-misses.md) |
 | K6 | [An attacker can keep its attack from being signed](pushed-out-of-the-recording.md) |
 | K7 | [Some attacks cannot be replayed](attacks-that-no-replay-repeats.md) |
 | K12 | [`check` vouches for a request that depends on a server's state](check-lacks-server-state.md) |
 | K14, K13 | [An input that takes over its replay can forge its verdict](replay-taken-over.md) |
 | K15, K22 | [A legitimate request can trip a real fault, or need more stack when armed](real-faults-in-legitimate-requests.md) |
-| K16 | [A server can start with an old table](table-saved-late.md) |
 | K23 | [A member that cannot reproduce some evidence is copying for ever](copying-for-ever.md) |
 | K24 | [A detection that is kept just before its host leaves is lost](kept-by-a-host-that-leaves.md) |
 | K26 | [A submission can take 16 s to resume](submission-is-slow-to-resume.md) |
@@ -65,7 +63,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | K35 | [An old pulse gives a lease if the members' clocks have gained](old-pulse-after-clocks-gain.md) |
 | K36 | [The loss of over f disks can fork the log, or strand a confirmed signature](beyond-f-lost-disks.md) |
 | K37 | [`host leave --now` of a correct member stops a committee that has f traitors](expulsion-among-traitors.md) |
-| lab-2 | [The lab says that a covered bug was never confirmed](lab-misses-covered-bug.md) |
 | liars-2, K1 | [One lying host can leave a service without a detector](forged-beacon.md) |
 | liars-5 | [One lying host can make many servers detectors](forged-withdrawal.md) |
 | network-5 | [Among many liars, correct hosts missed signatures](quiet-liars.md) |
@@ -85,7 +82,10 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-27 | [Small fleets miss their deadlines on an overloaded machine](late-when-overloaded.md) |
 | outside-28 | [An outbreak is late just after the whole committee has lost its disks](late-after-committee-is-wiped.md) |
 | outside-33, K39 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
-| public-6, public-7 | [A signature used up a threaded server's limits](armed-threads-use-up-limits.md) |
+| record-130, core-132 | [An over-read that has moved is signed on only one build](moved-read-on-one-build.md) |
+| record-132 | [A detector's report is lost if its build is retired while its agent is down](report-outlives-its-build.md) |
+| record-137 | [A bug whose revocation was carried over is reported as confirmed](barred-bug-is-reported.md) |
+| record-138 | [A revoked signature comes back during a second enrolment](revoked-during-a-second-enrolment.md) |
 | replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
@@ -93,42 +93,47 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | sidecar-1, sidecar-2 | [A server whose sidecar was killed got no more signatures or revocations](killed-sidecar.md) |
 | stress-7 | [Every outbreak in a harness that is slow to start misses the deadlines](slow-starting-harness-is-late.md) |
 | stress-9 | [A padded exploit that needs 0.35 s misses the deadline](slow-padded-exploit-is-late.md) |
-| stress-31 | [An exploit of 34 KB does not cross a link that carries one of 60 KB](one-group-is-never-repaired.md) |
-| stress-32 | [Starved members drop shards that they need](starved-members-drop-needed-shards.md) |
-| stress-33 | [Four slow uploads that declare 16 MiB keep out every large check](slow-uploads-reserve-all-memory.md) |
 | tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |
 | tools-29 | [An override does not cover another entry of its bug](override-misses-another-entry.md) |
 | tools-37, K17 | [An upgrade calls a bug fixed if its evidence is only a part of the attack](evidence-is-only-a-part.md) |
 | tools-54 | [A waiting import has new signatures only observed](import-suspends-new-signatures.md) |
-| tools-70 | [An earlier export revokes a bug that a later one had only allowed](earlier-export-bars-an-allowed-bug.md) |
-| tools-71 | [Of two exports of a lost end, the earlier one won](two-exports-of-a-lost-end.md) |
+| tools-112 | [An import silently drops a lost end's signatures for a service that was retired again first](retired-before-the-import.md) |
+| tools-170 | [An import of the latest export silently keeps an earlier export's address](later-export-keeps-an-old-address.md) |
 | undo-12, undo-80 | [Some ways to read take no checkpoint](reads-with-no-checkpoint.md) |
 | undo-18 | [For a minute after a fault or a signature, threads wait for free locks](threads-wait-for-free-locks.md) |
 | undo-27 | [A back end is dropped, and runs one request thousands of times](back-end-is-blamed.md) |
-| undo-101 | [A volatile store to shared memory keeps an attack from being undone](shared-volatile-store-commits.md) |
-| undo-102 | [A newline in a variable takes the room from a program's arrays](newline-takes-the-room.md) |
+| undo-114 | [What `fscanf` has read of an attack outlasts the rewind](scanned-attack-stays.md) |
+| undo-120 | [A fork in assembly leaves a shared mapping counted as private](fork-in-assembly.md) |
+| undo-121 | [Frequent attacks end a worker that takes jobs from a broker](frequent-attacks-end-a-consumer.md) |
+| undo-122 | [A loop with one connection blames its client for a timer's fault](timer-blames-the-only-client.md) |
+| undo-132 | [A fault after its own reply ends the worker, with nothing pipelined](fault-after-own-reply.md) |
+| undo-133 | [A relaxed count of requests makes a null pointer end the worker](counted-request-ends-worker.md) |
+| undo-141 | [Tail calls between pure functions fill an armed server's stack](pure-tail-calls-fill-the-stack.md) |
 | user-3 | [A login that another process reads is missing from the transcript](login-in-another-process.md) |
-| user-9 | [An idle datagram server did not name its first attacker](idle-datagram-server-names-nobody.md) |
 | verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |
 | verdict-7 | [A bug on a connection's error path gets no signature](connection-errors-not-replayed.md) |
 | verdict-11, verdict-40 | [A server that misses a file or a variable gets no warning and no doubt](server-misses-a-file.md) |
 | verdict-13 | [Input from `stdin` is not recorded](stdin-is-not-recorded.md) |
 | verdict-21 | [Hosts give one input different verdicts if the server seeds from an address](hosts-differ-in-addresses.md) |
-| verdict-41 | [A bug that local clients do not reach is never signed](replayed-client-is-local.md) |
-| verdict-60, verdict-70 | [A file that the client names hides a real bug](client-chosen-path-hides-a-bug.md) |
+| verdict-60 | [A file that the client names hides a real bug](client-chosen-path-hides-a-bug.md) |
 | verdict-61 | [A benign sample for one port makes another port's bug tolerated](sample-excuses-another-port.md) |
-| verdict-64, verdict-65 | [A replay is judged with only the first thing that it missed](second-missing-thing.md) |
+| verdict-64 | [A replay is judged with only the first thing that it missed](second-missing-thing.md) |
 | verdict-66 | [Endless recursion gets no signature in a server with a very large stack](recursion-on-a-vast-stack.md) |
 | verdict-72 | [A witness of 0.2.0 takes a true report of a bug behind a revoked write for a lie](old-witness-blames-a-true-report.md) |
-| verdict-90 | [Requests that a fault needs only for their number leave the host](counted-requests-leave-the-host.md) |
-| verdict-92 | [An attack that fills a table gets no signature](padding-unlike-its-last-request.md) |
-| verdict-93 | [A replay skips a handshake's callbacks](skipped-tls-callbacks.md) |
 | verdict-96 | [A folder with no secret is refused](ordinary-folder-is-refused.md) |
-| verdict-98 | [An attack just after a stopped one gets no signature](dropped-client-stalls-the-replay.md) |
-| verdict-112 | [An exploit is allowed if it first asks about a folder and a file](exploit-behind-a-folder-and-a-file.md) |
-| verdict-113 | [A harmless request that divides by a number from `/proc` is unchecked](empty-file-of-the-kernel.md) |
-| verdict-132 | [A name of two letters hides a bug behind a missing file](short-name-hides-a-bug.md) |
-| verdict-133 | [A stand-in certificate gets a harmless request signed](stand-in-certificate-is-no-client.md) |
+| verdict-147 | [A real crash gets no signature if a file that start-up misses would turn the attack away](empty-file-turns-an-attack-away.md) |
+| verdict-148 | [A server that uses a descriptor above 1,023 does not build](high-descriptors.md) |
+| verdict-170 | [A crash gets no signature once a callback has read an untrusted certificate](callback-reads-a-strangers-certificate.md) |
+| verdict-180, verdict-185, verdict-150 | [The made-up `/proc/meminfo` decides verdicts](made-up-figures-are-believed.md) |
+| verdict-188, verdict-151 | [A timer that looks for a second file makes every check `unchecked`](timer-looks-further.md) |
+| verdict-190 | [A request that sizes a table by the memory is `unchecked`](table-sized-by-memory.md) |
+| verdict-191 | [A crash that 1 TiB would avoid is neither signed nor blocked](crash-for-want-of-memory.md) |
+| verdict-192 | [An exploit is allowed if it first deletes or renames a missing file](exploit-behind-a-deleted-file.md) |
+| verdict-193 | [An exploit is allowed if it needs one missing file and not another](exploit-needs-one-file-of-two.md) |
+| verdict-207 | [A request that shares the attack's line leaves the host](requests-on-one-line.md) |
+| verdict-210 | [A crash that needs a resumed TLS session gets no signature](resumed-session-skips-a-callback.md) |
+| verdict-212 | [An upgrade to a stricter build calls a bug fixed if its evidence was overwritten](overwritten-evidence-at-upgrade.md) |
+| verdict-213 | [A harmless request is taken for an attack if a TLS callback counts its calls](callback-counts-its-calls.md) |
 
 ## Fixed
 
@@ -167,9 +172,91 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | agent-39 | [Another local user could hang an agent's start through a stale note in the code cache](stale-offer.md) |
 | agent-40 | [An agent that could not copy its code cache into memory did not start](no-copy-in-memory.md) |
 | agent-41 | [Agents that started one after another each kept their own copy of the code cache](offer-dropped-on-reload.md) |
-| agent-70 | [Detectors that waited for a confirmation filled the API](../runs/review-of-wrong-answers.md) |
+| cc-1 | [A server whose sockets a library read was never armed while it ran](library-event-loop.md) |
+| cc-2 | [A program's own `operator delete` got legitimate requests signed](own-operator-delete.md) |
+| cc-3, cc-17, cc-15, cc-21 | [Calls that fill a buffer took effect before they were judged](input-judged-too-late.md) |
+| cc-4 | [A frame was the sum of its scopes, so a correct server overflowed its stack](frames-are-the-sum-of-their-scopes.md) |
+| cc-6 | [Deep nesting hid a confirmed stack overflow](deep-nesting-hides-an-overflow.md) |
+| cc-9 | [Two threads that spawned at once started unarmed workers](racing-spawns.md) |
+| cc-10 | [A program's own `signal` was left out if it lay in an archive](own-function-in-an-archive.md) |
+| cc-11 | [A version script hid the runtime](version-script-hides-the-runtime.md) |
+| cc-12 | [Three kinds of plug-in broke a dormant server](plug-ins-break-a-dormant-server.md) |
+| cc-13 | [The heap had limits that no document gave](hidden-limits-of-the-heap.md) |
+| cc-14, cc-29 | [A fork could hang a server with threads](locks-during-a-fork.md) |
+| cc-18 | [A thread that blocks all signals died of a signed wild access](blocked-crash-signals.md) |
+| cc-19 | [Any signature killed every server with a seccomp allow-list](signature-kills-a-confined-server.md) |
+| cc-22, cc-20, cc-28, cc-36 | [Frames that ended without returning caused false faults, and hid real ones](frames-that-end-without-returning.md) |
+| cc-23, cc-33, cc-43, cc-44 | [Several overruns by library calls were missed or misjudged](overruns-that-no-check-saw.md) |
+| cc-24 | [A negative array size passed the signature for a huge one](negative-array-size.md) |
+| cc-26 | [A server with its own `malloc` deadlocked after any signature](runtime-enters-own-allocator.md) |
+| cc-27 | [Armed code made no tail calls, so a legitimate request was signed](tail-calls-became-recursion.md) |
+| cc-30 | [A listed pool's block lost its alignment](pool-block-alignment.md) |
+| cc-31 | [`fread` on an unbuffered connection read a byte at a time](unbuffered-connection-is-read-bytewise.md) |
+| cc-32, clients-70 | [A worker that was forked after a signature started dormant](forked-worker-is-dormant.md) |
+| cc-37 | [A large `main` was never armed while it ran](large-main-is-never-armed.md) |
+| cc-39 | [A library's global was unchecked in a position-dependent program](copied-global-is-unchecked.md) |
+| cc-41 | [Labels' addresses were small numbers](labels-were-small-numbers.md) |
+| cc-48 | [A time-out's jump out of a check turned a signature off](jump-out-of-a-check.md) |
+| cc-60 | [A call of the C library with no prototype was not checked](calls-with-no-prototype.md) |
+| cc-62, cc-63, cc-64, cc-65, cc-66, cc-67 | [Flaws in the first fixes of the checks](flaws-in-the-fixes-of-the-checks.md) |
+| cc-68 | [A signature that arrived inside a `catch` made the next one fail](arming-inside-a-catch.md) |
+| cc-110 | [Any signature lifted the bounds of fortified reads](signature-lifts-fortified-bounds.md) |
+| cc-111 | [Some formats of `printf` and `sscanf` went unchecked](formats-that-went-unchecked.md) |
+| cc-112 | [A freed block's advice hid the next block from a child](advice-outlives-its-block.md) |
+| cc-130 | [An armed parser overflows its stack if its handlers have the type of `strcpy`](checked-pointer-calls-no-longer-jump.md) |
+| cc-131 | [Trimmed buffers of many sizes keep a gigabyte](trimmed-buffers-keep-their-memory.md) |
+| cc-132 | [An older library's fortified read aborted an armed program](fortified-check-changed-its-arguments.md) |
 | checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](native-false-faults.md) |
 | checks-11 | [An armed server's crash reports lose function names](nameless-crash-reports.md) |
+| checks-70 | [One byte of data took the room from all of OpenSSL's arrays](byte-taken-for-a-stack-guard.md) |
+| clients-1 | [`cordon run` un-ignored SIGPIPE, so a client that left killed the server](run-resets-sigpipe.md) |
+| clients-2, verdict-19 | [A host that could not replay kept the only detector's post](detector-that-cannot-replay.md) |
+| clients-3 | [A cleared override went on lifting its signature](cleared-override-stays.md) |
+| clients-4 | [A user's 129th server got no signatures, and the status said protected](too-many-servers.md) |
+| clients-6, liars-4 | [`cordon events` printed old events, and dropped new ones](events-are-old-or-dropped.md) |
+| clients-7, clients-66 | [An agent with an empty `data` threw away its servers' attacks](attacks-before-the-log.md) |
+| clients-8 | [Four slow uploads hold up every large check and detection](slow-uploads-hold-up-large-calls.md) |
+| clients-9 | [A server that executed its next version kept its old build](executed-version-keeps-its-build.md) |
+| clients-10 | [In a container, a master that waited for its children never ended](sidecar-is-the-servers-child.md) |
+| clients-11, clients-64 | [The sidecar made a restart under systemd take 30 s](sidecar-delays-restart.md) |
+| clients-12 | [A server did not start if its warning could not be written](unwritable-warning.md) |
+| clients-13 | [A clock that was set back silenced the log of attacks](clock-step-silences-lines.md) |
+| clients-14 | [Records and log lines name the wrong client](records-name-the-wrong-client.md) |
+| clients-15 | [A hardened unit killed the sidecar for ever](filter-kills-sidecar.md) |
+| clients-16 | [Only 40 bugs of a host were counted](only-forty-tallies.md) |
+| clients-17, clients-20 | [One large post ended the webhook, and an outage lost attacks](large-post-ends-the-webhook.md) |
+| clients-19 | [A detector that could not receive was never replaced](deaf-detector.md) |
+| clients-21 | [Two restarts of a cut-off agent hide its attacks](attacks-between-restarts.md) |
+| clients-22 | [An agent with an empty `data` ignored its override](override-without-a-log.md) |
+| clients-23, clients-24 | [The Ansible role restarted too many agents](role-goes-on-after-a-failure.md) |
+| clients-25 | [A new container could not move its host](new-container-cannot-move.md) |
+| clients-26, clients-27 | [`CordonPaused` ended early, and `CordonBlockingMuch` paged falsely](two-alerts-were-wrong.md) |
+| clients-29 | [A record of an attack names a later entry, and another build's line](record-names-later-entry.md) |
+| clients-31, clients-32 | [`cordon watch` skipped some crashes and alerts](watch-skips-inputs.md) |
+| clients-33, record-6 | [A full disk and one revocation disarmed a new server](full-disk-loses-table.md) |
+| clients-34 | [A paused detector was never replaced, and counted as protection](paused-detector.md) |
+| clients-35 | [The status gave a worker's id for a daemon with many workers](daemon-with-many-workers.md) |
+| clients-36 | [`check` allowed a compressed exploit](compressed-check-is-allowed.md) |
+| clients-37 | [A brief shortage cut an agent off from all its servers](shortage-at-first-server.md) |
+| clients-38 | [The sidecar undid a revocation while its host lacked the module](revocation-without-module.md) |
+| clients-39, clients-40 | [`cordon watch` lost the alerts in rotated logs](watch-misses-rotated-copies.md) |
+| clients-60 | [A daemon was shown under its helper's build](daemon-is-taken-for-its-helper.md) |
+| clients-61 | [A program of 0.2.0 exited with 126 if a new server ran it through a shell](older-helper-cannot-start.md) |
+| clients-65, clients-68 | [A detector counts as protection although its worker can detect nothing](detector-with-useless-worker.md) |
+| clients-69, clients-72 | [A job that outlived its server was shown as one, and took the detector's post](job-becomes-a-server.md) |
+| clients-80, clients-81 | [A worker or a successor behind a shell started no new sidecar](shell-worker-loses-sidecar.md) |
+| clients-82 | [A restart through the start script left a sidecar behind](restart-through-start-script.md) |
+| clients-83 | [A rotated log in xz was read as text](xz-log-read-as-text.md) |
+| clients-110 | [A setuid program obeyed a table that its user had made](setuid-program-obeys-its-user.md) |
+| clients-130 | [A rewind frees the cache of a library's `const` function](rewind-frees-a-pure-cache.md) |
+| clients-131 | [A rewind leaves an attack's values in the C library's static results](static-result-outlives-rewind.md) |
+| clients-132 | [A running loop with a `__builtin_return_address` is never armed](loop-with-a-return-address.md) |
+| clients-133 | [An attacker is answered if its read was timed with `select`](select-forgets-the-client.md) |
+| clients-134 | [Some of a program's own reads take no checkpoint](own-reads-with-no-checkpoint.md) |
+| clients-135 | [An attack that was peeked at, and then discarded, is not undone](peeked-attack-is-not-undone.md) |
+| clients-136 | [A server whose `main` calls `pthread_exit` cannot be built as a service](main-thread-exits.md) |
+| clients-138 | [A correct `%llf` gets a false signature](long-double-shifts-arguments.md) |
+| clients-139 | [The undo log reads all the capacity that `strftime` is given](log-reads-a-stated-capacity.md) |
 | committee-1, network-3 | [An input that one host accepted could not be passed on](oversized-input.md) |
 | committee-2 | [Traitors delayed a confirmation by naming true bugs before they proved them](proofs-named-early.md) |
 | committee-3, committee-5 | [True bugs with padded inputs held up the log and other signatures](padded-bugs.md) |
@@ -192,12 +279,39 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | committee-22 | [True bugs that are slow on a staged build delay other signatures during its activation](slow-counterparts.md) |
 | committee-23 | [Traitors turned one member's past pause into a late confirmation](feigned-lateness.md) |
 | committee-24 | [A traitor's repeated answers kept a restarted member busy](repeated-recovery-answers.md) |
-| committee-25, committee-26 | [A block did not carry its vouchers, and a voucher did not keep its evidence](../decisions/abstention.md) |
 | committee-70 | [Old evidence passes with members as its reporters](members-back-old-evidence.md) |
 | contain-2, contain-4 | [A confirmed use after free could show the attacker the freed block](freed-block-is-shown.md) |
 | contain-3 | [A stream on a connection takes no wide characters](wide-streams.md) |
 | contain-5 | [A stopped request that ran on could act on the zeros that it was given](running-on-zeros.md) |
 | contain-7 | [One attack counted as several](attack-counted-again.md) |
+| contain-8, K2, undo-50, undo-70, undo-71, undo-77, undo-81, undo-82 | [Failing a reply that has arrived undoes the work that followed it](sent-reply-is-failed.md) |
+| core-1 | [Hosts with a full disk took seats](seat-with-a-full-disk.md) |
+| core-2, stress-8, clients-18, stress-12 | [Hosts with no sandbox took seats and volunteered as witnesses](seat-without-a-sandbox.md) |
+| core-4, stress-10 | [A second input for one bug was called kept, and never saved](second-input-not-kept.md) |
+| core-5, tools-10, tools-19 | [The steps for a lost end of the log left hosts unready or disarmed](steps-for-a-lost-end.md) |
+| core-6 | [A host on another, longer log was ready](ready-on-another-log.md) |
+| core-8, record-11 | [A member that could not sync said that it voted](hung-disk-counts-as-voting.md) |
+| core-9 | [`status --wait` passed while a new committee had no evidence](wait-passes-while-copying.md) |
+| core-10 | [After an upgrade, a detection no longer restored lost evidence](evidence-not-restored-after-upgrade.md) |
+| core-11, record-1, stress-5, stress-11 | [A detection was settled by an old entry, or on one build alone](input-settled-by-a-stale-log.md) |
+| core-13 | [One flipped bit in `keys/high-water` kept a host unready for good](flipped-bit-in-high-water.md) |
+| core-15 | [After a state transfer, a host could not read its own log without a snapshot](whole-log-without-a-snapshot.md) |
+| core-16 | [A member that was removed with `--now` kept its term key](expelled-member-keeps-its-key.md) |
+| core-17, core-19 | [A host that has moved does not come back from a lost disk](moved-host-loses-its-data.md) |
+| core-18 | [A member that heard nobody kept its seat](deaf-member-keeps-its-seat.md) |
+| core-30 | [A member that had resigned kept a dead one from being replaced](resigned-member-blocked-a-replacement.md) |
+| core-33 | [A mark that 0.2.0 had raised counted as damaged](marks-after-going-back.md) |
+| core-34 | [An input that found no witness made the status say that the log had stalled](unwitnessed-input-called-a-stall.md) |
+| core-35 | [A member kept a candidate whose reports had lapsed](candidate-across-two-handovers.md) |
+| core-130 | [A detected over-read got a signature for a harmless read of another build](harmless-read-of-another-build.md) |
+| core-131 | [A member forgot a vote that 0.2.0 had noted](vote-noted-by-the-last-release.md) |
+| core-133 | [A revocation lifts only one entry of a moved over-read](revocation-misses-a-moved-read.md) |
+| core-140 | [A viewer's refused `host leave` stops the host from keeping detections](notice-from-a-viewer.md) |
+| K16 | [A server can start with an old table](table-saved-late.md) |
+| K18 | [Each entry of a bug needed its own `revoke` and `allow`](one-bug-with-several-entries.md) |
+| K19 | [A detection could wait for ever for its host's replay](detection-without-a-deadline.md) |
+| lab-1 | [An agent aborted if it could not start a thread](abort-without-a-thread.md) |
+| lab-2 | [The lab says that a covered bug was never confirmed](lab-misses-covered-bug.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](withheld-checkpoint.md) |
 | ledger-2 | [An agent went on voting after its `data` was deleted](data-deleted-under-agent.md) |
 | ledger-3 | [A lying nominee got the correct nominees voted out](many-acceptances.md) |
@@ -210,6 +324,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | ledger-10 | [A sync that the last term had asked for let a member seal a vote that was not on its disk](sync-of-the-last-term.md) |
 | ledger-11 | [A restart submitted an old detection again after `cordon allow`](detection-outlives-revocation.md) |
 | ledger-12 | [A nominee accepted its seat with a term key that it had failed to save](term-key-save-fails.md) |
+| liars-3 | [Ordinary liars got a correct member voted out](convicted-for-a-racy-input.md) |
 | network-1 | [A few liars kept a host from catching up](crowded-claims.md) |
 | network-2 | [One host stopped confirmation by asking members for old blocks](costly-pulls.md) |
 | network-4 | [A stranger read the log, and made a host that was cut off say that it was ready](stranger-reads-log.md) |
@@ -232,16 +347,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | network-30 | [Three late reports put a lone detector's search off past its deadline](late-reports.md) |
 | network-32 | [The waiting lines let four liars use up a member's reserve](waiting-lines-take-the-reserve.md) |
 | network-40, network-41 | [Liars could keep news from a host that no flood reaches](withheld-news.md) |
-| none | [A damaged block cost a later detection](detection-behind-a-hole.md) |
-| none | [A retired committee could make a wiped host ready on a stale log](retired-committee-makes-ready.md) |
-| none | [A symbolic link in `data` let the agent overwrite its own key](link-in-data.md) |
-| none | [Hosts gave different epochs for one entry](epoch-of-an-entry.md) |
-| none | [During an activation, members could refuse each other's lists until its height ended](rival-counterparts.md) |
-| none | [Liars could keep a host from copying the old log](copy-of-log-held-up.md) |
-| none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
-| none | [The audit saw an entry late because it was spoiling disks](audit-stood-still.md) |
-| none | [The audit waited for a detection that was not owed, and could not show its own delays](audit-waited-and-hid-losses.md) |
-| none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
 | network-43 | [Traitors keep an island ready, even after their term](island.md) |
 | operator-1, operator-2 | [An upgrade believed any host, and revoked bugs that no operator had seen](upgrade-evidence.md) |
 | operator-3 | [`cordon host leave` stopped the committee for good](leave-stops-committee.md) |
@@ -288,8 +393,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | operator-53, operator-54 | [An upgrade advised `--force` without naming all that it would drop, or without need](pushed-to-force.md) |
 | operator-55 | [`cordon approve` reported success for a command that another approval had put in force](approved-on-an-old-log.md) |
 | operator-56 | [A cloned machine took over a running host's record](join-from-a-clone.md) |
-| operator-60 | [A fleet of the documented size did not survive f failures](../decisions/room-for-failures.md) |
-| operator-70 | [A plain `cordon host leave` used up the committee's tolerance of faults](../runs/review-of-wrong-answers.md) |
 | operator-80 | [A revocation of 0.1.0 was narrowed unasked](old-revocation-is-narrowed.md) |
 | operator-81 | [The log does not link every entry through an upgrade of 0.1.0](entry-before-old-upgrade.md) |
 | outside-2 | [A host that was cut off allowed confirmed attacks, and a datacenter called itself ready](cut-off-host-allows.md) |
@@ -304,7 +407,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-24 | [Liars could pass a trimmed exploit off as the whole one, although its host was up](withheld-capture.md) |
 | outside-25 | [An upgrade passed over a capture that did not arrive](capture-that-never-came.md) |
 | outside-26 | [A liar could pass a trimmed exploit off as the whole one while its host was down](stand-in-for-a-capture.md) |
-| outside-29, outside-31, storage-30 | [The agent counted blocks that it was holding back](status-ahead-of-guard.md) |
+| outside-29, outside-31, storage-30 | [A host's status shows blocks that it is holding back](status-ahead-of-guard.md) |
 | outside-32 | [The check of the promises reported two breaches that were its own faults](check-blamed-the-product.md) |
 | proxy-1 | [A client could have the proxy deliver only the start of a checked request](request-cut-short.md) |
 | proxy-3, proxy-5, proxy-6 | [The proxy kept clients that had gone, and evicted ones that were being served](proxy-evicts-the-wrong-client.md) |
@@ -321,9 +424,28 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | proxy-19 | [The request after a response with an unusual header was dropped](request-after-odd-response.md) |
 | proxy-20 | [A client that had gone kept its slot while the server did not read its request](departed-upload-keeps-slot.md) |
 | proxy-22 | [After an error of its feed, `cordon watch` could neither exit nor read again](watch-ignores-restored-feed.md) |
+| public-1 | [A preloaded allocator disarmed every `new`](preloaded-allocator.md) |
+| public-5 | [`[[gnu::no_sanitize_address]]` was lost](standard-spelling-of-an-exemption.md) |
+| public-6, public-7 | [A signature used up a threaded server's limits](armed-threads-use-up-limits.md) |
+| public-8, public-9, user-8 | [`cordon cc` misread some flags, and refused older C](flags-that-the-driver-misread.md) |
+| public-10 | [`cordon run` failed if SIGCHLD was ignored](run-with-sigchld-ignored.md) |
+| public-12 | [A compiler's cache kept the old `allocators`](cache-keeps-old-allocators.md) |
+| public-13 | [A program's own `dprintf` got a legitimate request signed](own-function-with-a-library-name.md) |
+| record-2 | [A pause of 0.1 s makes a host allow a confirmed exploit](paused-replay-is-clean.md) |
+| record-3, verdict-32, clients-42 | [A replay that was killed or cut short counts as clean](unfinished-replay-is-clean.md) |
+| record-4, verdict-26 | [Deleting the code cache gets a harmless request signed, and an exploit allowed](deleted-cache-changes-verdicts.md) |
+| record-5 | [An agent that had not caught up threw its server's report away](report-judged-by-a-stale-agent.md) |
+| record-8, record-9 | [Hosts whose addresses have changed cannot find each other, and operators cannot find them](renumbered-hosts-never-meet.md) |
+| record-10, record-12 | [An upgrade to a lower `max_request_bytes` stranded longer exploits](longer-than-the-new-limit.md) |
+| record-131 | [A detection's second bug is not signed if only an older build has it](second-bug-of-an-old-build.md) |
+| record-133 | [One flipped bit in `keys/anchors` keeps a wiped host from catching up](flipped-bit-in-anchors.md) |
+| record-134 | [Any observation makes a host with an older disk block nothing until it catches up](observation-suspends-every-service.md) |
+| record-135 | [Attack records are not saved again after a full disk](attack-records-are-not-saved-again.md) |
+| record-136 | [`cordon watch` skips some files in a folder named `crashes`](watch-skips-unlucky-names.md) |
 | replay-1 | [A raw request that faulted only after a long wait replayed as clean](long-wait.md) |
 | replay-2 | [A raw request that faults only after many silent waits replays as clean](silent-waits.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](late-live-detections.md) |
+| revoke-1 | [`cordon revoke` refused the name of a bug that was in force](revoke-by-name-refused.md) |
 | roster-1 | [A read error under a very large roster killed the agent](large-roster-on-disk.md) |
 | sandbox-1 | [A struct that ended in bit-fields got a false signature](bit-field-false-fault.md) |
 | sandbox-2 | [The C library gave other answers than glibc, and correct programs then faulted](library-unlike-glibc.md) |
@@ -396,107 +518,14 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | storage-25 | [Purging the package left exploits beside the keys](purge-leaves-exploits.md) |
 | storage-26 | [A full disk under `keys` flooded the agent's log](full-keys-flood-log.md) |
 | storage-31 | [Lost evidence was never restored, and the fleet was called healthy](lost-evidence.md) |
-| upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
-| revoke-1 | [`cordon revoke` refused the name of a bug that was in force](revoke-by-name-refused.md) |
-| cc-1 | [A server whose sockets a library read was never armed while it ran](library-event-loop.md) |
-| cc-2 | [A program's own `operator delete` got legitimate requests signed](own-operator-delete.md) |
-| cc-3, cc-17, cc-15, cc-21 | [Calls that fill a buffer took effect before they were judged](input-judged-too-late.md) |
-| cc-4 | [A frame was the sum of its scopes, so a correct server overflowed its stack](frames-are-the-sum-of-their-scopes.md) |
-| cc-6 | [Deep nesting hid a confirmed stack overflow](deep-nesting-hides-an-overflow.md) |
-| cc-9 | [Two threads that spawned at once started unarmed workers](racing-spawns.md) |
-| cc-10 | [A program's own `signal` was left out if it lay in an archive](own-function-in-an-archive.md) |
-| cc-11 | [A version script hid the runtime](version-script-hides-the-runtime.md) |
-| cc-12 | [Three kinds of plug-in broke a dormant server](plug-ins-break-a-dormant-server.md) |
-| cc-14, cc-29 | [A fork could hang a server with threads](locks-during-a-fork.md) |
-| cc-18 | [A thread that blocks all signals died of a signed wild access](blocked-crash-signals.md) |
-| cc-19 | [Any signature killed every server with a seccomp allow-list](signature-kills-a-confined-server.md) |
-| cc-22, cc-20, cc-28, cc-36 | [Frames that ended without returning caused false faults, and hid real ones](frames-that-end-without-returning.md) |
-| cc-23, cc-33, cc-43, cc-44 | [Several overruns by library calls were missed or misjudged](overruns-that-no-check-saw.md) |
-| cc-24 | [A negative array size passed the signature for a huge one](negative-array-size.md) |
-| cc-26 | [A server with its own `malloc` deadlocked after any signature](runtime-enters-own-allocator.md) |
-| cc-27 | [Armed code made no tail calls, so a legitimate request was signed](tail-calls-became-recursion.md) |
-| cc-30 | [A listed pool's block lost its alignment](pool-block-alignment.md) |
-| cc-32, clients-70 | [A worker that was forked after a signature started dormant](forked-worker-is-dormant.md) |
-| cc-39 | [A library's global was unchecked in a position-dependent program](copied-global-is-unchecked.md) |
-| cc-41 | [Labels' addresses were small numbers](labels-were-small-numbers.md) |
-| cc-48 | [A time-out's jump out of a check turned a signature off](jump-out-of-a-check.md) |
-| cc-60 | [A call of the C library with no prototype was not checked](calls-with-no-prototype.md) |
-| cc-62, cc-63, cc-64, cc-65, cc-66, cc-67 | [Flaws in the first fixes of the checks](flaws-in-the-fixes-of-the-checks.md) |
-| cc-68 | [A signature that arrived inside a `catch` made the next one fail](arming-inside-a-catch.md) |
-| checks-70 | [One byte of data took the room from all of OpenSSL's arrays](byte-taken-for-a-stack-guard.md) |
-| clients-1 | [`cordon run` un-ignored SIGPIPE, so a client that left killed the server](run-resets-sigpipe.md) |
-| clients-2, verdict-19 | [A host that could not replay kept the only detector's post](detector-that-cannot-replay.md) |
-| clients-3 | [A cleared override went on lifting its signature](cleared-override-stays.md) |
-| clients-4 | [A user's 129th server got no signatures, and the status said protected](too-many-servers.md) |
-| clients-6, liars-4 | [`cordon events` printed old events, and dropped new ones](events-are-old-or-dropped.md) |
-| clients-7, clients-66 | [An agent with an empty `data` threw away its servers' attacks](attacks-before-the-log.md) |
-| clients-8 | [Four slow uploads hold up every large check and detection](slow-uploads-hold-up-large-calls.md) |
-| clients-9 | [A server that executed its next version kept its old build](executed-version-keeps-its-build.md) |
-| clients-10 | [In a container, a master that waited for its children never ended](sidecar-is-the-servers-child.md) |
-| clients-11, clients-64 | [The sidecar made a restart under systemd take 30 s](sidecar-delays-restart.md) |
-| clients-12 | [A server did not start if its warning could not be written](unwritable-warning.md) |
-| clients-13 | [A clock that was set back silenced the log of attacks](clock-step-silences-lines.md) |
-| clients-14 | [Records and log lines name the wrong client](records-name-the-wrong-client.md) |
-| clients-15 | [A hardened unit killed the sidecar for ever](filter-kills-sidecar.md) |
-| clients-17, clients-20 | [One large post ended the webhook, and an outage lost attacks](large-post-ends-the-webhook.md) |
-| clients-19 | [A detector that could not receive was never replaced](deaf-detector.md) |
-| clients-22 | [An agent with an empty `data` ignored its override](override-without-a-log.md) |
-| clients-23, clients-24 | [The Ansible role restarted too many agents](role-goes-on-after-a-failure.md) |
-| clients-25 | [A new container could not move its host](new-container-cannot-move.md) |
-| clients-26, clients-27 | [`CordonPaused` ended early, and `CordonBlockingMuch` paged falsely](two-alerts-were-wrong.md) |
-| clients-31, clients-32 | [`cordon watch` skipped some crashes and alerts](watch-skips-inputs.md) |
-| clients-33, record-6 | [A full disk and one revocation disarmed a new server](full-disk-loses-table.md) |
-| clients-34 | [A paused detector was never replaced, and counted as protection](paused-detector.md) |
-| clients-35 | [The status gave a worker's id for a daemon with many workers](daemon-with-many-workers.md) |
-| clients-36 | [`check` allowed a compressed exploit](compressed-check-is-allowed.md) |
-| clients-37 | [A brief shortage cut an agent off from all its servers](shortage-at-first-server.md) |
-| clients-38 | [The sidecar undid a revocation while its host lacked the module](revocation-without-module.md) |
-| clients-39, clients-40 | [`cordon watch` lost the alerts in rotated logs](watch-misses-rotated-copies.md) |
-| clients-60 | [A daemon was shown under its helper's build](daemon-is-taken-for-its-helper.md) |
-| clients-61 | [A program of 0.2.0 exited with 126 if a new server ran it through a shell](older-helper-cannot-start.md) |
-| clients-69, clients-72 | [A job that outlived its server was shown as one, and took the detector's post](job-becomes-a-server.md) |
-| clients-80, clients-81 | [A worker or a successor behind a shell started no new sidecar](shell-worker-loses-sidecar.md) |
-| clients-82 | [A restart through the start script left a sidecar behind](restart-through-start-script.md) |
-| clients-83 | [A rotated log in xz was read as text](xz-log-read-as-text.md) |
-| core-1 | [Hosts with a full disk took seats](seat-with-a-full-disk.md) |
-| core-2, stress-8, clients-18, stress-12 | [Hosts with no sandbox took seats and volunteered as witnesses](seat-without-a-sandbox.md) |
-| core-4, stress-10 | [A second input for one bug was called kept, and never saved](second-input-not-kept.md) |
-| core-5, tools-10, tools-19 | [The steps for a lost end of the log left hosts unready or disarmed](steps-for-a-lost-end.md) |
-| core-6 | [A host on another, longer log was ready](ready-on-another-log.md) |
-| core-8, record-11 | [A member that could not sync said that it voted](hung-disk-counts-as-voting.md) |
-| core-9 | [`status --wait` passed while a new committee had no evidence](wait-passes-while-copying.md) |
-| core-10 | [After an upgrade, a detection no longer restored lost evidence](evidence-not-restored-after-upgrade.md) |
-| core-11, record-1, stress-5, stress-11 | [A detection was settled by an old entry, or on one build alone](input-settled-by-a-stale-log.md) |
-| core-13 | [One flipped bit in `keys/high-water` kept a host unready for good](flipped-bit-in-high-water.md) |
-| core-15 | [After a state transfer, a host could not read its own log without a snapshot](whole-log-without-a-snapshot.md) |
-| core-16 | [A member that was removed with `--now` kept its term key](expelled-member-keeps-its-key.md) |
-| core-17, core-19 | [A host that has moved does not come back from a lost disk](moved-host-loses-its-data.md) |
-| core-18 | [A member that heard nobody kept its seat](deaf-member-keeps-its-seat.md) |
-| core-30 | [A member that had resigned kept a dead one from being replaced](resigned-member-blocked-a-replacement.md) |
-| core-33 | [A mark that 0.2.0 had raised counted as damaged](marks-after-going-back.md) |
-| core-34 | [An input that found no witness made the status say that the log had stalled](unwitnessed-input-called-a-stall.md) |
-| core-35 | [A member kept a candidate whose reports had lapsed](candidate-across-two-handovers.md) |
-| K18 | [Each entry of a bug needed its own `revoke` and `allow`](one-bug-with-several-entries.md) |
-| K19 | [A detection could wait for ever for its host's replay](detection-without-a-deadline.md) |
-| lab-1 | [An agent aborted if it could not start a thread](abort-without-a-thread.md) |
-| liars-3 | [Ordinary liars got a correct member voted out](convicted-for-a-racy-input.md) |
-| public-1 | [A preloaded allocator disarmed every `new`](preloaded-allocator.md) |
-| public-5 | [`[[gnu::no_sanitize_address]]` was lost](standard-spelling-of-an-exemption.md) |
-| public-8, public-9, user-8 | [`cordon cc` misread some flags, and refused older C](flags-that-the-driver-misread.md) |
-| public-10 | [`cordon run` failed if SIGCHLD was ignored](run-with-sigchld-ignored.md) |
-| public-12 | [A compiler's cache kept the old `allocators`](cache-keeps-old-allocators.md) |
-| public-13 | [A program's own `dprintf` got a legitimate request signed](own-function-with-a-library-name.md) |
-| record-2 | [A pause of 0.1 s makes a host allow a confirmed exploit](paused-replay-is-clean.md) |
-| record-3, verdict-32, clients-42 | [A replay that was killed or cut short counts as clean](unfinished-replay-is-clean.md) |
-| record-4, verdict-26 | [Deleting the code cache gets a harmless request signed, and an exploit allowed](deleted-cache-changes-verdicts.md) |
-| record-5 | [An agent that had not caught up threw its server's report away](report-judged-by-a-stale-agent.md) |
-| record-8, record-9 | [Hosts whose addresses have changed cannot find each other, and operators cannot find them](renumbered-hosts-never-meet.md) |
-| record-10, record-12 | [An upgrade to a lower `max_request_bytes` stranded longer exploits](longer-than-the-new-limit.md) |
 | stress-1 | [After a one-way cut, members refuse a host's detections for the rest of the term](charge-outlives-its-candidate.md) |
 | stress-2, stress-6, stress-13, core-14, liars-1 | [A long message never crosses a slow, lossy or reordering path](long-message-never-arrives.md) |
 | stress-3 | [A true detection waits half a minute behind junk, with no busy reply](detection-waits-behind-junk.md) |
 | stress-4 | [Trimming made an exploit that no witness could replay](trimmed-beyond-witnesses.md) |
 | stress-30 | [Large chunked checks deadlocked on the API's memory](chunked-checks-deadlock.md) |
+| stress-31 | [An exploit of 34 KB does not cross a link that carries one of 60 KB](one-group-is-never-repaired.md) |
+| stress-32 | [Starved members drop shards that they need](starved-members-drop-needed-shards.md) |
+| stress-33 | [Four slow uploads that declare 16 MiB keep out every large check](slow-uploads-reserve-all-memory.md) |
 | tools-1, tools-31 | [An import skipped older builds, and some services](import-skips-builds.md) |
 | tools-2 | [An import enforced what was only observed](import-enforces-observed.md) |
 | tools-3, tools-15, tools-22 | [A command trusted a check that was made for an earlier state](check-for-an-earlier-state.md) |
@@ -525,6 +554,29 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-57 | [An earlier export revoked what a later one had in force](earlier-export-revokes-again.md) |
 | tools-58 | [A request during an import lost a revocation](request-during-import.md) |
 | tools-59 | [A bug whose function traded names with another was taken for a second bug](traded-names-look-like-two-bugs.md) |
+| tools-70 | [An earlier export revokes a bug that a later one had only allowed](earlier-export-bars-an-allowed-bug.md) |
+| tools-71 | [Of two exports of a lost end, the earlier one won](two-exports-of-a-lost-end.md) |
+| tools-110, tools-111 | [After a lost end of the log, an import blocked bugs that were allowed or observed](lost-end-lifts-a-signature.md) |
+| tools-120 | [`cordon events` prints no confirmations after a lost end of the log](events-after-a-lost-end.md) |
+| tools-130 | [An unfinished rollback counts as protection](unfinished-rollback.md) |
+| tools-131 | [After a lost end of the log, an import leaves enforced signatures only observed](lost-end-loses-enforcement.md) |
+| tools-132 | [Running an import again undoes `observe off --new`](second-import-observes-again.md) |
+| tools-133 | [After a lost end of the log, removed operators, tokens and hosts are back, and the import does not say so](lost-end-lets-keys-back.md) |
+| tools-134 | [After a lost end of the log, an override lifts another bug](override-after-a-lost-end.md) |
+| tools-135 | [An import blocks an observed bug if the fleet has an `observe --new` of its own](import-without-a-hold.md) |
+| tools-136 | [With two operators, the rest of `host leave A B` or of a wider `observe on --new` is dropped](approval-drops-the-rest.md) |
+| tools-137 | [The status names a reinstalled host as an observer that it no longer is](observer-is-reinstalled.md) |
+| tools-138 | [`cordon events` omits the blocks and detections just before a clean restart](events-miss-a-restart.md) |
+| tools-139 | [An export replaces a named pipe](export-to-a-pipe.md) |
+| tools-150 | [A lost end that begins between two signatures cannot be imported](lost-end-between-signatures.md) |
+| tools-151 | [An import undoes a `host update` that was given after the loss](import-undoes-a-host-update.md) |
+| tools-152 | [An import removes the operator whose approvals it needs](import-removes-its-approver.md) |
+| tools-153 | [An import silently keeps a host's replaced keys, after any other update of that host](import-keeps-a-replaced-host-key.md) |
+| tools-154 | [An import never succeeds if the lost end fixed a bug and retired the old build](import-of-a-retired-build.md) |
+| tools-155 | [An import silently has every host observe new signatures, if the excepted host had joined again](import-drops-a-rejoined-host.md) |
+| tools-160 | [After going back to 0.2.0, an override can lift the wrong bug](override-cleared-by-the-release.md) |
+| tools-161 | [An override of a reused number lifts nothing if the agent is down](override-of-a-reused-number.md) |
+| tools-162 | [A forced override ends when its bug is signed again](forced-override-loses-its-bug.md) |
 | traitors-1 | [Restarts behind a slow link stretched the lease](slow-link-stretches-the-lease.md) |
 | traitors-2 | [Hosts stayed ready while one cut-off member had a certificate](ready-without-a-lone-certificate.md) |
 | undo-1, undo-2, undo-53, undo-55 | [An answered request runs again on data that others have changed](answered-request-runs-again.md) |
@@ -556,12 +608,27 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-56, undo-58, undo-59 | [Staged and shortened reads change what a server with no attacker sees](staging-changes-reads.md) |
 | undo-78 | [A version script gave the program two heaps](version-script-splits-the-heap.md) |
 | undo-100 | [Another thread's unrelated stores make a rewind undo half a request](unrelated-store-halves-a-rewind.md) |
+| undo-101 | [A volatile store to shared memory keeps an attack from being undone](shared-volatile-store-commits.md) |
+| undo-102 | [A newline in a variable takes the room from a program's arrays](newline-takes-the-room.md) |
 | undo-103 | [A job that binds a socket is shown as a server](job-that-binds.md) |
+| undo-110 | [A program's own `fnmatch` is not undone](namesake-runs-unlogged.md) |
+| undo-111 | [A rewind frees the locale tables that a check has loaded](check-loads-locale-tables.md) |
+| undo-112 | [A jump out of a signal's handler ends all checkpoints](jump-leaves-log-paused.md) |
+| undo-113 | [A server with no event loop stops dropping attackers](shared-handler-outlasts-accept.md) |
+| undo-130 | [An unlocked read locks its stream, and hangs `fflush(NULL)`](unlocked-read-takes-the-lock.md) |
+| undo-131 | [A rewind erases the store of a process that `_Fork` made](rewind-after-a-bare-fork.md) |
+| undo-134 | [A worker that takes jobs from a broker ends after a few attacks](consumer-runs-out-of-failures.md) |
+| undo-135 | [A pipelined overrun ends a TLS server that queues its own output](queued-tls-reply-ends-worker.md) |
+| undo-136 | [A tail call to a pure function of the C library prevents a rewind](pure-tail-call-ends-worker.md) |
+| undo-140 | [A rewind subtracts a count that another thread has collected](collected-count-is-subtracted.md) |
+| undo-142 | [A slow request holds a newly armed server to 100 connections a second](new-readers-wait-in-full.md) |
+| upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
 | user-1 | [A `memcpy` to or from a local variable was not checked](copy-to-a-local-variable.md) |
 | user-2 | [A server that limits its own memory served nobody](own-limit-on-memory.md) |
 | user-4, user-6, user-10 | [A daemon that checks its user, enters a new root or looks at a device is never signed](ordinary-daemon-is-never-signed.md) |
 | user-5, cc-61 | [A harmless read after a variable's scope ended every server](harmless-read-after-scope.md) |
 | user-7 | [`unreproduced` named another bug than `block`](unreproduced-names-another-bug.md) |
+| user-9 | [An idle datagram server did not name its first attacker](idle-datagram-server-names-nobody.md) |
 | verdict-1, record-7 | [A revoked write hides every bug behind it](revoked-write-hides-bugs.md) |
 | verdict-2, verdict-12, public-2 | [Answers that Linux never gives earn false signatures](made-up-answers.md) |
 | verdict-3 | [Raw requests reach only the first listener](only-the-first-listener.md) |
@@ -587,18 +654,59 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-37 | [A child's ids in a replay do not match its parent's](inconsistent-process-ids.md) |
 | verdict-38, tools-27 | [Samples in a subfolder of `benign/` are ignored in silence](benign-subfolders-ignored.md) |
 | verdict-39 | [A server that enlarges its stack gets a deep request signed](stack-limit-ignored.md) |
+| verdict-41 | [A bug that local clients do not reach is never signed](replayed-client-is-local.md) |
 | verdict-42, public-4 | [`sendto` with an address fails on TCP in a replay, and a datagram lacks most control messages](replayed-sockets-differ.md) |
 | verdict-43 | [A known attack hides a new one whose fault comes from a timer](known-attack-hides-a-delayed-one.md) |
 | verdict-62, verdict-63 | [A replay keeps a lock that Linux has released](stale-lock-in-a-replay.md) |
+| verdict-65 | [An exploit is allowed if it first needs the contents of a file in `/proc`](exploit-behind-a-kernels-file.md) |
 | verdict-67 | [With a second thread, `setuid` and `pthread_cancel` never finish in a replay](setuid-hangs-with-threads.md) |
 | verdict-68 | [Closing every possible descriptor uses up a replay's budget](closing-every-descriptor.md) |
 | verdict-69 | [A signalfd gives a child's real id](signalfd-gives-a-real-id.md) |
+| verdict-70 | [An attack hides behind missing files that have nothing to do with it](row-of-files-hides-a-bug.md) |
 | verdict-71 | [A crash after a long revoked write hides the exploit behind it](guessed-crash-hides-an-exploit.md) |
+| verdict-90 | [Requests that a fault needs only for their number leave the host](counted-requests-leave-the-host.md) |
 | verdict-91 | [Joined reads keep a proxy's other clients](joined-reads-keep-other-clients.md) |
+| verdict-92 | [An attack that fills a table gets no signature](padding-unlike-its-last-request.md) |
+| verdict-93 | [A replay skips a handshake's callbacks](skipped-tls-callbacks.md) |
 | verdict-94, verdict-97 | [A look at a missing certificate ends a replay](missing-certificate-ends-replay.md) |
 | verdict-95 | [A build packs keys in odd layouts, and a link to a hidden file](keys-in-odd-layouts.md) |
+| verdict-98 | [An attack just after a stopped one gets no signature](dropped-client-stalls-the-replay.md) |
 | verdict-110 | [A harmless request is signed if its key picks one of several missing files](key-that-picks-a-shard.md) |
 | verdict-111 | [A harmless request that opens over 16 missing files is signed](many-missing-files.md) |
+| verdict-112 | [An exploit is allowed if it first asks about a folder and a file](exploit-behind-a-folder-and-a-file.md) |
+| verdict-113 | [A harmless request that divides by a number from `/proc` is unchecked](empty-file-of-the-kernel.md) |
 | verdict-114 | [A build's own benign sample is signed if a health port comes first](long-write-behind-a-health-port.md) |
 | verdict-130 | [A callback that reads the client's hello gets harmless requests signed](callback-reads-a-missing-hello.md) |
 | verdict-131 | [A callback that refuses old TLS clients hides attacks](callback-refuses-a-missing-hello.md) |
+| verdict-132 | [A name of two letters hides a bug behind a missing file](short-name-hides-a-bug.md) |
+| verdict-133 | [A stand-in certificate gets a harmless request signed](stand-in-certificate-is-no-client.md) |
+| verdict-140, verdict-141 | [A crash for want of a variable or a file is judged wrongly](misses-beyond-the-lists.md) |
+| verdict-142 | [A request that is left waiting counts as clean](stuck-request-is-clean.md) |
+| verdict-143 | [A shutdown port makes every check `unchecked`](shutdown-port.md) |
+| verdict-144 | [An attack that first stops and continues a child gets no signature](suspended-child-hangs-a-replay.md) |
+| verdict-145 | [A harness with a watchdog thread does not build](watchdog-fails-a-build.md) |
+| verdict-146 | [A build accepts a URL-encoded key, and the backup of an operator's key](encoded-and-copied-keys.md) |
+| verdict-152 | [A public key fails a build](public-key-fails-a-build.md) |
+| verdict-153 | [An older build's library ignores the rules of the full machine](older-library-lacks-the-full-machine.md) |
+| verdict-160 | [A replayed handshake lacks a chain, a session's id and two callbacks](rest-of-a-handshake.md) |
+| verdict-161 | [A flood hides a fault that no replay reproduces](unreproduced-in-a-flood.md) |
+| verdict-181 | [An imagined file cannot be renamed or deleted](imagined-file-cannot-be-renamed.md) |
+| verdict-182 | [All imagined files are one file](imagined-files-are-one-file.md) |
+| verdict-183 | [An exploit is allowed behind a file that a timer watches](exploit-behind-a-watched-file.md) |
+| verdict-184 | [Naming a thread makes a request `unchecked`](named-thread-is-unchecked.md) |
+| verdict-186 | [A brief spin hides an attack](brief-spin-hides-an-attack.md) |
+| verdict-187 | [An exploit is allowed if it finds a folder, and then makes a file there](exploit-behind-an-upload-folder.md) |
+| verdict-200 | [A callback for progress keeps a TLS server's attacks from being signed](progress-callback-has-no-session.md) |
+| verdict-201, verdict-203 | [An attack that needs many words gets no signature](attack-needs-every-word.md) |
+| verdict-202, verdict-204, verdict-205, verdict-206 | [A callback for verification hides a TLS server's crashes](verify-callback-hides-crashes.md) |
+| verdict-211 | [A victim's password leaves the host if the attack needs many words](victim-of-a-wordy-attack.md) |
+| none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
+| none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
+| none | [The audit saw an entry late because it was spoiling disks](audit-stood-still.md) |
+| none | [The audit waited for a detection that was not owed, and could not show its own delays](audit-waited-and-hid-losses.md) |
+| none | [Liars could keep a host from copying the old log](copy-of-log-held-up.md) |
+| none | [A damaged block cost a later detection](detection-behind-a-hole.md) |
+| none | [Hosts gave different epochs for one entry](epoch-of-an-entry.md) |
+| none | [A symbolic link in `data` let the agent overwrite its own key](link-in-data.md) |
+| none | [A retired committee could make a wiped host ready on a stale log](retired-committee-makes-ready.md) |
+| none | [During an activation, members could refuse each other's lists until its height ended](rival-counterparts.md) |

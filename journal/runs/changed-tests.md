@@ -935,6 +935,7 @@ An expected failure that only became a passing test, or was narrowed to what is 
 | `detector_with_useless_worker.py` awaits both outcomes | **Looser in time only** |
 | The test of unloading in `programs.rs` deletes the cached files itself | **Looser:** it no longer shows that an unload does. It should be restored |
 | `full_disk_and_slow_clock.py` waits for the spare file | **Looser.** The rest is a new expected failure |
+| `override_follows_its_bug.py` skips the file's notes | **Looser,** as the new format needs |
 | The two cases of a stuck engine hold its thread by `ptrace`; `datagram_before_its_note.py`, `feed.rs`, `event_log.rs`, `minimising.rs`, `machines.rs` | As strict |
 | `lost_end_lets_keys_back.py`, `override_misses_another_entry.py`, `rest_of_a_handshake.py` | Stricter |
 

@@ -40,6 +40,7 @@ Each comes from reading, unless marked as seen. [Earlier leads](testing-after-0.
 - `fail_if_reset` may take another connection's notes.
 - `compare_builds` may drop a real second bug if a revoked one has no counterpart.
 - `observe --new` still suspends its service's older signatures on an old disk.
+- Seen: a lost `observe --except` for a host that the lost end also joined is not restored by a second import, which exits with 0.
 - An interrupted rollback may leave its hold in place.
 - `EventLog::page` may repeat an older agent's counts after a clock is set back.
 - A signal's handler may use up `known_rewinds` while a reader waits.
