@@ -1,15 +1,15 @@
 """A kept over-read gets a signature for a harmless read of the fixed build, once its own build is retired.
 
 Trigger: the fixed build reads one byte past every argument. The old one is retired while the keeper is cut off.
-Control: if it does not read that byte, its servers go on answering.
-Expected failure: its servers stop ordinary requests.
+Control: if it does not read that byte, its servers go on answering. A build that only renames the bug stops it.
+Before the fix: its servers stop ordinary requests.
 """
 
 from rig.fleet import LabFleet
 from rig.network import cut, heal
 from rig.program import WORK, wait_for, within
 from rig.servers import command_server
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 from rig.versions import linked_server
 
 VULNERABLE = """
@@ -50,11 +50,13 @@ def kept_during_the_fix(vulnerable, sound):
     return server
 
 
-@open_bug("core-141", needs=["nftables"])
+@fixed_bug("core-141", needs=["nftables"])
 def case():
     vulnerable = build("vulnerable", VULNERABLE)
     exact, one_past = (build(f"sound{past}", SOUND % past) for past in (0, 1))
     control = kept_during_the_fix(vulnerable, exact)
     assert not within(2, lambda: not control.serves(ORDINARY))
+    renamed = kept_during_the_fix(vulnerable, build("renamed", VULNERABLE.replace("echo(", "repeat(")))
+    wait_for(lambda: not renamed.serves(EXPLOIT))
     fixed = kept_during_the_fix(vulnerable, one_past)
     expect(never(lambda: not fixed.serves(ORDINARY)), "the build that fixes the bug answers an ordinary request")

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use cordon_host::{CHUNK_BYTES, Message, transfer};
 use cordon_ledger::{BugId, Chain, Digest, MODULE_BYTES_MAX, Module, Services, chunk_hashes};
 use cordon_native::BugName;
-use cordon_sandbox::Program;
+use cordon_sandbox::{Elsewhere, Program};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::files::config::Config;
@@ -161,35 +161,43 @@ impl Programs {
         !lock_mutex(&self.unsaved).is_empty()
     }
 
-    /// The bugs to submit on the `new` module for an input that was reported as `bug` on the `old` one.
-    ///
-    /// A guard may have reported the input for one fault, although it also makes a harmless read. So
-    /// reads that a guard would not report are left out, unless a replay on the old module shows
-    /// that `bug` was itself such a read.
-    pub fn overtaken_bugs(
+    /// Runs `work` on a module's program, even if its build has been retired. Returns `None` if this host lacks it.
+    pub fn with_any<T>(&self, digest: Digest, work: impl FnOnce(&Program) -> T) -> Option<T> {
+        if let Some(program) = self.get(digest) {
+            return (!program.is_retired()).then(|| work(&program));
+        }
+        let load = |path: PathBuf| Program::load(&path, &self.code_cache).ok();
+        let program = self.paths(digest).filter_map(load).find(|it| it.digest() == digest.0)?;
+        let outcome = (!program.is_retired()).then(|| work(&program));
+        if self.get(digest).is_none() {
+            discard_unless_shared(&program, &read_lock(&self.loaded));
+            delete_cached_files(&program);
+        }
+        outcome
+    }
+
+    /// The names on the `new` module of the `bugs` that `input` trips on the `old` one. There are none if this host
+    /// lacks the old one. Returns `None` if a replay could not be run.
+    pub fn counterparts(
         &self,
-        (old, bug): (Option<Digest>, BugId),
+        (old, bugs): (Digest, &[BugId]),
         new: Digest,
-        input: &[u8],
+        input: &Bytes,
     ) -> Option<Vec<BugId>> {
-        let after = match self.get(new)?.run(input) {
-            Err(cordon_sandbox::Error::TooLarge { .. }) => return Some(Vec::new()),
-            outcome => outcome.ok()?,
+        let new = self.get(new)?;
+        let compare = |old: &Program| {
+            let mut names = Vec::new();
+            for &bug in bugs {
+                if let Elsewhere::Named(name) = old.follow(bug, input, &new).ok()?.0 {
+                    names.push(name);
+                }
+            }
+            Some(names)
         };
-        let was_reportable = || {
-            let retired = |path: PathBuf| Program::load(&path, &self.code_cache).ok().map(Arc::new);
-            let program = self.get(old?).or_else(|| self.paths(old?).find_map(retired))?;
-            Some(program.run(input).ok()?.reportable.contains(&bug))
-        };
-        let unknown = || {
-            tracing::warn!(
-                "cannot replay on a retired module, so no faulting read is carried over"
-            );
-            true
-        };
-        let skips_reads =
-            after.bugs.len() == after.reportable.len() || was_reportable().unwrap_or_else(unknown);
-        Some(if skips_reads { after.reportable } else { after.bugs })
+        self.with_any(old, compare).unwrap_or_else(|| {
+            tracing::warn!("cannot replay on a retired module, so no renamed read is carried over");
+            Some(Vec::new())
+        })
     }
 
     fn paths(&self, digest: Digest) -> impl Iterator<Item = PathBuf> {
@@ -230,10 +238,7 @@ impl Programs {
         lock_mutex(&self.unsaved).remove(&digest);
         let mut loaded = write_lock(&self.loaded);
         let (program, _) = loaded.remove(&digest)?;
-        let executable = |it: &Program| Some(it.native()?.bundle().program());
-        if loaded.values().all(|(other, _)| executable(other) != executable(&program)) {
-            program.native().inspect(|sandbox| sandbox.discard_files_when_dropped());
-        }
+        discard_unless_shared(&program, &loaded);
         Some(program)
     }
 
@@ -262,6 +267,14 @@ impl Programs {
         let file = loaded.get(&digest).and_then(|(_, file)| file.try_clone().ok());
         // Modules that are not loaded are served too, because an audit asks for retired builds.
         file.or_else(|| self.paths(digest).find_map(|path| File::open(path).ok()))
+    }
+}
+
+/// Builds with one executable share its unpacked files.
+fn discard_unless_shared(program: &Program, loaded: &BTreeMap<Digest, (Arc<Program>, File)>) {
+    let executable = |it: &Program| Some(it.native()?.bundle().program());
+    if loaded.values().all(|(other, _)| executable(other) != executable(program)) {
+        program.native().inspect(|sandbox| sandbox.discard_files_when_dropped());
     }
 }
 
@@ -342,7 +355,7 @@ mod tests {
         let programs = programs_in(&home.path().join("build"), &home.path().join("code"));
         assert!(programs.load(&module, None, false).unwrap());
         let read = programs.get(module.digest).unwrap().run(&[16]).unwrap().bugs[0];
-        let carried = |old| programs.overtaken_bugs((Some(old), read), module.digest, &[16]);
+        let carried = |old| programs.counterparts((old, &[read]), module.digest, &vec![16].into());
         assert_eq!(carried(module.digest), Some(vec![read]));
         assert_eq!(carried(Digest::default()), Some(Vec::new()), "the old module is gone");
     }

@@ -5,11 +5,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use cordon_host::{Detection, Finding};
 use cordon_ledger::{BugId, BuildId, Digest, Signature};
 use cordon_native::identity::Identity;
 use cordon_native::{BugName, TRANSCRIPT_FORMAT};
-use cordon_sandbox::{Elsewhere, Program};
+use cordon_sandbox::{Elsewhere, Outcome, Program};
 
 use crate::guard::trim::trim;
 use crate::shared::Agent;
@@ -137,14 +138,14 @@ impl Agent {
         known: &[BugName],
     ) -> Option<bool> {
         // A real server may have replaced a harness.
-        let is_converted =
-            program.takes_transcripts() && !origin.input.starts_with(TRANSCRIPT_FORMAT);
-        if is_converted {
+        if program.takes_transcripts() && !origin.input.starts_with(TRANSCRIPT_FORMAT) {
             found.input = program.evidence_from_harness(&origin.input).ok()?;
         }
+        let reported =
+            |input: &Bytes, reads| self.reported_reads((origin, first), program, input, reads);
         if program.check_size(&found.input).is_err() {
             let is_new = |&bug: &BugId| new_name(bug, known).is_some();
-            match cut_to_fit(program, &found.input, origin.has_reads, is_new).ok()? {
+            match cut_to_fit(program, &found.input, origin.has_reads, is_new, reported)? {
                 Some(cut) => {
                     (found.input, found.bugs) = (cut.evidence, cut.bugs);
                     return Some(cut.is_partial);
@@ -157,16 +158,35 @@ impl Agent {
             }
             return Some(false);
         }
-        if is_converted || origin.has_reads {
-            let outcome = program.run(&found.input).ok()?;
-            found.bugs = if origin.has_reads { outcome.bugs } else { outcome.reportable };
-            return Some(false);
-        }
-        for &bug in &origin.bugs {
-            let module = Digest(program.digest());
-            found.bugs.extend(self.programs.overtaken_bugs((first, bug), module, &found.input)?);
-        }
+        let Outcome { bugs: mut reads, reportable, .. } = program.run(&found.input).ok()?;
+        reads.retain(|it| !reportable.contains(it));
+        found.bugs = [reportable, reported(&origin.input, reads)?].concat();
         Some(false)
+    }
+
+    /// Those of the `reads` of `input` on `program` that are bugs for which `origin` was reported. A guard reports no
+    /// such read by itself, since it may be harmless, and a detector's word covers only the bugs that it met.
+    fn reported_reads(
+        &self,
+        (origin, first): (&Detection, Option<Digest>),
+        program: &Program,
+        input: &Bytes,
+        mut reads: Vec<BugId>,
+    ) -> Option<Vec<BugId>> {
+        let is_named = |&read: &BugId| {
+            origin.has_reads && origin.bugs.iter().any(|&bug| BugName::id_covers(bug, read))
+        };
+        let mut renamed = Vec::new();
+        if let Some(first) = first.filter(|_| !reads.iter().all(is_named)) {
+            if self.guard.services().live_build(origin.build).is_some() {
+                // It is being fetched, so a later try can compare the two.
+                self.programs.get(first)?;
+            }
+            let module = Digest(program.digest());
+            renamed = self.programs.counterparts((first, &origin.bugs), module, input)?;
+        }
+        reads.retain(|it| is_named(it) || renamed.contains(it));
+        Some(reads)
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cordon_ledger::BugId;
 use cordon_replay::evidence::split;
-use cordon_sandbox::{Error, Program};
+use cordon_sandbox::{Outcome, Program};
 
 use crate::guard::trim::shrink_to;
 use crate::limits::{FITTING_CUTS_MAX, FITTING_PARTS_MAX};
@@ -16,20 +16,22 @@ pub(super) struct Cut {
     pub is_partial: bool,
 }
 
-/// Returns evidence that fits `program`. Faulting reads count only if the input
-/// was reported for some, which `has_reads` says, and only if the whole input makes them too.
+/// Returns evidence that fits `program`, if it finds any, and `None` if a replay could not be run. Faulting reads count
+/// only if the input was reported for some, which `has_reads` says, if the whole input makes them too, and if
+/// `reported` keeps them.
 pub(super) fn cut_to_fit(
     program: &Program,
     input: &Bytes,
     has_reads: bool,
     is_new: impl Fn(&BugId) -> bool,
-) -> Result<Option<Cut>, Error> {
+    reported: impl Fn(&Bytes, Vec<BugId>) -> Option<Vec<BugId>>,
+) -> Option<Option<Cut>> {
     let (request, size) = (input.slice_ref(split(input).0), program.max_request_bytes());
     let header = &input[..input.len() - request.len()];
     // The guard's replay is not bound by the limit, so it can tell what the whole input does on this build.
     let mut wanted = Vec::new();
     if !program.takes_transcripts() {
-        let whole = program.screen(&request)?;
+        let whole = program.screen(&request).ok()?;
         wanted = if has_reads { whole.bugs } else { whole.reportable };
         wanted.retain(&is_new);
     }
@@ -44,15 +46,20 @@ pub(super) fn cut_to_fit(
     let shrunk = together.chain(apart.filter(|_| wanted.len() > 1)).map(keeping);
     for shorter in shrunk.filter(|it| it.len() <= size).chain(parts(&request, size)) {
         let evidence = Bytes::from([header, &shorter].concat());
-        let outcome = program.run(&evidence)?;
-        let mut bugs = outcome.bugs;
-        bugs.retain(|it| wanted.contains(it) || (outcome.reportable.contains(it) && is_new(it)));
+        let Outcome { bugs: mut reads, reportable: mut bugs, .. } = program.run(&evidence).ok()?;
+        reads.retain(|it| wanted.contains(it) && !bugs.contains(it));
+        bugs.retain(&is_new);
+        bugs.extend(reported(&evidence, reads)?);
         if !bugs.is_empty() {
             let kept = wanted.iter().filter(|it| bugs.contains(it)).count();
-            return Ok(Some(Cut { evidence, bugs, is_partial: (1..wanted.len()).contains(&kept) }));
+            return Some(Some(Cut {
+                evidence,
+                bugs,
+                is_partial: (1..wanted.len()).contains(&kept),
+            }));
         }
     }
-    Ok(None)
+    Some(None)
 }
 
 /// The shortest evidence that a bounded search finds for all these `bugs`, if that is shorter than `input`.
