@@ -1,6 +1,6 @@
 # What `fscanf` has read of an attack outlasts the rewind
 
-Ids: undo-114. Open.
+Ids: undo-114. Fixed.
 
 **Found by** a review of the runtime.
 
@@ -8,6 +8,10 @@ Ids: undo-114. Open.
 
 **Cause.** The checkpoint follows the call. Other reads [are staged](stopped-input-stays.md), so that what they displace can be put back, but these are not.
 
-**Left to try.** Scan into the runtime's own memory, and deliver each field as `fgets` delivers its line. Saving the variables beforehand will not do, because a `%s` has no known length until it has been read.
+**The fix.** On a client's stream, the C library now reads into the runtime's memory, which is then exchanged with the program's targets. A rewind exchanges them again. Text is read with `%ms`, so it may have any length. This also holds for a read that began while the server was dormant.
 
-**Test.** The expected failure `a_stopped_scan_gives_back_what_it_overwrote`, in `containment/scenes.rs`.
+Saving the variables beforehand would not do. A `%s` has no known length until it has been read, and another thread may change a variable while the call waits.
+
+**The cost.** Each such line, and each field of text, takes one more allocation and three copies. That was not timed. A scan of wide text commits, so an attack behind it runs on or ends the worker. A jump out of the call from a signal's handler leaks its blocks.
+
+**Tests.** `containment/scans.c`. Two of its scenes compare 25,000 random reads with the C library's own.

@@ -7,6 +7,7 @@
 #include <time.h>
 
 #include "checks.h"
+#include "cordon_scan.h"
 #include "cordon_undo.h"
 
 /* The bases of the thread's latest variadic arguments. A signal's handler may add its own at any point. */
@@ -179,27 +180,6 @@ void cordon_check_strftime(const struct cordon_site *site, const char *to, size_
         cordon_undo_unpause();
     }
     cordon_check_write(site, to, written, base);
-}
-
-/* Returns the end of the conversion whose width starts at `format`, or NULL if it is one that we do not follow. */
-static const char *end_of_conversion(const char *format, char *conversion) {
-    format += strspn(format, "0123456789");
-    const bool allocates = *format == 'm';
-    format += strspn(format, "mhlLqjzt");
-    /* Such a conversion stores only a pointer. */
-    *conversion = allocates ? 'p' : *format;
-    if (!*format || !strchr("diouxXaAeEfFgGpnsc[", *format)) return NULL;
-    if (*format != '[') return format + 1;
-    format += 1 + (format[1] == '^');
-    const char *close = *format ? strchr(format + 1, ']') : NULL;
-    return close ? close + 1 : NULL;
-}
-
-static size_t number_bytes(const char *modifier, char conversion) {
-    bool is_long = strchr("lLqjzt", *modifier), is_doubled = is_long && (*modifier != 'l' || modifier[1] == 'l');
-    if (strchr("aAeEfFgG", conversion)) return is_doubled ? sizeof(long double) : is_long ? sizeof(double) : sizeof(float);
-    if (is_long || conversion == 'p') return sizeof(long);
-    return *modifier != 'h' ? sizeof(int) : modifier[1] == 'h' ? sizeof(char) : sizeof(short);
 }
 
 /* Checks what `sscanf` will store, or with no site puts all that it will overwrite in the undo log.

@@ -137,14 +137,18 @@ int cordon_logged_fseek(FILE *stream, long offset, int whence) {
     return PAUSED(fseek(stream, offset, whence));
 }
 
-/* After a rewind, a client's stream loses what it had buffered, and its read fails like any other. */
-#define RECEIVE_FROM_STREAM(stream, type, call, succeeded, ...)                                                 \
-    for (;; __fpurge(stream)) {                                                                                 \
-        cordon_undo_commit();                                                                                   \
-        type result = (call);                                                                                   \
-        int descriptor = (stream)->_fileno;                                                                     \
-        if (!cordon_input_rewound(descriptor, (succeeded) && is_live_client(descriptor), CALLER)) return result; \
-        __VA_ARGS__;                                                                                            \
+bool cordon_stream_rewound(FILE *stream, bool received, struct frame *caller) {
+    if (!cordon_input_rewound(stream->_fileno, received && is_live_client(stream->_fileno), caller)) return false;
+    __fpurge(stream);
+    return true;
+}
+
+#define RECEIVE_FROM_STREAM(stream, type, call, succeeded, ...)               \
+    for (;;) {                                                                \
+        cordon_undo_commit();                                                 \
+        type result = (call);                                                 \
+        if (!cordon_stream_rewound(stream, succeeded, CALLER)) return result; \
+        __VA_ARGS__;                                                          \
     }
 
 typedef __typeof__(fgets) line_reader;
@@ -218,23 +222,3 @@ static inline __attribute__((always_inline)) int get_byte(int reader(FILE *), FI
     int cordon_logged_##getc(FILE *stream) { return get_byte(getc, stream); }
 STAND_IN_FOR_READS(fgets, fread, getc)
 STAND_IN_FOR_READS(fgets_unlocked, fread_unlocked, getc_unlocked)
-
-int cordon_logged_fscanf(FILE *stream, const char *format, ...) {
-#define SCAN                                           \
-    ({                                                 \
-        va_list fields;                                \
-        va_start(fields, format);                      \
-        int scanned = vfscanf(stream, format, fields); \
-        va_end(fields);                                \
-        scanned;                                       \
-    })
-    RECEIVE_FROM_STREAM(stream, int, SCAN, result > 0)
-}
-
-ssize_t cordon_logged_getdelim(char **line, size_t *capacity, int delimiter, FILE *stream) {
-    RECEIVE_FROM_STREAM(stream, ssize_t, getdelim(line, capacity, delimiter, stream), result > 0)
-}
-
-ssize_t cordon_logged_getline(char **line, size_t *capacity, FILE *stream) {
-    RECEIVE_FROM_STREAM(stream, ssize_t, getline(line, capacity, stream), result > 0)
-}

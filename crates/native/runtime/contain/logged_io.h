@@ -16,6 +16,8 @@ _Noreturn void __chk_fail(void);
 /* These take a checkpoint after a read or a reply. After a rewind they drop the client, and return true. */
 bool cordon_input_rewound(int descriptor, bool received, struct frame *caller);
 bool cordon_reply_rewound(int descriptor, bool sent, struct frame *caller);
+/* After a rewind, a client's stream also loses what it had buffered, so that its next read fails like any other. */
+bool cordon_stream_rewound(FILE *stream, bool received, struct frame *caller);
 /* A line in the server's own log acknowledges nothing to a client. */
 bool cordon_is_own_log(int descriptor);
 /* Follows the opening of a file. It commits unless a rewind may close the file, and a repeated run read it again. */

@@ -80,12 +80,6 @@ SCENE(a_request_that_a_library_has_read_is_undone) {
     SHOULD(total == 0);
 }
 
-SCENE(a_stopped_scan_gives_back_what_it_overwrote) {
-    FILE *stream = fdopen(client("666\n"), "r");
-    if (is_triggered ? fscanf(stream, "%ld", &total) > 0 : fgets(input, sizeof input, stream) && sscanf(input, "%ld", &total)) crash();
-    SHOULD(total == 0);
-}
-
 static void leave(void) { _exit(0); }
 
 SCENE(a_back_end_is_not_failed_for_ever) {

@@ -51,6 +51,11 @@ fn a_call_of_the_cpp_library_is_undone_or_commits() {
 }
 
 #[test]
+fn a_scan_or_a_line_is_undone_with_its_request() {
+    play_all(Language::C, "scans.c");
+}
+
+#[test]
 fn a_remedy_ends_with_its_request() {
     play_all(Language::C, "remedies.c");
 }
@@ -127,15 +132,6 @@ mod known_bugs {
         assert!(
             survives_trigger("a_request_that_a_library_has_read_is_undone"),
             "undo-12: the request runs on"
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "undo-114: the attack's value stays")]
-    fn a_stopped_scan_gives_back_what_it_overwrote() {
-        assert!(
-            survives_trigger("a_stopped_scan_gives_back_what_it_overwrote"),
-            "undo-114: the attack's value stays"
         );
     }
 
