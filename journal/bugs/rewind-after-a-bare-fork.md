@@ -8,6 +8,6 @@ Ids: undo-131. Fixed.
 
 **Cause.** `mappings.c` counts forks only by `pthread_atfork`, which `_Fork` and a bare `clone` bypass. So the mapping still counts as private, and the store is logged as a plain one.
 
-**The fix.** After a call of `_Fork` or `clone`, or a fork through `syscall`, every shared mapping counts as shared. [A fork in assembly](fork-in-assembly.md) is still missed.
+**The fix.** After a call of `_Fork` or `clone`, or a fork through `syscall`, every shared mapping counts as shared. [A fork in assembly](fork-in-assembly.md) has a fix of its own.
 
 **Test.** `testing/known-bugs/run undo-131`, and three scenes in `containment/sightings.c`.

@@ -31,7 +31,7 @@ static const struct own_call {
     /* The heap, the shadow and the undo log. */
     {SYS_mmap, {{LOW(2), PROT_EXEC, 0}, {LOW(3), MAP_ANONYMOUS, MAP_ANONYMOUS}}},
     {SYS_mprotect, {{LOW(2), PROT_EXEC, 0}}},
-    {SYS_mremap}, {SYS_munmap}, {SYS_madvise},
+    {SYS_mremap}, {SYS_munmap}, {SYS_madvise}, {SYS_getrusage},
     {SYS_prlimit64, {{LOW(2), UINT32_MAX, 0}, {HIGH(2), UINT32_MAX, 0}}},
     /* Locks, signals, and waiting for the committee. */
     {SYS_futex}, {SYS_sched_yield}, {SYS_nanosleep}, {SYS_restart_syscall}, {SYS_clock_gettime}, {SYS_getpid}, {SYS_gettid},

@@ -182,6 +182,7 @@ static bool prepare(bool secure_locks(void)) {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &undo->signal_mask);
+    cordon_notice_forks();
     bool is_ready = cordon_undo_open() && cordon_undo_log.cursor < cordon_undo_log.end &&
                     undo->arming == __atomic_load_n(&arming, __ATOMIC_SEQ_CST) && cordon_freeze_shown() && secure_locks();
     if (!is_ready) return cordon_thaw_shown(), pthread_sigmask(SIG_SETMASK, &undo->signal_mask, NULL), false;

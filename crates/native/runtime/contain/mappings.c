@@ -1,9 +1,12 @@
 /* Notes whether the program has memory that another process may see or change, or that outlives this one. */
 #include <pthread.h>
+#include <sched.h>
 #include <stdarg.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 
+#include "locks.h"
 #include "next.h"
 #include "undo.h"
 
@@ -33,6 +36,45 @@ __attribute__((constructor(101))) static void start_mappings(void) { pthread_atf
 void cordon_undo_bare_fork(void) {
     __atomic_store_n(&has_bare_fork, true, __ATOMIC_SEQ_CST);
     count_fork();
+}
+
+static bool is_shared(const struct mapping *mapping) { return has_bare_fork || forks >= mapping->shared_from; }
+
+/* A fork in assembly calls nothing. But any fork write-protects this page, so that its next write counts as a page fault. */
+static _Alignas(4096) volatile char tripwire[4096];
+/* Whether a rewind may depend on there having been no such fork. */
+static bool has_assumed_privacy;
+
+static bool counts_as_shared(const struct mapping *mapping) {
+    if (is_shared(mapping)) return true;
+    if (!has_assumed_privacy) has_assumed_privacy = true;
+    return false;
+}
+
+/* It is left as it is while an earlier mapping depends on it. */
+static void set_tripwire(void) {
+    for (size_t index = 0; index < used_count; index++)
+        if (mappings[index].end && !is_shared(&mappings[index])) return;
+    *tripwire = 1;
+}
+
+static __attribute__((noinline)) long page_faults(bool writes_first) {
+    struct rusage usage = {0};
+    /* A read takes the faults that have other causes, such as swapping. */
+    writes_first ? (void)(*tripwire = 1) : (void)*tripwire;
+    syscall(SYS_getrusage, RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+}
+
+void cordon_notice_forks(void) {
+    /* Only one thread gets the fault, so the others wait for its count. */
+    static bool is_busy;
+    if (!has_assumed_privacy) return;
+    for (const uint64_t deadline_ms = now_ms() + LOCK_WAIT_MS_MAX; __atomic_exchange_n(&is_busy, true, __ATOMIC_SEQ_CST); sched_yield())
+        if (now_ms() >= deadline_ms) return count_fork();
+    const long before = page_faults(false);
+    if (page_faults(true) != before) count_fork();
+    __atomic_store_n(&is_busy, false, __ATOMIC_SEQ_CST);
 }
 
 /* The C library declares this with variable arguments, and always reads seven. */
@@ -80,8 +122,7 @@ static const struct mapping *find(const char *address) {
 
 bool cordon_is_shared_memory(const char *address) {
     for (size_t index = 0; index < used_count; index++)
-        if (address >= mappings[index].start && address < mappings[index].end && (has_bare_fork || forks >= mappings[index].shared_from))
-            return true;
+        if (address >= mappings[index].start && address < mappings[index].end && counts_as_shared(&mappings[index])) return true;
     return has_overflowed && !cordon_is_on_heap(address) &&
            !(address >= cordon_stack_bottom() && address < (const char *)(cordon_undo.saved_frame.frame + 1));
 }
@@ -90,6 +131,7 @@ bool cordon_is_shared_memory(const char *address) {
 WRAPPER void *mmap(void *address, size_t bytes, int protection, int flags, int descriptor, off_t offset) {
     /* Another thread may fork during the call. */
     const uint64_t shared_from = flags & MAP_ANONYMOUS ? __atomic_load_n(&forks, __ATOMIC_SEQ_CST) + 1 : 0;
+    if (shared_from && flags & MAP_SHARED) set_tripwire();
     void *start = cordon_map_unnoted(address, bytes, protection, flags, descriptor, offset);
     return flags & MAP_SHARED ? noted(start, bytes, shared_from) : start;
 }
@@ -103,7 +145,7 @@ WRAPPER int munmap(void *start, size_t bytes) {
 }
 
 WRAPPER void *mremap(void *old, size_t old_bytes, size_t bytes, int flags, ...) {
-    const bool is_shared = find(old) || cordon_is_shared_memory(old);
+    const bool is_noted = find(old) || cordon_is_shared_memory(old);
     /* Once the old range is free, another thread may map and note it. So its entries are chosen beforehand. */
     bool is_old[MAPPINGS_MAX] = {0};
     for (size_t index = 0; index < used_count; index++) is_old[index] = !(flags & MREMAP_DONTUNMAP) && lies_in(&mappings[index], old, old_bytes);
@@ -111,7 +153,7 @@ WRAPPER void *mremap(void *old, size_t old_bytes, size_t bytes, int flags, ...) 
     va_start(rest, flags);
     void *start = (void *)syscall(SYS_mremap, old, old_bytes, bytes, (long)flags, flags & MREMAP_FIXED ? va_arg(rest, void *) : NULL);
     va_end(rest);
-    if (start == MAP_FAILED || !is_shared) return start;
+    if (start == MAP_FAILED || !is_noted) return start;
     for (size_t index = 0; index < used_count; index++)
         if (is_old[index]) forget(&mappings[index]);
     return noted(start, bytes, 0);

@@ -342,6 +342,8 @@ void cordon_note_lock(const void *queue);
 
 bool cordon_has_shared_memory(void);
 bool cordon_is_shared_memory(const char *address);
+/* Makes every checkpoint useless if a fork that the runtime was not told of has shared a mapping. */
+void cordon_notice_forks(void);
 
 /* ---- sightings.c */
 

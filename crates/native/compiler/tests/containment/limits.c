@@ -1,6 +1,4 @@
 /* Scenes that show open bugs. Each passes unless the variable TRIGGER is set, and then ends with status 2. */
-#include <sys/mman.h>
-
 #include "scene.h"
 
 // NOLINTBEGIN: a call that fails shows in the scene's result.
@@ -105,18 +103,6 @@ SCENE(a_consumer_outlives_frequent_attacks) {
         say(broker, "!");
         if (read(broker, input, 1) == 1) crash();
     }
-}
-
-static volatile long *price;
-static void set_price_in_sight(void) { *price = 1, await_visit(); }
-
-SCENE(a_fork_in_assembly_shares_a_mapping) {
-    price = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    pipe(orders), pipe(receipts);
-    if (!(is_triggered ? unseen(SYS_fork, 0, NULL, 0) : syscall(SYS_fork)))
-        read(orders[0], input, 1), *price = 42, write(receipts[1], "x", 1), _exit(0);
-    attack(set_price_in_sight);
-    SHOULD(*price == 42);
 }
 
 SCENE(a_timer_is_not_the_only_clients_work) {

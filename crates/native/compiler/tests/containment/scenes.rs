@@ -154,15 +154,6 @@ mod known_bugs {
     }
 
     #[test]
-    #[should_panic(expected = "undo-120: the child's store is erased")]
-    fn a_fork_in_assembly_shares_a_mapping() {
-        assert!(
-            survives_trigger("a_fork_in_assembly_shares_a_mapping"),
-            "undo-120: the child's store is erased"
-        );
-    }
-
-    #[test]
     #[should_panic(expected = "undo-122: the client is dropped")]
     fn a_timer_is_not_the_only_clients_work() {
         assert!(

@@ -84,6 +84,24 @@ SCENE(a_fork_with_no_handlers_shares_a_mapping) { share_word(), keep_store_after
 SCENE(a_system_call_shares_a_mapping) { share_word(), keep_store_after(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); }
 SCENE(a_clone_shares_a_mapping) { share_word(), keep_store_after(clone(leave_child, (char *)malloc(1 << 16) + (1 << 16), SIGCHLD, NULL)); }
 
+static void set_price(void) { *(volatile long *)word = 42; }
+
+SCENE(a_fork_in_assembly_shares_a_mapping) {
+    share_word(), pipe(orders), pipe(receipts), change = store;
+    if (!unseen(SYS_fork, 0, NULL, 0)) visit(set_price), _exit(0);
+    mmap(NULL, 8, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    attack(change_in_sight);
+    EXPECT(*word == 42);
+}
+
+SCENE(a_mapping_that_follows_a_fork_is_not_shared) {
+    share_word(), undo(store);
+    if (!fork()) _exit(0);
+    share_word();
+    for (int attacks = 0; attacks < 50; attacks++) undo(store);
+    EXPECT(*word == 0);
+}
+
 static void flush_work(bool crashes) {
     __atomic_add_fetch(word, work, __ATOMIC_RELAXED), work = 0;
     if (crashes) crash();
