@@ -20,6 +20,12 @@ enum role {
     ROLE_LOG,
 };
 
+/* The client on whose behalf a back end was asked, as it was then. */
+struct asker {
+    int descriptor;
+    uint32_t connection, replies;
+};
+
 struct descriptor {
     uint8_t role; /* An `enum role`. */
     bool tls;
@@ -41,6 +47,11 @@ struct descriptor {
     /* The recorder's account of this connection's older input. */
     bool forgotten;
     uint32_t kept_weight;
+    /* See back_ends.c. The first two are a back end's, and the others a client's. */
+    struct asker asker;
+    bool owes_answer;
+    bool has_lost_answer;
+    uint32_t replies;
     /* The latest registration with epoll, so that a rewind can put it back. */
     bool watched;
     int watcher;

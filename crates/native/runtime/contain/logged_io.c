@@ -28,6 +28,7 @@ static bool take_checkpoint(enum checkpoint_kind kind, int descriptor, struct fr
     if (kind != AT_BACK_END) undo->owner_awaits_reply = kind == AT_READ && !is_rewound;
     if (!is_rewound) return false;
     cordon_redo_finish();
+    if (kind == AT_READ && has_role(descriptor, ROLE_BACK_END)) cordon_note_lost_answer(cordon_descriptor(descriptor));
     cordon_drop(descriptor, input_ns);
     return true;
 }

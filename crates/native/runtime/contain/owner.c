@@ -55,6 +55,7 @@ void cordon_undo_waiting(struct frame *frame) {
     struct undo *undo = &cordon_undo;
     cordon_end_handler();
     cordon_watch_return(NULL);
+    cordon_note_request(-1);
     undo->has_replied = false;
     for (undo->loop_frame_count = 0; undo->loop_frame_count < LOOP_FRAMES_MAX; frame = frame->caller) {
         undo->loop_frames[undo->loop_frame_count] = frame;
@@ -126,36 +127,12 @@ static bool answers_for_owner(const struct descriptor *source) {
            (owner->role == ROLE_CLIENT && source->role == ROLE_DATAGRAM && source->listener == CORDON_UNBOUND);
 }
 
-/* Each attack comes with a client's read or write, which pays for a few tries at a back end. */
-enum { SPARE_FAILURES = 16, FAILURES_PER_CALL = 4, JOBS_PER_FAILURE = 16, FAILURES_MAX = 1024 };
-static int failures_left = SPARE_FAILURES;
-static __thread bool has_clients;
-static __thread unsigned jobs_in_a_row;
-
-static void allow_failures(int count) {
-    if (__atomic_load_n(&failures_left, __ATOMIC_RELAXED) < FAILURES_MAX) __atomic_add_fetch(&failures_left, count, __ATOMIC_RELAXED);
-}
-
-static void note_traffic(int descriptor) {
-    if (has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM)) has_clients = true, allow_failures(FAILURES_PER_CALL);
-}
-
-/* A thread with no clients may get its jobs from a back end. A login looks like a few jobs, and must not pay for its own try. */
-static void note_answer(void) {
-    if (!has_clients && ++jobs_in_a_row % JOBS_PER_FAILURE == 0) allow_failures(1);
-}
-
-bool cordon_may_fail_back_end(void) {
-    jobs_in_a_row = 0;
-    return __atomic_load_n(&failures_left, __ATOMIC_RELAXED) > 0 && __atomic_fetch_sub(&failures_left, 1, __ATOMIC_RELAXED) > 0;
-}
-
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller) {
     struct undo *undo = &cordon_undo;
     cordon_poll();
-    const struct descriptor *source = cordon_descriptor(descriptor);
+    struct descriptor *source = cordon_descriptor(descriptor);
     if (!source) return false;
-    if (received) note_traffic(descriptor);
+    if (received) cordon_note_request(descriptor), source->owes_answer = false;
     if (source->is_pipe) cordon_note_wait(source);
     if (answers_for_owner(source)) {
         undo->has_heard_back_end = true;
@@ -178,12 +155,12 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
 
 void cordon_note_output(int descriptor) {
     struct undo *undo = &cordon_undo;
-    note_traffic(descriptor);
+    cordon_note_message(descriptor);
     undo->has_replied |= has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM);
     if (undo->pauses) return;
     if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;
     if (undo->owner != descriptor) return;
-    if (undo->owner_awaits_reply) note_answer();
+    if (undo->owner_awaits_reply) cordon_note_job_done();
     if (undo->owned && undo->verdict == SUSPECTED) {
         /* It had been answered before the fault, so this is the reply to the attack. */
         undo->verdict = UNJUDGED;

@@ -58,7 +58,8 @@ static void blame(void) {
     struct undo *undo = &cordon_undo;
     struct redo *redo = &undo->redo;
     redo->too_long = 0;
-    redo->clears_inputs = redo->too_short == 0;
+    const bool is_spared = redo->too_short == 1 && has_role(redo->source, ROLE_BACK_END) && cordon_is_out_of_failures();
+    redo->clears_inputs = redo->too_short == 0 || is_spared;
     if (redo->clears_inputs) return (void)(undo->verdict = CLEARED);
     /* A fault may need several inputs of a batch. */
     if (redo->input_count > 1)

@@ -9,6 +9,7 @@
 #include "cordon_runtime.h"
 #include "next.h"
 #include "recorder.h"
+#include "undo.h"
 
 static uint16_t listeners;
 static uint16_t datagram_sockets;
@@ -78,7 +79,8 @@ WRAPPER int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t byte
     int result = NEXT(connect)(descriptor, address, bytes);
     if ((result && errno != EINPROGRESS) || is_connection(cordon_descriptor(descriptor))) return result;
     if (cordon_socket_option(descriptor, SO_TYPE) != SOCK_STREAM) return result;
-    if (change_role(descriptor, ROLE_BACK_END) && cordon_contain_enabled) cordon_record(CORDON_OPEN, descriptor, NULL, 0);
+    struct descriptor *entry = change_role(descriptor, ROLE_BACK_END);
+    if (entry && cordon_contain_enabled) cordon_note_question(entry), cordon_record(CORDON_OPEN, descriptor, NULL, 0);
     return result;
 }
 
@@ -89,6 +91,7 @@ static void closing(int descriptor) {
     /* The server may have learnt of the peer's departure from epoll, with no read. */
     if (cordon_contain_enabled && is_connection(entry) && !entry->finished && !entry->duplicated && !entry->dropped)
         cordon_record(CORDON_CLOSE, descriptor, NULL, 0);
+    cordon_note_request_over(entry);
     *entry = (struct descriptor){0};
 }
 

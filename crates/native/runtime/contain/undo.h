@@ -320,8 +320,6 @@ bool cordon_is_owner_certain(void);
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller);
 /* Comes before a write. */
 void cordon_note_output(int descriptor);
-/* Counts a failed read from a back end, and returns false if the program must be asking it again and again. */
-bool cordon_may_fail_back_end(void);
 /* Drops the client whose request is about to run on, if that is known. */
 void cordon_drop_owner(void);
 /* Notes that `frame` is about to wait for events. */
@@ -337,6 +335,26 @@ void cordon_end_request(void);
 /* The thread waits on this, or takes it as a lock. It may be fetching its next job. */
 void cordon_note_wait(const void *queue);
 void cordon_note_lock(const void *queue);
+
+/* ---- back_ends.c */
+
+struct descriptor;
+/* The thread's next work comes from this descriptor, or from none if it is -1. */
+void cordon_note_request(int descriptor);
+/* Comes before a write to any descriptor. */
+void cordon_note_message(int descriptor);
+/* The program connects or writes to a back end. */
+void cordon_note_question(struct descriptor *back_end);
+/* The program answers or closes a client. */
+void cordon_note_request_over(struct descriptor *client);
+/* The thread answers its last input. If it has no clients, that may have been a job from a back end. */
+void cordon_note_job_done(void);
+/* Counts a failed read from a back end, and returns false if the program may be asking it again and again. */
+bool cordon_may_fail_back_end(void);
+/* Whether not even a search may fail one. */
+bool cordon_is_out_of_failures(void);
+/* Follows each such failure. */
+void cordon_note_lost_answer(const struct descriptor *back_end);
 
 /* ---- mappings.c */
 

@@ -210,4 +210,54 @@ SCENE(a_login_does_not_pay_for_another_try_at_a_back_end) {
     }
     EXPECT(false);
 }
+
+static int back_end_with(const char *answer) {
+    int other_end = client_of(AF_UNIX, SOCK_STREAM, "");
+    say(peers[other_end], answer);
+    return peers[other_end];
+}
+
+static void hang_up(int back_end) { syscall(SYS_close, peers[back_end]), close(back_end), close(back_end - 1); }
+
+APART void fail_answer(int back_end) {
+    TURN();
+    if (read(back_end, input, 4) == 4) crash();
+    hang_up(back_end);
+    TURN();
+}
+
+SCENE(other_clients_do_not_pay_for_tries_at_a_back_end_for_ever) {
+    rig_at_end = end_well;
+    for (int busy = client(""), tries = 0; tries < 1100; tries++) {
+        say(busy, "get"), receive(busy);
+        int own = back_end_with("fine"), again = back_end_with("done");
+        write(own, "get", 3), write(again, "attack", 6);
+        fail_answer(again);
+        receive(own), write(busy, "k", 1), hang_up(own);
+    }
+    EXPECT(false);
+}
+
+SCENE(nor_does_a_long_login) {
+    rig_at_end = end_well;
+    for (int tries = 0; tries < 1100; tries++) {
+        int back_end = back_end_with("?");
+        for (int steps = 20; steps--;) read(back_end, input, 1), write(back_end, "me", 2), say(back_end, steps ? "?" : "done");
+        fail_answer(back_end);
+    }
+    EXPECT(false);
+}
+
+SCENE(a_gateway_that_gives_up_each_attack_outlives_them_all) {
+    for (int attacks = 0; attacks < 2400; attacks++) {
+        int pooled = attacks % 2 ? back_end_with("done") : 0, own = client_of(AF_UNIX, SOCK_STREAM, "attack");
+        receive(own);
+        if (pooled) write(pooled, "attack", 6);
+        fail_answer(pooled ?: back_end_with("done"));
+        fail_answer(back_end_with("done")), fail_answer(back_end_with("done"));
+        if (attacks % 3) write(own, "502", 3), syscall(SYS_close, own);
+        else close(own);
+        close(peers[own]), close(peers[own] - 1);
+    }
+}
 // NOLINTEND
