@@ -10,7 +10,7 @@ Ids: undo-27. Partly fixed.
 
 **The fix.** A handler keeps its client across a back end's answer. The request runs on, and that client is dropped but not named. If it cannot, the back end's read is failed once. In an event loop the client is unknown, so every second such fault runs on. One that cannot, such as a null pointer, fails each of the server's tries while an allowance lasts, and then ends the worker. The allowance starts at 16, and each read from or write to a client adds 4, up to about 1,024.
 
-Steady traffic from other clients kept that allowance up, and so the loop. So did a try of 16 or more round trips, on [a thread with no clients](consumer-runs-out-of-failures.md).
+Steady traffic from other clients kept that allowance up, and so the loop. So did a try of 16 or more round trips, on [a thread with no clients](consumer-runs-out-of-failures.md). And a read that a search had failed was not counted at all.
 
 **The second fix.** Each failure is also taken from an allowance of 1,024 that traffic does not refill. `back_ends.c` notes which client's input led to each question, in the same turn of the event loop. If that answer is failed, and the server then answers or closes that client, it has given the attack up, and earns 4. A question that is asked again follows no client's input, and earns nothing.
 

@@ -8,6 +8,6 @@ Ids: undo-136. Fixed.
 
 **Cause.** `logPureCall` in `undo.cpp` cannot look for allocations after a tail call, so it commits before any that `undo_effects.cpp` does not list.
 
-**The fix.** In armed code, such a call is an ordinary one if it leaves the compiled code of its program or library. A tail call through a pointer already was.
+**The fix.** In armed code, such a call is an ordinary one if it leaves the code that `cordon cc` compiled. A tail call through a pointer already was.
 
 **Test.** `testing/known-bugs/run undo-136`.

@@ -82,18 +82,33 @@ Value *leavesCompiledCode(CallInst &call) {
         return builder.CreatePtrToInt(found, builder.getInt64Ty());
     };
     Value *target = builder.CreatePtrToInt(call.getCalledOperand(), builder.getInt64Ty());
-    return builder.CreateOr(builder.CreateICmpULT(target, bound("__start_cordon_entries")),
-                            builder.CreateICmpUGE(target, bound("__stop_cordon_entries")));
+    Value *leavesModule = builder.CreateOr(builder.CreateICmpULT(target, bound("__start_cordon_entries")),
+                                           builder.CreateICmpUGE(target, bound("__stop_cordon_entries")));
+    // Only the runtime knows the other modules.
+    BasicBlock *own = call.getParent();
+    builder.SetInsertPoint(rarely(leavesModule, &call));
+    BasicBlock *other = builder.GetInsertBlock();
+    const Runtime runtime(*call.getModule());
+    Value *isUnchecked = builder.CreateNot(runtime.call(builder, "cordon_is_compiled", {call.getCalledOperand()}, builder.getInt1Ty()));
+    builder.SetInsertPoint(&call);
+    PHINode *leaves = builder.CreatePHI(builder.getInt1Ty(), 2);
+    leaves->addIncoming(builder.getFalse(), own);
+    leaves->addIncoming(isUnchecked, other);
+    return leaves;
 }
 
 Value *needsFrame(CallInst &call) {
+    // The undo log must see afterwards whether a library's pure function has allocated.
+    Function *callee = call.getCalledFunction();
+    const bool needsReturn = !callee || (call.onlyReadsMemory() && callee->isDeclaration());
+    // Code that is not position-independent would otherwise take the address of a stub.
+    if (needsReturn && callee && callee->hasDefaultVisibility()) callee->setDSOLocal(false);
+    Value *leaves = needsReturn ? leavesCompiledCode(call) : nullptr;
     IRBuilder<> builder(&call);
     Value *frame = builder.CreateIntrinsic(Intrinsic::addressofreturnaddress, {builder.getPtrTy()}, {});
     const Runtime runtime(*call.getModule());
     Value *isNeeded = runtime.callSparingly(builder, "cordon_stack_needs_frame", {frame}, builder.getInt1Ty());
-    // The undo log must see afterwards whether a library's pure function has allocated.
-    const bool needsReturn = call.isIndirectCall() || (call.onlyReadsMemory() && call.getCalledFunction()->isDeclaration());
-    return needsReturn ? builder.CreateOr(isNeeded, leavesCompiledCode(call)) : isNeeded;
+    return leaves ? builder.CreateOr(isNeeded, leaves) : isNeeded;
 }
 
 } // namespace
