@@ -1,11 +1,13 @@
 # A waiting import has new signatures only observed
 
-Ids: tools-54. Partly fixed.
+Ids: tools-54. Fixed.
 
 An independent test of the fixes to upgrades and restores found it. With two operators, an export with one entry that one host observed made every host pass a newly confirmed bug, until the last approval.
 
-**Cause.** An entry can be observed only once it is in the log. So [a hold](../decisions/carrying-a-standing.md) observes all new signatures meanwhile, and it did so on every host.
+**Cause.** An entry could be observed only once it was in the log. So [a hold](../decisions/carrying-a-standing.md) observed all new signatures meanwhile, and it did so on every host.
 
-**Fix.** The hold now names only the hosts that observe those signatures. They still pass a new bug until the import or enrolment ends, and they are all the hosts if an observation is for all, or has `--except`. `cordon status` shows the gap. The rest needs a new kind of entry that observes a bug by its name, which was not built.
+**Fix.** A first fix had the hold name only the hosts that observe those signatures, which could still be all. The hold is now gone. A new kind of entry, `observe_bug`, observes a bug by its name before it is handed in. An import gives it for the names on every build first, since a host gets an exploit signed on all of them.
 
-**Test.** `testing/known-bugs/cases/upgrades/restore_by_two_operators.py` has the fixed part. `known_bugs` in `crates/tools/operator/src/commands/builds/observing.rs` has the rest.
+**Cost.** A host or a command of 0.2.0 cannot follow a log with that entry. The guide already has operators' machines upgraded last.
+
+**Test.** [`import_suspends_new_signatures.py`](../../testing/known-bugs/cases/upgrades/import_suspends_new_signatures.py), and `restore_by_two_operators.py` beside it.

@@ -1,6 +1,6 @@
 # A revoked signature comes back during a second enrolment
 
-Ids: record-138. Open.
+Ids: record-138. Fixed.
 
 An independent test of the core found it.
 
@@ -8,14 +8,16 @@ An independent test of the core found it.
 
 **Cause.** `Enrol` and each `Bar` are separate commands, and the service enforces from the first. [An earlier fix](traffic-overrules-revocation.md) revokes such a signature afterwards, but nothing holds new signatures back until the bars are in.
 
-**Options.** The log takes no bar or hold for a service that is not enrolled, and a draft is valid only after the command before it. So no order of today's commands closes the gap. These were weighed by reading the code, and none was built.
+**Options.** The log takes no bar or hold for a service that is not enrolled, and a draft is valid only after the command before it. So no order of the commands of 0.2.0 closes the gap. These were rejected by reading the code.
 
 | Option | Against it |
 |---|---|
 | Hosts refuse reports for a name that a retired build has revoked | They forget a retired service's bars, and that one was allowed, so a bug could stay unsigned for good. It misses renamed bugs |
 | Enrol a build that runs nothing, give the bars, and then add the real build | Two more approvals, with no protection until the last. The only such module passes for one of 0.1.0 |
-| A new kind of entry that enrols and bars at once | A new format, which hosts of 0.2.0 cannot follow. It is the likeliest fix |
+| Enrol, and only observe the revoked names until they are barred | An observation does not cover a bug's variants, as a revocation does |
 
-Until then, enrol the service before you start its servers.
+**Fix.** A new kind of entry, `reenrol`, enrols the service with its revocations. It has the observations too, which had the same gap. Each `bar` still follows, so that `allow` has an entry to name. A service with nothing lifted gets a plain `enrol`.
 
-**Test.** [`revoked_during_a_second_enrolment.py`](../../testing/known-bugs/cases/upgrades/revoked_during_a_second_enrolment.py), an expected failure.
+**Cost.** A host or a command of 0.2.0 cannot follow a log with that entry. One entry holds 1,900 revocations, and 60,800 bytes in all. Anything beyond that follows in later commands, as before.
+
+**Test.** [`revoked_during_a_second_enrolment.py`](../../testing/known-bugs/cases/upgrades/revoked_during_a_second_enrolment.py), and `observed_during_a_second_enrolment.py` beside it.

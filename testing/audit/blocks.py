@@ -82,6 +82,12 @@ def read_observers(r: Reader) -> tuple[int, tuple[int, ...], tuple[int, ...]]:
     return r.byte(), tuple(r.listed(r.byte)), tuple(r.listed(r.number))
 
 
+def read_reenrolment(r: Reader) -> tuple:
+    """The module's service and digest, the revoked bugs, and what is observed: all, single bugs and new ones."""
+    module, revoked, is_observed = read_module(r), tuple(r.listed(lambda: r.take(16))), r.byte()
+    return *module, revoked, is_observed, tuple(r.listed(lambda: (r.take(16), read_observers(r)))), read_observers(r)
+
+
 def udp_address(address):
     return socket.inet_ntoa(address[0]), address[1]
 
@@ -109,6 +115,8 @@ COMMANDS = [
     ("bar", lambda r: r.spanned(lambda: (r.number(), r.take(16)))[1]),
     ("observe_entry", lambda r: (r.number(), read_observers(r))),
     ("observe_new", lambda r: (r.text(), read_observers(r))),
+    ("observe_bug", lambda r: (r.number(), r.take(16), read_observers(r))),
+    ("reenrol", read_reenrolment),
 ]
 
 

@@ -65,6 +65,9 @@ pub(crate) const ENROLLED_BUILDS_MAX: usize = 32;
 /// The most bugs that one command can move. Each takes 32 bytes, so the command is no larger than a page.
 pub const MOVED_BUGS_MAX: usize = 1900;
 
+/// The same room, for what a second enrolment lifts.
+pub const LIFTED_BYTES_MAX: usize = 32 * MOVED_BUGS_MAX;
+
 /// The most join tokens that can be live at once, since every host holds them all. At the limit, no
 /// token can be issued until another has ended.
 pub(crate) const LIVE_TOKENS_MAX: usize = 1024;

@@ -36,7 +36,7 @@ def case():
     expect(f"--imported {LATER}`" in fleet.attempt("import", LATER).stderr, "import says what its approval needs")
     while True:
         fleet.command("approve", draft := fleet.draft("import", LATER), "--imported", LATER, by="bob")
-        if draft.name.startswith("observe_new"):
+        if draft.name.startswith("observe_"):
             break
     sign(fleet, D)
     expect(host.verdict(D)["verdict"] == "block", "a host that observes nothing blocks a new bug during the import")

@@ -2,16 +2,16 @@
 
 Trigger: two operators approve the enrolment, and a detector meets the request before they approve its bar.
 Control: before the retirement, the same request gets no new signature.
-Expected failure: every host blocks the request again.
+Before the fix: every host blocks the request again.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug, toy
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, fixed_bug, never
 
 
-@open_bug("record-138")
+@fixed_bug("record-138")
 def case():
     fleet = FoundedFleet(service=toy(bugs=4))
     detector, other = fleet.split()[1][:2]

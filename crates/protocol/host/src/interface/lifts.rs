@@ -35,6 +35,7 @@ impl Lift {
         match *command {
             Command::ObserveEntry { ref observers, .. }
             | Command::ObserveNew { ref observers, .. }
+            | Command::ObserveBug { ref observers, .. }
                 if observers.is_nobody() =>
             {
                 Vec::new()
@@ -50,6 +51,10 @@ impl Lift {
             | Command::ObserveNew { ref service, .. } => {
                 vec![lift(whole_service(services, service))]
             }
+            Command::ObserveBug { signature, .. } => {
+                let build = services.build(signature.build);
+                vec![lift(build.and_then(|it| whole_service(services, &it.module.name)))]
+            }
             _ => Vec::new(),
         }
     }
@@ -57,7 +62,9 @@ impl Lift {
     /// Whether the lifts of `command` apply to `host`.
     pub(crate) fn applies_to(chain: &Chain, host: HostId, command: &Command) -> bool {
         match command {
-            Command::ObserveEntry { observers, .. } | Command::ObserveNew { observers, .. } => {
+            Command::ObserveEntry { observers, .. }
+            | Command::ObserveNew { observers, .. }
+            | Command::ObserveBug { observers, .. } => {
                 chain.fleet().datacenter_of(host).is_none_or(|it| observers.include(host, it))
             }
             _ => true,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::{
-    BuildId, Digest, HostId, HostRecord, LogIndex, Module, Moved, Observers, Operator, PublicKey,
-    Seal, Signature, Time, Token, VrfProof,
+    BuildId, Digest, HostId, HostRecord, Lifted, LogIndex, Module, Moved, Observers, Operator,
+    PublicKey, Seal, Signature, Time, Token, VrfProof,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
@@ -61,6 +61,10 @@ pub enum Command {
     ObserveEntry { entry: LogIndex, observers: Observers },
     /// The same, for each later signature of the service.
     ObserveNew { service: String, observers: Observers },
+    /// The same, for a bug that need not have an entry yet. An import gives it before it hands the bug in.
+    ObserveBug { signature: Signature, observers: Observers },
+    /// Adds a service that was retired, with what its operators had lifted.
+    Reenrol { module: Module, lifted: Lifted },
 }
 
 /// Says that the signature at `entry` was carried over from the one at `from`, of an earlier build.
@@ -84,7 +88,9 @@ impl Command {
     /// The module that this command enrols, which a member must have before it votes.
     pub fn module(&self) -> Option<&Module> {
         match self {
-            Self::Enrol(module) | Self::AddBuild { module, .. } => Some(module),
+            Self::Enrol(module) | Self::Reenrol { module, .. } | Self::AddBuild { module, .. } => {
+                Some(module)
+            }
             _ => None,
         }
     }

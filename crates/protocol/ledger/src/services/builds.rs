@@ -319,10 +319,17 @@ impl Services {
     pub(crate) fn check(&self, command: &Command) -> Result<(), Rejection> {
         let refuse = |why| Err(Rejection::Inadmissible(why));
         match command {
-            Command::Enrol(module) | Command::AddBuild { module, .. }
+            Command::Enrol(module)
+            | Command::Reenrol { module, .. }
+            | Command::AddBuild { module, .. }
                 if module.bytes > MODULE_BYTES_MAX || !is_service_name(&module.name) =>
             {
                 refuse("the module is over 64 MiB, or its name is not one that a service can have")
+            }
+            Command::Reenrol { module, lifted }
+                if self.get(&module.name).is_some() || !lifted.fits() =>
+            {
+                refuse("that service is enrolled already, or the command names too many bugs")
             }
             Command::AddBuild { module, moved, .. } => self.check_addition(module, moved),
             &Command::Bar(it)
@@ -377,6 +384,7 @@ impl Services {
         self.apply_observation(command, at);
         match command {
             Command::Enrol(module) => self.enrol(module.clone()),
+            Command::Reenrol { module, lifted } => self.reenrol(module, lifted.clone(), at),
             Command::Activate { build, successors, .. } => {
                 if let Some(service) = self.by_name.values_mut().find(|s| s.staged == Some(*build))
                 {

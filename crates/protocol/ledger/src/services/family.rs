@@ -45,7 +45,7 @@ pub struct Ruling {
     pub is_revoked: bool,
 }
 
-/// A service has this from its first [`crate::Command::AddBuild`] or [`crate::Command::Bar`], until it is retired.
+/// A service has this from its first [`crate::Command::AddBuild`] or bar, until it is retired.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Family {
     /// In ascending order. The signatures of a retired build stay in force, so it stays here.
@@ -61,6 +61,11 @@ pub(crate) struct Family {
 impl Family {
     fn first_name(&self, bug: BugId) -> BugId {
         self.first_names.get(&bug).copied().unwrap_or(bug)
+    }
+
+    /// These include every name that can have a ruling and no entry.
+    fn names(&self) -> impl Iterator<Item = &BugId> {
+        self.first_names.keys().chain(self.revoked.keys())
     }
 }
 
@@ -130,7 +135,7 @@ impl Services {
     pub fn each_ruling(&self, build: BuildId) -> impl Iterator<Item = (BugId, Ruling)> {
         let lists = self.sharing(build).flat_map(|(_, it)| [&it.ordered, &it.revoked]);
         let family = self.family(build).into_iter();
-        let others = family.flat_map(|it| it.first_names.keys());
+        let others = family.flat_map(Family::names);
         let names = lists.flat_map(BugTable::keys).chain(others);
         names.filter_map(move |&bug| Some((bug, self.ruling(Signature { build, bug })?)))
     }
@@ -142,7 +147,7 @@ impl Services {
         }
         let lists = self.sharing(build).flat_map(|(_, it)| [&it.ordered, &it.revoked]);
         let family = self.family(build).into_iter().filter(|it| !it.revoked.is_empty());
-        let others = family.flat_map(|it| it.first_names.keys());
+        let others = family.flat_map(Family::names);
         let others =
             others.filter(|&&bug| self.revocation_of_kin(Signature { build, bug }).is_some());
         let mut bugs = Vec::from_iter(lists.flat_map(BugTable::keys).chain(others).copied());
@@ -284,10 +289,12 @@ impl Services {
         self.note_revocation(signature, Some(entry));
     }
 
-    /// The bars that are in force.
+    /// The bars that are in force, and have entries of their own.
     pub fn bars(&self) -> impl Iterator<Item = Ruling> {
         let revocations = self.families.values().flat_map(|it| it.revoked.values().copied());
-        revocations.filter(|it| self.ordered_at(it.signature) != Some(it.entry))
+        revocations.filter(|it| {
+            self.ordered_at(it.signature) != Some(it.entry) && self.knows(it.signature)
+        })
     }
 
     pub(super) fn check_retirement(&self, builds: &BTreeSet<BuildId>) -> Result<(), Rejection> {

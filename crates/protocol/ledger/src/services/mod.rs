@@ -4,5 +4,6 @@ pub(crate) mod bug_table;
 pub(crate) mod builds;
 pub(crate) mod chunks;
 pub(crate) mod family;
+pub(crate) mod lifted;
 pub(crate) mod module;
 pub(crate) mod observation;

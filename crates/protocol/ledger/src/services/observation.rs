@@ -88,7 +88,12 @@ impl Services {
             Command::ObserveNew { service, .. } if self.get(service).is_none() => {
                 "no service of that name is enrolled"
             }
-            Command::ObserveEntry { observers, .. } | Command::ObserveNew { observers, .. }
+            Command::ObserveBug { signature, .. } if self.live_build(signature.build).is_none() => {
+                "that build is not enrolled"
+            }
+            Command::ObserveEntry { observers, .. }
+            | Command::ObserveNew { observers, .. }
+            | Command::ObserveBug { observers, .. }
                 if observers.hosts.len() > Observers::HOSTS_MAX =>
             {
                 "it names over 100 hosts; name their datacenters"
@@ -99,13 +104,17 @@ impl Services {
 
     /// This comes before the command's other effects.
     pub(super) fn apply_observation(&mut self, command: &Command, at: LogIndex) {
-        let bug_at = |entry| {
-            let signature = self.in_force_at(entry)?;
-            Some((self.build(signature.build)?.module.name.clone(), self.first_name(signature)))
+        let signature = match *command {
+            Command::Revoke(_) if self.observations.is_empty() => None,
+            Command::ObserveEntry { entry, .. } | Command::Revoke(entry) => self.in_force_at(entry),
+            Command::ObserveBug { signature, .. } => Some(signature),
+            _ => None,
         };
+        let named = signature
+            .and_then(|it| Some((self.build(it.build)?.module.name.clone(), self.first_name(it))));
         match command {
-            Command::ObserveEntry { entry, observers } => {
-                if let Some((service, bug)) = bug_at(*entry) {
+            Command::ObserveEntry { observers, .. } | Command::ObserveBug { observers, .. } => {
+                if let Some((service, bug)) = named {
                     self.observations
                         .entry(service)
                         .or_default()
@@ -118,8 +127,8 @@ impl Services {
                 let since = new.as_ref().map_or(at, |it| it.0);
                 *new = (!observers.is_nobody()).then(|| (since, observers.clone()));
             }
-            Command::Revoke(entry) if !self.observations.is_empty() => {
-                if let Some((service, bug)) = bug_at(*entry) {
+            Command::Revoke(_) => {
+                if let Some((service, bug)) = named {
                     self.observations.entry(service).and_modify(|it| _ = it.bugs.remove(&bug));
                 }
             }

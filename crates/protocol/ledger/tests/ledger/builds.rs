@@ -1,6 +1,6 @@
 //! Several builds of one service share their signatures.
 
-use cordon_ledger::Observers;
+use cordon_ledger::{Lifted, Observers};
 
 use super::*;
 
@@ -205,4 +205,27 @@ fn a_variant_that_an_enforced_signature_covers_is_observed_only_if_an_operator_n
     assert_eq!(observed(&log), [2, 12]);
     assert!(log.takes(Command::ObserveEntry { entry, observers: observers() }));
     assert_eq!(observed(&log), [2, 11, 12]);
+}
+
+#[test]
+fn a_second_enrolment_revokes_at_once_and_leaves_each_bug_a_bar_of_its_own() {
+    let mut log = Log::with(&[]);
+    let lifted = Lifted { revoked: [[1; 16], [2; 16]].into(), ..Lifted::default() };
+    let again = Command::Reenrol { module: module(1), lifted };
+    assert!(!log.takes(again.clone()));
+    assert!(log.takes(Command::Retire { service: "toy".into() }) && log.takes(again));
+    assert_eq!(log.names(), (vec![], vec![1, 2]));
+    assert!(!log.takes(Command::Allow(log.0.last().0)));
+    assert!(log.takes(Command::Bar(on(1, 2))) && log.takes(Command::Allow(log.0.last().0)));
+    [1, 2].into_iter().for_each(|bug| _ = log.order(on(1, bug)));
+    assert_eq!(log.names(), (vec![2], vec![1]));
+}
+
+#[test]
+fn a_bug_is_observed_by_name_before_it_has_an_entry() {
+    let (mut log, observers) = (Log::with(&[]), Observers::everyone);
+    assert!(!log.takes(Command::ObserveBug { signature: on(1, 1), observers: observers() }));
+    assert!(log.takes(Command::ObserveBug { signature: on(0, 1), observers: observers() }));
+    [1, 2].into_iter().for_each(|bug| _ = log.order(on(0, bug)));
+    assert_eq!([1, 2].map(|bug| log.0.services().observers(on(0, bug)).is_some()), [true, false]);
 }

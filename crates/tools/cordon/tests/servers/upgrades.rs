@@ -274,7 +274,7 @@ fn a_revoked_bug_stays_revoked_under_a_new_name_and_in_another_fleet() {
 
     // A service that is retired and enrolled again gets its decisions back too.
     ["retire depot --force", "enrol new", "status --wait"].iter().for_each(|it| fleet.operate(it));
-    assert_eq!(kinds(&fleet)[4..], ["retire", "enrol", "bar", "signature", "add_build"]);
+    assert_eq!(kinds(&fleet)[4..], ["retire", "reenrol", "bar", "signature", "add_build"]);
 
     // Its old entries still name their bugs.
     let check = || fleet.post(1, "check?report=false", &inputs("attack/long-value")[0]);

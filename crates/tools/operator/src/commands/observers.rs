@@ -4,53 +4,20 @@ use cordon_ledger::{HostId, Observers};
 
 use crate::client::session::Session;
 
-/// The command that has some hosts observe a service's new signatures for a moment. See `builds::observing`.
-#[derive(Clone, Copy)]
-pub(crate) enum Hold {
-    Import,
-    Enrol,
-}
+/// Marks the observers that an import gave without some hosts or datacenters, which this fleet lacked. They are no
+/// operator's word, so a later import completes them. No host can have this id, so `cordon observe` never names it.
+pub(crate) const LACKING: HostId = HostId(u32::MAX);
 
-impl Hold {
-    /// A host that cannot exist, and that `cordon observe` therefore never names.
-    fn mark(self) -> HostId {
-        HostId(u32::MAX - self as u32)
-    }
-
-    pub fn is_in(self, observers: &Observers) -> bool {
-        observers.hosts.contains(&self.mark())
-    }
-
-    pub fn any_is_in(observers: &Observers) -> bool {
-        Self::Import.is_in(observers) || Self::Enrol.is_in(observers)
-    }
-
-    /// A hold on the hosts of all these groups. It is on every host if no list can name them.
-    pub fn on<'a>(self, groups: impl IntoIterator<Item = &'a Observers>) -> Observers {
-        let mark = Observers { hosts: [self.mark()].into(), ..Observers::default() };
-        let mut all = mark.clone();
-        for group in groups {
-            all.except |= group.except;
-            all.datacenters.extend(&group.datacenters);
-            all.hosts.extend(&group.hosts);
-        }
-        let is_everyone = all.except || all.hosts.len() > Observers::HOSTS_MAX;
-        if is_everyone { Observers { except: true, ..mark } } else { all }
-    }
+pub(crate) fn is_partial(observers: &Observers) -> bool {
+    observers.hosts.contains(&LACKING)
 }
 
 pub(crate) fn describe(session: &Session, observers: &Observers) -> String {
-    for (hold, command) in [(Hold::Import, "import"), (Hold::Enrol, "enrol")] {
-        let mut rest = observers.clone();
-        if rest.hosts.remove(&hold.mark()) {
-            let places = describe(session, &rest);
-            return format!("{places}, until `cordon {command}` has run to its end");
-        }
-    }
     let all = session.chain().fleet().datacenter_names().zip(0..=u8::MAX);
     let datacenters = all.filter(|it| observers.datacenters.contains(&it.1));
     // Another host may have the name now, and an observation does not pass to it.
     let hosts = observers.hosts.iter().map(|&host| match session.history().name(host) {
+        _ if host == LACKING => "hosts that this fleet lacked at the import".into(),
         name if session.history().has_departed(host) => format!("a former {name} that has left"),
         name => name,
     });

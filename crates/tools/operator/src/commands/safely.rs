@@ -70,7 +70,7 @@ pub(crate) fn approve_safely(
     if let Some((standing, entry)) = Standing::of(&command) {
         standing.spread(session, &[entry].into(), saved)?;
     }
-    if let Command::Enrol(enrolled) = command
+    if let Command::Enrol(enrolled) | Command::Reenrol { module: enrolled, .. } = command
         && is_restored(session, &enrolled)
     {
         let line = "cordon enrol DIR";

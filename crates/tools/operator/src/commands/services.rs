@@ -18,7 +18,6 @@ use crate::audit::export::Export;
 use crate::client::session::Session;
 use crate::commands::builds::observing::Observing;
 use crate::commands::builds::{NativeBuild, lost_changes, lost_end, on_retired_engine};
-use crate::commands::observers::Hold;
 use crate::commands::report::{Consent, Report};
 use crate::commands::submit::{AwaitsApproval, submit_with_module};
 use crate::founding::roster::build_service;
@@ -112,22 +111,21 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
     let mut imported =
         Imported { doubtful, partly_observed, missed, not_restored, ..Imported::default() };
     for (name, then) in services {
-        let observing = Observing::new(
-            session.history(),
-            name,
-            Hold::Import,
-            Some((then, export.history.chain.fleet())),
-        );
+        let observing =
+            Observing::new(session.history(), name, Some((then, export.history.chain.fleet())));
         observing.begin(session)?;
-        let mut reports = Vec::new();
-        for (build, _) in here.enrolled(name) {
-            reports
-                .push(NativeBuild::enrolled(session, build)?.import(session, &export, &observing)?);
+        let (mut builds, mut reports) = (Vec::new(), Vec::new());
+        for (id, _) in here.enrolled(name) {
+            let mut build = NativeBuild::enrolled(session, id)?;
+            build.prepare_import(session, &export, &observing)?;
+            builds.push(build);
         }
-        observing.end(session)?;
+        for mut build in builds {
+            reports.push(build.import(session, &export, &observing)?);
+        }
         imported
             .add(reports, |it| lost_end::is_signed_here(&export, it, session.chain().services()));
-        if observing.is_partial {
+        if observing.is_partial() {
             imported.doubtful += 1;
             imported.partly_observed.push(name.into());
         }

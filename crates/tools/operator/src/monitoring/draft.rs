@@ -1,10 +1,11 @@
 //! `cordon approve --show`. Operators approve a command on the strength of this text, so it shows
 //! every field, and what the command would change.
 
-use cordon_ledger::{Command, HostRecord, Moved, Subject};
+use cordon_ledger::{Command, HostRecord, Lifted, Moved, Subject};
 
 use crate::client::session::Session;
 use crate::commands::approvers::names;
+use crate::commands::observers::describe;
 use crate::commands::operators::describe_operator;
 use crate::commands::submit::PendingCommand;
 use crate::commands::tokens::date;
@@ -35,6 +36,19 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
     let chain = session.chain();
     match (command, chain.subject(command)) {
         (Command::Enrol(module), _) => vec![("bytes", module.bytes.to_string())],
+        (Command::Reenrol { module, lifted }, _) => {
+            let Lifted { revoked, observe_only, observed, new } = lifted;
+            let mut fields = vec![
+                ("bytes", module.bytes.to_string()),
+                ("observe only", observe_only.to_string()),
+                ("observes", format!("new signatures {}", describe(session, new))),
+            ];
+            fields.extend(observed.iter().map(|(bug, it)| {
+                ("observes", format!("bug {} {}", hex::encode(bug), describe(session, it)))
+            }));
+            fields.extend(revoked.iter().map(|it| ("revokes", format!("bug {}", hex::encode(it)))));
+            fields
+        }
         (Command::AddBuild { module, moved, is_newest }, _) => {
             let one = |it: &Moved| match it.linked_entry() {
                 Some(entry) => ("links", format!("entry {entry} to bug {}", hex::encode(it.from))),
@@ -45,7 +59,9 @@ fn command_fields(session: &Session, command: &Command) -> Fields {
             let fields = [("bytes", module.bytes.to_string()), ("newest", is_newest.to_string())];
             fields.into_iter().chain(moved.iter().map(one)).collect()
         }
-        (Command::Bar(signature), _) => vec![("bug", hex::encode(signature.bug))],
+        (Command::Bar(signature) | Command::ObserveBug { signature, .. }, _) => {
+            vec![("bug", hex::encode(signature.bug))]
+        }
         (_, Subject::Signature(signature)) => {
             let service = session.history().service_name(signature.build).unwrap_or_default();
             let is_active =

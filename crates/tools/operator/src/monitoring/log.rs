@@ -111,7 +111,9 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
         format!("{} ({}, {seat})", record.address(), hex::encode(&record.identity().0[..8]))
     };
     match command {
-        Command::Enrol(module) | Command::AddBuild { module, .. } => {
+        Command::Enrol(module)
+        | Command::Reenrol { module, .. }
+        | Command::AddBuild { module, .. } => {
             format!("{}, build {}", module.name, module.digest)
         }
         Command::Activate { build, .. } => {
@@ -140,6 +142,10 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
         }
         Command::ObserveNew { service, observers } => {
             format!("{service}, {}", describe(session, observers))
+        }
+        Command::ObserveBug { signature, observers } => {
+            let (service, bug) = (service_name(session, signature.build), signature.short_name());
+            format!("{service}, bug {bug}, {}", describe(session, observers))
         }
         Command::Revoke(index) | Command::Allow(index) => format!("entry {index}"),
         Command::Rotate { .. } => "a new committee".to_owned(),

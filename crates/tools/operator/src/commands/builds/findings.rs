@@ -19,6 +19,7 @@ use crate::client::evidence::{
 };
 use crate::client::originals::fetch_original;
 use crate::client::session::Session;
+use crate::commands::observers::is_partial;
 
 /// If there is no name and no doubt, the bug looks fixed.
 #[derive(Clone, Default)]
@@ -66,10 +67,9 @@ impl Findings {
             if let (Origin::Export, Some(export), Some(Observation { observers, .. })) =
                 (decision.origin, export, &mut decision.observation)
             {
-                let (here, is_partial) =
+                *observers =
                     translate(observers, export.history.chain.fleet(), session.chain().fleet());
-                *observers = here;
-                finding.doubt = finding.doubt.or(is_partial.then_some(OTHER_OBSERVERS));
+                finding.doubt = finding.doubt.or(is_partial(observers).then_some(OTHER_OBSERVERS));
             }
             (decision, finding)
         };

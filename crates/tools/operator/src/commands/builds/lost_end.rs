@@ -7,18 +7,18 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use cordon_ledger::{BugId, Command, Digest, LogIndex, Moved, Services, Signature};
+use cordon_ledger::{BugId, BuildId, Command, Digest, LogIndex, Moved, Services, Signature};
 
 use super::decisions::{foreign_number, observers_in};
 use super::notes::{PEG, record};
-use super::observing::{Observing, last_word_on_new, translate};
+use super::observing::{last_word_on_new, translate};
 use super::standing::{self, Standing};
 use crate::audit::export::OpenExport;
 use crate::client::evidence::may_prove;
 use crate::client::history::History;
 use crate::client::session::Session;
-use crate::commands::exploits;
-use crate::commands::observers::Hold;
+use crate::commands::exploits::{self, Exploits};
+use crate::commands::observers::is_partial;
 use crate::commands::submit::submit_command;
 
 /// What a command speaks of. A bug goes by its service and its first name.
@@ -66,14 +66,17 @@ impl Note<'_> {
 
 /// Whether two words on one topic ask for the same.
 fn agree(one: &Word, other: &Word) -> bool {
-    let wishes = Standing::of(&one.1).zip(Standing::of(&other.1));
-    wishes.map_or(one.1 == other.1, |(one, other)| one.0 == other.0)
+    let wish = |word: &Word| match &word.1 {
+        Command::ObserveBug { observers, .. } => Some(Standing::Observed(observers.clone())),
+        command => Standing::of(command).map(|it| it.0),
+    };
+    wish(one).zip(wish(other)).map_or(one.1 == other.1, |(one, other)| one == other)
 }
 
 /// The words on each topic, in order.
 fn words(log: &History) -> BTreeMap<Topic, Vec<Word>> {
-    let bug = |entry, topic: fn(String, BugId) -> Topic| {
-        let signature = log.signature_at(entry).filter(|it| it.bug != PEG)?;
+    let bug = |command: &Command, topic: fn(String, BugId) -> Topic| {
+        let signature = Standing::wish(log, command).map(|it| it.1).filter(|it| it.bug != PEG)?;
         Some(topic(
             log.service_name(signature.build)?.into(),
             log.chain.services().first_name(signature),
@@ -81,18 +84,20 @@ fn words(log: &History) -> BTreeMap<Topic, Vec<Word>> {
     };
     let topic = |command: &Command| match command {
         Command::Observe { service, .. } => Some(Topic::Service(service.clone())),
-        Command::ObserveNew { service, observers } if !Hold::any_is_in(observers) => {
+        Command::ObserveNew { service, observers } if !is_partial(observers) => {
             Some(Topic::NewSignatures(service.clone()))
         }
-        Command::Revoke(entry) | Command::Allow(entry) => bug(*entry, Topic::Revocation),
-        Command::ObserveEntry { entry, .. } => bug(*entry, Topic::Observation),
+        Command::Revoke(_) | Command::Allow(_) => bug(command, Topic::Revocation),
+        Command::ObserveEntry { .. } | Command::ObserveBug { .. } => {
+            bug(command, Topic::Observation)
+        }
         _ => None,
     };
     let mut words = BTreeMap::<_, Vec<_>>::new();
     for (at, command) in log.commands() {
         // A revocation also ends its signature's observation.
         let ended = match *command {
-            Command::Revoke(entry) => bug(entry, Topic::Observation),
+            Command::Revoke(_) => bug(command, Topic::Observation),
             _ => None,
         };
         for topic in topic(command).into_iter().chain(ended) {
@@ -178,8 +183,16 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
     for (service, notes) in notes {
         record(session, service, &notes)?;
     }
-    for (topic, lost) in due {
-        give(session, export, topic, lost, &mut missed)?;
+    // An exploit gets signed on every build, so all its names have their observers before it is handed in.
+    let on_new = due.split_off(due.partition_point(|it| !matches!(it.0, Topic::NewSignatures(_))));
+    for words in [due, on_new] {
+        let mut unsigned = Vec::new();
+        for (topic, lost) in words {
+            give(session, export, topic, lost, (&mut unsigned, &mut missed))?;
+        }
+        for (their_build, exploits) in unsigned {
+            exploits::submit(session, exploits, &export.program(their_build)?)?;
+        }
     }
     Ok(missed)
 }
@@ -219,24 +232,25 @@ fn is_lifted(export: &OpenExport, entry: LogIndex, now: &Services, last_shared: 
     ruling.is_some_and(|it| !it.is_revoked && it.entry <= last_shared)
 }
 
+/// `unsigned` gains the exploits that are to be handed in again, each with its build in the export.
 fn give(
     session: &mut Session,
     export: &OpenExport,
     topic: &Topic,
     lost: Command,
-    missed: &mut Missed,
+    (unsigned, missed): (&mut Vec<(BuildId, Exploits)>, &mut Missed),
 ) -> Result<()> {
     let (theirs, now) = (&export.history, session.chain().shared_services());
     let then = theirs.chain.services();
     let here =
         |session: &Session, it| translate(&it, theirs.chain.fleet(), session.chain().fleet());
-    let Some((wish, entry)) = Standing::of(&lost) else {
+    let Some((wish, named)) = Standing::wish(theirs, &lost) else {
         let command = match lost {
             Command::Observe { ref service, .. } if now.get(service).is_some() => lost,
             Command::ObserveNew { service, observers } if now.get(&service).is_some() => {
-                let (observers, is_partial) = here(session, observers);
-                // The next run would take a part of the word for a later decision, and never give the rest.
-                if is_partial {
+                let observers = here(session, observers);
+                // A part of the word could let through what the word before it blocks.
+                if is_partial(&observers) {
                     missed.observers.push(service);
                     return Ok(());
                 }
@@ -246,7 +260,6 @@ fn give(
         };
         return submit_command(session, command).map(drop);
     };
-    let Some(named) = theirs.signature_at(entry) else { return Ok(()) };
     let Some(bug) = bug_here(export, named, &now).filter(|&it| now.knows(it)) else {
         return Ok(());
     };
@@ -254,7 +267,7 @@ fn give(
         let ruling = session.chain().services().standing(bug);
         ruling.map_or(Ok(()), |it| wish.give_one(session, it.entry).map(drop))
     };
-    let observers = here(session, observers_in(then, named)).0;
+    let observers = here(session, observers_in(then, named));
     if let Topic::Observation(..) = topic {
         let has_ended = wish == Standing::Revoked && now.named_observers(bug).is_none();
         return if has_ended { Ok(()) } else { give_one(session, Standing::Observed(observers)) };
@@ -278,10 +291,11 @@ fn give(
             standing::revoke(session, signature, None, &input).map(drop)
         }
         Some(input) => {
-            let groups = Vec::from_iter(Some(&observers).filter(|it| !it.is_nobody()));
-            Observing::new(session.history(), topic.service(), Hold::Import, None)
-                .hold(session, groups)?;
-            exploits::submit(session, [(signature, input)].into(), &program)
+            if !observers.is_nobody() && now.observers(signature) != Some(&observers) {
+                submit_command(session, Command::ObserveBug { signature, observers })?;
+            }
+            unsigned.push((proved.build, [(signature, input)].into()));
+            Ok(())
         }
         None => {
             missed.entries.push(ruling.entry);

@@ -20,7 +20,9 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cordon_agent::setup::module_path;
-use cordon_ledger::{Build, BuildId, Command, Digest, MOVED_BUGS_MAX, Module, Moved, Signature};
+use cordon_ledger::{
+    Build, BuildId, Command, Digest, Lifted, MOVED_BUGS_MAX, Module, Moved, Signature,
+};
 use cordon_sandbox::Program;
 
 use crate::audit::export::{Export, OpenExport};
@@ -28,7 +30,6 @@ use crate::client::evidence::read_module;
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::exploits;
-use crate::commands::observers::Hold;
 use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
 use crate::commands::submit::{PendingCommand, submit, submit_command, submit_with_module};
@@ -90,9 +91,8 @@ impl NativeBuild {
         self.follow_bars(session, consent)?;
         let name = self.module.name.clone();
         if session.chain().services().get(&name).is_none() {
-            // The replays come first, so that the revocations follow the enrolment at once.
-            self.findings.of(session, &self.module, None)?;
-            submit_with_module(session, Command::Enrol(self.module.clone()), self.bytes.clone())?;
+            let enrolment = self.enrolment(session)?;
+            submit_with_module(session, enrolment, self.bytes.clone())?;
             self.is_spreading = true;
         }
         let (before, observing) = (newest(session, &name)?, self.left_to_observe(session));
@@ -134,6 +134,20 @@ impl NativeBuild {
         Ok(report)
     }
 
+    /// The command that adds the service. Servers enforce from then on, so it lifts what was lifted before a retirement.
+    fn enrolment(&mut self, session: &mut Session) -> Result<Command> {
+        let (decisions, module) =
+            (self.findings.of(session, &self.module, None)?, self.module.clone());
+        let log = session.history();
+        let then = log.before_retirements(&module.name).next().map(|it| (it, log.chain.fleet()));
+        let plan = Plan::new(log, NO_BUILD, &module, decisions);
+        let lifted = Observing::new(log, &module.name, then).lifted(&plan);
+        Ok(match lifted == Lifted::default() {
+            true => Command::Enrol(module),
+            false => Command::Reenrol { module, lifted },
+        })
+    }
+
     /// What was observed when the service was retired, unless its enrolment since has gone past that. Only the
     /// enrolment itself brings that back, since an upgrade must not stop a service from blocking.
     fn left_to_observe(&self, session: &Session) -> Observing {
@@ -145,23 +159,36 @@ impl NativeBuild {
                 && !services.has_links(it.active)
         });
         let then = log.before_retirements(name).next().filter(|_| is_first);
-        Observing::new(log, name, Hold::Enrol, then.map(|it| (it, log.chain.fleet())))
+        Observing::new(log, name, then.map(|it| (it, log.chain.fleet())))
     }
 
-    /// Gives this build, which is enrolled, all that `export` has decided.
+    /// Gives this build's bugs the observers that `export` has for them. An exploit gets signed on every build, so
+    /// all need this before any is imported.
+    pub fn prepare_import(
+        &mut self,
+        session: &mut Session,
+        export: &OpenExport,
+        observing: &Observing,
+    ) -> Result<()> {
+        self.findings.follow_bars(session, &self.module, Some(export))?;
+        let Plan { mut observers, moved, .. } = self.plan(session, Some(export))?;
+        observers.retain(|bug, _| moved.iter().all(|it| it.to != *bug));
+        observing.carry(session, self.id(session)?, &observers)
+    }
+
+    /// Gives this build, which is enrolled and prepared, all that `export` has decided.
     pub fn import(
         &mut self,
         session: &mut Session,
         export: &OpenExport,
         observing: &Observing,
     ) -> Result<Report> {
-        self.findings.follow_bars(session, &self.module, Some(export))?;
         self.complete(session, Some(export), observing)
     }
 
     /// Gives this build whatever the log has gained since its last plan.
     fn catch_up(&mut self, session: &mut Session) -> Result<Report> {
-        let observing = Observing::new(session.history(), &self.module.name, Hold::Enrol, None);
+        let observing = Observing::new(session.history(), &self.module.name, None);
         self.complete(session, None, &observing)
     }
 
@@ -195,16 +222,13 @@ impl NativeBuild {
         if std::mem::take(&mut self.is_spreading) || enforced.len() + observed.len() > 0 {
             await_modules(session);
         }
+        observing.carry(session, build, &observers)?;
         exploits::submit(session, enforced, &self.findings.new)?;
         observing.carry(session, build, &observers)?;
-        observing
-            .hold(session, observed.keys().map(|it| &observers[&it.bug].observers).collect())?;
+        observing.observe_new(session)?;
         exploits::submit(session, observed, &self.findings.new)?;
         ensure!(self.id(session)? == build, OVERTAKEN);
         observing.carry(session, build, &observers)?;
-        if export.is_none() {
-            observing.end(session)?;
-        }
         let services = session.chain().shared_services();
         let loose = links.extract_if(.., |it| !services.knows(Signature { build, bug: it.from }));
         let notes = Vec::from_iter(loose.filter(is_foreign).filter_map(|it| it.linked_entry()));
@@ -354,6 +378,9 @@ fn lacks_own_decision(log: &History, service: &str, build: BuildId) -> bool {
         && signatures
             .any(|it| module(it.build) == module(build) && !now.knows(Signature { build, ..it }))
 }
+
+/// Stands for a build that is not enrolled yet, and so shares nothing.
+const NO_BUILD: BuildId = BuildId(u32::MAX);
 
 const STOPPED: &str = "the upgrade has stopped, because of these entries";
 

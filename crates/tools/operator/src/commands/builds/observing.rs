@@ -1,52 +1,70 @@
 //! Carries over what `cordon observe` has said, from an export or from before a service was retired.
 //!
-//! Only a signature that is in the log can be observed by its entry, and by then it would have blocked. So while such
-//! signatures are handed in, a *hold* has their observers observe all new ones. The log shows the hold, so a command
-//! that was interrupted, or waited for an approval, ends it when it is run again.
+//! A bug gets its observers by name before it is handed in, so that it never blocks on those hosts, and no other bug
+//! is let through for its sake.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
-use cordon_ledger::{BugId, BuildId, Command, Fleet, LogIndex, Observers, Services, Signature};
+use anyhow::Result;
+use cordon_ledger::{
+    BugId, BuildId, Command, Fleet, Lifted, LogIndex, MOVED_BUGS_MAX, Observers, Services,
+    Signature,
+};
 
 use super::decisions::Observation;
+use super::plan::Plan;
+use super::standing::Standing;
 use crate::client::history::History;
 use crate::client::session::Session;
-use crate::commands::observe::{adds_hosts, pin_earlier};
-use crate::commands::observers::Hold;
+use crate::commands::observers::{LACKING, is_partial};
 use crate::commands::submit::submit_command;
 
 /// What is left to carry over of the words about a whole service.
 pub(crate) struct Observing {
     service: String,
-    hold: Hold,
     is_whole: bool,
     new: Observers,
-    /// Whether `new` lacks hosts or datacenters that this fleet does not have.
-    pub is_partial: bool,
 }
 
 impl Observing {
     /// `then` is the state to carry over, with its fleet. Whatever this fleet's operators have said since holds instead.
-    pub fn new(
-        log: &History,
-        service: &str,
-        hold: Hold,
-        then: Option<(&Services, &Fleet)>,
-    ) -> Self {
-        let (is_whole, new, is_partial) = Default::default();
-        let mut left = Self { service: service.into(), hold, is_whole, new, is_partial };
+    pub fn new(log: &History, service: &str, then: Option<(&Services, &Fleet)>) -> Self {
+        let mut left = Self { service: service.into(), is_whole: false, new: Observers::default() };
         let Some((then, fleet)) = then else { return left };
         let Some(old) = then.get(service) else { return left };
-        let has_said_whole = since_enrolment(log, service)
-            .any(|it| matches!(it.1, Command::Observe { service: it, .. } if it == service));
+        let has_said_whole = since_enrolment(log, service).any(|it| match it.1 {
+            Command::Observe { service: it, .. } => it == service,
+            Command::Reenrol { module, lifted } => module.name == service && lifted.observe_only,
+            _ => false,
+        });
         let has_said_new = last_word_on_new(log, service).is_some();
         left.is_whole = old.observe_only && !has_said_whole;
         let new = then.observations(old.active).and_then(|it| it.new.as_ref());
         if let Some((_, observers)) = new.filter(|_| !has_said_new) {
-            (left.new, left.is_partial) = translate(observers, fleet, log.chain.fleet());
+            left.new = translate(observers, fleet, log.chain.fleet());
         }
         left
+    }
+
+    /// Whether this fleet lacks some of the hosts or datacenters that are to observe new signatures.
+    pub fn is_partial(&self) -> bool {
+        is_partial(&self.new)
+    }
+
+    /// All that a second enrolment with this `plan` is going to let through, as far as one command holds it.
+    pub(super) fn lifted(self, plan: &Plan) -> Lifted {
+        let named = |&bug: &BugId| match plan.observers.get(&bug) {
+            Some(it) if it.follows_new => None,
+            Some(it) if !it.observers.is_nobody() => Some((bug, it.observers.clone())),
+            // It would count as new when it is handed in.
+            _ => (!self.new.is_nobody()).then(|| (bug, Observers::default())),
+        };
+        let observed = plan.exploits.keys().filter_map(named).collect();
+        let revoked = plan.revoked.keys().copied().take(MOVED_BUGS_MAX).collect();
+        let least = Lifted { revoked, observe_only: self.is_whole, ..Lifted::default() };
+        Some(Lifted { observed, new: self.new, ..least.clone() })
+            .filter(Lifted::fits)
+            .unwrap_or(least)
     }
 
     /// This comes before anything is handed in.
@@ -61,34 +79,16 @@ impl Observing {
         Ok(())
     }
 
-    /// This comes after the enforced signatures are in. `groups` are the observers of those that are to follow.
-    pub(super) fn hold(&self, session: &mut Session, groups: Vec<&Observers>) -> Result<()> {
-        if groups.is_empty() && self.new.is_nobody() {
-            return Ok(());
-        }
-        let present = self.present(session);
-        let wanted = self.hold.on(groups.iter().copied().chain([&self.new]).chain(&present));
-        if let Some(other) = present.as_ref().filter(|it| !self.hold.is_in(it)) {
-            let is_enough = !groups.iter().any(|it| adds_hosts(session.chain().fleet(), other, it));
-            if is_enough && (self.new.is_nobody() || !Hold::any_is_in(other)) {
-                return Ok(());
-            }
-            ensure!(
-                !Hold::any_is_in(other),
-                "another command for {} has yet to run to its end; see `cordon status`",
-                self.service
-            );
-            while let Some(pin) = pin_earlier(session.chain(), &self.service, &wanted) {
-                submit_command(session, pin)?;
-            }
-        }
-        if present.as_ref() != Some(&wanted) {
-            self.observe_new(session, wanted)?;
+    /// This comes after the enforced signatures are in, and before those that are observed.
+    pub(super) fn observe_new(&self, session: &mut Session) -> Result<()> {
+        if !self.new.is_nobody() && self.present(session.history()) != self.new {
+            let (service, observers) = (self.service.clone(), self.new.clone());
+            submit_command(session, Command::ObserveNew { service, observers })?;
         }
         Ok(())
     }
 
-    /// Gives each bug that is in force the observers that it had, unless this fleet's operators have spoken of it.
+    /// Gives each bug the observers that it had, unless this fleet's operators have spoken of it.
     /// A word on one signature yields only to another such word. What came of `observe --new` also yields to that.
     pub(super) fn carry(
         &self,
@@ -97,29 +97,50 @@ impl Observing {
         bugs: &BTreeMap<BugId, Observation>,
     ) -> Result<()> {
         for (&bug, Observation { observers, follows_new }) in bugs {
-            let (services, signature) = (session.chain().services(), Signature { build, bug });
-            let ruling = services.ruling(signature).filter(|it| !it.is_revoked);
-            let Some(entry) = ruling.map(|it| it.entry) else { continue };
-            let outcome = match services.observers(signature) {
-                Some(present) if self.hold.is_in(present) => self.after_hold(session.history()),
-                present => present.cloned().unwrap_or_default(),
+            let (log, signature) = (session.history(), Signature { build, bug });
+            let services = log.chain.services();
+            let entry = match services.standing(signature) {
+                Some(ruling) if ruling.is_revoked => continue,
+                None if observers.is_nobody() => continue,
+                ruling => ruling.map(|it| it.entry),
             };
+            let present = services.observers(signature).cloned().unwrap_or_default();
+            let awaits_new = !self.new.is_nobody()
+                && services.named_observers(signature).is_none()
+                && (entry.is_none() || is_partial(&present));
+            let outcome = if awaits_new { &self.new } else { &present };
             let is_right = match follows_new {
-                _ if services.named_observers(signature).is_some() => true,
+                _ if self.is_spoken_of(log, signature) => true,
                 true => {
-                    outcome == *observers
+                    outcome == observers
                         || observers.is_nobody()
-                        || self.is_decided_as_new(session.history(), entry)
+                        || entry.is_some_and(|it| self.is_decided_as_new(log, it))
                 }
+                false if observers.is_nobody() => outcome.is_nobody(),
                 // A later `observe off --new` must not enforce it.
-                false => observers.is_nobody() && outcome.is_nobody(),
+                false => services.named_observers(signature) == Some(observers),
             };
             if !is_right {
                 let observers = observers.clone();
-                submit_command(session, Command::ObserveEntry { entry, observers })?;
+                let command = match entry {
+                    Some(entry) => Command::ObserveEntry { entry, observers },
+                    None => Command::ObserveBug { signature, observers },
+                };
+                submit_command(session, command)?;
             }
         }
         Ok(())
+    }
+
+    /// Whether the bug's observers are this fleet's word. A second enrolment names none only to say that it is not new.
+    fn is_spoken_of(&self, log: &History, signature: Signature) -> bool {
+        let services = log.chain.services();
+        let mut wishes =
+            since_enrolment(log, &self.service).filter_map(|it| Standing::wish(log, it.1));
+        services.named_observers(signature).is_some_and(|it| match it.is_nobody() {
+            true => wishes.any(|it| services.first_name(it.1) == services.first_name(signature)),
+            false => !is_partial(it),
+        })
     }
 
     /// Whether `entry` came as a new signature, and operators have since said who observes those.
@@ -129,26 +150,8 @@ impl Observing {
             && last_word_on_new(log, &self.service).is_some_and(|it| it.0 > entry)
     }
 
-    fn after_hold(&self, log: &History) -> Observers {
-        last_word_on_new(log, &self.service).map_or(&self.new, |it| it.1).clone()
-    }
-
-    /// This comes once every build has its signatures.
-    pub fn end(&self, session: &mut Session) -> Result<()> {
-        if self.present(session).is_some_and(|it| self.hold.is_in(&it)) {
-            self.observe_new(session, self.after_hold(session.history()))?;
-        }
-        Ok(())
-    }
-
-    fn present(&self, session: &Session) -> Option<Observers> {
-        let services = session.chain().services();
-        Some(services.observations(services.get(&self.service)?.active)?.new.clone()?.1)
-    }
-
-    fn observe_new(&self, session: &mut Session, observers: Observers) -> Result<()> {
-        let command = Command::ObserveNew { service: self.service.clone(), observers };
-        submit_command(session, command).map(drop)
+    fn present(&self, log: &History) -> Observers {
+        words_on_new(log, &self.service).last().map(|it| it.1.clone()).unwrap_or_default()
     }
 }
 
@@ -162,53 +165,36 @@ fn since_enrolment<'a>(
     log.commands().filter(move |it| Some(it.0) > retired)
 }
 
-/// Each `observe --new` of the service, and each hold.
+/// Each `observe --new` of the service.
 fn words_on_new<'a>(
     log: &'a History,
     service: &str,
 ) -> impl Iterator<Item = (LogIndex, &'a Observers)> {
     since_enrolment(log, service).filter_map(move |(at, command)| match command {
         Command::ObserveNew { service: it, observers } if it == service => Some((at, observers)),
+        Command::Reenrol { module, lifted } if module.name == service => {
+            Some((at, &lifted.new)).filter(|it| !it.1.is_nobody())
+        }
         _ => None,
     })
 }
 
-/// The last of those that is not a hold.
+/// The last of those that is whole.
 pub(super) fn last_word_on_new<'a>(
     log: &'a History,
     service: &str,
 ) -> Option<(LogIndex, &'a Observers)> {
-    words_on_new(log, service).filter(|it| !Hold::any_is_in(it.1)).last()
+    words_on_new(log, service).filter(|it| !is_partial(it.1)).last()
 }
 
-/// The hosts and datacenters with the same names in another fleet, and whether it lacks any.
-pub(super) fn translate(observers: &Observers, from: &Fleet, to: &Fleet) -> (Observers, bool) {
+/// The hosts and datacenters with the same names in another fleet, with [`LACKING`] for those that it lacks.
+pub(super) fn translate(observers: &Observers, from: &Fleet, to: &Fleet) -> Observers {
     let Observers { except, datacenters, hosts } = observers;
     let names = datacenters.iter().filter_map(|&it| from.datacenter_names().nth(it.into()));
     let datacenters = Vec::from_iter(names.map(|it| to.datacenter_named(it)));
     let hosts =
         Vec::from_iter(hosts.iter().filter_map(|&it| from.name(it)).map(|it| to.named(&it)));
-    let is_partial = datacenters.contains(&None) || hosts.contains(&None);
-    let (datacenters, hosts) =
-        (datacenters.into_iter().flatten().collect(), hosts.into_iter().flatten().collect());
-    (Observers { except: *except, datacenters, hosts }, is_partial)
-}
-
-#[cfg(test)]
-mod known_bugs {
-    use super::*;
-    use crate::testing::{ToyLog, on};
-
-    #[test]
-    #[should_panic(expected = "tools-54: a hold has a bug observed that is not in the export")]
-    fn a_bug_that_is_confirmed_during_a_hold_is_blocked() {
-        let mut log = ToyLog::new();
-        log.order(on(0, 1));
-        let observers = Hold::Import.on([&Observers::everyone()]);
-        log.give(Command::ObserveNew { service: "toy".into(), observers });
-        log.order(on(0, 2));
-        let is_blocked = |bug| log.services().observers(on(0, bug)).is_none();
-        assert!(is_blocked(1), "the control");
-        assert!(is_blocked(2), "tools-54: a hold has a bug observed that is not in the export");
-    }
+    let lacking = (datacenters.contains(&None) || hosts.contains(&None)).then_some(LACKING);
+    let hosts = hosts.into_iter().flatten().chain(lacking).collect();
+    Observers { except: *except, datacenters: datacenters.into_iter().flatten().collect(), hosts }
 }

@@ -12,6 +12,7 @@ use cordon_ledger::{Build, Command, LogIndex, Moved, Observers, Services, Signat
 use super::findings::{Findings, Name};
 use super::heirs::latest_entries;
 use crate::client::evidence::{load_program, read_module};
+use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::exploits;
 use crate::commands::submit::{submit_command, submit_with_module};
@@ -32,6 +33,16 @@ impl Standing {
             Command::Allow(entry) => Some((Self::Allowed, entry)),
             Command::ObserveEntry { entry, observers } => Some((Self::Observed(observers), entry)),
             _ => None,
+        }
+    }
+
+    /// What a command of `log` asks for, and for which bug.
+    pub(super) fn wish(log: &History, command: &Command) -> Option<(Self, Signature)> {
+        match command.clone() {
+            Command::ObserveBug { signature, observers } => {
+                Some((Self::Observed(observers), signature))
+            }
+            _ => Self::of(command).and_then(|(wish, entry)| Some((wish, log.signature_at(entry)?))),
         }
     }
 
@@ -208,8 +219,9 @@ pub(super) fn revoke(
 ) -> Result<Option<LogIndex>> {
     loop {
         let services = session.chain().shared_services();
-        let given = match (services.standing(signature), kin, services.live_build(signature.build))
-        {
+        // What a second enrolment has revoked still needs an entry of its own.
+        let standing = services.standing(signature).filter(|_| services.knows(signature));
+        let given = match (standing, kin, services.live_build(signature.build)) {
             (Some(ruling), ..) => return Standing::Revoked.give_one(session, ruling.entry),
             (None, _, None) => return Ok(None),
             // No command revokes a name that was allowed, until it has an entry again.
