@@ -1,6 +1,6 @@
 # The status misses an ordinary host's failing disk, and two approvals can share an entry
 
-Ids: K34. Partly fixed.
+Ids: K34. Fixed.
 
 A review of the journal found both. A failing disk on an ordinary host shows only in its metrics. Two operators who approve one draft at the same moment both see its one entry as their success.
 
@@ -8,6 +8,6 @@ A review of the journal found both. A failing disk on an ordinary host shows onl
 
 **Fix.** A host whose disk is failing answers `WantState` with the new message `DiskFailing`, and the status lists it as a gap. The command then asks that host for its presence and its census by themselves, as it would a silent one. A healthy fleet sends nothing more than before. If that one datagram is lost, that run of the status misses the disk.
 
-**What is left.** The two approvals were not changed. Each operator is told truly that the command is in force, and only the log's list of its approvers lacks one of them.
+`cordon approve` now succeeds only if the entry has its own approval. Otherwise it says that the command has taken effect already, as it would have a moment later.
 
-**Test.** `testing/known-bugs/cases/disks/status_misses_failing_disk.py` is for the first. The second has none.
+**Test.** `disks/status_misses_failing_disk.py` and `operators/approved_at_one_moment.py`, in `testing/known-bugs/cases`.

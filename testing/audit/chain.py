@@ -12,7 +12,7 @@ from seats import Seats
 from services import Services
 
 RUN_BYTES = 64_000
-SERVICE_COMMANDS = "enrol", "activate", "successors", "retire", "revoke", "allow", "add_build", "retire_builds", "bar"
+SERVICE_COMMANDS = "enrol reenrol activate successors retire revoke allow add_build retire_builds bar".split()
 Entry = namedtuple("Entry", "kind fields raw hash epoch height effective")
 
 

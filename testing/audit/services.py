@@ -57,6 +57,12 @@ class Services(Copyable):
             self.enrolled[module[0]] = (self.new_build(index, *module),)
         return is_new
 
+    def reenrol(self, index, argument):
+        service, digest, revoked, *_ = argument
+        if is_new := self.enrol(index, (service, digest)):
+            self.revoked_bugs |= {(service, bug): index for bug in revoked}
+        return is_new
+
     def retire(self, index, service):
         self.shared = {build for build in self.shared if self.names[build] != service}
         self.first_names = {key: name for key, name in self.first_names.items() if key[0] != service}

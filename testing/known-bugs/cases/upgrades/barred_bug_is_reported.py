@@ -2,13 +2,13 @@
 
 Trigger: the first detection of that bug on the new fleet.
 Control: the old fleet answers `revoked`.
-Expected failure: the answer is 202, although every host allows the exploit.
+Before the fix: the answer is 202, although every host allows the exploit.
 """
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def answer_of(fleet):
@@ -19,7 +19,7 @@ def answer_of(fleet):
     return reply["status"]
 
 
-@open_bug("record-137")
+@fixed_bug("record-137")
 def case():
     folder = toy(bugs=4)
     old, new = LabFleet(services=[folder]), LabFleet(services=[folder])

@@ -2,7 +2,7 @@
 
 Trigger: the lost end moved a host twice. An export from between the moves is imported before the latest is found.
 Control: a host that moved only after the earlier export gets its last address.
-Expected failure: the second import succeeds, and neither restores the first host's last address nor names it.
+Before the fix: the second import succeeds, and neither restores the first host's last address nor names it.
 """
 
 import shutil
@@ -10,10 +10,10 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("tools-170")
+@fixed_bug("tools-170")
 def case():
     fleet = FoundedFleet()
     host, other = fleet.split()[1][:2]
@@ -36,3 +36,5 @@ def case():
     assert address[other.name] == others
     is_named = done.returncode == 1 and f" {host.name} " in done.stdout
     expect(address[host.name] == last or is_named, "the last address is back, or the import names the host")
+    fleet.command("import", WORK / "earlier")
+    expect(any(it["address"] == last for it in fleet.query("host", "list")), "the earlier export does not move it back")

@@ -2,7 +2,7 @@
 
 Trigger: the lost end signs a second bug, and retires the service. An operator retires it again before the import.
 Control: a second enrolment brings the first signature back, and another import then brings the second.
-Expected failure: the first import succeeds, and after that enrolment the second bug's exploit passes.
+Before the fix: the first import succeeds, and after that enrolment the second bug's exploit passes.
 """
 
 import shutil
@@ -11,11 +11,11 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import sign
 
 
-@open_bug("tools-112")
+@fixed_bug("tools-112")
 def case():
     fleet = FoundedFleet(hosts=7)
     sign(fleet, bug(1))

@@ -24,6 +24,8 @@ pub(crate) struct History {
     pub applied: BTreeMap<u64, LogIndex>,
     /// The commands and the requests to join that are in the log, and had no effect.
     pub void: BTreeSet<LogIndex>,
+    /// The signatures that were ordered while their bugs were revoked, and so never held.
+    pub never_in_force: BTreeSet<LogIndex>,
     /// The hosts that have left, whose names the chain no longer has.
     departed: BTreeMap<HostId, String>,
     /// Each service that was retired, with the state just before. The chain forgets its moves, bars and observations.
@@ -65,6 +67,7 @@ impl History {
             blocks: Vec::new(),
             applied: BTreeMap::new(),
             void: BTreeSet::new(),
+            never_in_force: BTreeSet::new(),
             departed: BTreeMap::new(),
             retirements: Vec::new(),
             verifier,
@@ -121,6 +124,7 @@ impl History {
                 if let Some(Command::Retire { service }) = blocks[0].batch.command() {
                     self.retirements.push((service.clone(), self.chain.shared_services()));
                 }
+                self.note_revoked_signatures(&blocks[0]);
                 blocks = &blocks[1..];
                 let installed = self.chain.install(certified);
                 self.applied.entry(self.chain.serial()).or_insert(self.chain.last().0);
@@ -129,6 +133,13 @@ impl History {
             }
         }
         Ok(())
+    }
+
+    fn note_revoked_signatures(&mut self, next: &Block) {
+        let ruling = |entry: &Entry| self.chain.services().ruling(entry.signature()?);
+        let indexed = (self.chain.last().0.0 + 1..).map(LogIndex).zip(next.batch.entries());
+        let revoked = indexed.filter(|it| ruling(it.1).is_some_and(|it| it.is_revoked));
+        self.never_in_force.extend(revoked.map(|it| it.0));
     }
 
     fn note_void_entries(&mut self, block: &Installed) {
@@ -194,6 +205,12 @@ impl History {
     /// The state just before each retirement of `service`, latest first.
     pub fn before_retirements(&self, service: &str) -> impl Iterator<Item = &Services> {
         self.retirements.iter().rev().filter(move |it| it.0 == service).map(|it| &*it.1)
+    }
+
+    /// The last state in which `service` was enrolled.
+    pub fn last_state_of(&self, service: &str) -> Option<&Services> {
+        let now = self.chain.services();
+        now.get(service).map(|_| now).or_else(|| self.before_retirements(service).next())
     }
 
     /// The last state in which the signatures of `build` counted, if its service's retirement ended that.

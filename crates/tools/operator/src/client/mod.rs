@@ -23,3 +23,4 @@ pub mod retries;
 pub mod session;
 pub mod survey;
 pub mod unordered;
+pub(crate) mod versions;

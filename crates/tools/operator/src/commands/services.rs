@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::audit::export::Export;
 use crate::client::session::Session;
 use crate::commands::builds::observing::Observing;
-use crate::commands::builds::{NativeBuild, lost_changes, lost_end, on_retired_engine};
+use crate::commands::builds::{NativeBuild, left_out, lost_changes, lost_end, on_retired_engine};
 use crate::commands::report::{Consent, Report};
 use crate::commands::submit::{AwaitsApproval, submit_with_module};
 use crate::founding::roster::build_service;
@@ -83,6 +83,8 @@ pub(crate) struct Imported {
     missed: Vec<LogIndex>,
     /// That end's changes to operators, tokens, hosts and builds which this fleet still lacks.
     not_restored: Vec<String>,
+    /// The services that must be enrolled before their decisions can be carried over.
+    not_enrolled: Vec<String>,
 }
 
 /// Carries another fleet's signatures, revocations and observations over to all of this fleet's builds.
@@ -93,12 +95,13 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
     // The signatures of drills protect nothing, so their service need not be enrolled.
     let needed =
         theirs.iter().filter(|it| it.0 != fresh::NAME && !theirs.rulings(it.1.active).is_empty());
-    let missing = Vec::from_iter(needed.map(|it| it.0).filter(|it| here.get(it).is_none()));
+    let missing = Vec::from_iter(
+        needed.map(|it| it.0).filter(|it| session.history().last_state_of(it).is_none()),
+    );
     ensure!(missing.is_empty(), "first enrol the service {}", missing.join(", and "));
     let mut services = Vec::new();
     for (name, _) in here.iter() {
-        let last = export.history.before_retirements(name).next();
-        let Some(then) = theirs.get(name).map(|_| theirs).or(last) else { continue };
+        let Some(then) = export.history.last_state_of(name) else { continue };
         ensure!(
             on_retired_engine(session, name)?.is_empty(),
             "{name} is built for a retired engine; first upgrade it"
@@ -107,9 +110,16 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
     }
     let lost_end::Missed { entries: missed, observers: partly_observed } =
         lost_end::give_again(session, &export)?;
-    let doubtful = missed.len() + partly_observed.len() + not_restored.len();
-    let mut imported =
-        Imported { doubtful, partly_observed, missed, not_restored, ..Imported::default() };
+    let not_enrolled = left_out::services(session.history(), &export.history);
+    let doubtful = missed.len() + partly_observed.len() + not_restored.len() + not_enrolled.len();
+    let mut imported = Imported {
+        doubtful,
+        partly_observed,
+        missed,
+        not_restored,
+        not_enrolled,
+        ..Imported::default()
+    };
     for (name, then) in services {
         let observing =
             Observing::new(session.history(), name, Some((then, export.history.chain.fleet())));
@@ -163,6 +173,12 @@ impl fmt::Display for Imported {
         }
         for change in &self.not_restored {
             writeln!(f, "not restored from the lost end of the log: {change}")?;
+        }
+        for name in &self.not_enrolled {
+            writeln!(
+                f,
+                "{name} is not enrolled, so its signatures and decisions are left out; if you enrol it, import this again"
+            )?;
         }
         for name in &self.partly_observed {
             writeln!(

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::client::catch_up::Reached;
 use crate::client::history::History;
 use crate::client::session::Session;
+use crate::client::versions::ensure_hosts_read;
 use crate::commands::approvers::{Approvers, names};
 use crate::commands::outcome::{CommandId, Expired};
 use crate::file::Format;
@@ -95,7 +96,7 @@ impl PendingCommand {
     /// Fails if the command has taken effect, with whichever approvals.
     pub fn ensure_not_in_log(&self, session: &Session) -> Result<()> {
         match CommandId::of(&self.signed).entry(session) {
-            Some(index) => bail!("that command has taken effect already, as entry {index}"),
+            Some(index) => bail!(InEffectAlready(index)),
             None => Ok(()),
         }
     }
@@ -114,6 +115,10 @@ impl PendingCommand {
 }
 
 const ID_BYTES: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+#[error("that command has taken effect already, as entry {0}")]
+struct InEffectAlready(LogIndex);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -221,8 +226,13 @@ pub(crate) fn approve(
     pending: PendingCommand,
     path: &Path,
 ) -> Result<LogIndex> {
-    seal_and_submit(session, pending, path)?
-        .ok_or_else(|| anyhow!("another command came first; make this one again"))
+    // The command may end this operator's keys.
+    let signer = session.signer()?;
+    let index = seal_and_submit(session, pending, path)?
+        .ok_or_else(|| anyhow!("another command came first; make this one again"))?;
+    let logged = session.history().entry(index).and_then(|it| it.1.command());
+    ensure!(logged.is_some_and(|it| it.approvers().contains(&signer)), InEffectAlready(index));
+    Ok(index)
 }
 
 /// Returns the command's entry, or `None` if another command took its serial number. A command that
@@ -232,6 +242,7 @@ fn seal_and_submit(
     mut pending: PendingCommand,
     path: &Path,
 ) -> Result<Option<LogIndex>> {
+    ensure_hosts_read(session, &pending.signed.command)?;
     let chosen = session.config().command_lifetime.unwrap_or_default();
     let at_least = |default| chosen.clamp(default, limits::COMMAND_LIFETIME_MAX);
     ensure!(

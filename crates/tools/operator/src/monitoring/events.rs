@@ -230,7 +230,10 @@ impl EventPoller {
         let mut events = Vec::new();
         for index in (self.read_to.0 + 1..=last.0).map(LogIndex) {
             match history.entry(index).map(|(_, entry)| entry) {
-                Some(&Entry::Signature(signature)) if !self.unordered.remove(&signature) => {
+                Some(&Entry::Signature(signature))
+                    if !self.unordered.remove(&signature)
+                        && !history.never_in_force.contains(&index) =>
+                {
                     events.push((Kind::Confirmation, signature));
                 }
                 Some(Entry::Command(signed))
@@ -245,8 +248,9 @@ impl EventPoller {
             }
         }
         self.read_to = self.read_to.max(last);
-        let unordered =
+        let mut unordered =
             BTreeSet::from_iter(list_unordered(&self.session).iter().map(|it| it.signature));
+        unordered.retain(|&it| history.chain.services().ruling(it).is_none_or(|it| !it.is_revoked));
         events.extend(unordered.difference(&self.unordered).map(|&it| (Kind::Confirmation, it)));
         self.unordered = unordered;
         events

@@ -7,9 +7,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use cordon_ledger::{Chain, Command, Fleet, HostId, HostRecord, Module, Operator, Services, Time};
+use cordon_ledger::{
+    Chain, Command, Digest, Fleet, HostId, HostRecord, LogIndex, Module, Operator, Services, Time,
+};
 
+use super::decisions::foreign_number;
 use super::lost_end::shared_blocks;
+use super::notes::{record_anywhere, was_recorded};
 use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::safely::submit_safely;
@@ -42,6 +46,14 @@ pub(crate) fn restore(session: &mut Session, theirs: &History) -> Result<Vec<Str
         {
             lacking.push(format!("{what}; have another operator run the import"));
             continue;
+        }
+        let note = end.note_for(session.history(), &command);
+        match record_anywhere(session, note.as_slice()) {
+            Err(error) if error.is::<AwaitsApproval>() => return Err(error),
+            Err(error) => {
+                lacking.push(format!("{what}; a later export cannot replace it: {error:#}"))
+            }
+            Ok(()) => {}
         }
         match submit_safely(session, command, false) {
             Ok(entry) => eprintln!("given again, as entry {entry}: {what}"),
@@ -96,11 +108,37 @@ impl LostEnd<'_> {
 
     /// The records that those commands gave a host, and then its present one.
     fn records(&self, log: &History, id: HostId) -> Vec<HostRecord> {
-        let record = |command: &Command| match *command {
-            Command::Update { host, record } if host == id => Some(record),
+        self.updates(log, id).into_iter().map(|it| it.1).chain(log.chain.fleet().get(id)).collect()
+    }
+
+    /// The commands since the shared blocks that update a host, each with its entry.
+    fn updates(&self, log: &History, id: HostId) -> Vec<(LogIndex, HostRecord)> {
+        let update = |(at, command): (_, &Command)| match *command {
+            Command::Update { host, record } if host == id && at > self.base.last().0 => {
+                Some((at, record))
+            }
             _ => None,
         };
-        self.since(log).filter_map(record).chain(log.chain.fleet().get(id)).collect()
+        log.commands().filter_map(update).collect()
+    }
+
+    /// The note that tells a later import that `command`, if it is an update, is no decision since the loss.
+    fn note_for(&self, log: &History, command: &Command) -> Option<LogIndex> {
+        let &Command::Update { host, record } = command else { return None };
+        let lost = self.updates(self.theirs, host).into_iter().rfind(|it| it.1 == record)?;
+        Some(given_after(host, lost, self.updates(log, host).len()))
+            .filter(|&it| !was_recorded(log, it))
+    }
+
+    /// A host's record as the loss and any imports of this end left it, and then its later [`Self::records`].
+    fn since_imports(&self, log: &History, host: HostId) -> Option<(HostRecord, Vec<HostRecord>)> {
+        let (own, lost) = (self.updates(log, host), self.updates(self.theirs, host));
+        let imported = own.iter().enumerate().take_while(|&(count, own)| {
+            lost.iter().any(|&it| it.1 == own.1 && was_recorded(log, given_after(host, it, count)))
+        });
+        let mut earlier = self.records(log, host);
+        let later = earlier.split_off(imported.count());
+        Some((earlier.pop().or(self.base.fleet().get(host))?, later))
     }
 
     /// The commands that end the keys which work in `log`, and which the lost end had ended.
@@ -120,7 +158,9 @@ impl LostEnd<'_> {
         }
         // A host that joined after the shared blocks may have the id of another in the lost end.
         for (host, record) in base.hosts().filter_map(|it| Some((it, ours.get(it)?))) {
-            let is_untouched = self.records(log, host).iter().all(|&it| Some(it) == base.get(host));
+            let is_untouched = self
+                .since_imports(log, host)
+                .is_some_and(|(first, later)| later.iter().all(|&it| it == first));
             let mut old = self.records(self.theirs, host).into_iter().chain(base.get(host));
             let has_old_key = old.any(|it| it.identity() == record.identity());
             let leaves = [Command::Expel(host), Command::Leave(host)].into_iter();
@@ -172,9 +212,9 @@ impl LostEnd<'_> {
     /// all three states.
     fn lost_parts(&self, log: &History, host: HostId) -> Option<Vec<&'static str>> {
         let [base, last, now] = self.fleets(log).map(|it| it.get(host));
-        let (base, last, now, since) = (base?, last?, now?, self.records(log, host));
+        let ((first, since), last, now) = (base.and(self.since_imports(log, host))?, last?, now?);
         let is_lost = |same: fn(&HostRecord, &HostRecord) -> bool| {
-            !same(&base, &last) && since.iter().all(|it| same(it, &base))
+            !same(&first, &last) && since.iter().all(|it| same(it, &first))
         };
         let same_keys =
             |a: &HostRecord, b: &HostRecord| (a.identity(), a.link()) == (b.identity(), b.link());
@@ -208,7 +248,12 @@ impl LostEnd<'_> {
             (now.is_none() || now == before)
                 .then(|| format!("the host {name} joined; do that again"))
         };
-        theirs.hosts().filter(|&it| theirs.get(it) != base.get(it)).filter_map(line).collect()
+        let updated = BTreeSet::from_iter(self.since(self.theirs).filter_map(|it| match *it {
+            Command::Update { host, .. } if ours.has(host) => Some(host),
+            _ => None,
+        }));
+        let has_changed = |&it: &HostId| theirs.get(it) != base.get(it) || updated.contains(&it);
+        theirs.hosts().filter(has_changed).filter_map(line).collect()
     }
 
     fn builds(&self, log: &History) -> Vec<String> {
@@ -236,6 +281,11 @@ impl LostEnd<'_> {
         };
         BTreeSet::from_iter(modules).into_iter().filter_map(line).collect()
     }
+}
+
+/// The note that a `lost` update of `host` is given again after `count` others since the loss.
+fn given_after(host: HostId, lost: (LogIndex, HostRecord), count: usize) -> LogIndex {
+    foreign_number(Digest::of("cordon lost update", &(host, lost, count)))
 }
 
 fn keys_of(fleet: &Fleet, name: &str) -> Option<Operator> {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use cordon_ledger::{BugId, BuildId, Command, Digest, LogIndex, Moved, Services, Signature};
 
-use super::decisions::{foreign_number, observers_in};
+use super::decisions::{decisions, foreign_number, observers_in};
 use super::notes::{PEG, record};
 use super::observing::{last_word_on_new, translate};
 use super::standing::{self, Standing};
@@ -115,6 +115,17 @@ pub(super) fn shared_blocks(log: &History, theirs: &History) -> Option<usize> {
     (is_own && shared < theirs.blocks.len()).then_some(shared)
 }
 
+/// Whether `theirs` is another fleet's, or has a signature or a word for `service` in blocks that `log` lacks.
+pub(super) fn has_news(log: &History, theirs: &History, service: &str) -> bool {
+    let Some(shared) = shared_blocks(log, theirs) else {
+        return log.chain.fleet().id() != theirs.chain.fleet().id();
+    };
+    let words =
+        words(theirs).into_iter().filter(|it| it.0.service() == service).flat_map(|it| it.1);
+    let entries = decisions(theirs, service, true).into_iter().map(|it| it.ruling.entry);
+    entries.chain(words.map(|it| it.0)).any(|it| it > theirs.blocks[shared].previous.0)
+}
+
 /// What could not be given again.
 #[derive(Default)]
 pub(crate) struct Missed {
@@ -157,6 +168,8 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
         let is_due = match (own.last().map(|it| &it.1), &last.1) {
             // An `allow` that was given again may still lack the signature that followed it.
             (Some(Command::Allow(_)), Command::Allow(_)) | (None, Command::Allow(_)) => true,
+            // A signature from before a retirement would outweigh it in the rest of the import.
+            (None, Command::Revoke(_)) => log.before_retirements(topic.service()).next().is_some(),
             // Even if it changes nothing, this keeps an earlier export's word out.
             (None, Command::Observe { only, .. }) => !only,
             (None, Command::ObserveNew { observers, .. }) => observers.is_nobody(),

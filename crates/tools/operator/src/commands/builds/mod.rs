@@ -7,6 +7,7 @@
 mod decisions;
 mod findings;
 mod heirs;
+pub mod left_out;
 pub mod lost_changes;
 pub mod lost_end;
 mod notes;

@@ -3,8 +3,10 @@
 use anyhow::Result;
 use cordon_ledger::{BugId, BuildId, Command, LogIndex, MOVED_BUGS_MAX, Moved, Signature};
 
+use super::on_retired_engine;
 use super::standing::Standing;
 use crate::client::evidence::read_module;
+use crate::client::history::History;
 use crate::client::session::Session;
 use crate::commands::submit::{submit_command, submit_with_module};
 
@@ -23,6 +25,22 @@ pub(super) fn record(session: &mut Session, service: &str, notes: &[LogIndex]) -
         submit_with_module(session, command, bytes.into())?;
     }
     Ok(())
+}
+
+/// The same for notes that concern no one service. Any with a native build can hold them.
+pub(super) fn record_anywhere(session: &mut Session, notes: &[LogIndex]) -> Result<()> {
+    for (service, _) in session.chain().shared_services().iter().filter(|_| !notes.is_empty()) {
+        if on_retired_engine(session, service)?.is_empty() {
+            return record(session, service, notes);
+        }
+    }
+    Ok(())
+}
+
+/// Whether the log has ever had this note, even for a service that has been retired since.
+pub(super) fn was_recorded(log: &History, note: LogIndex) -> bool {
+    let has_it = |moved: &[Moved]| moved.iter().any(|it| it.linked_entry() == Some(note));
+    log.commands().any(|it| matches!(it.1, Command::AddBuild { moved, .. } if has_it(moved)))
 }
 
 fn any_name(session: &mut Session, build: BuildId) -> Result<BugId> {
