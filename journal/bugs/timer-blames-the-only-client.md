@@ -1,6 +1,6 @@
 # A loop with one connection blames its client for a timer's fault
 
-Ids: undo-122. Open.
+Ids: undo-122. Partly fixed.
 
 **Found by** an independent review of [the fix for timed reads](select-forgets-the-client.md), which brought it from `poll` to `select`.
 
@@ -8,6 +8,12 @@ Ids: undo-122. Open.
 
 **Cause.** Such a wait counted as part of the client's handler.
 
-**A failed attempt.** We set `owned_by_loop` at a wait for more input from an answered client. A scene that demanded that the client be neither named nor dropped still failed. We did not find out which of the two remained, so this is worth another try.
+**The fix.** If the thread sleeps in a wait for an answered client's input, and none comes, the work that follows is nobody's, as in any event loop.
 
-**Test.** The expected failure is `a_timer_is_not_the_only_clients_work`, in `containment/scenes.rs`.
+Two other waits only cast doubt: one that does not sleep or finds input, since a handler may glance at its connection between pipelined requests, and a silence that follows an unanswered message. The client is then not named, and is dropped only if the server writes to it before reading from it again. An empty write does not count, which is why an earlier attempt had failed.
+
+**The cost.** An attack that the server answers, sleeps over, and then runs is now [served](unowned-attack-is-served.md).
+
+**What is left.** In the two doubtful cases, a timer that faults and then writes to the client makes the same calls as that client's own attack, so it is taken for one.
+
+**Tests.** `a_timer_is_not_the_only_clients_work` and the three scenes after it, in `containment/owners.c`. The expected failure is `a_heartbeat_after_a_glance_is_no_reply`, in `containment/scenes.rs`.

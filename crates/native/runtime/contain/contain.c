@@ -53,7 +53,8 @@ void cordon_end_worker(const struct cordon_fault *fault) {
 /* A loop that has answered its client may have gone on to other work. The next reply will show whose that is. */
 static void drop_owner(void) {
     struct undo *undo = &cordon_undo;
-    if (undo->owned_by_loop && !undo->owner_awaits_reply && undo->verdict == UNJUDGED) undo->verdict = SUSPECTED;
+    const bool may_have_gone_on = undo->has_awaited_owner || (undo->owned_by_loop && !undo->owner_awaits_reply);
+    if (may_have_gone_on && undo->verdict == UNJUDGED) undo->verdict = SUSPECTED;
     if (undo->owned && undo->verdict != UNJUDGED) cordon_serving.is_redone = true;
     cordon_drop_owner();
 }

@@ -193,8 +193,8 @@ void cordon_accuse(const struct cordon_fault *fault, int number) {
 /* An address in a record can get a ban. */
 bool cordon_current_client(struct sockaddr_storage *address) {
     int number = accused ? *accused : cordon_undo.owner;
-    bool is_certain = cordon_is_owner_certain() && !cordon_undo.has_heard_back_end && !cordon_batch_count() &&
-                      cordon_serving.descriptor == number && served_entry();
+    bool is_certain = cordon_is_owner_certain() && !cordon_undo.has_heard_back_end && !cordon_undo.has_awaited_owner &&
+                      !cordon_batch_count() && cordon_serving.descriptor == number && served_entry();
     if (!accused && !is_certain) return false;
     if (has_role(number, ROLE_DATAGRAM)) {
         *address = cordon_serving.sender;

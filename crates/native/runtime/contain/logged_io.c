@@ -294,9 +294,14 @@ static bool answers_dropped_datagram(int descriptor, const void *to, socklen_t t
            (!to || cordon_is_sender(to, to_bytes));
 }
 
+/* An empty write only tests the connection, so it cannot be the reply to a suspect's attack. */
+static bool only_probes_suspect(int descriptor, const struct iovec *parts, size_t count) {
+    return cordon_undo.verdict == SUSPECTED && is_live_client(descriptor) && count && !capacity_of(parts, count);
+}
+
 #define SEND(descriptor, parts, count, call)                                                                    \
     const struct iovec *reply = (parts);                                                                        \
-    cordon_note_output(descriptor);                                                                             \
+    if (!only_probes_suspect(descriptor, reply, count)) cordon_note_output(descriptor);                         \
     ssize_t sent = cordon_redo_swallow(descriptor, reply, count);                                               \
     if (sent >= 0) return cordon_redo_is_over() ? after_write(descriptor, sent, CALLER) : sent;                 \
     bool keeps = cordon_redo_can_keep(descriptor, reply, count);                                                \
@@ -409,6 +414,26 @@ static void before_select(int count, const fd_set *readable, const fd_set *writa
         if (FD_ISSET(descriptor, readable)) note_polled(descriptor);
 }
 
+/* These say whether a wait is for more of the owner's input. A loop's wait has ended the ownership by then. */
+static bool polls_owner(const struct pollfd *descriptors, nfds_t count) {
+    return count == 1 && descriptors && descriptors->events & POLLIN && !(descriptors->events & POLLOUT) && is_owner(descriptors->fd);
+}
+
+static bool selects_owner(int count, const fd_set *readable, const fd_set *writable) {
+    const int owner = cordon_undo.owner;
+    if (!cordon_undo.owned || owner >= count || owner >= FD_SETSIZE) return false;
+    return readable && FD_ISSET(owner, readable) && !(writable && FD_ISSET(owner, writable));
+}
+
+#define WAIT(is_for_owner, may_sleep, call)                              \
+    const bool awaits_owner = (is_for_owner);                            \
+    const bool is_patient = awaits_owner && (may_sleep);                 \
+    const int ready = (call);                                            \
+    if (awaits_owner) cordon_note_awaited(is_patient && ready <= 0);     \
+    return ready;
+
+static bool is_lengthy(const struct timespec *timeout) { return !timeout || timeout->tv_sec || timeout->tv_nsec; }
+
 int cordon_logged_epoll_wait(int watcher, struct epoll_event *events, int capacity, int timeout_ms) {
     cordon_undo.watcher = watcher;
     before_wait(true, CALLER);
@@ -431,22 +456,23 @@ int cordon_logged_epoll_pwait2(int watcher, struct epoll_event *events, int capa
 
 int cordon_logged_poll(struct pollfd *descriptors, nfds_t count, int timeout_ms) {
     before_poll(descriptors, count, CALLER);
-    return poll(descriptors, count, timeout_ms);
+    WAIT(polls_owner(descriptors, count), timeout_ms, poll(descriptors, count, timeout_ms))
 }
 
 int cordon_logged_ppoll(struct pollfd *descriptors, nfds_t count, const struct timespec *timeout,
                         const sigset_t *signals) {
     before_poll(descriptors, count, CALLER);
-    return ppoll(descriptors, count, timeout, signals);
+    WAIT(polls_owner(descriptors, count), is_lengthy(timeout), ppoll(descriptors, count, timeout, signals))
 }
 
 int cordon_logged_select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct timeval *timeout) {
     before_select(count, readable, writable, CALLER);
-    return select(count, readable, writable, failed, timeout);
+    WAIT(selects_owner(count, readable, writable), !timeout || timeout->tv_sec || timeout->tv_usec,
+         select(count, readable, writable, failed, timeout))
 }
 
 int cordon_logged_pselect(int count, fd_set *readable, fd_set *writable, fd_set *failed, const struct timespec *timeout,
                           const sigset_t *signals) {
     before_select(count, readable, writable, CALLER);
-    return pselect(count, readable, writable, failed, timeout, signals);
+    WAIT(selects_owner(count, readable, writable), is_lengthy(timeout), pselect(count, readable, writable, failed, timeout, signals))
 }

@@ -64,6 +64,15 @@ void cordon_undo_waiting(struct frame *frame) {
     }
 }
 
+/* A thread that still had work for an answered client would not sleep. But a request may end with a silence, and a
+ * handler may glance at its connection. */
+void cordon_note_awaited(bool has_idled) {
+    struct undo *undo = &cordon_undo;
+    if (undo->pauses) return;
+    if (has_idled && !undo->owner_awaits_reply) cordon_end_handler();
+    undo->has_awaited_owner |= has_idled || !undo->owner_awaits_reply;
+}
+
 static bool is_queue(const void *queue) {
     for (unsigned index = 0; index < cordon_undo.queue_count && index < QUEUES_MAX; index++)
         if (cordon_undo.queues[index] == queue) return true;
@@ -144,7 +153,7 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
     cordon_end_request();
     undo->is_handler_shared |= undo->owner_awaits_reply && undo->owner != descriptor && is_live_client(undo->owner) && owner_entry();
     undo->owned = undo->owner_awaits_reply = true;
-    undo->has_replied = undo->has_heard_back_end = undo->is_owner_dropped = is_owner_inherited = false;
+    undo->has_replied = undo->has_heard_back_end = undo->has_awaited_owner = undo->is_owner_dropped = is_owner_inherited = false;
     undo->verdict = undo->redo.clears_inputs ? CLEARED : UNJUDGED;
     undo->owned_by_loop = is_loop(caller);
     undo->owner = descriptor;

@@ -223,6 +223,7 @@ struct undo {
     /* The handler has read from another client too, and not answered it, so the work may be that one's. */
     bool is_handler_shared;
     bool has_heard_back_end;
+    bool has_awaited_owner; /* The thread has since waited for its next request, so the work may be a timer's. */
     bool has_left_handler; /* The owner's handler has returned, but the loop has not waited since. */
     uint64_t owner_input_ns; /* When the recorder took the input that a rewind would undo. */
     /* The frames that last waited for events. What they call is an event handler. */
@@ -322,6 +323,8 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
 void cordon_note_output(int descriptor);
 /* Drops the client whose request is about to run on, if that is known. */
 void cordon_drop_owner(void);
+/* Follows a wait for the owner's input alone. `has_idled` means that the thread has slept, and none has come. */
+void cordon_note_awaited(bool has_idled);
 /* Notes that `frame` is about to wait for events. */
 void cordon_undo_waiting(struct frame *frame);
 /* Whether this frame's return is the end of an event handler. */

@@ -105,14 +105,11 @@ SCENE(a_consumer_outlives_frequent_attacks) {
     }
 }
 
-SCENE(a_timer_is_not_the_only_clients_work) {
-    int own = client("get"), other = client("");
-    fd_set watched = {0};
-    FD_SET(own, &watched);
-    if (!is_triggered) FD_SET(other, &watched);
+SCENE(a_heartbeat_after_a_glance_is_no_reply) {
+    int own = client("get");
     read(own, input, sizeof input), write(own, "ok", 2);
-    select(other + 1, &watched, NULL, NULL, &(struct timeval){0});
+    poll(&(struct pollfd){own, POLLIN, 0}, 1, !is_triggered);
     overrun();
-    SHOULD(!is_dropped(own));
+    SHOULD(send(own, "beat", 4, MSG_NOSIGNAL) == 4);
 }
 // NOLINTEND

@@ -260,4 +260,40 @@ SCENE(a_gateway_that_gives_up_each_attack_outlives_them_all) {
         close(peers[own]), close(peers[own] - 1);
     }
 }
+
+SCENE(a_timer_is_not_the_only_clients_work) {
+    int own = client("get");
+    fd_set watched = {0};
+    FD_SET(own, &watched);
+    read(own, input, sizeof input), write(own, "ok", 2);
+    select(own + 1, &watched, NULL, NULL, &(struct timeval){0});
+    overrun();
+    EXPECT(!is_dropped(own) && !rig_named.ss_family);
+}
+
+APART void await_client(int own, short events, int timeout_ms) { poll(&(struct pollfd){own, events, 0}, 1, timeout_ms); }
+
+SCENE(nor_is_one_that_sends_it_a_heartbeat) {
+    int own = client("get");
+    receive(own), write(own, "ok", 2), await_client(own, POLLIN, 1), overrun();
+    EXPECT(write(own, "beat", 4) == 4 && !rig_named.ss_family);
+}
+
+SCENE(nor_one_that_follows_a_message_with_no_reply) {
+    int own = client("note");
+    receive(own), await_client(own, POLLIN, 1), overrun();
+    EXPECT(!is_dropped(own) && !rig_named.ss_family);
+    say(own, "get");
+    EXPECT(receive(own) && write(own, "ok", 2) == 2);
+}
+
+SCENE(an_attack_is_not_answered_because_its_handler_has_waited) {
+    for (int shape = 0; shape < 3; shape++) {
+        int own = client("attack");
+        receive(own);
+        if (shape) write(own, "ok", 2);
+        await_client(own, shape == 2 ? POLLOUT : POLLIN, shape != 1), overrun();
+        EXPECT(send(own, "ok", 2, MSG_NOSIGNAL) < 0);
+    }
+}
 // NOLINTEND

@@ -155,9 +155,9 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "undo-122: the client is dropped")]
-    fn a_timer_is_not_the_only_clients_work() {
+    fn a_heartbeat_after_a_glance_is_no_reply() {
         assert!(
-            survives_trigger("a_timer_is_not_the_only_clients_work"),
+            survives_trigger("a_heartbeat_after_a_glance_is_no_reply"),
             "undo-122: the client is dropped"
         );
     }
