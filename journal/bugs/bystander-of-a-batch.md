@@ -43,7 +43,11 @@ None was dropped in 20 other shapes either, with threads or signals. One of thos
 **The examples.** `contain --seconds 2` then passed for Redis, memcached, nginx, gearmand and dnsmasq. With TLS, nginx lost 21 and 16 requests in two cases of `long-password`, and no worker was reported ended.
 Builds shared the disk both times, and the second case took 56 s in place of 6. Single workers do block on that disk, but we did not prove that cause. No request was lost in 57 repeats, or in 46 cases of aa2868e5.
 
-**Still open.** A read in a function of its own does not know that other clients wait. If it has the checkpoint, that client's further reads take their bytes from the kernel, so the run cannot be repeated, and step 5 drops that client.
-Peeking there too would add system calls to every long request. Nor can an input of one byte be cleared, if the program commits when a read fails with `EAGAIN`.
+**An input of several reads.** The further reads of the checkpoint's own client take their bytes from the kernel, so that run could not be repeated, and step 5 dropped the client unheard. Peeking there would add system calls to every long request, and is unsafe with threads.
+`sequel.c` now keeps a copy of their results. Just before that client would be dropped, the search runs without its input. If the fault still comes, the last run gets the copies, while signals and disarming wait. A run that does not ask for them drops the client after all, so no stream gets a gap. A client that is found guilty this way is not named.
+That costs one more copy of such input, which was not timed.
 
-**Tests.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`, and `containment/batching.rs` for the shapes of loop and the expected failure.
+**Still open.** The last client cannot be cleared if its further reads went through TLS or a `FILE`, peeked, or passed 2 MB. Nor can an input of one byte, if the program commits when a read fails with `EAGAIN`.
+And a cleared input of several reads cannot be run a third time, with a block enlarged or an allocation failing. If the attack can be contained in no other way, as with a null pointer, that client is still dropped before the worker would end.
+
+**Tests.** `testing/known-bugs/cases/servers/bystander_of_a_batch.py`, `containment/batching.rs` for the shapes of loop, and the scenes with several reads in `containment/owners.c`. The expected failure is `a_bystander_that_was_peeked_at_is_not_dropped`, in `containment/scenes.rs`.

@@ -176,12 +176,17 @@ static void spare_back_end_in_turn(const struct cordon_fault *fault) {
     last_site = last_site == fault->site ? 0 : fault->site;
 }
 
+static void try_failing_last_reader(const struct cordon_fault *fault) {
+    if (!cordon_is_owner_certain()) cordon_try_clearing(fault);
+    try_rewinding(fault);
+}
+
 static void try_failing_read(const struct cordon_fault *fault) {
     const struct undo *undo = &cordon_undo;
     if (undo->checkpoint.kind == AT_ATTEMPT) try_rewinding(fault);
     if (undo->checkpoint.kind != AT_READ || undo->verdict != UNJUDGED) return;
     if (cordon_batch_count() || !cordon_is_owner_certain()) cordon_try_blaming(fault);
-    if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_rewinding(fault);
+    if (!cordon_batch_count() && undo->owned && !undo->is_handler_shared) try_failing_last_reader(fault);
 }
 
 /* A program that is told that its reply has failed skips the work which that reply has acknowledged. That is harmless
@@ -208,7 +213,7 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     if (is_absorbed(fault, false)) return let_pass(fault);
     bool has_one_read = undo->checkpoint.kind == AT_READ && !cordon_batch_count();
     try_failing_reply(fault);
-    if (has_one_read && undo->verdict == UNJUDGED) try_rewinding(fault);
+    if (has_one_read && undo->verdict == UNJUDGED) try_failing_last_reader(fault);
     if (undo->checkpoint.kind == AT_BACK_END && !undo->is_owner_dropped) try_rewinding(fault);
     try_refusing_allocation(fault);
     if (is_absorbed(fault, true)) return let_pass(fault);

@@ -136,6 +136,7 @@ static ssize_t read_or_recv(int descriptor, void *buffer, size_t capacity, const
 static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int *given_flags, struct frame *caller) {
     int flags = given_flags ? *given_flags : 0;
     ssize_t result;
+    if (buffer && cordon_sequel_read(descriptor, buffer, capacity, flags, &result)) return result;
     if (buffer && cordon_batch_read(descriptor, buffer, capacity, flags, &result)) {
         if (cordon_note_input(descriptor, result > 0, caller)) cordon_watch_return(caller);
         return result;
@@ -147,6 +148,7 @@ static ssize_t receive(int descriptor, void *buffer, size_t capacity, const int 
     if (staged) {
         result = read_or_recv(descriptor, staged, capacity, given_flags);
         if (is_owner(descriptor)) {
+            cordon_sequel_keep(staged, result, flags);
             redo->has_drained = result < 0 && errno == EAGAIN && redo->reads++ < READS_MAX;
             cordon_undo.repeatable &= redo->has_drained;
         }

@@ -47,6 +47,14 @@ bool cordon_has_only_read(void);
 void cordon_batch_remember(void);
 void cordon_batch_drop(size_t index);
 
+/* ---- sequel.c */
+
+void cordon_sequel_keep(const char *staged, ssize_t result, int flags);
+/* Makes the next kept read again, and returns true, if one is due. */
+bool cordon_sequel_read(int descriptor, void *buffer, size_t capacity, int flags, ssize_t *result);
+/* Drops the client if any is still due. */
+void cordon_sequel_end(void);
+
 /* ---- redo.c */
 
 /* Follows a read's checkpoint, and returns how many of its bytes the program is to get. */
@@ -55,6 +63,8 @@ ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length);
 size_t cordon_redo_allowance(size_t index, size_t bytes);
 /* Ends the search, if there is one. */
 void cordon_redo_finish(void);
+/* Lets signals and disarming go ahead, which have waited for the search and its sequel. */
+void cordon_redo_leave(void);
 /* If the reply is the next of those that were sent before a rewind, returns its length. Otherwise returns -1. */
 ssize_t cordon_redo_swallow(int descriptor, const struct iovec *parts, size_t count);
 /* Whether the last run, on the whole input, has just given its last reply. */

@@ -53,7 +53,7 @@ static int receive(struct call call, void *session, void *buffer, int capacity, 
     bool continues = staged;
     if (!continues) cordon_undo_commit(), staged = cordon_stage_input(descriptor, capacity, 0);
     int length = read_paused(call, session, staged ? staged : buffer, capacity);
-    cordon_undo.repeatable = false;
+    cordon_undo.repeatable = cordon_undo.redo.sequel.is_whole = false;
     if (continues && (length <= 0 || !starts_request(descriptor))) return cordon_unstage(buffer, staged, length), length;
     if (staged && length > 0) cordon_deliver_input(&(struct iovec){buffer, capacity}, staged, length);
     cordon_undo_commit();

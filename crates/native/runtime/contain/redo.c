@@ -60,9 +60,11 @@ static void blame(void) {
     redo->too_long = 0;
     const bool is_spared = redo->too_short == 1 && has_role(redo->source, ROLE_BACK_END) && cordon_is_out_of_failures();
     redo->clears_inputs = redo->too_short == 0 || is_spared;
+    redo->sequel.is_due = redo->clears_inputs && redo->sequel.is_needed;
+    undo->repeatable &= !redo->sequel.is_needed;
     if (redo->clears_inputs) return (void)(undo->verdict = CLEARED);
-    /* A fault may need several inputs of a batch. */
-    if (redo->input_count > 1)
+    /* A fault may need several inputs of a batch. And a program may have waited for a withheld sequel. */
+    if (redo->input_count > 1 || redo->sequel.is_needed)
         cordon_live_contained(&redo->fault, CORDON_REWOUND);
     else
         cordon_accuse(&redo->fault, redo->source);
@@ -132,6 +134,8 @@ static void try_searching(const struct cordon_fault *fault) {
     struct redo *redo = &cordon_undo.redo;
     if (!enter_redo()) return;
     if (!(redo->replied ? cordon_prepare_rewind_to_read() : cordon_prepare_rewind())) return leave_redo();
+    redo->sequel.is_needed = !redo->replied && !cordon_undo.repeatable;
+    cordon_undo.repeatable |= redo->sequel.is_needed;
     redo->input_count = 1 + cordon_batch_count();
     redo->acknowledged = redo->replied;
     redo->too_short = redo->stalls = 0;
@@ -152,6 +156,7 @@ static void try_searching(const struct cordon_fault *fault) {
 
 void cordon_try_redoing(const struct cordon_fault *fault, bool intact) {
     struct redo *redo = &cordon_undo.redo;
+    cordon_sequel_end();
     if (redo->stage == REDO_RUNNING && redo->is_confirming && !is_blaming()) {
         /* A prefix that was extended to the end of its text may hold a further request. And if no prefix was too short,
          * the program may have ignored their lengths. */
@@ -172,6 +177,11 @@ void cordon_try_blaming(const struct cordon_fault *fault) {
     if (undo->redo.input_bytes && undo->repeatable) try_searching(fault);
 }
 
+void cordon_try_clearing(const struct cordon_fault *fault) {
+    const struct undo *undo = &cordon_undo;
+    if (undo->redo.input_bytes && !undo->repeatable && undo->redo.sequel.is_whole) try_searching(fault);
+}
+
 /* The kept locks break the program's order of locking, so this may be a deadlock. A rewind gives up those of an unseen run. */
 void cordon_redo_stalled(void) {
     struct redo *redo = &cordon_undo.redo;
@@ -186,8 +196,12 @@ void cordon_redo_finish(void) {
     if (redo->stage == REDO_IDLE) return;
     redo->stage = REDO_IDLE;
     cordon_release_kept_locks();
+    if (!redo->sequel.is_due) cordon_redo_leave();
+}
+
+void cordon_redo_leave(void) {
     leave_redo();
-    pthread_sigmask(SIG_SETMASK, &redo->signal_mask, NULL);
+    pthread_sigmask(SIG_SETMASK, &cordon_undo.redo.signal_mask, NULL);
 }
 
 size_t cordon_redo_allowance(size_t index, size_t bytes) {
@@ -213,6 +227,7 @@ ssize_t cordon_redo_input(const struct iovec *parts, ssize_t length) {
     struct redo *redo = &cordon_undo.redo;
     if (!starts_run(cordon_undo.owner)) {
         if (length > 0 && cordon_undo_open() && cordon_undo.checkpoint.kind == AT_READ) redo->input_bytes = length;
+        if (!redo->sequel.is_due) redo->sequel = (struct sequel){.is_whole = redo->input_bytes};
         return length;
     }
     size_t allowed = cordon_redo_allowance(0, length);
@@ -236,8 +251,9 @@ void cordon_redo_committing(void) {
             cordon_drop(cordon_undo.owner, cordon_undo.owner_input_ns);
         }
     }
+    cordon_sequel_end();
     redo->input_bytes = redo->replied = 0;
-    redo->clears_inputs = redo->has_drained = false;
+    redo->clears_inputs = redo->has_drained = redo->sequel.is_whole = false;
     cordon_redo_finish();
 }
 

@@ -136,6 +136,14 @@ struct checkpoint {
     bool answers_attack; /* It is at a reply, and the fault needs no more input than that reply did. */
 };
 
+/* See sequel.c. */
+struct sequel {
+    size_t bytes, used;
+    bool is_whole;  /* It has all that was read since the checkpoint. */
+    bool is_needed; /* A search has undone those reads. */
+    bool is_due;    /* The search's last run has yet to make them again. */
+};
+
 /* See redo.c. */
 struct redo {
     enum { REDO_IDLE, REDO_REWINDING, REDO_RUNNING } stage;
@@ -144,6 +152,7 @@ struct redo {
     /* How many reads have followed the checkpoint's with no commit, and whether its client had no more for one. */
     size_t reads;
     bool has_drained;
+    struct sequel sequel;
     /* The bytes of replies since the checkpoint: in this run, and in the run that sent them. */
     size_t replied;
     size_t acknowledged;
@@ -416,6 +425,8 @@ void cordon_redo_stalled(void);
 bool cordon_redo_is_unseen(void);
 /* Finds the input that the fault needs, and drops its client. It returns only if it cannot search, or has done so. */
 void cordon_try_blaming(const struct cordon_fault *fault);
+/* The same for an input that took several reads, whose client would otherwise be dropped unheard. */
+void cordon_try_clearing(const struct cordon_fault *fault);
 /* Comes first in a commit. It does not return if a repeated run has not yet given all the earlier replies. */
 void cordon_redo_committing(void);
 /* Whether `cordon_contain_wind_down` has succeeded since the last `cordon_allow_redos`. */

@@ -1,5 +1,6 @@
 //! A fault that follows reads from several clients costs only the one who caused it.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -108,21 +109,32 @@ fn the_last_datagram_of_a_batch_is_answered_if_another_attacks() {
     assert_eq!(sockets[3].recv(&mut [0; 8]).unwrap(), 2);
 }
 
-mod known_bugs {
-    use super::*;
+#[test]
+fn a_client_whose_request_takes_two_reads_is_not_dropped_for_an_earlier_attack() {
+    for padding in [0, 100] {
+        let (_server, mut clients) = start("thd");
+        let last = format!("a 1{:padding$}", "");
+        for (client, request) in clients.iter_mut().zip(["h 1", "a 1", "a 1", &last]) {
+            client.send(request);
+        }
+        let is_answered = clients[3].0.get_ref().peek(&mut [0]).is_ok_and(|bytes| bytes > 0);
+        assert!(is_answered, "the last client is dropped");
+    }
+}
 
-    #[test]
-    #[should_panic(expected = "contain-6: the last client is dropped")]
-    fn a_client_whose_request_takes_two_reads_is_not_dropped_for_an_earlier_attack() {
-        for padding in [0, 100] {
-            let (_server, mut clients) = start("thd");
-            let last = format!("a 1{:padding$}", "");
-            for (client, request) in clients.iter_mut().zip(["h 1", "a 1", "a 1", &last]) {
-                client.send(request);
+#[test]
+fn long_requests_are_answered_once_whichever_client_attacks() {
+    for habits in ["d", "hd", "td", "thd", "lhd", "thdr"] {
+        for attacker in 0..4 {
+            eprintln!("{habits} {attacker}");
+            let (_server, mut clients) = start(habits);
+            for (at, client) in clients.iter_mut().enumerate() {
+                client.send(&format!("{:200}", if at == attacker { "h 1" } else { "a 1" }));
             }
-            let is_answered = clients[3].0.get_ref().peek(&mut [0]).is_ok_and(|bytes| bytes > 0);
-            assert!(is_answered || padding > 0);
-            assert!(is_answered, "contain-6: the last client is dropped");
+            let others = (0..4).filter(|&at| at != attacker);
+            let counts =
+                BTreeSet::<u8>::from_iter(others.map(|at| clients[at].line().parse().unwrap()));
+            assert!(counts.len() == 3 && counts.last() <= Some(&4));
         }
     }
 }

@@ -112,4 +112,13 @@ SCENE(a_heartbeat_after_a_glance_is_no_reply) {
     overrun();
     SHOULD(send(own, "beat", 4, MSG_NOSIGNAL) == 4);
 }
+
+SCENE(a_bystander_that_was_peeked_at_is_not_dropped) {
+    int own = client("innocent\n");
+    TURN();
+    if (recv(own, input, 4, 0) == 4) total = recv(own, input + 4, 5, is_triggered ? MSG_PEEK : 0);
+    overrun();
+    TURN();
+    SHOULD(!is_dropped(own));
+}
 // NOLINTEND

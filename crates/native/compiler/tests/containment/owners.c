@@ -296,4 +296,48 @@ SCENE(an_attack_is_not_answered_because_its_handler_has_waited) {
         EXPECT(send(own, "ok", 2, MSG_NOSIGNAL) < 0);
     }
 }
+
+static char request[64];
+
+APART size_t receive_in_pieces(int own, size_t piece) {
+    size_t length = 0;
+    for (ssize_t more; (more = recv(own, request + length, piece, MSG_DONTWAIT)) > 0;) length += more;
+    return length;
+}
+
+static bool blocks_signals(void) {
+    sigset_t blocked;
+    return pthread_sigmask(SIG_BLOCK, NULL, &blocked), sigismember(&blocked, SIGTERM);
+}
+
+SCENE(a_job_that_follows_several_reads_by_the_loop_costs_that_client_nothing) {
+    for (int leaves = 0; leaves < 2; leaves++) {
+        int own = client_of(AF_UNIX, SOCK_STREAM, "pay 1234567\n");
+        if (leaves) shutdown(peers[own], SHUT_WR);
+        memset(request, 0, sizeof request);
+        TURN();
+        for (ssize_t length = 0, more; (more = recv(own, request + length, 5, MSG_DONTWAIT)) > 0;) length += more;
+        overrun();
+        TURN();
+        EXPECT(!strcmp(request, "pay 1234567\n") && !is_dropped(own) && !rig_named.ss_family && !blocks_signals());
+    }
+    EXPECT(cordon_contain_wind_down());
+}
+
+SCENE(an_attack_that_takes_several_reads_is_undone) {
+    int own = client("a long attack");
+    TURN();
+    if (receive_in_pieces(own, 5) == 13) total++, crash();
+    TURN();
+    EXPECT(total == 0 && is_dropped(own) && !blocks_signals());
+}
+
+SCENE(a_client_whose_later_reads_are_not_repeated_gets_no_gap) {
+    int own = client("pay 1234567\n");
+    TURN();
+    if (recv(own, request, 4, 0) == 4 && !*(volatile uint64_t *)&rig_latest_site) total = recv(own, request + 4, 4, 0);
+    overrun();
+    TURN();
+    EXPECT(!receive(own) && !blocks_signals() && cordon_contain_wind_down());
+}
 // NOLINTEND

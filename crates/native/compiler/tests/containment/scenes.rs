@@ -161,4 +161,13 @@ mod known_bugs {
             "undo-122: the client is dropped"
         );
     }
+
+    #[test]
+    #[should_panic(expected = "contain-6: the last client is dropped")]
+    fn a_bystander_that_was_peeked_at_is_not_dropped() {
+        assert!(
+            survives_trigger("a_bystander_that_was_peeked_at_is_not_dropped"),
+            "contain-6: the last client is dropped"
+        );
+    }
 }
