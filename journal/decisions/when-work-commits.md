@@ -9,7 +9,7 @@ Independent tests found that a rewind [ran answered requests on others' data](..
 ## The rule, and why it holds
 
 1. **Unanswered work may be undone if nobody has seen it.** Others see it through a system call or a lock. Such a call commits. A released lock with stores under it is taken back, and its count must show that no conflicting thread has had it. Nor may another thread have used an atomic or volatile variable that the work has changed. The result is a run in which the read failed.
-2. **Answered work may run again if it is sealed.** It must have used no file, and no atomic or volatile variable if there are threads, and its process must have no shared mapping. Then others can reach its data only through its locks. The thread takes them all, even those under which it only looked, and none may have been had since. So the second run starts from the same data, gets the same clock readings, and ends before anyone can look. If it still answers otherwise, the worker ends, and only private memory is lost, as in any crash.
+2. **Answered work may run again if it is sealed.** It must have used no file, and no atomic or volatile variable if there are threads, and its process must have no shared mapping, except an anonymous one before any fork or thread. Then others can reach its data only through its locks. The thread takes them all, even those under which it only looked, and none may have been had since. So the second run starts from the same data, gets the same clock readings, and ends before anyone can look. If it still answers otherwise, the worker ends, and only private memory is lost, as in any crash.
 3. **Otherwise the attack runs on,** and its client is dropped. That undoes nothing.
 4. **A reply that has arrived is failed only if the worker would otherwise end, the search has shown it to be [the attack's own](../bugs/sent-reply-is-failed.md), and nothing lasting has followed it:** no lock, no atomic operation, and no store but to the thread's stack and to new blocks. Anything else may be acknowledged work.
 

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
+#include <sys/single_threaded.h>
 
 #include "locks.h"
 #include "next.h"
@@ -108,9 +109,10 @@ static void forget(struct mapping *mapping) {
     if (__atomic_exchange_n(&mapping->end, NULL, __ATOMIC_SEQ_CST)) __atomic_store_n(&mapping->start, NULL, __ATOMIC_RELEASE);
 }
 
+/* Another thread could fork while answered work is undone. */
 bool cordon_has_shared_memory(void) {
     for (size_t index = 0; index < used_count; index++)
-        if (mappings[index].end) return true;
+        if (mappings[index].end && (!__libc_single_threaded || counts_as_shared(&mappings[index]))) return true;
     return has_overflowed;
 }
 

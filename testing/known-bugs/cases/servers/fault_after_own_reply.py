@@ -1,8 +1,7 @@
 """One request, with nothing pipelined, ends the worker if its null pointer comes after the start of its own reply.
 
-Trigger: the server sends a status, and then looks up the item. The status needs only a part of the request, or the
-server has a shared mapping.
-Control: the server outlives the same attack with neither.
+Trigger: the server sends a status, and then looks up the item. The status needs only a part of the request.
+Control: the server outlives an attack whose status needs all of it, even with an anonymous shared mapping.
 Expected failure: the worker ends.
 """
 
@@ -43,5 +42,5 @@ def case():
     fleet = LabFleet(services=[folder])
     fleet.confirm(b"GET 1")
     assert outlives(fleet.hosts[-1], folder, b"GET 1")
+    assert outlives(fleet.hosts[-3], folder, b"MAP it", b"GET 1")
     expect(outlives(fleet.hosts[-2], folder, b"GET 75"), "it outlives an attack whose reply needs only a part")
-    expect(outlives(fleet.hosts[-3], folder, b"MAP it", b"GET 1"), "it outlives an attack with a shared mapping")

@@ -1,4 +1,6 @@
 /* Scenes in which a server counts each request in a local variable, once it has answered it. */
+#include <sys/mman.h>
+
 #include "scene.h"
 
 // NOLINTBEGIN: a call that fails shows in the scene's result.
@@ -45,4 +47,17 @@ SCENE(an_allocation_that_follows_a_reply_and_a_commit_is_not_failed) {
     if ((receipt = malloc(8))) crash();
     EXPECT(false);
 }
+
+static void share_word(void) { mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0); }
+
+SCENE(a_mapping_that_no_other_process_has_allows_the_search) { share_word(), EXPECT(count_deliveries(client("\n\a"), 2, false) == 1); }
+
+static void end_after(long child) {
+    if (!child) leave();
+    rig_at_end = leave;
+    count_deliveries(client("\n!"), 2, false), EXPECT(false);
+}
+
+SCENE(one_that_a_child_has_does_not) { share_word(), end_after(fork()); }
+SCENE(even_if_the_fork_was_in_assembly) { share_word(), end_after(unseen(SYS_fork, 0, NULL, 0)); }
 // NOLINTEND
