@@ -10,6 +10,8 @@ An independent test of the fix of core-130 found it, from a lead in that fix.
 
 **Fix.** A read that no guard would report is carried over only if it is the reported bug: its name says so, or the usual comparison does, on the retired module from the host's disk. The same guess was in two more places, which now share that rule: a member's overtaken candidate, and an input that is cut to fit a lower limit.
 
+The fix at first dropped a read that 0.1.0 had saved, since no host can run that module. Two transcripts caught it. The agent now finds such a bug by the old table of sites, with the code that `cordon upgrade` uses.
+
 **Cost.** A read that [moves to another function and an object of another size](moved-read-on-one-build.md) is now missed after a retirement too. So is a renamed read if the host has lost the old module.
 
 **Tests.** The cases `upgrades/harmless_read_after_a_retirement.py` and `detections/cut_signs_a_harmless_read.py`.

@@ -81,6 +81,7 @@ pub use files::overrides::{Guarded, Overrides};
 pub use files::replace::replace_file;
 pub use files::{formats, peers, setup};
 pub use guard::programs::chunk_of;
+pub use guard::retired_sites::{RetiredSites, retired_name};
 pub use hooks::{Datagram, Hooks, Wire};
 pub use join::{OwnRecord, catch_up};
 pub use net::buffers::enlarge_buffers;

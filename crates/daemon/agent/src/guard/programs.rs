@@ -20,6 +20,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use crate::files::config::Config;
 use crate::files::replace::create;
 use crate::files::setup::module_path;
+use crate::guard::retired_sites::RetiredSites;
 use crate::locks::{lock_mutex, read_lock, write_lock};
 
 /// Says whether the log lets the servers of a module go on after a fault.
@@ -185,19 +186,32 @@ impl Programs {
         input: &Bytes,
     ) -> Option<Vec<BugId>> {
         let new = self.get(new)?;
-        let compare = |old: &Program| {
+        let names = |follow: &dyn Fn(BugId) -> Option<(Elsewhere, Bytes)>| {
             let mut names = Vec::new();
             for &bug in bugs {
-                if let Elsewhere::Named(name) = old.follow(bug, input, &new).ok()?.0 {
+                if let Elsewhere::Named(name) = follow(bug)?.0 {
                     names.push(name);
                 }
             }
             Some(names)
         };
-        self.with_any(old, compare).unwrap_or_else(|| {
+        let by_replays = |old: &Program| names(&|bug| old.follow(bug, input, &new).ok());
+        let by_sites = || {
+            let sites = self.retired_sites(old)?;
+            Some(names(&|bug| sites.follow(bug, input, &new).ok()))
+        };
+        self.with_any(old, by_replays).or_else(by_sites).unwrap_or_else(|| {
             tracing::warn!("cannot replay on a retired module, so no renamed read is carried over");
             Some(Vec::new())
         })
+    }
+
+    /// The table of a module for the retired engine, which cannot be run.
+    fn retired_sites(&self, digest: Digest) -> Option<RetiredSites> {
+        let is_it = |it: Program| it.is_retired() && it.digest() == digest.0;
+        let path =
+            self.paths(digest).find(|it| Program::load(it, &self.code_cache).is_ok_and(is_it))?;
+        RetiredSites::read(&fs::read(path).ok()?).ok()
     }
 
     fn paths(&self, digest: Digest) -> impl Iterator<Item = PathBuf> {

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use cordon_agent::RetiredSites;
 use cordon_host::Testimony;
 use cordon_ledger::{BugId, BuildId, Module, Moved, Signature};
 use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
 use super::decisions::{Decision, Observation, Origin, decisions, foreign};
 use super::observing::translate;
-use super::retired::RetiredSites;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::{
@@ -421,8 +421,9 @@ pub(super) const OTHER_FAULT: &str =
 mod tests {
     use cordon_ledger::HostId;
 
-    use super::super::retired::retired_name;
-    use super::super::retired::tests::{BUG, both, mailgate_on_both};
+    use cordon_agent::retired_name;
+
+    use super::super::retired_tests::{BUG, both, mailgate_on_both};
     use super::*;
 
     #[test]

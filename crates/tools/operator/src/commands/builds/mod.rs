@@ -13,7 +13,8 @@ pub mod lost_end;
 mod notes;
 pub mod observing;
 mod plan;
-mod retired;
+#[cfg(test)]
+mod retired_tests;
 pub mod standing;
 
 use std::collections::BTreeSet;
