@@ -1,0 +1,11 @@
+# Running the Ansible role again takes down the next agent
+
+Ids: tools-221. Open.
+
+**Found by** an independent test of the operator's tools.
+
+**How it shows.** A wrong `cordon_metrics` keeps a restarted agent from starting, and the play stops there. Run again, it reports no failure on that host, and takes down the next batch. With four seats, two runs paused the committee. By the code, a package whose agent does not become ready does the same.
+
+**Cause.** The role waits for an agent only if this run changes its package or its setting. The first run has changed those already. `state: started` does not fail either, since Ansible takes a unit that is `activating` to be running.
+
+**Test.** [`role_is_run_again.py`](../../testing/known-bugs/cases/operators/role_is_run_again.py), an expected failure. Its agents are real, but stubs stand in for the package and for systemd.
