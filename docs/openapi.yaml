@@ -242,7 +242,7 @@ components:
         index: { type: integer, minimum: 1 }
         hash: { type: string, description: A hash that commits to the whole log up to this entry }
         kind:
-          enum: [signature, accept, replace, draw, checkpoint, lapse, enrol, activate, retire, observe, observe_entry, observe_new, revoke, allow, rotate, join, update, leave, expel, token, withdraw, expire, operator, threshold, successors, add_build, retire_builds, bar, observe_bug, reenrol]
+          enum: [signature, accept, replace, draw, redraw, allow_redraws, checkpoint, lapse, enrol, activate, retire, observe, observe_entry, observe_new, revoke, allow, rotate, join, update, leave, expel, token, withdraw, expire, operator, threshold, successors, add_build, retire_builds, bar, observe_bug, reenrol]
         signers:
           $ref: "#/components/schemas/Hosts"
           description: >

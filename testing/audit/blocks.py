@@ -7,7 +7,7 @@ from codec import H, Invalid, Reader, digest, mix, number
 from quorums import read_quorum
 
 MAGIC = b"cordon roster 1\n"
-KINDS = ["signature", "accept", "replace", "draw", "checkpoint", "expire", "join", "lapse"]
+KINDS = ["signature", "accept", "replace", "draw", "checkpoint", "expire", "join", "lapse", "command", "redraw"]
 SIGNATURE, ACCEPT, COMMAND = 0, 1, 8
 ADD_BUILD, RETIRE_BUILDS = 16, 17
 ORDINARY, CUMULATIVE, COVERED = range(3)
@@ -24,7 +24,8 @@ class Roster:
         read_seals(r)
         _, genesis = r.spanned(lambda: self.read_genesis(r))
         records = r.data[r.at :]
-        self.fleet = H("cordon roster", genesis, digest(records))
+        self.allows_redraws = not data.startswith(MAGIC)
+        self.fleet = H("cordon roster 2" if self.allows_redraws else "cordon roster", genesis, digest(records))
         self.hosts = [read_record(r) for _ in range(len(records) // RECORD_BYTES)]
         self.f = (self.seats - 1) // 3
 
@@ -117,6 +118,7 @@ COMMANDS = [
     ("observe_new", lambda r: (r.text(), read_observers(r))),
     ("observe_bug", lambda r: (r.number(), r.take(16), read_observers(r))),
     ("reenrol", read_reenrolment),
+    ("allow_redraws", lambda r: None),
 ]
 
 
@@ -146,6 +148,7 @@ def read_entry(r):
         "accept": lambda: (r.number(), r.number(), r.take(32), r.take(64)),
         "replace": lambda: (r.number(), r.number(), r.number()),
         "draw": lambda: (r.number(), r.number()),
+        "redraw": lambda: (r.number(), r.number(), r.byte()),
         "checkpoint": lambda: (r.number(), r.take(32), r.number()),
         "expire": lambda: (r.number(), r.take(32)),
         "lapse": lambda: (r.number(), r.number()),

@@ -63,7 +63,8 @@ class Chain:
         """Raises unless these could be the next blocks: one with a certificate, and any before it that it covers."""
         *covered, block = run
         for fields in ([fields for fields, _ in each.batch] for each in run):
-            if not 1 <= len(fields) <= 256 or any(a >= b or a[0] == COMMAND for a, b in zip(fields, fields[1:])):
+            ranked = [(entry[0] == COMMAND, entry) for entry in fields]
+            if not 1 <= len(fields) <= 256 or any(a >= b or a[0] for a, b in zip(ranked, ranked[1:])):
                 raise Invalid("its batch is empty, too long or out of order")
             if sum(KINDS[entry[0]] == "join" for entry in fields if entry[0] != COMMAND) > 64:
                 raise Invalid("its batch has over 64 joins")
@@ -130,6 +131,8 @@ class Chain:
             seats.replace(fields[2])
         elif kind == "draw" and fields == (self.epoch, seats.draws):
             seats.draw()
+        elif kind == "redraw" and fields[:2] == (self.epoch, seats.draws):
+            seats.redraw(fields[2])
         return True
 
     def basis(self, kind, argument):

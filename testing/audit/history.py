@@ -17,7 +17,7 @@ CATCH_UP = 5
 RESTARTS = ("kill", "strand", "power")
 # A member syncs each block as it installs it. This many seconds are ample, even on a busy machine.
 SYNCED_WITHIN = 5
-NOMINATING = ("rotate", "draw", "replace")
+NOMINATING = ("rotate", "draw", "redraw", "replace")
 
 
 def read_record(folder):

@@ -11,6 +11,7 @@ class Seats(Copyable):
     def __init__(self, roster, registry):
         self.registry, self.size, self.f, self.seed = registry, roster.seats, roster.f, roster.seed
         self.draws, self.redrawn, self.nominees, self.drawn_substitutes = 0, False, {}, None
+        self.allows_redraws, self.first_seed = roster.allows_redraws, None
         members, self.substitutes = self.drawn_hosts()
         self.committees = [{host: roster.hosts[host].first_term for host in members}]
 
@@ -41,6 +42,26 @@ class Seats(Copyable):
         if len(nominees) < self.size:
             self.nominees, self.drawn_substitutes = {}, None
 
+    def allow_redraws(self, _):
+        was_allowed, self.allows_redraws = self.allows_redraws, True
+        return not was_allowed
+
+    def draw_second(self):
+        self.first_seed = self.seed if self.allows_redraws else None
+        self.draw()
+        self.redrawn = True
+
+    def redraw(self, same):
+        if self.nominees or not self.allows_redraws:
+            return
+        if same:
+            self.nominate()
+        elif not self.redrawn:
+            self.draw_second()
+        elif self.first_seed:
+            self.seed, self.redrawn = self.first_seed, False
+            self.nominate()
+
     def rotate(self, seed):
         self.seed = seed
         self.draw()
@@ -60,8 +81,7 @@ class Seats(Copyable):
         if old not in (seats := self.nominees or committee) or self.substitute(old):
             return
         if not self.redrawn:
-            self.draw()
-            self.redrawn = True
+            self.draw_second()
         elif self.drawn_substitutes is not None:
             self.nominees, self.drawn_substitutes = {}, None
         elif not self.nominees and old in self.registry.leaving:

@@ -39,6 +39,7 @@ pub fn roster(addresses: &[SocketAddr], committee: u8, service: Module) -> Roste
         operators: vec![operator.operator()],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee,
         seed: Digest::default(),
         round_trip: Time::from_millis(10),

@@ -54,6 +54,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         operators: vec![Operator { key: Some(operator().public()), link: [0; 32] }],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee: 31,
         seed: Digest::default(),
         round_trip: Time::from_millis(340),

@@ -27,6 +27,7 @@ enum CliCommand {
     /// on take a checkpoint every few blocks. Those from 3000000000 on repeat all these with upgrades.
     /// Those from 6000000000 on repeat them again, with revocations, more liars and other hardships.
     /// From 12000000000 on replays can differ, and from 24000000000 on several builds are enrolled at once.
+    /// From 48000000000 on the members may redraw.
     Sweep {
         #[command(flatten)]
         committee: Committee,

@@ -33,6 +33,8 @@ pub struct Plan {
     pub is_native: bool,
     /// Whether the hosts that may not be drawn are a crowd, which only `globe` can drive.
     pub has_crowd: bool,
+    /// Whether the roster allows redraws.
+    pub allows_redraws: bool,
 }
 
 impl Plan {
@@ -53,6 +55,7 @@ impl Plan {
             has_module_files: false,
             is_native: false,
             has_crowd: false,
+            allows_redraws: false,
         }
     }
 
@@ -76,6 +79,7 @@ impl Plan {
             }],
             operators_needed: 1,
             names: Default::default(),
+            allows_redraws: self.allows_redraws,
             committee: self.seats,
             seed: Digest::of("plan", &self.seed),
             round_trip: self.round_trip,

@@ -26,6 +26,7 @@ pub(crate) fn entry(entry: &Entry) -> String {
         Entry::Replace { host, .. } => format!("replace h{host}"),
         Entry::Join(join) => format!("join {}", join.applicant.name),
         Entry::Draw { .. }
+        | Entry::Redraw { .. }
         | Entry::Expire { .. }
         | Entry::Lapse { .. }
         | Entry::Checkpoint(_)

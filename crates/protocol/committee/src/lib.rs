@@ -77,4 +77,5 @@ pub use leaders::{Ticket, leaders};
 pub use member::{Member, TermSetup};
 pub use message::{Ballot, Equivocation, Holds, Message, Polka, Proof, Vote};
 pub use output::Output;
+pub use reconfiguration_votes::Remedy;
 pub use wal::{UnsealedVote, WalRecord};

@@ -9,10 +9,20 @@ use std::collections::BTreeSet;
 use cordon_ledger::{Context, Entry, HostId, Seal, Seat, SecretKey, Statement, Time};
 
 use crate::config::{
-    ACCEPT_WITHIN, EVICT_AFTER, HANDOVER_GRACE, REPEAT_DRAW_AFTER, reconfiguration_votes_max,
+    ACCEPT_WITHIN, EVICT_AFTER, HANDOVER_GRACE, REDRAW_DOUBLINGS, REPEAT_DRAW_AFTER,
+    reconfiguration_votes_max,
 };
 use crate::peers::Peers;
 use crate::pool::{Pool, unaccepted_nominees};
+
+/// How to mend a committee in which a datacenter has over f seats, or which has run out of substitutes.
+#[derive(Default)]
+pub struct Remedy {
+    /// The `same` of each [`Entry::Redraw`] that would do so.
+    pub redraws: Vec<bool>,
+    /// The members to replace instead, in a fleet that allows no redraws.
+    pub surplus: Vec<HostId>,
+}
 
 #[derive(Default)]
 pub(crate) struct ReconfigurationVotes {
@@ -32,8 +42,9 @@ pub(crate) struct ReconfigurationVotes {
     /// Since when this member has been unable to confirm, if it is. It then votes for its own replacement, and the
     /// others follow that vote. To fall silent would not do, since with over f silent nobody can be replaced.
     pub unfit_since: Option<Time>,
-    /// The members to replace so that no datacenter has over f seats.
-    pub surplus: Vec<HostId>,
+    pub remedy: Remedy,
+    /// Whether the last review found a failed member that the log cannot replace.
+    pub lacks_substitute: bool,
     /// The current votes, which are kept so that each heartbeat need not seal them again.
     sealed: Vec<(Entry, Seal)>,
 }
@@ -59,10 +70,7 @@ impl ReconfigurationVotes {
         let mut entries = if self.term_age >= cx.chain.fleet().genesis().rotate_every.max(grace) {
             vec![Entry::Draw { epoch, draw }]
         } else {
-            self.failed_hosts(cx, peers, pool)
-                .into_iter()
-                .map(|host| Entry::Replace { epoch, draw, host })
-                .collect()
+            self.replacements(cx, peers, pool)
         };
         if self.has_stranded_command {
             entries.insert(0, Entry::Lapse { epoch, height: cx.chain.height().next() });
@@ -87,6 +95,23 @@ impl ReconfigurationVotes {
         &self.sealed
     }
 
+    /// The votes against failed hosts, or else for a redraw.
+    fn replacements(&mut self, cx: Context, peers: &Peers, pool: &Pool) -> Vec<Entry> {
+        let (epoch, draw) = (cx.chain.committee().epoch(), cx.chain.draws());
+        let failed = self.failed_hosts(cx, peers, pool);
+        let entries =
+            Vec::from_iter(failed.iter().map(|&host| Entry::Replace { epoch, draw, host }));
+        let can_replace = entries.iter().any(|it| cx.chain.admits(it).is_ok());
+        self.lacks_substitute =
+            !can_replace && !failed.is_empty() && cx.chain.nominees().is_empty();
+        let doublings = cx.chain.redraws_in_term().min(REDRAW_DOUBLINGS);
+        let wait = cx.chain.fleet().genesis().replace_after / 3 * (1 << doublings);
+        if can_replace || cx.now < self.nominated + wait {
+            return entries;
+        }
+        self.remedy.redraws.iter().map(|&same| Entry::Redraw { epoch, draw, same }).collect()
+    }
+
     /// The members that are dead, have lied, have resigned or are surplus, and the nominees that have not accepted in time.
     fn failed_hosts(&self, cx: Context, peers: &Peers, pool: &Pool) -> BTreeSet<HostId> {
         let (genesis, committee) = (cx.chain.fleet().genesis(), cx.chain.committee());
@@ -104,8 +129,9 @@ impl ReconfigurationVotes {
             let has_lied =
                 |seat| peers.first_lied(seat).is_some_and(|at| cx.now >= at + EVICT_AFTER);
             let seats = committee.seats().filter(|&seat| is_dead(seat) || has_lied(seat));
-            let hosts =
-                seats.map(|seat| committee.host_of(seat)).chain(self.surplus.iter().copied());
+            let hosts = seats
+                .map(|seat| committee.host_of(seat))
+                .chain(self.remedy.surplus.iter().copied());
             // Any vote for its own replacement is taken for a resignation, which needs no other opinion.
             failed.extend(hosts.filter(|&host| host != cx.me));
         }

@@ -31,6 +31,7 @@ fn roster_at(module: Module, round_trip: Time, address: impl Fn(u8) -> SocketAdd
         operators: vec![operator.operator()],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee: 4,
         seed: Digest::default(),
         round_trip,

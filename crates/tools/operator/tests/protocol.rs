@@ -29,6 +29,7 @@ fn roster() -> Roster {
         operators: vec![OPERATOR.operator()],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee: 4,
         seed: Digest([7; 32]),
         round_trip: Time::from_millis(80),

@@ -82,6 +82,7 @@ fn genesis(
         operators: vec![operator.operator()],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: true,
         committee: scenario.committee.try_into()?,
         seed: Digest(scenario.rng("committee", 0).random()),
         round_trip: scenario.wan_rtt,

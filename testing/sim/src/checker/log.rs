@@ -155,6 +155,7 @@ impl Checker {
                 Entry::Checkpoint(checkpoint) => self.chain.due_checkpoint() == Some(*checkpoint),
                 Entry::Replace { .. }
                 | Entry::Draw { .. }
+                | Entry::Redraw { .. }
                 | Entry::Expire { .. }
                 | Entry::Lapse { .. } => self.was_moved(entry),
                 Entry::Join(join) => self.membership.requests.contains(join),
@@ -171,15 +172,15 @@ impl Checker {
                 .identities
                 .extend(identity.filter(|key| !host_state.identities.contains(key)));
         }
-        let before = self.chain.fleet().clone();
+        let before = self.chain.clone();
         self.chain.install(run?.remove(0));
         self.decisions.on_block(new);
         self.membership.on_block(new, self.chain.fleet())?;
-        self.check_draws(new, self.chain.draws() - draws)?;
+        self.check_draws(new, &before)?;
         self.log.push(Logged { at: now, installed: new.clone() });
         self.tallies.push(Tally::default());
         if new.committee == *self.chain.committee() {
-            self.note_nominees(self.chain.draws() > draws, &before);
+            self.note_nominees(self.chain.draws() > draws, before.fleet());
             if self.chain.nominees().is_empty() {
                 self.unseated = Some(BTreeSet::new());
             }
@@ -223,8 +224,26 @@ impl Checker {
         }
     }
 
-    /// Checks that the term allows the `draws` draws that the block has led to.
-    fn check_draws(&mut self, new: &Installed, draws: u64) -> Verdict {
+    /// A redraw brings no third list within reach, and does not put the next term off.
+    fn check_redraw(&mut self, new: &Installed, before: &Chain) -> Verdict {
+        let same = new.block.batch.entries().iter().find_map(|entry| match *entry {
+            Entry::Redraw { same, .. } => Some(same),
+            _ => None,
+        });
+        self.redrawn ^= same == Some(false);
+        let lists = |chain: &Chain| BTreeSet::from_iter(chain.lists_in_reach().map(|it| it.1));
+        let is_same_fleet =
+            new.block.batch.entries().iter().all(|it| !it.is_join() && it.command().is_none());
+        let sound = before.allows_redraws()
+            && same.is_some()
+            && self.chain.terms() == before.terms()
+            && (!is_same_fleet || lists(before) == lists(&self.chain));
+        Promise::Seats.holds(sound, || format!("#{} has a redraw beyond its term", new.height))
+    }
+
+    /// Checks that the term allows the draws that the block has led to.
+    fn check_draws(&mut self, new: &Installed, before: &Chain) -> Verdict {
+        let draws = self.chain.draws() - before.draws();
         if draws == 0 {
             return Ok(());
         }
@@ -242,6 +261,9 @@ impl Checker {
             _ => false,
         };
         let is_repeat = entries.iter().any(is_for_leaver) && self.chain.repeated_draws() > 0;
+        if !begins_term && self.chain.redraws_in_term() > before.redraws_in_term() {
+            return self.check_redraw(new, before);
+        }
         let again = std::mem::replace(&mut self.redrawn, !begins_term);
         Promise::Seats
             .holds(begins_term || (a_seat_failed && draws == 1 && (!again || is_repeat)), || {

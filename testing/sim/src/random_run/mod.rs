@@ -36,6 +36,8 @@ pub const FIRST_HARSH_SEED: u64 = 6_000_000_000;
 pub const FIRST_NATIVE_SEED: u64 = 12_000_000_000;
 /// Seeds from here on repeat all those below, with several builds, moves and bars in place of any upgrades.
 pub const FIRST_ROLLOUT_SEED: u64 = 24_000_000_000;
+/// Seeds from here on repeat all those below, with redraws, and with enough datacenters and replacements to need some.
+pub const FIRST_REDRAW_SEED: u64 = 48_000_000_000;
 /// How long the fleet may take to recover. Rounds that have failed for a long time have long timeouts.
 const RECOVERY: Time = Time::from_secs(60);
 
@@ -103,6 +105,7 @@ pub struct RandomRun {
 
 impl RandomRun {
     pub fn new(seats: u8, seed: u64) -> Self {
+        let (allows_redraws, seed) = (seed >= FIRST_REDRAW_SEED, seed % FIRST_REDRAW_SEED);
         let rollouts = (seed >= FIRST_ROLLOUT_SEED).then(|| SimRng::seed_from_u64(seed));
         let seed = seed % FIRST_ROLLOUT_SEED;
         let (is_native, seed) = (seed >= FIRST_NATIVE_SEED, seed % FIRST_NATIVE_SEED);
@@ -122,6 +125,10 @@ impl RandomRun {
         }
         if rng.random_ratio(1, 3) {
             plan.replace_after = ms(rng.random_range(1000..3000));
+        }
+        if allows_redraws {
+            let replace_after = ms(rng.random_range(1000..3000));
+            plan = Plan { allows_redraws, datacenters: 4, replace_after, ..plan };
         }
         let mut is_crowded = seed >= FIRST_CROWDED_SEED;
         if seed >= FIRST_CHECKPOINT_SEED {

@@ -1,6 +1,7 @@
 //! A host that cannot do a job neither takes it nor keeps it, and says so.
 
 use cordon_host::Waiting;
+use cordon_ledger::Command;
 use cordon_sim::DiskFault;
 
 use crate::*;
@@ -137,61 +138,102 @@ fn hosts_with_no_sandbox_delay_a_large_exploit_no_more_than_dead_ones() -> Verdi
     Ok(())
 }
 
-/// Whether some datacenter has over f seats, 15 s after the last of so many outages in one term.
-fn is_crowded_after(outages: u8, seats: u8, seed: u64) -> Result<bool, Broken> {
+fn in_four_datacenters(seats: u8, seed: u64, allows_redraws: bool) -> Result<World, Broken> {
     let eligible = 8 * (u32::from(seats) / 3 + 1);
-    let mut world = fleet(Plan { datacenters: 4, eligible, ..impatient(seats, seed) })?;
-    let is_crowded =
-        |world: &World| world.chain().crowded_datacenter(world.members().into_iter()).is_some();
+    fleet(Plan { datacenters: 4, eligible, allows_redraws, ..impatient(seats, seed) })
+}
+
+fn is_crowded(world: &World) -> bool {
+    world.chain().crowded_datacenter(world.members().into_iter()).is_some()
+}
+
+/// Whether some datacenter has over f seats, 15 s after the last of so many outages in one term.
+fn is_crowded_after(outages: u8, world: &mut World) -> Result<bool, Broken> {
     for datacenter in 0..outages {
         let mut down = world.hosts();
         down.retain(|&host| world.chain().fleet().datacenter_of(host) == Some(datacenter));
         down.iter().for_each(|&host| world.crash(host));
         world.run_for(PATIENCE)?;
-        assert!(is_crowded(&world), "three datacenters cannot do better");
+        assert!(is_crowded(world), "three datacenters cannot do better");
         world.start_all()?;
         world.run_for(ms(15_000))?;
     }
-    Ok(is_crowded(&world))
+    Ok(is_crowded(world))
 }
+
+const FLEETS: [(u8, u64); 6] = [(4, 0), (4, 1), (4, 2), (7, 0), (7, 1), (31, 0)];
 
 #[test]
 fn a_datacenter_that_returns_gets_its_seats_back() -> Verdict {
-    for (seats, seed) in [(4, 0), (4, 1), (4, 2), (7, 0), (7, 1), (31, 0)] {
-        assert!(!is_crowded_after(1, seats, seed)?, "{seats} seats, seed {seed}");
+    for (seats, seed) in FLEETS {
+        let mut world = in_four_datacenters(seats, seed, false)?;
+        assert!(!is_crowded_after(1, &mut world)?, "{seats} seats, seed {seed}");
     }
     Ok(())
 }
 
-/// Whether four members in turn are replaced in one term. Each returns before the next dies.
-fn replaces_four_members(datacenters: u8) -> Result<bool, Broken> {
-    let mut world = fleet(Plan { datacenters, eligible: 16, ..impatient(4, 0) })?;
-    for seat in (0..4).rev() {
-        let member = world.members()[seat];
-        world.crash(member);
-        world.run_for(ms(15_000))?;
-        if world.members().contains(&member) {
-            return Ok(false);
+#[test]
+fn a_second_datacenter_that_returns_gets_its_seats_back() -> Verdict {
+    for (seats, seed) in FLEETS {
+        for outages in [2, 4] {
+            let mut world = in_four_datacenters(seats, seed, true)?;
+            assert!(!is_crowded_after(outages, &mut world)?, "{seats} seats, seed {seed}");
         }
-        world.start_all()?;
-        world.run_for(ms(15_000))?;
     }
-    Ok(true)
+    Ok(())
 }
 
-mod known_bugs {
-    #[test]
-    #[should_panic(expected = "core-31: balancing has used up the substitutes")]
-    fn balancing_leaves_a_term_its_replacements() {
-        assert!(super::replaces_four_members(1).unwrap(), "the control");
-        let replaces = super::replaces_four_members(4).unwrap();
-        assert!(replaces, "core-31: balancing has used up the substitutes");
-    }
+#[test]
+fn an_older_fleet_has_no_redraw_until_operators_allow_them() -> Verdict {
+    let mut world = in_four_datacenters(4, 0, false)?;
+    assert!(is_crowded_after(2, &mut world)?);
+    world.command(Command::AllowRedraws);
+    world.expect("the seats are even", PATIENCE, |world| !is_crowded(world))
+}
 
-    #[test]
-    #[should_panic(expected = "core-3: the second outage of a term leaves a datacenter crowded")]
-    fn a_second_datacenter_that_returns_gets_its_seats_back() {
-        let is_crowded = super::is_crowded_after(2, 4, 0).unwrap();
-        assert!(!is_crowded, "core-3: the second outage of a term leaves a datacenter crowded");
+#[test]
+fn redraws_do_not_put_the_end_of_a_term_off() -> Verdict {
+    let plan = Plan { datacenters: 4, eligible: 16, allows_redraws: true, ..impatient(4, 0) };
+    let mut world = fleet(Plan { rotate_every: ms(100_000), ..plan })?;
+    assert_eq!(replaced(&mut world, 3, true)?, 3);
+    assert!(world.chain().redraws_in_term() >= 2 && world.chain().terms() == 0);
+    world.expect("the next term", ms(12_000), |world| world.chain().terms() == 1)
+}
+
+/// How many of so many members that die in turn are replaced. With `returns`, each is back before the next dies.
+fn replaced(world: &mut World, deaths: usize, returns: bool) -> Result<usize, Broken> {
+    for death in 0..deaths {
+        let member = world.members()[3 - death % 4];
+        world.crash(member);
+        world.run_for(ms(if returns { 15_000 } else { 60_000 }))?;
+        if world.members().contains(&member) {
+            return Ok(death);
+        }
+        if returns {
+            world.start_all()?;
+            world.run_for(ms(15_000))?;
+        }
     }
+    Ok(deaths)
+}
+
+#[test]
+fn balancing_leaves_a_term_its_replacements() -> Verdict {
+    let world = |datacenters, eligible, allows_redraws, seed| {
+        fleet(Plan { datacenters, eligible, allows_redraws, ..impatient(4, seed) })
+    };
+    assert_eq!(replaced(&mut world(1, 16, false, 0)?, 4, true)?, 4, "the control");
+    assert_eq!(replaced(&mut world(4, 16, true, 0)?, 4, true)?, 4);
+    for seed in 0..4 {
+        let mut world = world(4, 40, true, seed)?;
+        assert!(replaced(&mut world, 6, false)? < 6);
+        for (_, list) in world.chain().lists_in_reach() {
+            let running = list.iter().filter(|&&host| world.host(host).is_some()).count();
+            assert!(
+                running < 4,
+                "seed {seed}: a dead member stays, though {list:?} could fill the seats"
+            );
+        }
+    }
+    Ok(())
 }

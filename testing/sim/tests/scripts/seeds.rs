@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use cordon_sim::random_run::{
     FIRST_CHECKPOINT_SEED, FIRST_CROWDED_SEED, FIRST_HARSH_SEED, FIRST_NATIVE_SEED,
-    FIRST_ROLLOUT_SEED, FIRST_UPGRADE_SEED, RandomRun,
+    FIRST_REDRAW_SEED, FIRST_ROLLOUT_SEED, FIRST_UPGRADE_SEED, RandomRun,
 };
 use cordon_sim::sweep::sweep;
 
@@ -59,6 +59,15 @@ fn no_seed_breaks_a_promise_under_hardships() {
                 "cargo run --profile sim -p cordon-sim --\n{totals}"
             );
         }
+    }
+}
+
+#[test]
+fn no_seed_breaks_a_promise_where_members_redraw() {
+    for range in (0..FIRST_REDRAW_SEED).step_by(FIRST_CROWDED_SEED as usize) {
+        let first = FIRST_REDRAW_SEED + range;
+        let totals = sweep(4, first..first + 10);
+        assert!(totals.failures.is_empty(), "cargo run --profile sim -p cordon-sim --\n{totals}");
     }
 }
 

@@ -20,6 +20,7 @@ pub(crate) fn genesis_chain() -> Chain {
         operators: vec![OPERATOR.operator()],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee: 1,
         seed: Digest::default(),
         round_trip: second,

@@ -18,6 +18,7 @@ fn chain(datacenters: u8, each: u32) -> Chain {
         operators: vec![Operator { key: Some(key), link: key.0 }],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee: 4,
         seed: Digest::default(),
         round_trip: Time::ZERO,

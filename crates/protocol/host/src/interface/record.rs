@@ -93,7 +93,7 @@ impl Record {
                 confirmation.height <= through
                     && confirmation.signatures.iter().all(|&signature| !state.is_open(signature))
             }
-            Self::TermAge(age) => age.draw < state.draws(),
+            Self::TermAge(age) => age.draw < state.terms(),
             Self::Detection(height, detection) => {
                 detection.is_ordered(*height, state) && !unsettled.contains(&detection.id())
             }

@@ -1,10 +1,16 @@
 //! Gives a datacenter its share of the seats back, once it returns from an outage.
 //!
 //! While one of four datacenters is down, another must hold over f seats, and its loss would stop the committee too.
-//! So the members of such a committee call the hosts of the term's second draw. Once those that answer would crowd no
-//! datacenter, they vote to replace every member from the crowded one. That uses up the substitutes, and brings the draw.
-//! The log allows only one such draw in a term, so an attacker who can silence hosts gains no further chance.
+//! So the members of such a committee call the hosts on the term's two lists. Once those of one list that answer would
+//! crowd no datacenter, they vote to redraw it. They do the same for a failed member that no substitute is left for.
+//! There are no further lists, so an attacker who can silence hosts gains no further chance.
+//!
+//! In a fleet that does not allow redraws, they vote to replace every member from the crowded datacenter instead.
+//! That uses up the substitutes, and brings the second list, but only once.
 
+use std::collections::BTreeMap;
+
+use cordon_committee::Remedy;
 use cordon_ledger::{Context, Epoch, HostId, Time};
 
 use crate::interface::{Action, Message};
@@ -12,55 +18,73 @@ use crate::limits::{BALANCE_ANSWER_LASTS, BALANCE_CALL_EVERY};
 
 #[derive(Default)]
 pub(super) struct Balance {
-    /// The epoch, and the counts of draws and of changes to the fleet, for which the rest was worked out.
-    basis: Option<(Epoch, u64, u64)>,
+    /// The epoch, the counts of draws and of changes to the fleet, whether redraws were allowed, and whether a
+    /// substitute was lacking, when the rest was worked out.
+    basis: Option<(Epoch, u64, u64, bool, bool)>,
     /// The members from the crowded datacenter.
     crowd: Vec<HostId>,
-    /// The hosts of the second draw, each with the time until which it counts as running. It is empty unless that
-    /// draw could help.
-    drawn: Vec<(HostId, Time)>,
+    /// Those of [`cordon_ledger::Chain::lists_in_reach`] that could help.
+    lists: Vec<(bool, Vec<HostId>)>,
+    /// Their hosts, each with the time until which it counts as running.
+    called: BTreeMap<HostId, Time>,
     call_at: Time,
 }
 
 impl Balance {
     pub fn on_answer(&mut self, now: Time, from: HostId) {
-        let answered = self.drawn.iter_mut().filter(|it| it.0 == from);
-        answered.for_each(|it| it.1 = now + BALANCE_ANSWER_LASTS);
+        self.called.entry(from).and_modify(|until| *until = now + BALANCE_ANSWER_LASTS);
     }
 
-    /// The members to replace. Call it in each of a member's steps, which its heartbeats bring often enough.
-    pub fn surplus(&mut self, cx: Context, out: &mut Vec<Action>) -> Vec<HostId> {
-        self.follow_log(cx);
-        if self.drawn.is_empty() || !cx.chain.nominees().is_empty() {
-            return Vec::new();
+    /// What to vote for. Call it in each of a member's steps, which its heartbeats bring often enough.
+    pub fn remedy(&mut self, cx: Context, lacks_substitute: bool, out: &mut Vec<Action>) -> Remedy {
+        let lacks_substitute = lacks_substitute && cx.chain.allows_redraws();
+        self.follow_log(cx, lacks_substitute);
+        if self.lists.is_empty() || !cx.chain.nominees().is_empty() {
+            return Remedy::default();
         }
         if self.call_at <= cx.now {
             self.call_at = cx.now + BALANCE_CALL_EVERY;
+            let mut uncalled = self.called.clone();
+            let hosts = self.lists.iter().flat_map(|it| &it.1).copied();
             // Any answer shows that its sender runs, so the nonce is not checked.
             out.push(Action::send(
-                self.drawn.iter().map(|it| it.0),
+                hosts.filter(|it| uncalled.remove(it).is_some()),
                 Message::RecoveryQuery { nonce: 0 },
             ));
         }
-        let running = self.drawn.iter().filter(|it| cx.now < it.1).map(|it| it.0);
-        if cx.chain.would_be_even(running) { self.crowd.clone() } else { Vec::new() }
+        let helps = |(_, hosts): &&(bool, Vec<HostId>)| {
+            let running = hosts.iter().copied().filter(|it| cx.now < self.called[it]);
+            match lacks_substitute {
+                true => running.count() >= cx.chain.committee().size(),
+                false => cx.chain.would_be_even(running),
+            }
+        };
+        let redraws = Vec::from_iter(self.lists.iter().filter(helps).map(|it| it.0));
+        if redraws.is_empty() || cx.chain.allows_redraws() {
+            Remedy { redraws, surplus: Vec::new() }
+        } else {
+            Remedy { redraws: Vec::new(), surplus: self.crowd.clone() }
+        }
     }
 
-    fn follow_log(&mut self, Context { chain, .. }: Context) {
+    fn follow_log(&mut self, Context { chain, .. }: Context, lacks_substitute: bool) {
         let (committee, fleet) = (chain.committee(), chain.fleet());
-        let basis = Some((committee.epoch(), chain.draws(), fleet.changes()));
+        let (epoch, redraws) = (committee.epoch(), chain.allows_redraws());
+        let basis = Some((epoch, chain.draws(), fleet.changes(), redraws, lacks_substitute));
         if self.basis == basis {
             return;
         }
         *self = Self { basis, ..Self::default() };
-        if usize::from(fleet.datacenters()) * (committee.weak_quorum() - 1) >= committee.size()
+        if lacks_substitute {
+            self.lists.extend(chain.lists_in_reach());
+        } else if usize::from(fleet.datacenters()) * (committee.weak_quorum() - 1)
+            >= committee.size()
             && let crowded @ Some(_) = chain.crowded_datacenter(committee.hosts())
-            && chain.may_draw_again()
-            && let drawn = chain.next_draw()
-            && chain.would_be_even(drawn.iter().copied())
         {
             self.crowd.extend(committee.hosts().filter(|&it| fleet.datacenter_of(it) == crowded));
-            self.drawn.extend(drawn.into_iter().map(|host| (host, Time::ZERO)));
+            let lists = chain.lists_in_reach();
+            self.lists.extend(lists.filter(|it| chain.would_be_even(it.1.iter().copied())));
         }
+        self.called.extend(self.lists.iter().flat_map(|it| &it.1).map(|&it| (it, Time::ZERO)));
     }
 }

@@ -307,7 +307,8 @@ impl Membership {
         if let Some(member) = &mut self.member {
             member.set_clocks(self.clock.age(cx.now), self.date_at_zero + cx.now);
             member.lag = self.lag;
-            member.set_surplus(self.balance.surplus(cx, &mut out.actions));
+            let remedy = self.balance.remedy(cx, member.lacks_substitute(), &mut out.actions);
+            member.set_remedy(remedy);
             member.set_has_all_evidence(has_all_evidence);
             member.advance(cx, &mut out.committee);
         }

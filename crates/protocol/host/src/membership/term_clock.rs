@@ -39,10 +39,10 @@ impl TermClock {
         TermAge { draw: self.known.draw, age: self.age(now) }
     }
 
-    /// Starts the count again if the log has a new draw.
+    /// Starts the count again if the log has a new draw that [begins a term](cordon_ledger::Chain::terms).
     pub fn follow_log(&mut self, cx: Context) {
-        if self.known.draw != cx.chain.draws() {
-            (self.known, self.at) = (TermAge { draw: cx.chain.draws(), age: Time::ZERO }, cx.now);
+        if self.known.draw != cx.chain.terms() {
+            (self.known, self.at) = (TermAge { draw: cx.chain.terms(), age: Time::ZERO }, cx.now);
             self.claims.clear();
         }
     }

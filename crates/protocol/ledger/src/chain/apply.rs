@@ -25,6 +25,11 @@ impl Chain {
                 current(*epoch, *draw) && self.rotation.can_replace(&self.fleet, *host)
             }
             Entry::Draw { epoch, draw } => current(*epoch, *draw),
+            Entry::Redraw { epoch, draw, same } => {
+                current(*epoch, *draw)
+                    && self.nominees().is_empty()
+                    && self.rotation.can_redraw(*same)
+            }
         };
         if is_admissible {
             Ok(())
@@ -70,6 +75,7 @@ impl Chain {
             Entry::Join(join) => self.fleet.join(index, join),
             Entry::Replace { host, .. } => self.rotation.replace(&self.fleet, *host),
             Entry::Draw { .. } => self.rotation.draw(&self.fleet),
+            Entry::Redraw { same, .. } => self.rotation.redraw(&self.fleet, *same),
             Entry::Command(signed) => {
                 (self.serial, self.commanded) = (signed.serial, self.last.1);
                 self.apply_command(signed);

@@ -52,6 +52,10 @@ impl Chain {
             Command::Withdraw(key) => drop(fleet.tokens().get(*key).ok_or(Rejection::NoSuchToken)?),
             Command::Operator { name, keys } => drop(operators.with(name, *keys)?),
             Command::Threshold(needed) => drop(operators.with_needed(*needed)?),
+            Command::AllowRedraws if self.allows_redraws() => {
+                return refuse("the fleet allows redraws already");
+            }
+            Command::AllowRedraws => {}
             command => self.services.check(command)?,
         }
         if signed.basis != self.basis(&signed.command) {
@@ -121,6 +125,7 @@ impl Chain {
         let at = self.last.0;
         match &signed.command {
             Command::Rotate { .. } => self.rotation.draw_afresh(&self.fleet, signed.randomness()),
+            Command::AllowRedraws => self.rotation.redraws = Some(Default::default()),
             Command::Join { hosts, .. } => {
                 hosts.iter().for_each(|(name, record)| self.fleet.add(name, *record, None))
             }

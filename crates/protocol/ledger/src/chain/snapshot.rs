@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::committees::rotation::Rotation;
 use crate::limits::STATE_CHUNK_BYTES;
 use crate::{
     Anchor, Chain, Checkpoint, Digest, Excerpt, Height, Rejection, Services, decode, encode,
@@ -110,7 +111,9 @@ impl Chain {
             (checkpoints, archivists),
             (services, certifiers, &fleet.state),
         ));
-        if !services.observations.is_empty() {
+        if let Some(redraws) = &rotation.redraws {
+            state.extend(encode(&(&services.families, &services.observations, redraws)));
+        } else if !services.observations.is_empty() {
             state.extend(encode(&(&services.families, &services.observations)));
         } else if !services.families.is_empty() {
             state.extend(encode(&services.families));
@@ -125,12 +128,16 @@ impl Chain {
             (checkpoints, archivists),
             (services, certifiers, fleet),
         ) = fields;
-        let mut services: Services = services;
+        let (mut services, mut rotation): (Services, Rotation) = (services, rotation);
         if !rest.is_empty() {
             let (families, rest) = postcard::take_from_bytes(rest).ok()?;
             services.families = families;
             if !rest.is_empty() {
-                services.observations = decode(rest)?;
+                let (observations, rest) = postcard::take_from_bytes(rest).ok()?;
+                services.observations = observations;
+                if !rest.is_empty() {
+                    rotation.redraws = Some(decode(rest)?);
+                }
             }
         }
         Some(Self {

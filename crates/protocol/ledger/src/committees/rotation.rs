@@ -8,6 +8,9 @@
 //! one more is needed there is a second draw, once in a term. If the second draw runs out too, the
 //! committee stays as it is until the next scheduled draw. Only for a member that is leaving is the
 //! second draw repeated. A repeat has the same seed, so it gives an attacker no new chance.
+//!
+//! Nor does a *redraw*, by which the members nominate either of the term's two lists afresh, with all its
+//! substitutes. A fleet has those if its roster says so, or once operators have allowed them.
 
 use std::sync::Arc;
 
@@ -44,6 +47,18 @@ pub(crate) struct Rotation {
     pub redrawn: bool,
     /// How often the last draw has been repeated.
     pub repeats: u32,
+    /// It is `None` until the fleet allows redraws. A snapshot has it at its end.
+    #[serde(skip)]
+    pub redraws: Option<Redraws>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Redraws {
+    /// The seed of the term's first list, once the term has had a further draw.
+    first_seed: Option<Digest>,
+    pub in_term: u32,
+    /// How many of all the draws have left their term's age as it was.
+    pub within_terms: u64,
 }
 
 impl Rotation {
@@ -66,6 +81,7 @@ impl Rotation {
             drawn_substitutes: None,
             redrawn: false,
             repeats: 0,
+            redraws: fleet.genesis().allows_redraws.then(Redraws::default),
         }
     }
 
@@ -79,6 +95,7 @@ impl Rotation {
     /// Nominates a whole new committee.
     pub fn draw(&mut self, fleet: &Fleet) {
         (self.redrawn, self.repeats) = (false, 0);
+        self.redraws.iter_mut().for_each(|it| (it.first_seed, it.in_term) = (None, 0));
         self.seed = self.next_seed();
         self.nominate(fleet);
     }
@@ -89,6 +106,40 @@ impl Rotation {
 
     pub fn next_draw(&self, fleet: &Fleet) -> Vec<HostId> {
         drawn_hosts(fleet, self.next_seed())
+    }
+
+    /// The seed of the last draw's list if `same`, and otherwise that of the term's other list. The first list is
+    /// forgotten if the second was drawn before the fleet allowed redraws.
+    pub fn seed_of_list(&self, same: bool) -> Option<Digest> {
+        match (same, self.redrawn) {
+            (true, _) => Some(self.seed),
+            (false, false) => Some(self.next_seed()),
+            (false, true) => self.redraws?.first_seed,
+        }
+    }
+
+    pub fn can_redraw(&self, same: bool) -> bool {
+        self.redraws.is_some() && self.seed_of_list(same).is_some()
+    }
+
+    pub fn redraw(&mut self, fleet: &Fleet, same: bool) {
+        self.redraws.iter_mut().for_each(|it| it.in_term = it.in_term.saturating_add(1));
+        self.draw_within_term(fleet, same);
+        self.redrawn ^= !same;
+    }
+
+    /// From a term's first redraw on, its age is not counted afresh. Otherwise the next scheduled draw could be put
+    /// off for ever.
+    fn draw_within_term(&mut self, fleet: &Fleet, same: bool) {
+        let seed = self.seed_of_list(same).expect("the entry was admitted");
+        if let Some(redraws) = &mut self.redraws {
+            redraws.within_terms += u64::from(redraws.in_term > 0);
+            if !self.redrawn {
+                redraws.first_seed = Some(self.seed);
+            }
+        }
+        self.seed = seed;
+        self.nominate(fleet);
     }
 
     /// Counts as a draw even if the seed is the same, which voids the votes against earlier nominees.
@@ -139,7 +190,7 @@ impl Rotation {
             return;
         }
         if !self.redrawn {
-            self.draw(fleet);
+            self.draw_within_term(fleet, false);
             self.redrawn = true;
         } else if self.drawn_substitutes.is_some() {
             self.give_up_draw();

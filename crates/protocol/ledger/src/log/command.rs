@@ -65,6 +65,8 @@ pub enum Command {
     ObserveBug { signature: Signature, observers: Observers },
     /// Adds a service that was retired, with what its operators had lifted.
     Reenrol { module: Module, lifted: Lifted },
+    /// Lets the log have [`crate::Entry::Redraw`], in a fleet that was founded without.
+    AllowRedraws,
 }
 
 /// Says that the signature at `entry` was carried over from the one at `from`, of an earlier build.

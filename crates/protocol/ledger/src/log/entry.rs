@@ -34,10 +34,11 @@ pub struct Accept {
     pub seal: Seal,
 }
 
-/// One item of the log. The order of the variants is the order within a batch, and is part of the
-/// wire format.
+/// One item of the log. A variant's position is its number on the wire, and its discriminant gives the
+/// order within a batch.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
+#[repr(u8)]
 pub enum Entry {
     Signature(Signature),
     Accept(Box<Accept>),
@@ -66,7 +67,13 @@ pub enum Entry {
         epoch: Epoch,
         height: Height,
     },
-    Command(Box<SignedCommand>),
+    Command(Box<SignedCommand>) = 9,
+    /// Nominates one of the term's two lists afresh: that of the last draw if `same`, or else the other.
+    Redraw {
+        epoch: Epoch,
+        draw: u64,
+        same: bool,
+    } = 8,
 }
 
 impl Entry {
@@ -90,6 +97,7 @@ impl Entry {
         match *self {
             Self::Replace { epoch, .. }
             | Self::Draw { epoch, .. }
+            | Self::Redraw { epoch, .. }
             | Self::Expire { epoch, .. }
             | Self::Lapse { epoch, .. } => Some(epoch),
             _ => None,

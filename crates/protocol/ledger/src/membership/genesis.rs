@@ -26,6 +26,9 @@ pub struct Genesis {
     pub datacenters: Vec<String>,
     pub services: Vec<Module>,
     pub names: Names,
+    /// Whether the log may have [`crate::Entry::Redraw`] from its start. The roster's heading says so.
+    #[serde(skip)]
+    pub allows_redraws: bool,
 }
 
 /// The names of the founding operators, in the order of their numbers. If the list is empty, the

@@ -58,7 +58,9 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub const FORMAT: Format = Format("roster", 1);
+    pub const FORMAT: Format = Format("roster", 2);
+    /// It has the same layout. Its fleet has no redraws until operators allow them.
+    const FIRST_FORMAT: Format = Format("roster", 1);
 
     /// A roster that nobody has sealed yet. `hosts` must be grouped by datacenter, in order.
     pub fn draft(genesis: Genesis, hosts: &[HostRecord]) -> Result<Self, RosterError> {
@@ -102,10 +104,15 @@ impl Roster {
 
     /// Reads a roster file, sealed or not. Use [`Roster::check_seals`] before trusting it.
     pub fn read(file: Bytes) -> Result<Self, RosterError> {
-        let rest = Self::FORMAT.body(&file)?.ok_or(RosterError::Malformed)?;
+        let allows_redraws = !file.starts_with(&Self::FIRST_FORMAT.heading());
+        let rest = Self::format(allows_redraws).body(&file)?.ok_or(RosterError::Malformed)?;
         let ((seals, genesis), founders) =
             postcard::take_from_bytes(rest).map_err(|_| RosterError::Malformed)?;
-        Self::assemble(genesis, file.slice_ref(founders), seals)
+        Self::assemble(Genesis { allows_redraws, ..genesis }, file.slice_ref(founders), seals)
+    }
+
+    fn format(allows_redraws: bool) -> Format {
+        if allows_redraws { Self::FORMAT } else { Self::FIRST_FORMAT }
     }
 
     /// `founders` holds their names, and then their records.
@@ -124,7 +131,8 @@ impl Roster {
         let start = |dc| hosts.partition_point(|host| usize::from(host.datacenter()) < dc) as u32;
         let ranges = (0..genesis.datacenters.len()).map(|dc| start(dc)..start(dc + 1)).collect();
         let eligible = hosts.iter().map(HostRecord::eligible_in).collect();
-        let (start, end) = (encode(&("cordon roster", &genesis)), Digest::of_bytes(&records));
+        let label = if genesis.allows_redraws { "cordon roster 2" } else { "cordon roster" };
+        let (start, end) = (encode(&(label, &genesis)), Digest::of_bytes(&records));
         let id = Digest::of_bytes(&[&start[..], &names.encoded.whole(), &end.0].concat());
         Ok(Self {
             id,
@@ -150,8 +158,8 @@ impl Roster {
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let start = encode(&(&self.seals, &self.genesis));
-        [&Self::FORMAT.heading()[..], &start, &self.names.encoded.whole(), &self.records.whole()]
-            .concat()
+        let heading = Self::format(self.genesis.allows_redraws).heading();
+        [&heading[..], &start, &self.names.encoded.whole(), &self.records.whole()].concat()
     }
 
     /// Adds an operator's seal over [`Statement::Roster`].

@@ -190,3 +190,46 @@ fn a_draw_is_repeated_only_for_a_member_that_is_leaving_and_names_the_same_hosts
     append(&mut chain, &[repeat]);
     assert_eq!(give_up(&mut chain), (draw + 1, hosts));
 }
+
+fn redraw(chain: &Chain, same: bool) -> Entry {
+    Entry::Redraw { epoch: chain.committee().epoch(), draw: chain.draws(), same }
+}
+
+#[test]
+fn redraws_need_a_command_and_reach_only_the_terms_two_lists() {
+    let mut chain = chain(7, 3, 200, 4);
+    let first = Vec::from_iter(chain.committee().hosts().chain(chain.substitutes()));
+    let second = chain.next_draw();
+    assert!(chain.admits(&redraw(&chain, true)).is_err());
+    let allow = command(&chain, OPERATOR, Command::AllowRedraws);
+    assert!(redraw(&chain, true) < allow, "a command ends its batch");
+    assert_eq!([encode(&allow)[0], encode(&redraw(&chain, true))[0]], [8, 9]);
+    append(&mut chain, &[allow]);
+    for (same, list) in
+        [(true, &first), (false, &second), (true, &second), (false, &first)].repeat(2)
+    {
+        let entry = redraw(&chain, same);
+        append(&mut chain, &[entry]);
+        assert_eq!(&[nominees(&chain), chain.substitutes().collect()].concat(), list);
+        assert!(chain.admits(&redraw(&chain, true)).is_err(), "there are nominees");
+        hand_over(&mut chain);
+    }
+    while chain.draws() == 8 {
+        let host = nominees(&chain).first().copied().unwrap_or(first[0]);
+        pass_over(&mut chain, host);
+    }
+    assert_eq!((&nominees(&chain)[..], chain.terms()), (&second[..7], 0));
+    draw(&mut chain);
+    assert_eq!((chain.terms(), chain.redraws_in_term()), (1, 0));
+}
+
+#[test]
+fn a_rosters_heading_says_whether_it_allows_redraws_and_is_part_of_its_fleets_identity() {
+    let chain = chain(4, 1, 40, 2);
+    let mut bytes = chain.fleet().roster().to_bytes();
+    assert!(bytes.starts_with(b"cordon roster 1\n"));
+    bytes[14] = b'2';
+    let relabelled = Roster::read(bytes.clone().into()).unwrap();
+    assert!(relabelled.genesis().allows_redraws && relabelled.id() != chain.fleet().id());
+    assert_eq!(relabelled.to_bytes(), bytes);
+}

@@ -30,6 +30,7 @@ fn chain(seats: u8, datacenters: u32, hosts: u32, seed: u64) -> Chain {
         operators: vec![Operator { key: Some(key(OPERATOR).public()), link: [0; 32] }],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee: seats,
         seed: Digest::of("test seed", &seed),
         round_trip: Duration::from_millis(80),

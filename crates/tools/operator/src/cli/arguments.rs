@@ -212,7 +212,13 @@ pub enum WriteSubcommand {
         options: FleetOptions,
     },
     /// Draw a new committee now
-    Rotate(WithFleetOptions<Approvers>),
+    Rotate {
+        /// Instead, let the members mend their seats after each outage, in a fleet that was founded before 0.3.0
+        #[arg(long)]
+        allow_redraws: bool,
+        #[command(flatten)]
+        given: WithFleetOptions<Approvers>,
+    },
     /// Make, list and withdraw the tokens with which hosts join
     #[command(subcommand)]
     Token(Token),

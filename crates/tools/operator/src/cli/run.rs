@@ -182,8 +182,11 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
             );
             Ok(())
         }
-        WriteSubcommand::Rotate(WithFleetOptions { args, options }) => {
-            options.saved(|session| rotate_with(session, &args))
+        WriteSubcommand::Rotate { allow_redraws, given: WithFleetOptions { args, options } } => {
+            options.saved(|session| match allow_redraws {
+                true => submit_with_approvers(session, Command::AllowRedraws, &args),
+                false => rotate_with(session, &args),
+            })
         }
         WriteSubcommand::Host(command) => host(command),
         WriteSubcommand::Token(command) => token(command),

@@ -8,7 +8,7 @@ use crate::client::session::Session;
 use crate::limits::THOROUGH_PASSES;
 
 fn needs_new_hosts(command: &Command) -> bool {
-    matches!(command, Command::ObserveBug { .. } | Command::Reenrol { .. })
+    matches!(command, Command::ObserveBug { .. } | Command::Reenrol { .. } | Command::AllowRedraws)
 }
 
 /// Fails if a host that answers runs 0.2.0, and that cannot read `command`.

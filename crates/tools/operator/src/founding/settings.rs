@@ -59,6 +59,7 @@ impl Settings {
             datacenters,
             services: Vec::new(),
             names: Names { operators: names },
+            allows_redraws: true,
         }
     }
 }

@@ -15,10 +15,11 @@ pub struct Crowded {
 /// A fleet in which no draw can do better, as with three datacenters, has none.
 pub(crate) fn find_crowded(chain: &Chain, is_fit: impl Fn(HostId) -> bool) -> Option<Crowded> {
     let number = chain.crowded_datacenter(chain.committee().hosts())?;
-    let drawn = chain.next_draw().into_iter();
-    chain.would_be_even(drawn.clone()).then_some(Crowded {
+    let helps =
+        |hosts: Vec<HostId>| chain.would_be_even(hosts.into_iter().filter(|&it| is_fit(it)));
+    chain.would_be_even(chain.next_draw().into_iter()).then_some(Crowded {
         datacenter: chain.fleet().datacenter_names().nth(number.into())?.to_owned(),
-        mends_itself: chain.may_draw_again() && chain.would_be_even(drawn.filter(|&it| is_fit(it))),
+        mends_itself: chain.lists_in_reach().any(|it| helps(it.1)),
     })
 }
 

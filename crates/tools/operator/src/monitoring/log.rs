@@ -75,6 +75,7 @@ pub(crate) fn entry_row(session: &Session, index: LogIndex) -> Option<EntryRow> 
             format!("{name} {verb} {address}, with token {token}")
         }
         Entry::Lapse { .. } => "a command expired in the middle of the vote".to_owned(),
+        Entry::Redraw { .. } => "the term's seats are filled afresh".to_owned(),
         Entry::Draw { .. } => "the term is over".to_owned(),
         Entry::Checkpoint(checkpoint) => format!("the state after block {}", checkpoint.height),
         Entry::Command(signed) => describe_command(session, &signed.command),
@@ -148,6 +149,7 @@ pub(crate) fn describe_command(session: &Session, command: &Command) -> String {
             format!("{service}, bug {bug}, {}", describe(session, observers))
         }
         Command::Revoke(index) | Command::Allow(index) => format!("entry {index}"),
+        Command::AllowRedraws => "the members may fill a term's seats afresh".to_owned(),
         Command::Rotate { .. } => "a new committee".to_owned(),
         Command::Join { first, hosts } => {
             let hosts = (first.0..=u32::MAX).zip(hosts);

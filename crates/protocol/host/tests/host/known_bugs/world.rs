@@ -51,6 +51,7 @@ pub fn genesis(hosts: u32, rotate_every: Time) -> Chain {
         operators: vec![Operator { key: Some(key("", HostId(0), 0).public()), link: [0; 32] }],
         operators_needed: 1,
         names: Default::default(),
+        allows_redraws: false,
         committee: 31,
         seed: Digest::default(),
         round_trip: ms(80),
