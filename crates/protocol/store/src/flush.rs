@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use cordon_host::{KeptCheckpoint, LastVote};
-use cordon_ledger::{Anchor, Height, encode};
+use cordon_ledger::{Anchor, Height};
 
 use crate::disk::{Disk, SideFile};
 use crate::frame::FrameKey;
+use crate::notes::encode_last_vote;
 use crate::prune::{PrunePlan, Pruned};
 use crate::snapshot::{self, SavedSnapshot};
 use crate::unordered::{CopiesWrite, CopiesWritten};
@@ -59,7 +60,7 @@ impl<D: Disk> Flush<D> {
         }
         let noted_vote = self.last_vote.filter(|_| is_synced);
         if let Some(vote) = noted_vote {
-            self.disk.replace(SideFile::LastVote, &[&encode(&vote)], true)?;
+            self.disk.replace(SideFile::LastVote, &[&encode_last_vote(vote)], true)?;
         }
         let copies = self.copies.filter(|_| is_synced);
         let copied = copies.map(|copies| copies.run(&*self.disk, &self.key)).transpose()?;

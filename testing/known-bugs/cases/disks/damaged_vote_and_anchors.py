@@ -2,7 +2,7 @@
 
 Trigger: the height in a member's note of its vote becomes the next one. That in a wiped host's anchor grows by 64.
 Control: both are ready before, and the wiped host is afterwards.
-Expected failure: the member does not vote.
+Before the fix: the member does not vote.
 """
 
 import shutil
@@ -10,7 +10,7 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 ANCHOR_BYTES = 35
 
@@ -21,7 +21,7 @@ def flip(file, at, bits):
     file.write_bytes(contents)
 
 
-@open_bug("core-111")
+@fixed_bug("core-111")
 def case():
     fleet = FoundedFleet(flags=["--checkpoint-every", 2])
     members, (host, *_) = fleet.split()

@@ -31,6 +31,11 @@ impl LastVote {
         Some(Self { height, step: before.step.max(Some(step)), lock: before.lock.max(lock) })
     }
 
+    /// Every note that was written has one.
+    pub fn has_step(self) -> bool {
+        self.step.is_some()
+    }
+
     /// Whether a member that resumes this height from `records` is as far on, and as firmly locked,
     /// as the note says that it was.
     pub(crate) fn is_shown_by(self, records: &[WalRecord]) -> bool {
