@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::{Error, allocators, exports, parts, wraps};
+use crate::{Error, allocators, exports, namesakes, parts, wraps};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language {
@@ -171,7 +171,8 @@ pub fn command(
     }
     clang.arg("-isystem").arg(parts::headers()?).arg("--end-no-unused-arguments");
     let link = jobs.last().map_or(&[][..], Vec::as_slice);
-    let runtime = links_executable(link)?.then(parts::runtime).transpose()?;
+    let runtime = || namesakes::give_way(parts::runtime()?, link, folder);
+    let runtime = links_executable(link)?.then(runtime).transpose()?;
     let exports = match &runtime {
         Some(runtime) => exports::keep_visible(runtime, link, folder, &mut arguments)?,
         None => Vec::new(),

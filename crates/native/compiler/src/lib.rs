@@ -10,6 +10,7 @@ mod error;
 mod exports;
 mod harness;
 mod link;
+mod namesakes;
 mod parts;
 mod wraps;
 

@@ -87,8 +87,13 @@ pub(crate) fn functions(
     arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
 ) -> Result<BTreeSet<String>, Error> {
     let listed = run("nm", Command::new("nm").args(["-gP", "--defined-only"]).args(arguments))?;
+    Ok(names_in(&listed, &['T', 'W', 'i']))
+}
+
+/// The symbols of these kinds in the output of `nm -P`.
+pub(crate) fn names_in(listed: &str, kinds: &[char]) -> BTreeSet<String> {
     let symbols = listed.lines().filter_map(|line| line.split_once(' '));
-    Ok(symbols.filter(|it| it.1.starts_with(['T', 'W', 'i'])).map(|it| it.0.into()).collect())
+    symbols.filter(|it| it.1.starts_with(kinds)).map(|it| it.0.into()).collect()
 }
 
 pub(crate) fn run(program: &'static str, command: &mut Command) -> Result<String, Error> {

@@ -39,9 +39,12 @@ static struct confinement confinement(void) {
 
 void cordon_note_confinement(void) { at_start = confinement(); }
 
+/* A library may have given the name `clone` to something else. */
+__typeof__(clone) cordon_library_clone __asm__("__clone");
+
 /* Runs `work` in a child that shares this memory, and waits for its end. */
 static void run_child(int (*work)(void *), char *stack, int files[2]) {
-    int child = clone(work, stack + STACK_BYTES, CLONE_VM | CLONE_VFORK, files);
+    int child = cordon_library_clone(work, stack + STACK_BYTES, CLONE_VM | CLONE_VFORK, files);
     if (child > 0) kernel(SYS_wait4, child, 0, __WALL, 0);
 }
 

@@ -1,14 +1,14 @@
-"""A correct program crashes if one of its shared libraries has a global variable named `clone`.
+"""A correct program crashed if one of its shared libraries had a global variable named `clone`.
 
 Trigger: a plain library adds to its own `int clone`.
 Control: the program works if it is built plainly, or if the variable has another name.
-Expected failure: the build by `cordon cc` crashes, with no signature.
+Expected: the build by `cordon cc` works too.
 """
 
 import subprocess
 
 from rig.program import WORK, cordon
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
 def plain(*words):
@@ -27,7 +27,7 @@ def works(build, name):
     return subprocess.run([WORK / "main"]).returncode == 0
 
 
-@open_bug("cc-140")
+@fixed_bug("cc-140")
 def case():
     assert works(plain, "clone") and works(protected, "copy")
     expect(works(protected, "clone"), "the program works")

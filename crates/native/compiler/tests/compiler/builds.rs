@@ -310,3 +310,24 @@ fn collecting_sections_loses_no_fault_and_none_of_the_programs_tables() {
         assert_eq!(collected.name_of(&case), whole.name_of(&case), "{case}");
     }
 }
+
+#[test]
+fn a_librarys_variable_may_have_the_name_of_a_wrapper() {
+    let folder = Folder::new();
+    folder.write(
+        "counts.c",
+        "int clone, select = 1, prctl; int count(void) { return ++clone + ++select + ++prctl; }",
+    );
+    folder.write(
+        "main.c",
+        "extern int clone; int count(void); int main(void) { return count() != 4 || clone != 1; }",
+    );
+    folder.write("hidden.map", "{ local: *; };");
+    folder.run("clang-19 -shared -fPIC counts.c -o libcounts.so");
+    for line in
+        ["libcounts.so", "-L. -lcounts", "-Wl,-L,.,-l,:libcounts.so,--version-script=hidden.map"]
+    {
+        folder.compile(&format!("main.c {line} -Wl,-rpath,$ORIGIN -o main"));
+        assert!(Command::new(folder.path("main")).status().unwrap().success(), "{line}");
+    }
+}
