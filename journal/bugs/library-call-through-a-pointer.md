@@ -10,6 +10,8 @@ Ids: clients-140. Partly fixed.
 
 **Fix.** Checked code compares the target of a call through a pointer with `memcpy`, `memmove`, `memset`, `strcpy`, `strncpy`, `strcat` or `strncat`, if the types match. It then makes a direct call, which is checked under that place's own name. A wrapper would have changed the function's address, and given all its callers one name. Each such call costs up to four comparisons while armed.
 
-**What is left.** The library's other functions, such as `sprintf` and `read`, are still unchecked through a pointer.
+It now does the same for 25 more that fill a buffer or send one, such as `sprintf`, `read` and `send`, and for any checked function whose address the same source file takes. `pass/indirect.cpp` lists them. A call costs up to six comparisons, and one for each such address.
 
-**Test.** [`library_call_through_a_pointer.py`](../../testing/known-bugs/cases/servers/library_call_through_a_pointer.py), and the cases `indirect_` in `crates/native/compiler/tests/programs/disguises.c`. The rest is `sprintf_is_checked_through_a_pointer` in `compiler/known_bugs.rs`, which is expected to fail.
+**What is left.** Any other function, such as `strlen` or `strcmp`, is unchecked through a pointer that another source file took. Those have the types of most callbacks and virtual functions, so each of a program's own calls would get a dozen comparisons, with their checks.
+
+**Test.** [`library_call_through_a_pointer.py`](../../testing/known-bugs/cases/servers/library_call_through_a_pointer.py), `the_library_is_checked_through_a_pointer_from_elsewhere` in `crates/native/compiler/tests/compiler/overruns.rs`, and the cases `indirect_` and `measuring_` in `programs/disguises.c`. The rest is `strlen_is_checked_through_a_pointer_from_elsewhere` in `compiler/known_bugs.rs`, which is expected to fail.

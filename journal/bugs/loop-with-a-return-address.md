@@ -8,6 +8,6 @@ Ids: clients-132. Fixed.
 
 **Cause.** `findResumePoints` gives up each point from which a call that `needsOwnFrame` can be reached. In a loop that is every point, even if the call never runs.
 
-**Fix.** The resumed copy asks for the return address one frame further up, and its original keeps a frame pointer. A function that calls `va_start` after it waits still cannot resume there.
+**Fix.** The resumed copy asks for the return address one frame further up, and its original keeps a frame pointer. [`va_start`](loop-with-variable-arguments.md) had the same effect.
 
 **Test.** [`loop_with_a_return_address.py`](../../testing/known-bugs/cases/arming/loop_with_a_return_address.py), and `a_running_function_is_armed_and_still_knows_its_caller` in `crates/native/compiler/tests/compiler/overruns.rs`.

@@ -1,10 +1,7 @@
 #include "library.h"
 
 #include "llvm/ADT/StringExtras.h"
-#include "llvm/IR/InstIterator.h"
 #include "llvm/IR/IntrinsicInst.h"
-#include "llvm/IR/MDBuilder.h"
-#include "llvm/Transforms/Utils/CallPromotionUtils.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
 #include <sys/socket.h>
@@ -150,17 +147,18 @@ constexpr StringRef OtherWaits =
 bool lists(StringRef list, StringRef name) { return is_contained(split(list, ' '), name); }
 
 // Most fortified functions only add an argument at the end. Those that do more have rules of their own.
-StringRef calleeOf(const CallBase &call) {
-    if (isa<MemIntrinsic>(call))
-        return isa<MemSetInst>(call) ? "memset" : isa<MemMoveInst>(call) ? "memmove" : "memcpy";
-    const Function *callee = call.getCalledFunction();
-    if (!callee || !callee->isDeclarationForLinker()) return "";
-    StringRef name = callee->getName();
-    if (isNamesake(call)) return "";
+StringRef plainName(StringRef name) {
     if (name.consume_front("__isoc99_") || name.consume_front("__isoc23_")) return name;
     bool differs = name.contains("printf") || name.contains("syslog") || name.starts_with("__f");
     if (!differs && name.consume_back("_chk")) name.consume_front("__");
     return name;
+}
+
+StringRef calleeOf(const CallBase &call) {
+    if (isa<MemIntrinsic>(call))
+        return isa<MemSetInst>(call) ? "memset" : isa<MemMoveInst>(call) ? "memmove" : "memcpy";
+    const Function *callee = call.getCalledFunction();
+    return callee && callee->isDeclarationForLinker() && !isNamesake(call) ? plainName(callee->getName()) : "";
 }
 
 Value *argumentOf(CallBase &call, unsigned position, bool isPointer) {
@@ -374,32 +372,16 @@ bool isChecked(const CallBase &call) {
     return any_of(Rules, applies) || any_of(FillRules, applies);
 }
 
+bool checksBuffersOf(const Function &function) {
+    auto applies = [callee = plainName(function.getName())](const auto &rule) {
+        return rule.check != "release" && rule.check != "landing" && lists(rule.callees, callee);
+    };
+    return function.isDeclarationForLinker() && (any_of(Rules, applies) || any_of(FillRules, applies));
+}
+
 bool takesInput(const CallBase &call) { return lists(Input, calleeOf(call)) || lists(StreamInput, calleeOf(call)); }
 
 bool waits(const CallBase &call) { return lists(Input, calleeOf(call)) || lists(OtherWaits, calleeOf(call)); }
-
-void exposeIndirectCopies(Function &copy) {
-    Module &module = *copy.getParent();
-    IRBuilder<> builder(module.getContext());
-    Type *pointer = builder.getPtrTy(), *size = builder.getInt64Ty();
-    auto *sized = FunctionType::get(pointer, {pointer, pointer, size}, false);
-    auto *unsized = FunctionType::get(pointer, {pointer, pointer}, false);
-    auto *filling = FunctionType::get(pointer, {pointer, builder.getInt32Ty(), size}, false);
-    // `memmove` must come first, because the C library may give `memcpy` the same address.
-    const std::pair<StringRef, FunctionType *> candidates[] = {
-        {"memmove", sized},  {"memcpy", sized},   {"strncpy", sized}, {"strncat", sized},
-        {"strcpy", unsized}, {"strcat", unsized}, {"memset", filling}};
-    for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
-        auto *call = dyn_cast<CallBase>(instruction);
-        if (!call || !call->isIndirectCall() || call->isMustTailCall() || call->getCallingConv() != CallingConv::C) continue;
-        for (auto [name, type] : candidates) {
-            if (call->getFunctionType() != type) continue;
-            auto *callee = dyn_cast<Function>(module.getOrInsertFunction(name, type).getCallee());
-            if (callee && callee->isDeclarationForLinker() && callee->getFunctionType() == type)
-                promoteCallWithIfThenElse(*call, callee, MDBuilder(module.getContext()).createUnlikelyBranchWeights());
-        }
-    }
-}
 
 void recogniseOldCall(CallBase &call) {
     auto *callee = dyn_cast<Function>(call.getCalledOperand());

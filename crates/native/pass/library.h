@@ -11,6 +11,8 @@ class Checker;
 void checkLibraryCall(llvm::CallBase &call, Checker &checker);
 
 bool isChecked(const llvm::CallBase &call);
+// Whether the function reads or writes memory that a direct call would have checked.
+bool checksBuffersOf(const llvm::Function &function);
 
 // Whether the call may wait for input, or return some.
 bool takesInput(const llvm::CallBase &call);
@@ -23,8 +25,5 @@ void recogniseOldCall(llvm::CallBase &call);
 // The runtime defines `SSL_read`, which would make a configure script believe that a program needs no `-lssl`. This
 // makes a unit that uses it refer to a function that only the real library has.
 void requireWrappedLibraries(llvm::Module &module);
-
-// Makes a call through a pointer a direct one, which gets checks, whenever it leads to `memcpy`, `strcpy` or their kin.
-void exposeIndirectCopies(llvm::Function &copy);
 
 } // namespace cordon

@@ -17,6 +17,7 @@
 #include "gaps.h"
 #include "harness.h"
 #include "imports.h"
+#include "indirect.h"
 #include "library.h"
 #include "origins.h"
 #include "resume.h"
@@ -73,7 +74,7 @@ struct BeforeOptimiser : PassInfoMixin<BeforeOptimiser> {
 
 class Instrumenter {
 public:
-    Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module) {}
+    Instrumenter(Module &module, Names &names) : module(module), names(names), unit(module), indirectCalls(module) {}
 
     void run() {
         const SmallVector<Function *> imports = findImports(module);
@@ -90,7 +91,7 @@ public:
         for (Function *function : functions) {
             markJumps(*(checked[function] = cloneForChecks(*function)), /*isChecked=*/true);
             // This would hide a jump from `markJumps`, which leaves an ordinary call for targets in the C library.
-            exposeIndirectCopies(*checked[function]);
+            indirectCalls.expose(*checked[function]);
             // Any other dormant function keeps its tail calls, since nothing is added to its end.
             if (waits.livesLong(*function)) markJumps(*function, /*isChecked=*/false);
         }
@@ -160,14 +161,14 @@ private:
         if (livesLong || !points.empty()) ownFrame = padFrame(original, names.sites, /*isResumable=*/true);
         if (Resumed resumed = points.empty() ? Resumed() : makeResumable(original, points, ownFrame);
             resumed.function) {
-            exposeIndirectCopies(*resumed.function);
+            indirectCalls.expose(*resumed.function);
             addChecks(*resumed.function, original, resumed.frame, resumed.start);
             joinFrame(*resumed.function, {});
             cloned.back() = {&original, {&copy, resumed.function}, resumed.points};
         }
         if (below) cloned.back().clones.push_back(below);
         if (follower) {
-            exposeIndirectCopies(*follower);
+            indirectCalls.expose(*follower);
             checkCopy(*follower, original, /*followsUnknowns=*/true);
             divertEntry(copy, *follower, Runtime(module).flag("cordon_follows"));
             cloned.back().clones.push_back(follower);
@@ -193,6 +194,7 @@ private:
     Module &module;
     Names &names;
     Unit unit;
+    IndirectCalls indirectCalls;
     Variables globals;
     Rooms rooms;
     Gaps gaps;

@@ -3,6 +3,8 @@
 // A function that needs more than that buffer has one in its own frame.
 #include "resume.h"
 
+#include <cstdarg>
+
 #include "llvm/Analysis/TargetLibraryInfo.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
@@ -114,9 +116,10 @@ void addPredecessors(Blocks &blocks, function_ref<bool(const BasicBlock *)> pass
 
 // These work only in the frame that was called.
 bool needsOwnFrame(const Instruction &instruction) {
+    // The copy has the usual convention, whose `va_list` is another than that of `ms_abi`.
+    if (isa<VAStartInst>(instruction)) return instruction.getFunction()->getCallingConv() == CallingConv::Win64;
     auto *intrinsic = dyn_cast<IntrinsicInst>(&instruction);
-    return intrinsic && is_contained({Intrinsic::vastart, Intrinsic::localescape,
-                                      Intrinsic::addressofreturnaddress, Intrinsic::eh_dwarf_cfa},
+    return intrinsic && is_contained({Intrinsic::localescape, Intrinsic::addressofreturnaddress, Intrinsic::eh_dwarf_cfa},
                                      intrinsic->getIntrinsicID());
 }
 
@@ -194,7 +197,9 @@ private:
     }
 
     Function *cloneBody() {
-        auto *type = FunctionType::get(original.getReturnType(), {builder.getInt32Ty()}, false);
+        SmallVector<Type *> types = {builder.getInt32Ty()};
+        if (startsList) types.push_back(builder.getPtrTy());
+        auto *type = FunctionType::get(original.getReturnType(), types, false);
         Function *function =
             Function::Create(type, GlobalValue::ExternalLinkage, original.getName() + ".resumed", original.getParent());
         SmallVector<Instruction *> parameters;
@@ -255,6 +260,11 @@ private:
                 instruction.eraseFromParent();
                 continue;
             }
+            if (auto *start = dyn_cast<VAStartInst>(&instruction)) {
+                IRBuilder<>(start).CreateIntrinsic(Intrinsic::vacopy, {builder.getPtrTy()}, {start->getArgList(), function.getArg(1)});
+                start->eraseFromParent();
+                continue;
+            }
             auto *call = dyn_cast<CallInst>(&instruction);
             if (call && call->isMustTailCall()) call->setTailCallKind(CallInst::TCK_Tail);
             // The original's caller is one frame further from here.
@@ -279,6 +289,13 @@ private:
         for (Use *use : to_vector(make_pointer_range(value.uses()))) updater.RewriteUseAfterInsertions(*use);
     }
 
+    Value *startList() {
+        IRBuilder<> entry(&original.front().front());
+        Value *list = bookkeeping(entry.CreateAlloca(ArrayType::get(builder.getPtrTy(), sizeof(va_list) / sizeof(void *))));
+        builder.CreateIntrinsic(Intrinsic::vastart, {builder.getPtrTy()}, {list});
+        return list;
+    }
+
     void divert(Function &resumed) {
         LLVMContext &context = original.getContext();
         builder.SetInsertPoint(BasicBlock::Create(context, "", &original));
@@ -291,7 +308,9 @@ private:
             bookkeeping(builder.CreateAlignedStore(ownBuffer, threadBuffer(), Align(1)));
         }
         for (auto [number, entry] : enumerate(frame)) store(entry.first, number * sizeof(void *));
-        Value *result = builder.CreateCall(&resumed, {chosen});
+        SmallVector<Value *> arguments = {chosen};
+        if (startsList) arguments.push_back(startList());
+        Value *result = builder.CreateCall(&resumed, arguments);
         builder.CreateRet(original.getReturnType()->isVoidTy() ? nullptr : result);
 
         for (auto [number, point] : enumerate(points)) {
@@ -315,6 +334,8 @@ private:
     const Variables &frame;
     Runtime runtime;
     IRBuilder<> builder;
+    // `va_start` works only in the original, so the copy is given a list that it copies instead.
+    const bool startsList = any_of(instructions(original), IsaPred<VAStartInst>);
     ValueToValueMapTy clones;
     SmallVector<Instruction *> fixedAddresses;
     uint64_t bufferBytes = 0;

@@ -187,6 +187,6 @@ fn a_child_of_vfork_installs_no_handler_in_its_parent() {
 
 #[test]
 #[should_panic(expected = "clients-140: the variant passes")]
-fn sprintf_is_checked_through_a_pointer() {
-    expect_to_be_stopped("printing_by_a_pointer", "clients-140: the variant passes");
+fn strlen_is_checked_through_a_pointer_from_elsewhere() {
+    expect_to_be_stopped("measuring_by_a_pointer", "clients-140: the variant passes");
 }

@@ -163,3 +163,92 @@ fn a_running_function_is_armed_and_still_knows_its_caller() {
         );
     }
 }
+
+#[test]
+fn a_running_function_is_armed_and_still_has_its_variable_arguments() {
+    for flag in ["-O0", "-O2"] {
+        let folder = Folder::new();
+        folder.write(
+            "variadic.c",
+            r#"#include <stdarg.h>
+            #include "probe.h"
+            APART static void serve(long at, ...) {
+                for (long turn = 0; turn < number(3); turn++) {
+                    if (turn == 1) probe_arm();
+                    va_list rest;
+                    va_start(rest, at);
+                    for (int each = 1; each <= 7; each++) EXPECT(va_arg(rest, int) == each);
+                    EXPECT(va_arg(rest, double) == 0.5);
+                    va_end(rest);
+                    ((volatile char *)opaque(malloc(8)))[turn == 2 ? at : 0] = 0;
+                }
+            }
+            LATE_CASE(fits) { serve(7, 1, 2, 3, 4, 5, 6, 7, 0.5); }
+            LATE_CASE(overruns) { serve(8, 1, 2, 3, 4, 5, 6, 7, 0.5); }"#,
+        );
+        let program = folder.build(&format!("{flag} variadic.c"));
+        assert_eq!(program.run("fits", Armed::Fully), None);
+        assert!(program.run("overruns", Armed::For(program.name_of("overruns"))).is_some());
+    }
+}
+
+#[test]
+fn the_library_is_checked_through_a_pointer_from_elsewhere() {
+    let calls = [
+        ("sprintf", r#"name, "%*d", (int)count - 1, 1"#),
+        ("snprintf", r#"name, count, "%20d", 1"#),
+        ("read", "fileno(zeros), name, count"),
+        ("pread", "fileno(zeros), name, count, 0"),
+        ("write", "fileno(zeros), name, count"),
+        ("writev", "fileno(zeros), &(struct iovec){name, count}, 1"),
+        ("fread", "name, count, 1, zeros"),
+        ("fwrite", "name, count, 1, zeros"),
+        ("explicit_bzero", "name, count"),
+    ];
+    let headers = ["dlfcn.h", "stdio.h", "string.h", "sys/uio.h", "unistd.h", "probe.h"];
+    let mut source = headers.map(|it| format!("#include \"{it}\"\n")).concat();
+    for (callee, arguments) in calls {
+        writeln!(
+            source,
+            r#"APART static void by_{callee}(long count) {{
+                char *name = opaque(calloc(8, 1));
+                FILE *zeros = fopen("/dev/zero", "r+");
+                ((__typeof__(&{callee}))dlsym(RTLD_DEFAULT, "{callee}"))({arguments});
+            }}
+            CASE({callee}_fits) {{ by_{callee}(number(8)); }}
+            CASE({callee}_overruns) {{ by_{callee}(number(9)); }}"#
+        )
+        .unwrap();
+    }
+    for flags in ["-O0", "-O2 -D_FORTIFY_SOURCE=2"] {
+        let folder = Folder::new();
+        folder.write("pointers.c", &source);
+        let program = folder.build(&format!("{flags} pointers.c"));
+        for (callee, _) in calls {
+            assert_eq!(program.run(&format!("{callee}_fits"), Armed::Fully), None);
+            let case = format!("{callee}_overruns");
+            assert!(
+                program.run(&case, Armed::For(program.name_of(&case))).is_some(),
+                "{case} {flags}"
+            );
+        }
+    }
+}
+
+#[test]
+fn sprintf_is_checked_through_a_pointer() {
+    let folder = Folder::new();
+    folder.write(
+        "printer.c",
+        r#"#include <stdio.h>
+        #include "probe.h"
+        APART static void print(bool by_pointer) {
+            char *name = opaque(malloc(8));
+            number(by_pointer ? ((__typeof__(&sprintf))opaque((void *)sprintf))(name, "%9d", 1) : sprintf(name, "%9d", 1));
+        }
+        CASE(directly) { print(number(false)); }
+        CASE(by_pointer) { print(number(true)); }"#,
+    );
+    let program = folder.build("-O2 printer.c");
+    assert!(program.run("by_pointer", Armed::For(program.name_of("directly"))).is_some());
+}

@@ -160,3 +160,10 @@ APART static void copy_by(void *(*copy)(void *, const void *, size_t), long byte
 CASE(indirect_plainly) { copy_by(memcpy, 9, false); }
 CASE(indirect_as_text) { copy_by((__typeof__(&memcpy))strncpy, 9, false); }
 CASE(indirect_rightly) { copy_by(memcpy, 8, false), copy_by(memmove, 7, true); }
+
+APART static void measure(long letters) {
+    number((long)((__typeof__(&strlen))opaque((void *)strlen))(memset(opaque(calloc(8, 1)), 'a', letters)));
+}
+
+CASE(measuring_plainly) { measure(number(8)); }
+CASE(measuring_rightly) { measure(number(7)); }

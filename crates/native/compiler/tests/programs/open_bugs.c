@@ -1,4 +1,5 @@
 /* The cases of known_bugs.rs. Each pair is a control, and the same with the trigger. */
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -128,7 +129,7 @@ PAIR(flushed_quarantine) {
     poke(victim, 0);
 }
 
-PAIR(printing_by_a_pointer) {
-    char *name = opaque(malloc(8));
-    number(is_triggered ? ((__typeof__(&sprintf))opaque((void *)sprintf))(name, "%9d", 1) : sprintf(name, "%9d", 1));
+PAIR(measuring_by_a_pointer) {
+    char *name = memset(opaque(calloc(8, 1)), 'a', 8);
+    number((long)(is_triggered ? ((__typeof__(&strlen))dlsym(RTLD_DEFAULT, "strlen"))(name) : strlen(name)));
 }
