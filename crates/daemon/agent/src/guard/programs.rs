@@ -244,16 +244,19 @@ impl Programs {
         Ok(())
     }
 
-    /// Unloads a program, without using the disk. The caller must [`delete_cached_files`].
+    /// Unloads a program, without using the disk. The caller must run the result, which deletes its cached files.
     ///
-    /// The program is returned so that the caller can drop it on a worker thread. A large server's
+    /// That returns the program, so that the caller can drop it on a worker thread. A large server's
     /// files are hundreds of megabytes, and the system takes a while to free them.
-    pub fn unload(&self, digest: Digest) -> Option<Arc<Program>> {
+    pub fn unload(&self, digest: Digest) -> Option<impl FnOnce() -> Arc<Program> + use<>> {
         lock_mutex(&self.unsaved).remove(&digest);
         let mut loaded = write_lock(&self.loaded);
         let (program, _) = loaded.remove(&digest)?;
         discard_unless_shared(&program, &loaded);
-        Some(program)
+        Some(move || {
+            delete_cached_files(&program);
+            program
+        })
     }
 
     /// Answers a peer's request for part of a module.
@@ -292,7 +295,7 @@ fn discard_unless_shared(program: &Program, loaded: &BTreeMap<Digest, (Arc<Progr
     }
 }
 
-pub fn delete_cached_files(program: &Program) {
+fn delete_cached_files(program: &Program) {
     program.cached_files().iter().for_each(|path| _ = fs::remove_file(path));
 }
 
@@ -426,7 +429,7 @@ mod tests {
             assert!(programs.load(module, None, false).unwrap());
             module.digest
         });
-        delete_cached_files(&programs.unload(retired).unwrap());
+        programs.unload(retired).unwrap()();
         let paths = fs::read_dir(&cache).unwrap().map(|entry| entry.unwrap().path());
         let (unpacked, mut left): (Vec<_>, Vec<_>) = paths.partition(|path| path.is_dir());
         left.retain(|path| path.metadata().unwrap().len() > 0);
