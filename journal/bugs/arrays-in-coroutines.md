@@ -10,8 +10,8 @@ An independent test of the compiler and the checks found it. A confirmed exploit
 
 For a call inside a library that `cordon cc` did not compile, the wrapper of `swapcontext` does both halves before the switch. It takes records back only if the context still has the stack pointer and the return address that it was saved with. That costs a lock and a copy at each switch of a stack that has records.
 
-**What is left.** A switch by hand-written code or by `longjmp` still drops the records of suspended coroutines. So does an unchecked library that resumes one by `setcontext`, by `uc_link` or from a copy of its context. Nothing says when such a stack is abandoned, and a record that outlived its frame would block legitimate requests.
+A yield by `setjmp` or `getcontext` and then a jump is followed too. The jump sets the records aside, if they are still those that the first call saw, and that call's later return takes them back. After a hand-written switch the thread's list also has other coroutines' records, which must not come back once their frames have ended. So only an unbroken run is kept, in which under 2 KB parts each record from the last. A `setjmp` on a coroutine's stack costs one pass over the list.
 
-Copying the records at each `setjmp` was considered, and not built. After a hand-written switch the thread's list also has other coroutines' records, and a later `longjmp` would bring those back after their frames had ended.
+**What is left.** A switch by hand-written code still drops the records of suspended coroutines. So does an unchecked library that yields by a jump, or resumes by `setcontext`, by `uc_link` or from a copy of its context. Nothing says when such a stack is abandoned, and a record that outlived its frame would block legitimate requests. A yield by a jump also loses the arrays on the thread's own stack, and those beyond 2 KB of frames that have none.
 
-**Test.** `array_after_a_yield`, `array_after_a_yield_in_a_library` and `array_on_a_stack_from_the_heap` in `crates/native/compiler/tests/programs/disguises.cpp`. The rest is `an_array_is_checked_after_a_yield_by_longjmp` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.
+**Test.** `array_after_a_yield`, `array_after_a_yield_in_a_library` and `array_on_a_stack_from_the_heap` in `crates/native/compiler/tests/programs/disguises.cpp`, and `yields.c` beside it. The rest is `an_array_is_checked_after_a_yield_by_a_librarys_longjmp` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.

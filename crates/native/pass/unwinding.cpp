@@ -53,6 +53,23 @@ bool returnsPastOthers(const CallBase &call) {
            is_contained({"vfork", "__vfork", "clone"}, call.getCalledOperand()->getName());
 }
 
+// A coroutine may yield after one of these, and be resumed at its return.
+bool savesContext(const CallBase &call) {
+    return is_contained({"setjmp", "_setjmp", "__sigsetjmp", "getcontext"}, call.getCalledOperand()->getName()) &&
+           call.arg_size() && call.getArgOperand(0)->getType()->isPointerTy();
+}
+
+// Returns what the runtime must be told at each return of such a call.
+Value *expectReturns(CallBase &call, const Runtime &runtime) {
+    IRBuilder<> builder(runtime.ifPresent(&call));
+    BasicBlock *asking = builder.GetInsertBlock();
+    Value *digest = runtime.call(builder, "cordon_stack_expect", {call.getArgOperand(0), builder.CreateStackSave()}, builder.getInt64Ty());
+    if (asking == call.getParent()) return digest;
+    PHINode *merged = IRBuilder<>(&call).CreatePHI(digest->getType(), 2);
+    for (BasicBlock *earlier : predecessors(call.getParent())) merged->addIncoming(earlier == asking ? digest : builder.getInt64(0), earlier);
+    return merged;
+}
+
 void followCall(CallBase &call) {
     const Runtime runtime(*call.getModule());
     auto tell = [&](Instruction *place, StringRef name, SmallVector<Value *> arguments) {
@@ -62,6 +79,10 @@ void followCall(CallBase &call) {
     };
     if (call.isMustTailCall()) return;
     if (returnsPastOthers(call)) tell(afterCall(call), "cordon_stack_arrive", {});
+    if (savesContext(call)) {
+        Value *digest = expectReturns(call, runtime);
+        tell(afterCall(call), "cordon_stack_land", {call.getArgOperand(0), digest});
+    }
     if (call.getCalledOperand()->getName() != "swapcontext" || call.arg_size() != 2) return;
     tell(&call, "cordon_stack_suspend", {call.getArgOperand(0)});
     tell(afterCall(call), "cordon_stack_resume", {call.getArgOperand(0)});

@@ -405,6 +405,8 @@ extern __thread bool cordon_switches_stacks;
 extern cordon_lock cordon_coroutines_lock;
 /* Comes before `swapcontext`. `frame` is the address of that call's return address. */
 void cordon_stack_switch(const ucontext_t *saved, const ucontext_t *next, const char *const *frame);
+/* Comes before any other jump, with the stack pointer that it leads to. */
+void cordon_stack_yield(const char *target);
 
 /* ---- gaps.c */
 

@@ -22,6 +22,7 @@ static bool outlasts_jump(const struct variable_frame *record, const char *targe
 static void jump_to(const char *target) {
     cordon_undo_leave_handler(target);
     cordon_check_recovery(NULL);
+    cordon_stack_yield(target);
     uint32_t kept = cordon_variables ? cordon_variables->count : 0;
     while (kept && !outlasts_jump(&cordon_variables->list[kept - 1], target)) kept--;
     cordon_stack_keep(kept);

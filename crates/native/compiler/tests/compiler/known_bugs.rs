@@ -95,8 +95,9 @@ fn a_harmless_overrun_is_no_fault() {
 
 #[test]
 #[should_panic(expected = "cc-5: the yield hides the overrun")]
-fn an_array_is_checked_after_a_yield_by_longjmp() {
-    expect_to_be_stopped("unseen_yield", "cc-5: the yield hides the overrun");
+fn an_array_is_checked_after_a_yield_by_a_librarys_longjmp() {
+    expect_to_be_stopped("unseen_yield", "the program's own yield hides the overrun");
+    expect_to_be_stopped("yield_in_a_library_by_a_jump", "cc-5: the yield hides the overrun");
 }
 
 #[test]

@@ -252,3 +252,17 @@ fn sprintf_is_checked_through_a_pointer() {
     let program = folder.build("-O2 printer.c");
     assert!(program.run("by_pointer", Armed::For(program.name_of("directly"))).is_some());
 }
+
+#[test]
+fn an_array_is_checked_after_a_yield_by_a_jump() {
+    for flags in ["-O0", "-O2", "-O2 -fPIC"] {
+        let program = Folder::new().build(&format!("{flags} yields.c"));
+        let bug = program.name_of("array_plainly");
+        for case in program.cases() {
+            for armed in [Armed::Fully, Armed::For(bug)] {
+                let wanted = (!case.ends_with("_rightly")).then_some(bug);
+                assert_eq!(program.run(&case, armed).map(|it| it.name), wanted, "{case}, {flags}");
+            }
+        }
+    }
+}

@@ -50,6 +50,26 @@ PAIR(unseen_yield) {
     swapcontext(&scheduler, &task);
 }
 
+/* The pass sees no more of a call through this than of one inside a library. */
+static int (*volatile save_in_a_library)(jmp_buf) = _setjmp;
+
+APART static void yield_in_a_library(void) {
+    if (!save_in_a_library(in_task)) longjmp(in_scheduler, 1);
+}
+
+static void overrun_after_library(void) {
+    char name[24];
+    if (switches_by_jumps) yield_in_a_library();
+    poke(name, number(24));
+    _exit(0);
+}
+
+PAIR(yield_in_a_library_by_a_jump) {
+    switches_by_jumps = is_triggered;
+    if (!setjmp(in_scheduler)) start_task(overrun_after_library, 1 << 20);
+    longjmp(in_task, 1);
+}
+
 static volatile long depth;
 
 APART static void descend(void) {
