@@ -6,7 +6,6 @@ use std::fs::File;
 use std::io;
 use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, fence};
@@ -15,10 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use cordon_native::link::{COUNTS_MAX, Count, Outcome};
 use cordon_native::{Fault, TRANSCRIPT_BYTES_MAX};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, memfd_create};
 use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
+use rustix::process::{Pid, test_kill_process};
 use rustix::thread::futex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -29,8 +27,8 @@ pub struct Mailbox {
     file: File,
     shared: Mapped<MailboxFile>,
     told: Mapped<ToldFile>,
-    /// It becomes readable when the process of `cordon run` ends.
-    starter_end: Option<OwnedFd>,
+    /// The process of `cordon run`, or the daemon that has left it behind.
+    daemon: AtomicU32,
 }
 
 impl Mailbox {
@@ -38,26 +36,38 @@ impl Mailbox {
         let shared = Mapped::<MailboxFile>::new(&file)?;
         fcntl_add_seals(&file, SealFlags::SEAL)?;
         let told = Mapped::new(&memfd_create("cordon-told", MemfdFlags::ALLOW_SEALING)?.into())?;
-        let starter = Pid::from_raw(shared.starter.load(SeqCst).try_into().unwrap_or(0));
-        let starter_end = starter.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
-        Ok(Self { file, shared, told, starter_end })
+        let daemon = shared.starter.load(SeqCst).into();
+        Ok(Self { file, shared, told, daemon })
     }
 
-    /// While that process has this table, it may be restarting through a shell, and must then find the lock free.
+    /// While the daemon has this table, it may be restarting through a shell, and must then find the lock free.
     fn may_be_restarting(&self) -> bool {
-        self.starter_end.is_some() && processes::has_this_table(self.starter())
+        processes::has_this_table(self.daemon.load(SeqCst))
+    }
+
+    /// Takes the main process for the daemon, unless it is only a job that has outlived its server.
+    pub fn follow_daemon(&self, main: u32) {
+        if main != self.daemon.load(SeqCst)
+            && processes::has_this_mailbox(main)
+            && !self.has_server_ended()
+        {
+            self.daemon.store(main, SeqCst);
+        }
     }
 
     /// Waits until no process of the server is left. `cordon run` locked the server's own opening
     /// of the file, and the kernel keeps that lock until the last descriptor and mapping are gone.
     pub fn wait_for_server_to_end(&self) {
-        while let Some(end) = self.starter_end.as_ref().filter(|_| self.may_be_restarting()) {
-            let second = Timespec { tv_sec: 1, tv_nsec: 0 };
-            if poll(&mut [PollFd::new(end, PollFlags::IN)], Some(&second)) == Ok(1) {
-                break;
+        loop {
+            while self.may_be_restarting() {
+                processes::await_end_briefly(self.daemon.load(SeqCst));
             }
+            while self.file.lock().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
+            if !self.may_be_restarting() {
+                return;
+            }
+            self.file.unlock().ok();
         }
-        while self.file.lock().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
     }
 
     pub fn has_server_ended(&self) -> bool {

@@ -3,6 +3,9 @@
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+
 use crate::layout::{MAILBOX_DESCRIPTOR, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR};
 
 /// The field of `/proc/PID/stat` that is `at` places after the process's name.
@@ -14,8 +17,7 @@ fn field(pid: u32, at: usize) -> Option<String> {
 /// Whether a signal or a debugger has stopped the process, or it has the runtime and no mailbox.
 fn cannot_report(pid: u32) -> bool {
     field(pid, 0).is_some_and(|state| state.eq_ignore_ascii_case("t"))
-        || (has_own_file(pid, TABLE_DESCRIPTOR, TABLE_DESCRIPTOR)
-            && !has_own_file(pid, MAILBOX_DESCRIPTOR, MAILBOX_DESCRIPTOR))
+        || (has_own_file(pid, TABLE_DESCRIPTOR, TABLE_DESCRIPTOR) && !has_this_mailbox(pid))
 }
 
 /// Whether the server's main process can report a fault. If it has workers, one of those must be able to as well.
@@ -38,6 +40,24 @@ pub fn program_inode(pid: u32) -> Option<u64> {
 /// Whether the process has the spare copy of this sidecar's table.
 pub fn has_this_table(pid: u32) -> bool {
     has_own_file(pid, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR)
+}
+
+pub fn has_this_mailbox(pid: u32) -> bool {
+    has_own_file(pid, MAILBOX_DESCRIPTOR, MAILBOX_DESCRIPTOR)
+}
+
+/// Waits until the process has ended, or for a second.
+pub fn await_end_briefly(pid: u32) {
+    let pid = Pid::from_raw(pid.try_into().unwrap_or(0));
+    let end = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+    let mut ends = Vec::from_iter(end.iter().map(|end| PollFd::new(end, PollFlags::IN)));
+    // A process that has just been reaped has no such descriptor, and an old kernel has none.
+    let longest = if end.is_some() {
+        Timespec { tv_sec: 1, tv_nsec: 0 }
+    } else {
+        Timespec { tv_sec: 0, tv_nsec: 50_000_000 }
+    };
+    poll(&mut ends, Some(&longest)).ok();
 }
 
 /// Whether the process's descriptor `its` is the file that this sidecar has at `own`.

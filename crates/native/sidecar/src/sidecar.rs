@@ -484,6 +484,7 @@ impl Shared {
         let mut messages = Vec::new();
         let mut state = self.state();
         state.armed.pid = self.mailbox.main_process(state.armed.pid);
+        self.mailbox.follow_daemon(state.armed.pid);
         let State { armed, connection, is_unprotected, .. } = &mut *state;
         let armed =
             if *is_unprotected { Armed { pid: armed.pid, ..Armed::default() } } else { *armed };

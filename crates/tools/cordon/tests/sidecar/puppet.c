@@ -125,6 +125,9 @@ int main(int count, char **arguments) {
         } else if (strcmp(line, "worker\n") == 0 || strcmp(line, "daemon\n") == 0) {
             become_worker(line[0] == 'w');
             printf("%d\n", getpid());
+        } else if (strcmp(line, "detach\n") == 0) {
+            if (fork() != 0) _exit(0);
+            printf("%d\n", getpid());
         } else if (strcmp(line, "exec\n") == 0) {
             execve("/proc/self/exe", arguments, (char *[]){NULL});
         } else if (strcmp(line, "shell\n") == 0) {

@@ -51,6 +51,26 @@ fn a_server_that_restarts_through_a_shell_keeps_its_sidecar() {
 }
 
 #[test]
+fn a_daemon_that_restarts_through_a_shell_and_confines_itself_keeps_its_sidecar() {
+    let host = Host::new();
+    let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
+    let (daemon, input) = (server.ask("detach"), server.child.stdin.take());
+    server.child.wait().unwrap();
+    server.child.stdin = input;
+    assert_eq!(agent.armed().pid.to_string(), daemon);
+    server.tell("shell");
+    assert_eq!(agent.armed().signatures, 0, "a shell enforces nothing");
+    assert_eq!(server.ask("go on"), daemon);
+    assert_eq!(server.ask("confine"), "done");
+    agent.publish(&certified([name(1, 2), name(3, 4)]), false);
+    while agent.armed().signatures < 2 {}
+    assert!(server.stops(write(3, 4)));
+    server.child.stdin = None;
+    while agent.receive().is_some() {}
+    host.wait_for_processes(BTreeMap::is_empty);
+}
+
+#[test]
 fn a_job_that_outlives_its_server_does_not_become_one() {
     let host = Host::new();
     let (mut server, mut agent) = host.linked("", &certified([name(1, 2)]));
