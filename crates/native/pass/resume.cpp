@@ -5,6 +5,7 @@
 
 #include <cstdarg>
 
+#include "llvm/ADT/SCCIterator.h"
 #include "llvm/Analysis/TargetLibraryInfo.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
@@ -24,6 +25,24 @@
 using namespace llvm;
 
 namespace cordon {
+
+// Such an array has no bounds unless it is padded and put on record as it is made. That would add up in a recursion, and
+// in a loop that calls `alloca`.
+static bool hasLastingSizedArray(const Function &function) {
+    bool hasLasting = false, hasRepeated = false, givesBack = false;
+    for (auto part = scc_begin(&function); !part.isAtEnd(); ++part) {
+        for (const BasicBlock *block : *part) {
+            for (const Instruction &instruction : *block) {
+                auto *variable = dyn_cast<AllocaInst>(&instruction);
+                auto *call = dyn_cast<CallBase>(&instruction);
+                if (variable && !variable->isStaticAlloca()) (part.hasCycle() ? hasRepeated : hasLasting) = true;
+                if (call && call->getCalledOperand() == &function) return false;
+                givesBack |= call && part.hasCycle() && call->getIntrinsicID() == Intrinsic::stackrestore;
+            }
+        }
+    }
+    return hasLasting && (!hasRepeated || givesBack);
+}
 
 Waits::Waits(Module &module) {
     findLongLived(module);
@@ -46,6 +65,7 @@ Waits::Waits(Module &module) {
         for (const User *user : function->users()) {
             if (auto *call = dyn_cast<CallBase>(user); call && mayWait(*call)) pending.push_back(call->getFunction());
         }
+        if (!function->isDeclaration() && hasLastingSizedArray(*function)) longLived.insert(function);
     }
 }
 
@@ -102,6 +122,15 @@ bool touchesMemory(const Instruction &instruction) {
         return value->getType()->isPointerTy() && isa<AllocaInst>(getUnderlyingObject(value));
     };
     return isa<MemIntrinsic>(call) || isChecked(*call) || any_of(call->args(), isVariable);
+}
+
+// Whether the function keeps the address of one of its arrays in memory, where any callee may find it.
+bool storesArray(const Function &function) {
+    return any_of(instructions(function), [](const Instruction &instruction) {
+        auto *store = dyn_cast<StoreInst>(&instruction);
+        auto *variable = store ? dyn_cast<AllocaInst>(getUnderlyingObject(store->getValueOperand())) : nullptr;
+        return variable && (variable->isArrayAllocation() || variable->getAllocatedType()->isArrayTy());
+    });
 }
 
 // Adds every block from which one of `blocks` can be reached through blocks that are `passable`.
@@ -352,10 +381,14 @@ SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits)
         auto *call = dyn_cast<CallBase>(&instruction);
         return call && !call->isMustTailCall() && waits.mayWait(*call);
     };
+    const bool lendsToAll = storesArray(function);
+    auto needsCheck = [&](const Instruction &instruction) {
+        return touchesMemory(instruction) || (lendsToAll && isa<CallBase>(instruction) && !isa<IntrinsicInst>(instruction));
+    };
     Blocks needChecks, needOwnFrame;
     for (BasicBlock &block : function) {
-        auto first = find_if(block, [&](Instruction &each) { return touchesMemory(each) || waitsAt(each); });
-        if (first != block.end() && touchesMemory(*first)) needChecks.insert(&block);
+        auto first = find_if(block, [&](Instruction &each) { return needsCheck(each) || waitsAt(each); });
+        if (first != block.end() && needsCheck(*first)) needChecks.insert(&block);
         if (any_of(block, needsOwnFrame)) needOwnFrame.insert(&block);
     }
     addPredecessors(needChecks, [&](const BasicBlock *block) { return none_of(*block, waitsAt); });
@@ -371,7 +404,7 @@ SmallVector<CallBase *> findResumePoints(Function &function, const Waits &waits)
             bool isCheckpoint = call && !call->isMustTailCall() && undo::readsInput(*call);
             bool isPoint = (waitsAt(instruction) && std::exchange(isNeeded, false)) || isCheckpoint;
             if (isPoint && isPossible) points.push_back(call);
-            isNeeded |= touchesMemory(instruction);
+            isNeeded |= needsCheck(instruction);
             isPossible &= !needsOwnFrame(instruction);
         }
     }

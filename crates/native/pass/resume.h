@@ -15,7 +15,8 @@ public:
     explicit Waits(llvm::Module &module);
     bool mayWait(const llvm::CallBase &call) const;
     // Whether the function is `main`, starts a thread, or is seen to wait for input. Its variables may then be in
-    // use long after arming, before it has a chance to resume.
+    // use long after arming, before it has a chance to resume. One that may wait with an array of variable length counts
+    // too, since resuming gives that no bounds.
     bool livesLong(const llvm::Function &function) const { return longLived.contains(&function); }
 
 private:

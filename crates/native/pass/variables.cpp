@@ -237,9 +237,13 @@ public:
             runtime.callSparingly(builder, "cordon_check_sized", {site, asked});
             builder.SetInsertPoint(&variable);
         }
-        uint64_t mostPadding = cordon_padded_bytes(1 << 20) - (1 << 20) + CORDON_GRANULE;
+        Value *padding = builder.getInt64(cordon_padded_bytes(1 << 20) - (1 << 20));
+        // A dormant program may have little stack to spare, so it gets only as much as `cordon_padded_bytes` needs.
+        if (!isChecked)
+            padding = builder.CreateBinaryIntrinsic(Intrinsic::umin, padding, builder.CreateAdd(builder.CreateLShr(bytes, 3), builder.getInt64(32)));
+        padding = builder.CreateAdd(padding, builder.getInt64(paddingBefore(variable) + CORDON_GRANULE));
         Instruction *next = variable.getNextNode();
-        pad(variable, paddingBefore(variable), builder.CreateAdd(bytes, builder.getInt64(paddingBefore(variable) + mostPadding)), next);
+        pad(variable, paddingBefore(variable), builder.CreateAdd(bytes, padding), next);
         builder.SetInsertPoint(next);
         add({describe(sites.ofVariable(variable), paddingBefore(variable), CORDON_VARIABLE_SIZE)}, &variable, bytes,
             loadMask());

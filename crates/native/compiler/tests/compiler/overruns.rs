@@ -266,3 +266,37 @@ fn an_array_is_checked_after_a_yield_by_a_jump() {
         }
     }
 }
+
+#[test]
+fn a_running_loop_gives_bounds_to_the_arrays_that_it_made_while_dormant() {
+    let mut source = r#"#include <alloca.h>
+        #include "probe.h"
+        static char *volatile buffer;
+        APART static void handle(long at) { buffer[at] = 0; }
+        APART static void handle_last(long turn, long at) { handle(turn == 2 ? at : 0); }"#
+        .to_owned();
+    let arrays = ["char own[24]", "char own[number(24)]", "char *own = alloca(number(24))"];
+    for (number, array) in arrays.iter().enumerate() {
+        writeln!(
+            source,
+            "APART static void serve_{number}(long at) {{
+                {array};
+                buffer = own;
+                for (long turn = 0; turn < number(3); turn++) probe_arm(), handle_last(turn, at);
+            }}
+            LATE_CASE(fits_{number}) {{ serve_{number}(number(23)); }}
+            LATE_CASE(overruns_{number}) {{ serve_{number}(number(24)); }}"
+        )
+        .unwrap();
+    }
+    for flag in ["-O0", "-O2"] {
+        let folder = Folder::new();
+        folder.write("loops.c", &source);
+        let program = folder.build(&format!("{flag} loops.c"));
+        for number in 0..arrays.len() {
+            assert_eq!(program.run(&format!("fits_{number}"), Armed::Fully), None);
+            let case = format!("overruns_{number}");
+            assert!(program.run(&case, Armed::For(program.name_of(&case))).is_some());
+        }
+    }
+}
