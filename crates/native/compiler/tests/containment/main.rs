@@ -3,6 +3,7 @@
 mod batching;
 mod differential;
 mod draining;
+mod effects;
 mod enlarging;
 mod leaking;
 mod recording;
