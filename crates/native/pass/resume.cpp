@@ -3,8 +3,6 @@
 // A function that needs more than that buffer has one in its own frame.
 #include "resume.h"
 
-#include <cstdarg>
-
 #include "llvm/ADT/SCCIterator.h"
 #include "llvm/Analysis/TargetLibraryInfo.h"
 #include "llvm/Analysis/ValueTracking.h"
@@ -319,8 +317,9 @@ private:
     }
 
     Value *startList() {
+        constexpr unsigned ListWords = 3;
         IRBuilder<> entry(&original.front().front());
-        Value *list = bookkeeping(entry.CreateAlloca(ArrayType::get(builder.getPtrTy(), sizeof(va_list) / sizeof(void *))));
+        Value *list = bookkeeping(entry.CreateAlloca(ArrayType::get(builder.getPtrTy(), ListWords)));
         builder.CreateIntrinsic(Intrinsic::vastart, {builder.getPtrTy()}, {list});
         return list;
     }
