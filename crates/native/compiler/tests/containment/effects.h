@@ -52,7 +52,7 @@ APART void read_reply(void) {
 #ifdef UNPROTECTED
 static void arm(void) {}
 static void report(void) { read_reply(); }
-static void configure(int count, char **words) {}
+static void configure(int count, char **words) { alarm(120); }
 #else
 extern struct cordon_fault rig_first_fault;
 extern void (*rig_at_end)(void);

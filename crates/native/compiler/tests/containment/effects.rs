@@ -222,7 +222,10 @@ fn no_overrun_takes_effect_once_it_is_signed() {
     let failures = String::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err().cloned()));
     assert!(failures.is_empty(), "{failures}");
 
-    let shown = outcomes.iter().flatten().filter(|(_, controls)| *controls == [true; 2]);
+    // AddressSanitizer has no rule for `memccpy`.
+    let shown = outcomes.iter().flatten().filter(|(bug, [is_reported, is_harmful])| {
+        *is_harmful && (*is_reported || bug.access.starts_with("memccpy"))
+    });
     let shown = BTreeSet::from_iter(shown.flat_map(|(bug, _)| [bug.object.0, bug.access]));
     for kind in OBJECTS.map(|it| it.0).into_iter().chain(WRITES).chain(READS) {
         assert!(shown.contains(kind), "no bug with `{kind}` was both reported and harmful");
