@@ -40,7 +40,9 @@ pub(crate) fn encode_last_vote(vote: LastVote) -> Vec<u8> {
 
 fn decode_last_vote(bytes: &[u8]) -> LastVote {
     let first = decode_start::<LastVote>(bytes);
-    let unpadded = first.filter(|it| it.has_step() && bytes.starts_with(&encode(it)));
+    let is_plausible =
+        |it: &LastVote| it.has_step() && encode(&it.height).len() < PADDED_HEIGHT_BYTES;
+    let unpadded = first.filter(|it| is_plausible(it) && bytes.starts_with(&encode(it)));
     let second = || {
         let (vote, check): (_, [u8; 8]) = decode_start(bytes.get(SECOND_COPY_AT..)?)?;
         (check == check_of_vote(&vote)).then_some(vote)
