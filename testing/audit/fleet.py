@@ -148,18 +148,12 @@ class Fleet:
         if not (forged := change(true := file.read_bytes(), secret)):
             return
         file.write_bytes(forged)
-        # A start reads no block that its snapshot covers.
-        snapshot, aside = file.with_name("snapshot"), self.work / "snapshot"
-        if is_covered := change is store.planted and store.heights(forged, secret)[0] <= store.snapshot_height(snapshot):
-            snapshot.rename(aside)
         process = subprocess.Popen(self.agent(host), stderr=subprocess.PIPE, text=True, preexec_fn=die_with_parent)
         while process.poll() is None and (await self.request(host, "/v1/status"))["code"] is None:
             await asyncio.sleep(0.1)
         process.kill()
         self.note(change.__name__, host=host, said=process.communicate()[1][-500:], code=process.returncode)
         file.write_bytes(true)
-        if is_covered:
-            aside.rename(snapshot)
 
     async def on_disks(self, work, hosts, *arguments):
         """Calls `work(host, *arguments)` for each host in a thread, so that a slow disk delays no call or poll."""

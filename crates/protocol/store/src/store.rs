@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use cordon_host::{KeptCheckpoint, LastVote, Prune, Record, Recovery};
-use cordon_ledger::{Anchor, CertificateKind, Chain, Height, encode};
+use cordon_ledger::{Anchor, CertificateKind, Chain, Excerpt, Height, encode};
 
 use crate::disk::Disk;
 use crate::flush::{Flush, Flushed};
@@ -76,6 +76,7 @@ impl<D: Disk> Store<D> {
         store.anchor.into_iter().for_each(|anchor| recovery.trust(anchor));
         if let Some((saved, snapshot)) = snapshot::read(&*store.disk)
             && let Some(anchor) = snapshot.manifest.anchor().filter(|it| anchors.contains(it))
+            && store.leads_to(&snapshot.manifest.excerpt)
             && recovery.resume(&snapshot, anchor, store.missing_through(anchor.height))
         {
             (store.saved, store.anchor) = (Some(saved), Some(anchor));
@@ -104,6 +105,17 @@ impl<D: Disk> Store<D> {
         copies.on_state(recovery.chain());
         store.copies = copies;
         Ok((store, recovery))
+    }
+
+    /// Whether the unbroken series of stored blocks that ends with `last` has the hashes that it demands.
+    fn leads_to(&self, last: &Excerpt) -> bool {
+        let batches = last.covered.iter().chain([&last.block.batch]);
+        let mut head = batches.fold(last.previous, |previous, batch| batch.after(previous));
+        let heights = (1..=last.height.0 + last.covered.len() as u64).rev();
+        heights.map_while(|height| self.reader().block(Height(height))).all(|logged| {
+            logged.block.batch.after(logged.previous)
+                == std::mem::replace(&mut head, logged.previous)
+        })
     }
 
     /// Nearly all of a member's store is proofs of signatures that its log has since ordered. The scan has checked
