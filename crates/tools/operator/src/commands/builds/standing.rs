@@ -1,13 +1,15 @@
 //! Revokes, allows or observes a bug under every name that it has.
 //!
 //! The log does that for the names that an upgrade has linked. But a bug that was detected while several builds were
-//! enrolled may have an entry of its own on each, and only its evidence shows that those are one bug.
+//! enrolled may have an entry of its own on each, and only its evidence shows that those are one bug. And variants that
+//! were detected at one moment may have an entry each on one build.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use cordon_ledger::{Build, Command, LogIndex, Moved, Observers, Services, Signature};
+use cordon_native::BugName;
 
 use super::findings::{Findings, Name};
 use super::heirs::latest_entries;
@@ -100,6 +102,7 @@ impl Standing {
         entries: &BTreeSet<LogIndex>,
         mut saved: impl FnMut(&Session, LogIndex) -> Result<()>,
     ) -> Result<()> {
+        let entries = &BTreeSet::from_iter(entries.iter().flat_map(|&it| with_twins(session, it)));
         for &entry in entries {
             self.give_one(session, entry)?.map_or(Ok(()), |it| saved(session, it))?;
         }
@@ -207,6 +210,24 @@ impl Standing {
         }
         found
     }
+}
+
+/// This entry, and those that its own would have made needless if it had been confirmed sooner. Two bugs that came to
+/// share a place only in a later build are not twins.
+fn with_twins(session: &Session, entry: LogIndex) -> Vec<LogIndex> {
+    let (services, mut entries) = (session.chain().services(), vec![entry]);
+    let Some(own) = session.history().signature_at(entry) else { return entries };
+    let is_twin = |other: Signature| {
+        let (first, its_first) = (services.first_name(own), services.first_name(other));
+        first != its_first
+            && BugName::id_covers(first, its_first)
+            && services.names_of(own).into_iter().any(|it| BugName::id_covers(it, other.bug))
+    };
+    for (build, state) in services.sharing(own.build) {
+        let all = state.ordered.iter().chain(state.revoked.iter());
+        entries.extend(all.filter(|it| is_twin(Signature { build, bug: *it.0 })).map(|it| *it.1));
+    }
+    entries
 }
 
 /// Has this name revoked, whatever the log says of it, and returns the entry that did so. `kin` is a name of the same
