@@ -1,5 +1,7 @@
 """Shows that the judge can fail: each of these plants one breach in a true record, and the judge must find it."""
 
+from math import inf
+
 from promises.clients import OBSERVED
 from promises.judge import answers, hosts, judge, log, servers, signatures
 from promises.judge.facts import Facts, verdict
@@ -26,6 +28,9 @@ def in_the_log(h):
     yield "B1 D20", log.certificates, [page], changed(signers_epoch=target["epoch"] - 2)
     yield "B2", log.certificates, [page], changed(bug=h.names["patched/7"])
     yield "B3", log.certificates, [page], changed(reporters=target["signers"])
+    later = (entry for entry in entries if entry["kind"] == "signature" and entry["epoch"] > min(h.seats))
+    for entry in [entry for entry in later if h.released(h.bug(entry)) > h.seated.get(entry["epoch"], inf)][:1]:
+        yield "B3", log.certificates, [page], {"reply": {"entries": [entry | {"reporters": h.seats[entry["epoch"]]}]}}
     yield "B5", log.one_log, [page], changed(hash="0")
     yield "B5", log.one_log, [page], changed(epoch=target["epoch"] + 1)
     yield "B5 D21", log.one_log, [page], {"reply": {"entries": entries[1:]}}

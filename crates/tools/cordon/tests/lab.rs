@@ -13,7 +13,7 @@ use std::path::Path;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
-use common::{LabFleet, PATIENT, cordon, hosts_in, play_on, safe_and_live, scenario_on, signal};
+use common::{LabFleet, cordon, hosts_in, play_on, safe_and_live, scenario_on, signal};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -141,8 +141,7 @@ fn hosts_that_turn_bad_later_still_count_in_an_earlier_outbreak() {
 
 #[test]
 fn three_machines_play_one_scenario_and_their_histories_merge() {
-    let dir = scenario_on(
-        &format!("{FLEET}{PATIENT}"),
+    let dir = scenario(
         2,
         r#"{ at = "0s", until = "1.5s", do = "crash", who = "datacenter", count = 1 },
            { at = "0.5s", do = "outbreak", reporters = 6 }"#,
@@ -229,11 +228,7 @@ fn down_ends_a_running_fleet_with_its_restarted_hosts() {
 
 #[test]
 fn with_no_compiler_the_lab_and_a_drill_run_on_built_services() {
-    let dir = scenario_on(
-        &format!("{FLEET}{PATIENT}"),
-        1,
-        r#"{ at = "0s", do = "outbreak", reporters = 1 }"#,
-    );
+    let dir = scenario(1, r#"{ at = "0s", do = "outbreak", reporters = 1 }"#);
     for name in ["fresh", "mailgate"] {
         let folder = cordon_fixtures::service(name).unwrap().unpack(dir.path()).unwrap();
         cordon_sandbox::build(&folder).unwrap();

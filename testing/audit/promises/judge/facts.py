@@ -41,6 +41,9 @@ class Facts:
         # The bugs that a guard or a server may have reported, even if its host then began to lie.
         self.held = {check["bug"] for check in self.of["check"] if check["report"]}
         self.held |= {call.get("fault") for call in self.of["asked"]}
+        carriers = self.of["detections"] + self.of["asked"] + [check for check in self.of["check"] if check["report"]]
+        carriers.sort(key=lambda call: -call["sent"])
+        self.first_sent = {call.get("fault") or call.get("bug"): call["sent"] for call in carriers}
         self.forget_liars()
         self.statuses = grouped((status for status in self.of["status"] if status["code"] == 200), "host")
         self.checks, self.detections = grouped(self.of["check"], "bug"), grouped(self.of["detections"], "bug")
@@ -98,6 +101,10 @@ class Facts:
     def bug(self, signature):
         """The true bug that an entry or a confirmation names, or None."""
         return self.bugs.get((signature.get("service"), signature.get("bug", "")[:12]))
+
+    def released(self, bug):
+        """When a host first had the bug's exploit. A liar has its own from the start."""
+        return self.first_sent.get(bug, -inf)
 
     def height(self, at):
         """The longest log that any host had shown by then."""

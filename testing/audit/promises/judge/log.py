@@ -1,14 +1,25 @@
 """The rows about the log: its certificates, its order, and that it loses nothing."""
 
 from collections import Counter, defaultdict
+from math import inf
 
 from promises.judge.facts import Seen, verdict
+
+
+def reports(h, entry, at):
+    """Reports stand across one handover, if the exploit was out before it. An unseen committee shows nothing."""
+    epoch = entry["epoch"]
+    may_be_inherited = epoch > min(h.seats) and h.released(h.bug(entry)) < h.seated.get(epoch, inf)
+    committees = [h.seats.get(it) for it in (epoch, epoch - may_be_inherited)]
+    is_backed = any(len(set(entry["reporters"]) - set(seats)) > h.f for seats in committees if seats)
+    if is_backed or all(committees) or len(set(entry["reporters"])) <= h.f:
+        yield Seen("B3", is_backed, at, entry)
 
 
 def certificates(h):
     for call in h.of["log"] + h.of["confirmed"]:
         for entry in call["reply"].get("entries", []) + call["reply"].get("signatures", []):
-            signers, seats = set(entry["signers"]), h.seats.get(entry.get("epoch"))
+            signers = set(entry["signers"])
             yield Seen("B1", len(signers) > 2 * h.f, call["at"], entry)
             if "signers_epoch" in entry:
                 is_inherited = entry["kind"] == "signature" and entry["signers_epoch"] == entry["epoch"] - 1
@@ -18,10 +29,7 @@ def certificates(h):
                 for row in "B1", "D20":
                     yield Seen(row, signers <= set(sat), call["at"], entry)
             if "reporters" in entry:
-                # Reports stand across one handover.
-                before = h.seats.get(entry["epoch"] - 1) if entry.get("epoch") else seats
-                outside = max(len(set(entry["reporters"]) - set(it or [])) for it in (seats, before))
-                yield Seen("B3", outside > h.f, call["at"], entry)
+                yield from reports(h, entry, call["at"])
             if entry.get("kind", "signature") == "signature":
                 # Only the bugs of `fresh` that a flood or a liar was given have their names in the record.
                 bug = h.bug(entry)

@@ -35,8 +35,8 @@ impl Checker {
                 format!("h{host} blocks bug {bug} again, at #{height}")
             })?;
             // A host that has caught up may yet lack the newest block, of which it has kept a note.
-            let next = self.log.get(height.0 as usize).map(|it| &it.installed.block.batch);
-            let awaits_lift = next.is_some_and(|it| it.command().is_some());
+            let awaits_lift =
+                self.decisions.revoked_in(signature, height.next()) == Some(height.next());
             Promise::CaughtUp
                 .holds(blocks || !is_enforced || !standing.has_log() || awaits_lift, || {
                     format!("h{host} has caught up, and does not block bug {bug}")

@@ -97,3 +97,26 @@ fn a_zero_that_a_freed_block_already_held_may_be_passed_on() {
 fn a_password_that_is_copied_with_its_freed_struct_is_not_empty() {
     assert_eq!(Server::start(&JOBS, &[]).attack("log in"), ENDED);
 }
+
+mod known_bugs {
+    use super::*;
+
+    /// Whether the client that waits behind this request is served.
+    fn outlives(request: &str) -> bool {
+        let server = Server::start(&NOTES, &[]);
+        let (mut attacker, mut next) = (server.connect(), server.connect());
+        next.send("hello");
+        attacker.send(request);
+        next.rest() == "ok\n"
+    }
+
+    #[test]
+    #[should_panic(expected = "contain-1: every refused read ends its worker")]
+    fn a_worker_outlives_a_read_that_is_refused() {
+        assert!(outlives("show logic") && outlives("cs 99"));
+        let freed =
+            ["text", "note", "number", "hex", "moved", "copy"].map(|it| format!("show {it}"));
+        let mut reads = freed.iter().map(String::as_str).chain(["ch 9", "ch 100000", "cs 100000"]);
+        assert!(reads.any(outlives), "contain-1: every refused read ends its worker");
+    }
+}

@@ -13,3 +13,4 @@ mod rig;
 mod scenes;
 mod sharing;
 mod spilling;
+mod straying;

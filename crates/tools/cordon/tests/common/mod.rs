@@ -26,19 +26,26 @@ pub fn json(path: &Path) -> Value {
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
-/// For a scenario that [`safe_and_live`] will check. On a crowded machine a fleet's first sandboxes can take many seconds.
-pub const PATIENT: &str = "patience = \"120s\"\n";
-
 /// Runs a scenario, and checks every promise except those about time.
 pub fn play_on(fleet: &str, seconds: u32, events: &str) -> Value {
-    let dir = scenario_on(&format!("{fleet}{PATIENT}"), seconds, events);
-    let output = cordon(dir.path(), "lab run s.toml --out out").output().unwrap();
+    let dir = scenario_on(fleet, seconds, events);
+    let output = cordon(dir.path(), "lab run s.toml --out out --keep").output().unwrap();
     assert_eq!(hosts_in(dir.path()), 0);
     safe_and_live(&dir.path().join("out"), &output)
 }
 
+/// What the agents of a run logged, if it kept their folders.
+fn agents_logs(out: &Path) -> String {
+    let homes = fs::read_dir(out.join("fleet/hosts")).into_iter().flatten().flatten();
+    let log = |home: PathBuf| {
+        Some(format!("{}:\n{}", home.display(), fs::read_to_string(home.join("agent.log")).ok()?))
+    };
+    homes.filter_map(|home| log(home.path())).collect()
+}
+
 pub fn safe_and_live(out: &Path, output: &Output) -> Value {
     let said = [&output.stderr, &output.stdout].map(|text| String::from_utf8_lossy(text)).concat();
+    let said = said + &agents_logs(out);
     assert!(matches!(output.status.code(), Some(0 | 1)), "{said}");
     let result = json(&out.join("result.json"));
     for (promise, held) in result["promises"].as_object().unwrap() {
