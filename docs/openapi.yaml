@@ -61,7 +61,7 @@ paths:
         It gives the service's policy without a replay, for a caller that cannot have its request checked.
       parameters: [{ $ref: "#/components/parameters/Name" }]
       responses:
-        "200": { description: "A verdict, as from `check`. It is a plain `allow` if the service has no signature or only observes. Otherwise it is `unchecked`, with the reason `not_replayed`" }
+        "200": { description: "A verdict. It is a plain `allow` if the service has no signature or only observes. Otherwise it is `unchecked`, with the reason `not_replayed`" }
         "404": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Later" }
   /v1/services/{name}/detections:

@@ -4,6 +4,7 @@ Ids: outside-27. Open.
 
 **How it shows.** Three runs of the full audit that overlapped, at 9fe8e970, [missed deadlines in 26 of their 33 fleets](../runs/promise-history.md#the-long-runs-at-9fe8e970).
 At c5de2795 it ran with seeds 7 and 1, one after the other, on twelve cores of its own, and [10 of 22 fleets missed some](../runs/promise-history.md#its-latest-long-runs). The worst outbreak took 15 s to confirm, and 27 s to reach every log.
+In three later runs on eight shared cores, every fleet that reached a verdict missed some.
 
 **Cause.** Agents that wait for a core or for the disk are late. The twelve fleets that kept every deadline all had time to spare on their cores.
 Eight that did not ran while `31-seats` did, and their own work filled all twelve cores, above all after floods. That looks like [outside-7](outbreak-behind-backlog.md) and [outside-23](overload-does-not-end.md).

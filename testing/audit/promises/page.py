@@ -15,6 +15,8 @@ SUMMARY = re.compile(r"^Of the \d+ rows, .*", re.MULTILINE)
 SEEN_BROKEN, OPEN_BUG = "**Seen to break**", "**Broken by an open bug**"
 # The first words of a row's latest check, for each result.
 WORDS = {"BROKEN": "Breached at {}", "doubtful": "Late at {}", "held": "Held at {}"}
+# The rows that promise more than any part checks.
+PARTLY_CHECKED = "S6 D12 D13 D19 D38 D51 D54 D56 D60 D62 D64 D66 D80 D81 D82 D83".split()
 
 
 def commit():
@@ -33,7 +35,8 @@ def renewed(row, before, run):
     result, not_repeated = run["rows"][row], set(re.findall("`(.*?)`", before)) - set(run["parts"])
     if result == "not checked" or not_repeated and not result.startswith("BROKEN"):
         return before
-    return latest_check(result, run["commit"])
+    check = latest_check(result, run["commit"])
+    return check.replace("Held", "Partly checked") if row in PARTLY_CHECKED else check
 
 
 def status(check, open_bugs):
