@@ -73,7 +73,8 @@ class Detector:
         return socket.create_connection(("127.0.0.1", self.server.port), PATIENCE)
 
     def signatures(self) -> int:
-        return int(self.host.status()["servers"][0]["signatures"])
+        """How many the server enforces. One that an attack has ended enforces none."""
+        return sum(int(server["signatures"]) for server in self.host.status()["servers"][:1])
 
     def signs_second_bug(self) -> bool:
         """Waits until the host has signed a second fault, or has given up on it."""
