@@ -1,6 +1,6 @@
 # Attacks that were stopped while the agent was down are lost if the server restarts
 
-Ids: clients-5. Partly fixed. Ids: K25. Open.
+Ids: clients-5. Partly fixed. Ids: K25. Partly fixed.
 
 **Found by** an independent test of the clients and connectors.
 
@@ -10,6 +10,6 @@ Ids: clients-5. Partly fixed. Ids: K25. Open.
 
 **Fix.** It now does so for both. Counts are still lost if the agent stays down for 30 s more, or 2 s after SIGTERM. The sidecar may write no folder that outlasts it, so what is left to try is handing them to the next server's sidecar.
 
-K25 is the rest of this kind. A killed agent loses its last 2 s of records and the counts that no operator has asked for, and a dead sidecar its reports. Attacks can also be [counted twice](attack-counted-again.md).
+K25 is the rest of this kind. A killed agent lost its last 2 s of records, and the counts that no operator had asked for. It now copies both at once to files that it overwrites in place, which reach only the page cache. It still loses what it had yet to write, or a copy that the kill cuts short, and a dead sidecar loses its reports. Attacks can also be [counted twice](attack-counted-again.md).
 
-**Test.** `what_a_server_stopped_reaches_an_agent_that_starts_after_its_end`, in `crates/tools/cordon/tests/sidecar`. The rest has an expected failure, [`attacks_end_with_their_sidecar.py`](../../testing/known-bugs/cases/arming/attacks_end_with_their_sidecar.py).
+**Test.** `what_a_server_stopped_reaches_an_agent_that_starts_after_its_end`, in `crates/tools/cordon/tests/sidecar`. `records_of_a_killed_agent.py` has the killed agent. The rest has an expected failure, [`attacks_end_with_their_sidecar.py`](../../testing/known-bugs/cases/arming/attacks_end_with_their_sidecar.py).

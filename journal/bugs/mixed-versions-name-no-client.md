@@ -10,4 +10,4 @@ Ids: clients-67. Open.
 
 **Why it stays.** A server of 0.2.0 has not kept the other clients, so nothing can name them. A new server could fill in the old place, but a sidecar of 0.2.0 would then blame that client for the whole batch, which is the worse bug. Compiling the server again, and restarting it, ends both.
 
-**Test.** It has none.
+**Test.** `known_bugs` in `crates/native/sidecar/src/mailbox.rs` is an expected failure, on a mailbox that is filled in as 0.2.0 does it. The older sidecar has none.

@@ -372,8 +372,21 @@ pub const DETECTION_TIMEOUT: Duration = Duration::from_secs(5);
 pub const DETECTION_CALL_MAX: Duration = Duration::from_secs(9);
 pub const BYTES_PER_DETECTION_CALL: usize = 512 << 10;
 
-/// This many sampled requests may be in memory to be tried as detections. Further ones are skipped.
+/// This many sampled requests may be in memory to be tried as detections in order.
 pub const SAMPLED_REQUESTS_MAX: usize = 256;
+
+/// The memory for the rest of a burst of samples. Further ones are skipped.
+pub const SAMPLE_BACKLOG_BYTES_MAX: usize = 16 << 20;
+
+/// What a waiting sample counts for, besides its request.
+pub const SAMPLE_OVERHEAD_BYTES: usize = 2048;
+
+/// A file that must survive a kill is rewritten no more often than this.
+pub const LATEST_PAUSE_MIN: Duration = Duration::from_millis(10);
+
+/// The pause is also this many times as long as the last write took, up to the longest.
+pub const LATEST_PAUSE_FACTOR: u32 = 20;
+pub const LATEST_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 // Monitoring.
 

@@ -38,7 +38,7 @@ use crate::guard::programs::Programs;
 use crate::hooks::Hooks;
 use crate::limits::{HELD_REQUESTS_MAX, LARGE_BODIES_MAX, STALLED_CLIENTS_MAX};
 use crate::locks::lock_mutex;
-use crate::monitoring::event_log::EventLog;
+use crate::monitoring::event_log::{self, EventLog};
 use crate::monitoring::log_writer::LogWriter;
 use crate::monitoring::metrics::Metrics;
 use crate::monitoring::stage_times::StageTimes;
@@ -94,6 +94,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
 fn start_serving(agent: &Arc<Agent>, listeners: Listeners) -> Result<Handle> {
     let workers = start_api(agent, listeners)?;
     workers.spawn(event_lines::keep_writing(agent.clone()));
+    workers.spawn(event_log::keep_latest(agent.clone()));
     workers.spawn(override_notes::keep_noting(agent.clone()));
     if let Some(address) = agent.config.metrics {
         scrape::start(agent.clone(), address)?;

@@ -271,3 +271,32 @@ fn client(bytes: &[u8]) -> Option<SocketAddr> {
     };
     Some((address, u16::from_be_bytes([bytes[2], bytes[3]])).into())
 }
+
+#[cfg(test)]
+mod known_bugs {
+    use cordon_native::{BugName, Class, Sides, SiteKey};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "clients-67: an attack has no client")]
+    fn each_attack_on_a_server_of_the_last_release_names_its_client() {
+        let mailbox =
+            Mailbox::new(memfd_create("mailbox", MemfdFlags::ALLOW_SEALING).unwrap().into())
+                .unwrap();
+        let name =
+            BugName { class: Class::Bounds, site: SiteKey::new(1).unwrap(), object: SiteKey::NONE };
+        let fault =
+            Fault { name, write: true, extent: 1, far: false, sides: Sides::from_repr(0).unwrap() };
+        let tally = &mailbox.shared.tallies[0];
+        tally.fault.set(&fault.encode());
+        tally.has_fault.store(1, SeqCst);
+        tally.client.0[0].store(libc::AF_INET as u8, SeqCst);
+        let named_of = |attacks| -> u32 {
+            tally.counts[Outcome::Blocked as usize].fetch_add(attacks, SeqCst);
+            mailbox.new_counts().iter().filter(|it| it.client.is_some()).map(|it| it.times).sum()
+        };
+        assert_eq!(named_of(1), 1, "the control");
+        assert_eq!(named_of(2), 2, "clients-67: an attack has no client");
+    }
+}

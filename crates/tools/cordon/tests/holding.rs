@@ -343,7 +343,7 @@ fn a_costly_sample_delays_neither_a_detection_nor_a_check() {
     // With no signature in force, the guard answers at once and leaves the replay to the sample.
     fleet.operate("revoke 1");
     eventually(|| fleet.status()["height"] == 2);
-    (0..300).for_each(|_| assert_eq!(fleet.check(ENDLESS), json!({"verdict": "allow"})));
+    (0..9000).for_each(|_| assert_eq!(fleet.check(ENDLESS), json!({"verdict": "allow"})));
     assert!(receive(fleet.send("GET /metrics", &[])).contains(r#"status="sample_skipped""#));
     eventually(|| fleet.post("detections", &overflow(1))["status"] == "covered");
     assert_eq!(fleet.check(&overflow(1))["verdict"], "block");
@@ -375,7 +375,7 @@ mod known_bugs {
             (0..count).for_each(|_| assert_eq!(fleet.check(ENDLESS), json!({"verdict": "allow"})));
             receive(fleet.send("GET /metrics", &[])).contains(r#"status="sample_skipped""#)
         };
-        let [few, burst] = [10, 300].map(skips_after);
+        let [few, burst] = [300, 9000].map(skips_after);
         again.kill().and_then(|()| again.wait()).unwrap();
         assert!(!few, "the control");
         assert!(!burst, "clients-41: a request was allowed, and its sample skipped");

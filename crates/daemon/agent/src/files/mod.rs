@@ -10,6 +10,7 @@ pub mod formats;
 pub(crate) mod hashed;
 pub mod key_folder;
 pub(crate) mod key_writes;
+pub(crate) mod latest;
 pub mod overrides;
 pub mod peers;
 pub mod previous_agent;

@@ -158,7 +158,10 @@ impl Overrides {
 
     /// Notes the bugs of entries that an older version saved, or that were forced or given while the agent was down.
     pub(crate) fn note_bugs(config: &Config, services: &Services) -> Result<()> {
-        if Self::load(config)?.bugs_to_note(services).is_empty() {
+        // To replace a link would cut the host off from later edits of its target.
+        if config.keys.join(FILE).is_symlink()
+            || Self::load(config)?.bugs_to_note(services).is_empty()
+        {
             return Ok(());
         }
         // A command that holds the lock may be waiting for this agent.

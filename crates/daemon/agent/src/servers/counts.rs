@@ -92,6 +92,7 @@ impl CountLog {
             if let Some(how) = containment(outcome) {
                 let mut stops = lock_mutex(&agent.servers.stops);
                 stops.contain(agent.started.elapsed(), (server.0, fault.name), how);
+                agent.servers.stops_changed.notify_one();
             }
         }
     }
@@ -164,6 +165,7 @@ fn keep_stop(
     let origin = server.map(|server| (server.0, count.fault.name));
     lock_mutex(&agent.servers.stops).add(agent.started.elapsed(), origin, stop);
     agent.servers.has_new_stop.notify_one();
+    agent.servers.stops_changed.notify_one();
 }
 
 pub(super) fn show_unreproduced(

@@ -101,6 +101,7 @@ pub(crate) struct Servers {
     /// The attacks that have no record yet, each with its server's number. Further ones are dropped when it is full.
     early_stops: Mutex<Vec<EarlyStop>>,
     has_new_stop: Notify,
+    stops_changed: Notify,
     /// Held while their file is replaced.
     saving_stops: Mutex<()>,
     /// Signalled when the tables may have changed for a reason that the guard does not know.
@@ -141,6 +142,7 @@ impl Servers {
             stops: Mutex::new(stops::Stops::load(config.data.join("stops"), started_us)),
             early_stops: Mutex::default(),
             has_new_stop: Notify::new(),
+            stops_changed: Notify::new(),
             saving_stops: Mutex::default(),
             saved: Mutex::new(tables::load(&tables_path(&config.api))),
             unsaved: Mutex::new(tables::load(&unsaved_path(&config.api))),
@@ -206,6 +208,7 @@ pub(crate) async fn serve(agent: Arc<Agent>, listener: UnixListener) {
         start_thread,
         unsaved::keep_noting(agent.clone()),
         tables::keep_saving(agent.clone()),
+        stops::keep_latest(agent.clone()),
         stops::keep_saving(agent.clone())
     );
 }

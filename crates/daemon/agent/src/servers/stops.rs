@@ -1,24 +1,25 @@
 //! The latest records of the attacks that this host's servers have stopped. Each start of the agent numbers
 //! its own from 0. They are copied to `data/stops`, with no sync, and do without that file if it is damaged.
+//! The newest go to its [`latest`] copy at once.
 //!
 //! A server counts a stopped fault first, and how it was contained afterwards. So a record stays open for
 //! a moment, and operators get it only once it is closed.
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cordon_host::{Containment, Stop};
 use cordon_ledger::Time;
 use cordon_native::BugName;
 
-use crate::files::hashed;
 use crate::files::replace::replace;
+use crate::files::{hashed, latest};
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
 use crate::servers::limits::{
-    STOP_OPEN_FOR, STOPS_FILE_BYTES_MAX, STOPS_KEPT_MAX, STOPS_SAVED_AFTER,
+    STOP_OPEN_FOR, STOPS_FILE_BYTES_MAX, STOPS_KEPT_MAX, STOPS_LATEST_MAX, STOPS_SAVED_AFTER,
 };
 use crate::shared::Agent;
 
@@ -54,6 +55,30 @@ pub(super) async fn keep_saving(agent: Arc<Agent>) {
     }
 }
 
+pub(super) async fn keep_latest(agent: Arc<Agent>) {
+    let shared = agent.clone();
+    let write = move || {
+        let newest = lock_mutex(&shared.servers.stops).newest(STOPS_LATEST_MAX);
+        newest.map_or(Ok(()), |(file, bytes)| latest::write(&file, &bytes))
+    };
+    latest::keep_writing(&agent.servers.stops_changed, write).await
+}
+
+/// Adds what `latest` has beyond the `saved` records. Either may be the newer.
+fn merge(mut saved: Vec<(Id, Stop)>, latest: Vec<(Id, Stop)>) -> Vec<(Id, Stop)> {
+    let progress = |it: &Stop| (it.count, it.detail.as_ref().map(|it| it.contained));
+    if saved.last().is_none_or(|last| latest.iter().any(|it| it.0 == last.0)) {
+        for (id, stop) in latest {
+            match saved.iter_mut().rfind(|it| it.0 == id) {
+                Some(old) if progress(&old.1) < progress(&stop) => old.1 = stop,
+                Some(_) => {}
+                None => saved.push((id, stop)),
+            }
+        }
+    }
+    saved
+}
+
 pub(crate) fn save(agent: &Agent) -> io::Result<()> {
     let _alone = lock_mutex(&agent.servers.saving_stops);
     let Some((file, bytes)) = lock_mutex(&agent.servers.stops).to_save() else { return Ok(()) };
@@ -63,15 +88,22 @@ pub(crate) fn save(agent: &Agent) -> io::Result<()> {
 impl Stops {
     /// Begins with the records that earlier agents left in `file`.
     pub(super) fn load(file: PathBuf, started_us: u64) -> Self {
-        let saved: Vec<(Id, Stop)> = hashed::read(&file, STOPS_FILE_BYTES_MAX).unwrap_or_default();
+        let read = |path: &Path| hashed::read(path, STOPS_FILE_BYTES_MAX).unwrap_or_default();
+        let saved = merge(read(&file), read(&latest::path(&file)));
+        let dropped = saved.len().saturating_sub(STOPS_KEPT_MAX);
         let closed = |(id, stop)| Kept { id, closes: Time::ZERO, origin: None, stop };
-        let kept = saved.into_iter().take(STOPS_KEPT_MAX).map(closed).collect();
+        let kept = saved.into_iter().skip(dropped).map(closed).collect();
         Self { file, next: (started_us, 0), kept }
     }
 
     fn to_save(&self) -> Option<(PathBuf, Vec<u8>)> {
+        self.newest(STOPS_KEPT_MAX)
+    }
+
+    fn newest(&self, count: usize) -> Option<(PathBuf, Vec<u8>)> {
         (self.next.1 > 0).then(|| {
-            let records = Vec::from_iter(self.kept.iter().map(|it| (it.id, &it.stop)));
+            let newest = self.kept.range(self.kept.len().saturating_sub(count)..);
+            let records = Vec::from_iter(newest.map(|it| (it.id, &it.stop)));
             (self.file.clone(), hashed::to_bytes(&records))
         })
     }
@@ -148,6 +180,16 @@ mod tests {
         assert_eq!([end - STOP_OPEN_FOR, end].map(|now| stops.closed(now)), [last, last + 1]);
         let counts = |first| Vec::from_iter(stops.page(end, (7, first)).iter().map(|it| it.count));
         assert_eq!([0, 1, last, u64::MAX].map(counts), [&[][..], &[6; Stop::PAGE_MAX], &[6], &[]]);
+    }
+
+    #[test]
+    fn a_killed_agent_s_newest_records_come_from_whichever_file_has_more() {
+        let records =
+            |counts: &[u32]| Vec::from_iter((0..).zip(counts).map(|(n, &it)| ((7, n), flood(it))));
+        for (old, new) in [(&[][..], &[1][..]), (&[1, 2], &[1, 3]), (&[1, 2], &[1, 3, 4])] {
+            assert_eq!(merge(records(old), records(new)), records(new));
+            assert_eq!(merge(records(new), records(old)), records(new));
+        }
     }
 
     #[test]
