@@ -1,6 +1,6 @@
 # An import carries nothing if the fleet lacks one of the export's services
 
-Ids: tools-220. Open.
+Ids: tools-220. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,6 @@ Ids: tools-220. Open.
 
 **Cause.** `import` in `commands/services.rs` fails on the missing services before it begins on the others.
 
-**Test.** [`import_needs_every_service.py`](../../testing/known-bugs/cases/upgrades/import_needs_every_service.py), an expected failure.
+**Fix.** That check is gone. The import carries the rest, and [names each service that it left out](retired-before-the-import.md).
+
+**Test.** [`import_needs_every_service.py`](../../testing/known-bugs/cases/upgrades/import_needs_every_service.py).

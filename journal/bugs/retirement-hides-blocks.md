@@ -1,6 +1,6 @@
 # Retiring a service hides its blocks, and the entries of its attacks
 
-Ids: tools-223. Open.
+Ids: tools-223. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,6 @@ Ids: tools-223. Open.
 
 **Cause.** The dashboard adds up only the rows of the enrolled services' present signatures. `Attack::new` takes the entry from the present ruling, which a retired service lacks.
 
-**Test.** [`retirement_hides_blocks.py`](../../testing/known-bugs/cases/operators/retirement_hides_blocks.py), an expected failure.
+**Fix.** The total has every signature's blocks, and a record goes by the last state before its service was retired.
+
+**Test.** [`retirement_hides_blocks.py`](../../testing/known-bugs/cases/operators/retirement_hides_blocks.py).

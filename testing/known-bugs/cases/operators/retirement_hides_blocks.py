@@ -2,7 +2,7 @@
 
 Trigger: a server stops an attack, and its service is then retired and enrolled again.
 Control: before that, the dashboard counts the blocks, and `cordon explain ID` names the entry.
-Expected failure: the dashboard counts no blocks, though no agent has restarted, and the record names no entry.
+Before the fix: the dashboard counts no blocks, though no agent has restarted, and the record names no entry.
 """
 
 import json
@@ -13,7 +13,7 @@ from urllib.request import urlopen
 from rig.fleet import FoundedFleet
 from rig.program import spawn, wait_for
 from rig.servers import armed_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import app, overrun, sign
 
 
@@ -23,7 +23,7 @@ def dashboard():
     return {}
 
 
-@open_bug("tools-223")
+@fixed_bug("tools-223")
 def case():
     fleet = FoundedFleet(service=app(1))
     spawn("dashboard", "--config", fleet.config)

@@ -2,16 +2,16 @@
 
 Trigger: the export has signatures for `toy` and `other`, and the new fleet runs only `toy`.
 Control: an export from before the signature of `other` is imported.
-Expected failure: the command says `first enrol the service other`, and the exploit for `toy` is allowed.
+Before the fix: the command says `first enrol the service other`, and the exploit for `toy` is allowed.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("tools-220")
+@fixed_bug("tools-220")
 def case():
     old = FoundedFleet()
     old.command("enrol", toy(name="other"))

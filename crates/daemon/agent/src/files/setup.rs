@@ -122,7 +122,12 @@ pub fn sign_roster(genesis: Genesis, hosts: &[HostRecord], operator: &Secret) ->
 /// Adds an operator's seal to a roster.
 pub fn add_seal(roster: &mut Roster, operator: &Secret) -> Result<()> {
     let seal = operator.signing().seal(roster.id(), &Statement::Roster);
-    roster.add_seal(operator_number(roster, operator)?, seal);
+    let number = operator_number(roster, operator)?;
+    ensure!(
+        Operators::of(roster.genesis()).get(number).is_some_and(|it| it.key.is_some()),
+        "this key is a viewer's, and cannot seal the roster; use an operator's"
+    );
+    roster.add_seal(number, seal);
     Ok(())
 }
 

@@ -91,14 +91,6 @@ pub(crate) struct Imported {
 pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> {
     let (export, here) = (export.open()?, session.chain().shared_services());
     let not_restored = lost_changes::restore(session, &export.history)?;
-    let theirs = export.history.chain.services();
-    // The signatures of drills protect nothing, so their service need not be enrolled.
-    let needed =
-        theirs.iter().filter(|it| it.0 != fresh::NAME && !theirs.rulings(it.1.active).is_empty());
-    let missing = Vec::from_iter(
-        needed.map(|it| it.0).filter(|it| session.history().last_state_of(it).is_none()),
-    );
-    ensure!(missing.is_empty(), "first enrol the service {}", missing.join(", and "));
     let mut services = Vec::new();
     for (name, _) in here.iter() {
         let Some(then) = export.history.last_state_of(name) else { continue };

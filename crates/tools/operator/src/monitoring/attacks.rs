@@ -70,7 +70,10 @@ impl Attack {
             client: detail.and_then(|it| it.client),
             stopped_by: detail.map(|it| if it.by_detector { "detector" } else { "signature" }),
             contained: detail.and_then(|it| it.contained),
-            entry: detail.and_then(|it| services.ruling(it.signature)).map(|it| it.entry),
+            entry: detail.and_then(|it| {
+                let then = session.history().before_retirement_of(it.signature.build);
+                Some(then.unwrap_or(services).ruling(it.signature)?.entry)
+            }),
             bug: detail.map(|it| it.signature.short_name()),
             fault: text(|it| &it.fault),
             function: text(|it| &it.function),

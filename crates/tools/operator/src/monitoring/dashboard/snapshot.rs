@@ -57,6 +57,8 @@ pub(super) struct Snapshot {
     hosts: Vec<HostRow>,
     /// Every signature but those of drills, sorted by most requests blocked and then by newest.
     signatures: Vec<SignatureRow>,
+    /// This includes the signatures that no longer have a row.
+    blocks: u64,
     outbreaks: Vec<(SignatureRow, Timings)>,
     drills: Vec<(SignatureRow, Timings)>,
     log: Vec<EntryRow>,
@@ -119,7 +121,11 @@ impl Collector {
         {
             (build.hosts, build.unarmed_hosts) = Default::default();
         }
-        Snapshot { taken, taken_us, status, hosts, signatures, outbreaks, drills, log }
+        let is_real =
+            |it: &Signature| self.session.history().service_name(it.build) != Some(fresh::NAME);
+        let totals = self.totals.iter().filter(|it| is_real(it.0));
+        let blocks = totals.fold(0, |sum, it| it.1.blocks.saturating_add(sum));
+        Snapshot { taken, taken_us, status, hosts, signatures, blocks, outbreaks, drills, log }
     }
 
     fn count_blocks(&mut self, up: &[HostId]) {
@@ -250,7 +256,7 @@ impl Snapshot {
             "paused": status.paused,
             "epoch": status.epoch,
             "in_force": BTreeSet::from_iter(in_force.map(|row| (&row.service, row.first_name))).len(),
-            "blocks": self.signatures.iter().fold(0, |sum, row| row.blocks.saturating_add(sum)),
+            "blocks": self.blocks,
             "hosts": first_rows(hosts),
             "signatures": first_rows(signatures),
             "datacenters": status.datacenters,
