@@ -104,5 +104,12 @@ A harness also blocks a sum of integers there that leads to memory of which it h
 No design can pass all of those and stop the variants. Take a server that gives clients `b - a` as a handle, and later stores to `a[handle]` unchecked. The client that was given the handle and an attacker
 who guessed it send the same bytes to the same state, so they get the same answer. Even with no handle, the distance may have been worked out while the server was dormant, which leaves no trace.
 
+We built each side once more, and took both out again:
+
+| Attempt | Gain | What it broke |
+|---|---|---|
+| A jump counts only if it starts in the signature's own object (checks-21) | The correct jump of its test was not blocked | `far_jump` passed, and with it a far index on any other object. A correct jump from the named object would still be blocked |
+| A jump into the signature's object counts too (sandbox-41) | `aimed_at_the_named_block` was stopped | The correct `jump_back_at_the_named_site` was blocked |
+
 So one of the two must give way. We kept the block, because passing turns every signed index into a write to any live object, and because such a request really makes the out-of-bounds access that the signature names.
 Like any other real fault, it is tolerated once `benign/` has an example, which the replay's `building.rs` tests. The cases named `far_jump` hold the other side of the bound.

@@ -8,6 +8,11 @@ A review of the journal and the manual found it. A variant passes if it has both
 
 **Failed attempt.** For K8, every dormant function kept records. Its variant was stopped, but dormant frames grew, and a correct recursion on a coroutine's stack of 128 KB crashed with no signature.
 
-**What to try.** None of the others was attempted. Each bound guards legitimate traffic, and a false block is worse than a missed variant.
+| Id | Other failed attempts | What went wrong |
+|---|---|---|
+| K5 | Any signature made a server watch every object, and the variant was a fault | A program with no name of its own no longer stayed dormant. Every server would be a detector, and the variant would still need its own signature |
+| K9 | Addresses never came round, and later blocks got ordinary slots. The test's variant was stopped | A block that was made after those 16 GB could be flushed by 100 others, where it now takes thousands |
+
+**What to try.** K20 has not been attempted. Each bound guards legitimate traffic, and a false block is worse than a missed variant.
 
 **Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8, K9 and K20, and those in `crates/tools/cordon/tests/sidecar/main.rs` that name K10 and K21.
