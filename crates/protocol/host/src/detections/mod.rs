@@ -53,6 +53,8 @@ pub(crate) struct Detections {
     has_news: bool,
     /// Until this time, a command of which an operator has given notice may remove the host.
     may_leave_until: Time,
+    /// A notice from before this start lasts until this date, or until this time in case the clock has gone back.
+    earlier_notice: (Time, Time),
 }
 
 struct WaitingDetector {
@@ -69,8 +71,12 @@ enum Awaited {
 
 /// Replies to detectors.
 impl Detections {
-    pub fn new(from_disk: Vec<SavedDetection>) -> Self {
-        Self { unsubmitted: from_disk, ..Self::default() }
+    pub fn new(now: Time, from_disk: Vec<SavedDetection>, (ends, lasts): (Time, Time)) -> Self {
+        Self {
+            unsubmitted: from_disk,
+            earlier_notice: (ends, now.saturating_add(lasts)),
+            ..Self::default()
+        }
     }
 
     /// Accepts a detection or refuses it.
@@ -180,14 +186,23 @@ impl Detections {
         }
     }
 
-    pub fn on_notice_of_removal(&mut self, now: Time, within: Time) {
-        self.may_leave_until = self.may_leave_until.max(now + within.min(REMOVAL_NOTICE_MAX));
+    /// Nothing waits for the sync, since a host whose disk has failed must still be removable.
+    pub fn on_notice_of_removal(&mut self, now: Time, date: Time, within: Time, out: &mut Outbox) {
+        let within = within.min(REMOVAL_NOTICE_MAX);
+        self.may_leave_until = self.may_leave_until.max(now + within);
+        if !within.is_zero() && !out.is_disk_stuck() {
+            out.actions.push(Action::Save(Record::NoticeOfRemoval { date, within }));
+            out.sync(AfterSync::Nothing);
+        }
     }
 
     /// Whether the host may answer [`Reply::Kept`]. Nobody listens to a host once it is removed, so one that may soon
     /// be leaves the input with its detector. It still saves and submits its own copy.
-    pub fn can_keep(&self, cx: Context) -> bool {
-        !is_removed(cx) && !cx.chain.fleet().is_leaving(cx.me) && cx.now >= self.may_leave_until
+    pub fn can_keep(&self, cx: Context, date: Time) -> bool {
+        !is_removed(cx)
+            && !cx.chain.fleet().is_leaving(cx.me)
+            && cx.now >= self.may_leave_until
+            && (date >= self.earlier_notice.0 || cx.now >= self.earlier_notice.1)
     }
 
     pub fn next_tick(&self) -> Option<Time> {

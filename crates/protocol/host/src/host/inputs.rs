@@ -113,7 +113,11 @@ impl Host {
                 self.membership.on_copies_synced(cx, synced, &mut out.committee)
             }
             AfterSync::Kept(request_ids) => {
-                let reply = if self.detections.can_keep(cx) { Reply::Kept } else { Reply::Busy };
+                let reply = if self.detections.can_keep(cx, self.membership.date(cx.now)) {
+                    Reply::Kept
+                } else {
+                    Reply::Busy
+                };
                 out.actions.extend(request_ids.into_iter().map(|it| Action::Reply(it, reply)))
             }
             AfterSync::HighWater(height) => out.actions.push(Action::HighWater(height)),
@@ -165,7 +169,8 @@ impl Host {
                 // A viewer can remove no host.
                 let sender = from.as_operator().and_then(|it| cx.chain.fleet().operators().get(it));
                 if sender.is_some_and(|it| it.key.is_some()) {
-                    self.detections.on_notice_of_removal(cx.now, within);
+                    let date = self.membership.date(cx.now);
+                    self.detections.on_notice_of_removal(cx.now, date, within, &mut self.out);
                 }
                 self.answer_recovery_query(from, nonce)
             }

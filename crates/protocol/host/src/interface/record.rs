@@ -51,6 +51,11 @@ pub enum Record {
     },
     /// That detection needs nothing more on any enrolled build.
     Settled(Digest),
+    /// An operator's command may remove the host `within` this long of this `date`.
+    NoticeOfRemoval {
+        date: Time,
+        within: Time,
+    },
 }
 
 impl Record {

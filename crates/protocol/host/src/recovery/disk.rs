@@ -56,6 +56,8 @@ pub struct Recovery {
     /// Whether an earlier start found that this loss was of a block or a vote.
     pub(crate) has_forgotten: bool,
     pub(crate) term_age: TermAge,
+    /// The date on which the last [`Record::NoticeOfRemoval`] ends, and its length.
+    pub(crate) notice_of_removal: (Time, Time),
     pub(crate) noted_lifts: Vec<Lift>,
     /// The lifts in the blocks that have been read, each with its command.
     logged_lifts: Vec<(Lift, Command)>,
@@ -83,6 +85,7 @@ impl Recovery {
             lost: false,
             has_forgotten: false,
             term_age: TermAge::default(),
+            notice_of_removal: Default::default(),
             noted_lifts: Vec::new(),
             logged_lifts: Vec::new(),
         }
@@ -173,6 +176,10 @@ impl Recovery {
             Record::Lost(true) => self.lost = true,
             Record::Lost(false) => (self.lost, self.has_forgotten) = (false, false),
             Record::Forgotten => (self.lost, self.has_forgotten) = (true, true),
+            Record::NoticeOfRemoval { date, within } => {
+                self.notice_of_removal =
+                    self.notice_of_removal.max((date.saturating_add(within), within))
+            }
             Record::TermAge(age) => self.term_age = age,
             Record::Candidate(..) | Record::Rivals(..) => {}
             Record::Detection(..) | Record::Certificate(_) => {}

@@ -95,6 +95,23 @@ fn only_an_operators_notice_of_removal_stops_a_host_from_keeping_and_only_for_it
     }
 }
 
+#[test]
+fn a_notice_of_removal_outlasts_a_restart() {
+    let ([me], within) = (ordinary(), Time::from_secs(60));
+    let (mut host, mut now) = (start(genesis_chain(), me, Epoch(0)), Time::ZERO);
+    let (from, message) = (HostId(u32::MAX), cordon_host::Message::Leaving { nonce: 1, within });
+    let mut disk = Recovery::new(genesis_chain());
+    for action in step(&mut host, now, Input::Message { from, message }) {
+        if let Action::Save(record) = action {
+            disk.add(record);
+        }
+    }
+    let mut host = Host::new(now, setup(me, Epoch(0)), disk).unwrap();
+    assert_eq!(reply(&detect(&mut host, &mut now, 1)), Some(Reply::Busy), "K24");
+    now = within;
+    assert_eq!(reply(&detect(&mut host, &mut now, 2)), Some(Reply::Kept));
+}
+
 /// Block 2 was damaged, and its new copy comes after the detection, as do those of the later blocks.
 #[test]
 fn a_detection_outlasts_every_restart_after_damage_to_a_block_before_its_revocation() {
