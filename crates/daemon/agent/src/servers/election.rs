@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cordon_host::Beacon;
-use cordon_ledger::{BuildId, HostId, RateLimiter, Time};
+use cordon_ledger::{BuildId, Digest, HostId, RateLimiter, Time};
 
 /// One host in this many detects, whatever it hears.
 const SHARE: u64 = 32;
@@ -36,6 +36,8 @@ const MESSAGE_BURST: Duration = Duration::from_secs(10);
 /// This many beacons fit one datagram.
 const BEACONS_PER_MESSAGE: usize = 10;
 const WITHDRAWALS_KEPT: usize = 64;
+/// No clock gives such a stamp, and one that followed it could soon grow no further.
+const FIRST_FORGED_STAMP: u64 = 1 << 63;
 
 /// The name under which a server stands. The servers of a service that run no enrolled build stand together.
 pub(crate) fn post(service: &str, build: Option<BuildId>) -> String {
@@ -53,6 +55,9 @@ const FIRST_UNFIT: u64 = u64::MAX << 32;
 fn as_unfit(ticket: u64) -> u64 {
     FIRST_UNFIT | ticket >> 32
 }
+
+/// The part of a ticket that its holder changes if another host has withdrawn it. It hardly affects the ticket's rank.
+const SALT: u64 = (1 << 16) - 1;
 
 /// The lowest ticket that has been heard for a service.
 #[derive(Clone, Copy)]
@@ -80,6 +85,7 @@ enum News {
 struct Candidacy {
     /// It is `None` until the first tick.
     ticket: Option<u64>,
+    salt: u64,
     is_chosen: bool,
     renew_at: Time,
     /// Since when this host has been fit, and the best beacon that it knows has not.
@@ -192,18 +198,26 @@ impl Election {
     fn review(&mut self, now: Time, date: Time, service: &str) {
         let drawn = self.ticket(date, service);
         let is_fit = self.is_fit && !self.cannot_replay.contains(service);
-        let ticket = if is_fit { drawn } else { as_unfit(drawn) };
-        let ticket = self.wanted.contains(service).then_some(ticket);
         let mut own = self.candidacies.remove(service).unwrap_or_default();
         let known = self.heard.get(service).copied();
+        // Nobody takes a withdrawn ticket's beacons, so every other host would volunteer.
+        if own.is_chosen && known.is_some_and(|it| Some(it.ticket) == own.ticket && it.until <= now)
+        {
+            let salt = Digest::of("cordon ticket salt", &(self.secret, date, own.salt));
+            (own.salt, own.renew_at) = (salt.word(0) & SALT, now);
+        }
+        let ticket = if is_fit { drawn ^ own.salt } else { as_unfit(drawn) ^ own.salt };
+        let ticket = self.wanted.contains(service).then_some(ticket);
         // A stamp must grow even if the wall clock goes back.
-        let stamp = known.map_or(0, |it| it.stamp.saturating_add(1)).max(date.as_millis() as u64);
+        let last = known.filter(|it| it.stamp < FIRST_FORGED_STAMP);
+        let stamp = last.map_or(0, |it| it.stamp + 1).max(date.as_millis() as u64);
         if let Some(old) = own.ticket.filter(|&old| own.is_chosen && Some(old) != ticket) {
             self.withdraw(now, Heard { ticket: old, stamp, until: now }.beacon(now, service));
         }
         let Some(ticket) = ticket else { return };
 
-        let is_own = |known: &Heard| [drawn, as_unfit(drawn)].contains(&known.ticket);
+        let is_own =
+            |known: &Heard| [drawn, as_unfit(drawn)].iter().any(|it| it ^ known.ticket <= SALT);
         let mut rival = self.heard.get(service).copied().filter(|known| !is_own(known));
         // To a fit host, an unfit one's beacon ends at the moment when it first meets it.
         let unfit = rival.as_mut().filter(|rival| is_fit && rival.ticket >= FIRST_UNFIT);

@@ -214,6 +214,26 @@ fn a_host_that_was_paused_does_not_bring_a_dead_detectors_beacon_back() {
     }
 }
 
+#[test]
+fn a_liar_cannot_withdraw_other_hosts_tickets() {
+    let mut fleet = Fleet::new(8, 8, 1);
+    fleet.run(5);
+    assert!(fleet.volunteers() <= 1);
+    for _ in 0..8 {
+        let heard = fleet.hosts.iter().flatten().filter_map(|it| it.heard.get("depot"));
+        let end = |it: &Heard| Heard { stamp: u64::MAX, ..*it }.beacon(it.until, "depot");
+        let lies = Vec::from_iter(heard.map(end));
+        fleet.in_flight.extend((0..8).map(|to| (0, to, lies.clone())));
+        fleet.run(4);
+    }
+    assert!(
+        fleet.volunteers() <= 1,
+        "liars-5: a liar makes every server of its election a detector"
+    );
+    let (fewest, most) = fleet.range_of_detectors(100);
+    assert!(fewest >= 1 && most == fewest, "its beacons count afterwards too");
+}
+
 mod known_bugs {
     use super::*;
 
@@ -234,16 +254,16 @@ mod known_bugs {
 
     #[test]
     #[should_panic(expected = "liars-5: a liar makes every server of its election a detector")]
-    fn a_liar_cannot_withdraw_other_hosts_tickets() {
+    fn a_liar_cannot_withdraw_each_ticket_as_it_appears() {
         let mut fleet = Fleet::new(8, 8, 1);
         fleet.run(5);
         assert!(fleet.volunteers() <= 1);
-        for _ in 0..8 {
+        for _ in 0..1200 {
             let heard = fleet.hosts.iter().flatten().filter_map(|it| it.heard.get("depot"));
             let end = |it: &Heard| Heard { stamp: u64::MAX, ..*it }.beacon(it.until, "depot");
             let lies = Vec::from_iter(heard.map(end));
-            fleet.in_flight.extend((0..8).map(|to| (0, to, lies.clone())));
-            fleet.run(4);
+            fleet.in_flight.splice(..0, (0..8).map(|to| (0, to, lies.clone())));
+            fleet.run_until(fleet.now + STEP);
         }
         assert!(
             fleet.volunteers() <= 1,
