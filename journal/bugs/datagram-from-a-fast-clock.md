@@ -37,6 +37,8 @@ Messages wait at most 100 ms for a write that is overdue, since a host with a fa
 **Cost.** One new file, of about 35 bytes for each peer that is ahead, with one write at a time. For up to the lead's length after a restart, such a peer loses its first datagram, as one whose clock is behind does.
 A host whose own clock was behind takes all its peers to have been ahead. Once that clock is set, each of them can lose a datagram for up to twice that long after the next start.
 
+**The argument, checked.** It does not show that no fix is possible. A receiver with no write and no clock must make the sender prove freshness, and the first option above does. That needs a new wire version, and a round trip at each first contact. It was not tried.
+
 **Test.** [`datagram_from_a_fast_clock.py`](../../testing/known-bugs/cases/network/datagram_from_a_fast_clock.py). Run `testing/known-bugs/run network-14`.
 Also `a_restarted_receiver_refuses_a_recorded_datagram_whatever_the_senders_clock` and the three tests after it, in `crates/protocol/link/src/tests.rs`. [`datagram_before_its_note.py`](../../testing/known-bugs/cases/network/datagram_before_its_note.py) kills a host that cannot write the note. It fails without the wait.
 `a_receiver_whose_clock_is_set_back_across_a_restart_refuses_a_recorded_datagram` covers the receiver's clock, with a crash at each of 200 moments.

@@ -12,4 +12,6 @@ Ids: liars-2, K1. Partly fixed.
 
 **Cost.** A service that runs in both halves has at least two detectors, where it had one. With two hosts, both may detect.
 
+**The argument, checked.** By reasoning, k liars can each act as a detector that never finds anything, so only k+1 detectors withstand them. Against any number of liars every server must detect. For one liar, two more designs were worked out, and not built. A host could detect until it hears a beacon from each half, but every server of a service that runs in one half would then be a detector, with no liar. Or such a half could split again by the next bit of the hosts' numbers, which keeps two detectors and names none. That one is left to try.
+
 **Test.** [`forged_beacon.py`](../../testing/known-bugs/cases/arming/forged_beacon.py). `a_liar_cannot_silence_the_hosts_of_its_own_election` is the expected failure.

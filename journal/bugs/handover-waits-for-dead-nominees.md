@@ -8,4 +8,4 @@ Ids: K29. Open.
 
 **Cause.** The old committee hands over on the nominees' acceptances, and cannot take its seats back.
 
-No fix was tried, and it has no test.
+By reasoning, a later check only moves the gap: nominees can die just after their last message, and over f of the sitting committee are then down. Taking the seats back could fork the log, since they may only be cut off. No fix was tried, and it has no test.

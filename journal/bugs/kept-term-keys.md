@@ -34,4 +34,6 @@ A rule that moved or stopped the first would let them move or stop every host th
 **The bound.** It takes 2f+1 keys of a committee that is no older than the host's anchor, and f+1 more hosts if the disk has expired. Since the pulse, the kept keys could also seal pulses, which stop a host's polls. The host ignored true pulses, because its parent in the new term's tree was a stranger to it.
 It now takes a later committee's pulse from anyone as a claim, and pulls. So it has the true log a round trip after the first such pulse, and a correct parent sends two a second. That fails if it has taken a false block first.
 
+**The argument, checked.** It holds, by reasoning. The host's disk, clock and messages are the same in both fleets, and the promise of catching up makes it ready in the first.
+
 **Tests.** `old_disks.rs` and `kept_term_keys.rs`, in `crates/protocol/host/tests/host`. They hold each part of the bound.

@@ -9,6 +9,8 @@ Ids: agent-38. Fixed. Ids: K40. Open.
 **Fix.** `cordon agent` begins by locking what it has mapped, and the package's unit allows that.
 Agents that take their faults from the lab lock nothing, since thousands of them would each need page tables for the whole program.
 
+**The argument, checked.** It holds only as a matter of policy. A copy in a memfd would work, so the limit is that Cordon obeys an administrator who forbids copies of code.
+
 **Test.** `testing/known-bugs/run agent-38`. `program_stays_in_memory.py` gates CI. `disk_fails_every_read.py` does not, because it needs a loop device.
 
 **Cost.** The program's pages, about 40 MB in a debug build, stay in memory, once on each machine. Each agent's own memory grew from 1.41 to 1.57 MB, with 300 hosts of `cordon lab up`.
