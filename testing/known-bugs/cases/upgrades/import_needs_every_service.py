@@ -15,6 +15,7 @@ from rig.verdict import expect, fixed_bug, say
 def case():
     old = FoundedFleet()
     old.command("enrol", toy(name="other"))
+    old.settle()
     old.confirm(bug(1))
     old.command("status", "--wait", 2)
     old.command("audit", "--export", "earlier")
