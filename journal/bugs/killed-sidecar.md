@@ -32,7 +32,7 @@ The server now starts a new sidecar itself, with a new table and mailbox, which 
 - Noticing costs nothing. The sidecar's id is a robust futex in the upper half of the generation, which each input compares already, and the kernel marks it at the sidecar's death. The standby has a word too.
 - The input waits for the new sidecar, and so up to 1 s for a stuck agent. An idle server is missing from the status until its next input. Counts and reports that the old sidecar had not sent are lost.
 - Each process of a server gets its own sidecar. One that is about to fork gets it first, so reloading nginx links its new workers.
-- A process with a new root or seccomp filter does not try. The path could name another program, and the filter could kill it.
+- A process with a new root or seccomp filter does not try. The path could name another program, and the filter could kill it. When we let it try, the tests' confined server died at its next input.
 
 **The limit.** No design survives every set of kills. A worker may have no path, no privilege and a filter on its system calls, so it can neither start a helper nor find one. It may have started before any agent, in namespaces where
 the two can write no common file. An unprivileged agent cannot reach into it. So only processes that were given a way in at its start can tell it anything, and those can all be killed.
