@@ -1,6 +1,6 @@
 # An import silently skips an observed or retired service that is not enrolled yet
 
-Ids: tools-224. Open.
+Ids: tools-224. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,4 @@ Ids: tools-224. Open.
 
 **Cause.** `import` in `commands/services.rs` visits only the services that are enrolled here. It counts one as missing only if the export has it enrolled, with a ruling.
 
-**Test.** [`import_before_enrolment.py`](../../testing/known-bugs/cases/upgrades/import_before_enrolment.py), an expected failure.
+**Test.** [`import_before_enrolment.py`](../../testing/known-bugs/cases/upgrades/import_before_enrolment.py).

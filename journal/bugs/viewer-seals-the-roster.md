@@ -1,6 +1,6 @@
 # A viewer's seal spoils a roster
 
-Ids: tools-225. Open.
+Ids: tools-225. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,4 @@ Ids: tools-225. Open.
 
 **Cause.** `add_seal` finds the key among the roster's operators, viewers included, and `seal_roster` saves the roster whether or not the new seal verifies.
 
-**Test.** [`viewer_seals_the_roster.py`](../../testing/known-bugs/cases/joins/viewer_seals_the_roster.py), an expected failure.
+**Test.** [`viewer_seals_the_roster.py`](../../testing/known-bugs/cases/joins/viewer_seals_the_roster.py).

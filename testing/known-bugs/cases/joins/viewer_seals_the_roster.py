@@ -2,14 +2,14 @@
 
 Trigger: the inventory lists a viewer, whose key is given to `roster sign`.
 Control: before that, the operator's own seal makes a roster that verifies.
-Expected failure: the command exits with 0, and even the operator's seal then leaves it `changed after it was signed`.
+Before the fix: the command exits with 0, and even the operator's seal then leaves it `changed after it was signed`.
 """
 
 from rig.program import WORK, attempt, cordon
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 
-@open_bug("tools-225")
+@fixed_bug("tools-225")
 def case():
     for name in "alice", "viewer":
         (WORK / f"{name}.card").write_text(cordon("keygen", "operator", f"{name}.key"))

@@ -3,16 +3,16 @@
 Trigger: the export has a service that is only observed and has no signature, and a retired one with a revocation.
 Both are enrolled on the new fleet after the import.
 Control: a second import, after the enrolments, carries both decisions.
-Expected failure: the first import names neither service, and requests that the old fleet let through are blocked.
+Before the fix: the first import names neither service, and requests that the old fleet let through are blocked.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import summary
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("tools-224")
+@fixed_bug("tools-224")
 def case():
     old, services = FoundedFleet(), {name: toy(name=name) for name in ("watched", "resting")}
     for folder in services.values():
