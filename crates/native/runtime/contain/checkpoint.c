@@ -177,19 +177,12 @@ void cordon_undo_allocating(void) {
     cordon_origin = origin;
 }
 
-extern const char __data_start[], _end[];
-
-static bool may_be_watched(const char *address) {
-    return cordon_is_shared_memory(address) || (!__libc_single_threaded && address >= __data_start && address < _end);
-}
-
 static bool prepare(bool secure_locks(void)) {
     struct undo *undo = &cordon_undo;
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &undo->signal_mask);
     cordon_notice_forks();
-    if (!undo->lock_count && !undo->has_forgotten_lock && cordon_undo_has_stored_to(may_be_watched)) cordon_undo_abandon();
     bool is_ready = cordon_undo_open() && cordon_undo_log.cursor < cordon_undo_log.end &&
                     undo->arming == __atomic_load_n(&arming, __ATOMIC_SEQ_CST) && cordon_freeze_shown() && secure_locks();
     if (!is_ready) return cordon_thaw_shown(), pthread_sigmask(SIG_SETMASK, &undo->signal_mask, NULL), false;
