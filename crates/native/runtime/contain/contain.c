@@ -205,9 +205,6 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     if (intact && undo->redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
     cordon_redo_forget_read();
     spare_back_end_in_turn(fault);
-    /* An input that is shorter than the overrun cannot have supplied its bytes. */
-    if (fault->kind == CORDON_BOUNDS && undo->repeatable && undo->redo.input_bytes && undo->redo.input_bytes < fault->extent)
-        cordon_undo.verdict = CLEARED;
     try_failing_read(fault);
     if (intact && cordon_cut_dangling()) return let_pass(fault);
     try_enlarging_object(fault);
