@@ -202,11 +202,11 @@ void cordon_contain(const struct cordon_fault *fault, bool intact) {
     const struct undo *undo = &cordon_undo;
     cordon_expect_faults();
     cordon_try_redoing(fault, intact);
-    if (intact && undo->redo.replied && fault->write && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
+    if (intact && undo->redo.replied && cordon_cut_dangling()) return cordon_undo_commit(), let_pass(fault);
     cordon_redo_forget_read();
     spare_back_end_in_turn(fault);
     try_failing_read(fault);
-    if (intact && fault->write && cordon_cut_dangling()) return let_pass(fault);
+    if (intact && cordon_cut_dangling()) return let_pass(fault);
     try_enlarging_object(fault);
     if (fault->kind == CORDON_BOUNDS && cordon_stack_enlarge()) return let_pass(fault);
     try_abandoning_attempt(fault);
