@@ -136,16 +136,12 @@ static bool answers_for_owner(const struct descriptor *source) {
            (owner->role == ROLE_CLIENT && source->role == ROLE_DATAGRAM && source->listener == CORDON_UNBOUND);
 }
 
-/* The clients that have been read from, and not answered. */
-static bool is_unanswered[1024];
-
 bool cordon_note_input(int descriptor, bool received, const struct frame *caller) {
     struct undo *undo = &cordon_undo;
     cordon_poll();
     struct descriptor *source = cordon_descriptor(descriptor);
     if (!source) return false;
     if (received) cordon_note_request(descriptor), source->owes_answer = false;
-    if (received && descriptor < 1024) is_unanswered[descriptor] = true;
     if (source->is_pipe) cordon_note_wait(source);
     if (answers_for_owner(source)) {
         undo->has_heard_back_end = true;
@@ -169,7 +165,6 @@ bool cordon_note_input(int descriptor, bool received, const struct frame *caller
 void cordon_note_output(int descriptor) {
     struct undo *undo = &cordon_undo;
     cordon_note_message(descriptor);
-    if ((unsigned)descriptor < 1024) is_unanswered[descriptor] = false;
     undo->has_replied |= has_role(descriptor, ROLE_CLIENT) || has_role(descriptor, ROLE_DATAGRAM);
     if (undo->pauses) return;
     if (undo->verdict == SUSPECTED && undo->owner != descriptor && has_role(descriptor, ROLE_CLIENT)) undo->verdict = CLEARED;
@@ -188,10 +183,6 @@ void cordon_note_output(int descriptor) {
 
 void cordon_drop_owner(void) {
     struct undo *undo = &cordon_undo;
-    int waiting = 0, last = -1;
-    for (int each = 0; !undo->owned && each < 1024; each++)
-        if (is_unanswered[each] && is_live_client(each)) waiting++, last = each;
-    if (waiting == 1) cordon_drop(last, undo->owner_input_ns);
     if (undo->is_handler_shared) return (void)(cordon_serving.is_redone = true);
     if (!undo->owned || !owner_entry() || undo->verdict == CLEARED || undo->verdict == SUSPECTED) return;
     cordon_drop(undo->owner, undo->owner_input_ns);

@@ -340,12 +340,4 @@ SCENE(a_client_whose_later_reads_are_not_repeated_gets_no_gap) {
     TURN();
     EXPECT(!receive(own) && !blocks_signals() && cordon_contain_wind_down());
 }
-
-SCENE(half_a_request_is_not_blamed_for_a_timer) {
-    int own = client("inno");
-    receive(own);
-    TURN();
-    overrun();
-    EXPECT(!is_dropped(own));
-}
 // NOLINTEND
