@@ -59,16 +59,7 @@ void cordon_note_job_done(void) {
     if (!has_clients && ++jobs_in_a_row % JOBS_PER_FAILURE == 0) earn(&earned_by_traffic, 1);
 }
 
-/* A digest of all that back ends have sent since the last failure. */
-static __thread uint64_t heard, heard_before;
-
-void cordon_note_heard(const char *bytes, size_t length) {
-    while (length--) heard = (heard + *bytes++) * 0x9e3779b97f4a7c15;
-}
-
 bool cordon_may_fail_back_end(void) {
-    if (!has_clients && jobs_in_a_row && heard != heard_before) earn(&earned_by_traffic, 1);
-    heard_before = heard, heard = 0;
     jobs_in_a_row = 0;
     return !cordon_is_out_of_failures() && __atomic_load_n(&earned_by_traffic, __ATOMIC_RELAXED) > 0 &&
            __atomic_fetch_sub(&earned_by_traffic, 1, __ATOMIC_RELAXED) > 0;

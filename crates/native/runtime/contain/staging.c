@@ -69,7 +69,6 @@ void cordon_deliver_input(const struct iovec *parts, const char *staged, size_t 
         memcpy(parts->iov_base, staged + at, least(parts->iov_len, length - at));
     }
     displaced_bytes = length;
-    cordon_note_heard(staged, length);
 }
 
 /* If the read began while the program was dormant, the old bytes are unknown, and zeros at least end a text. */

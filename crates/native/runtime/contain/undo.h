@@ -361,7 +361,6 @@ void cordon_note_question(struct descriptor *back_end);
 void cordon_note_request_over(struct descriptor *client);
 /* The thread answers its last input. If it has no clients, that may have been a job from a back end. */
 void cordon_note_job_done(void);
-void cordon_note_heard(const char *bytes, size_t length);
 /* Counts a failed read from a back end, and returns false if the program may be asking it again and again. */
 bool cordon_may_fail_back_end(void);
 /* Whether not even a search may fail one. */

@@ -340,15 +340,4 @@ SCENE(a_client_whose_later_reads_are_not_repeated_gets_no_gap) {
     TURN();
     EXPECT(!receive(own) && !blocks_signals() && cordon_contain_wind_down());
 }
-
-static void work_between_attacks(void) {
-    for (int tries = 0; tries < 60; tries++) {
-        int back_end = peers[client("")];
-        say(back_end, (char[2]){'0' + tries}), read(back_end, input, 1), write(back_end, "ok", 2), say(back_end, "!");
-        if (read(back_end, input, 1) == 1) crash();
-    }
-}
-
-SCENE(a_consumer_of_numbered_jobs_goes_on) { work_between_attacks(); }
-SCENE(a_login_with_a_salt_does_not_pay) { rig_at_end = end_well, work_between_attacks(), EXPECT(false); }
 // NOLINTEND
