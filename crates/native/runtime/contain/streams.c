@@ -5,27 +5,13 @@
 #include <pthread.h>
 #include <stdio.h>
 #include <unistd.h>
-#include <unwind.h>
 
 #include "descriptors.h"
-#include "logged_io.h"
 #include "next.h"
 
 static int descriptor_of(void *cookie) { return (int)(intptr_t)cookie; }
 
-static _Unwind_Reason_Code find_clone(struct _Unwind_Context *context, void *found) {
-    enum { FRAME_POINTER = 6 };
-    if (!cordon_is_clone((const char *)_Unwind_GetIP(context))) return _URC_NO_REASON;
-    *(uintptr_t *)found = _Unwind_GetGR(context, FRAME_POINTER);
-    return _URC_END_OF_STACK;
-}
-
-/* The checkpoint saves the library's frames together with its checked caller's. */
 static ssize_t read_stream(void *cookie, char *buffer, size_t capacity) {
-    struct frame *caller = NULL;
-    if (cordon_undo_wanted()) _Unwind_Backtrace(find_clone, &caller);
-    const ssize_t length = read(descriptor_of(cookie), buffer, capacity);
-    if (!caller || !cordon_input_rewound(descriptor_of(cookie), length > 0, caller)) return length;
     return read(descriptor_of(cookie), buffer, capacity);
 }
 

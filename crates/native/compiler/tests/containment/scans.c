@@ -101,11 +101,4 @@ SCENE(a_legitimate_line_or_new_block_is_the_c_librarys) {
         close_twins(streams);
     }
 }
-
-SCENE(what_a_library_stores_is_undone_with_the_rest) {
-    static int (*volatile unchecked)(FILE *, const char *, ...) = fscanf;
-    static long price;
-    if (unchecked(fdopen(client("666\n"), "r"), "%ld", &price) > 0) total++, overrun();
-    EXPECT((price != 0) == total);
-}
 // NOLINTEND
