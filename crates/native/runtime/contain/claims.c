@@ -114,17 +114,8 @@ int cordon_take_politely(void *lock, enum lock_kind kind) {
     cordon_await_turn();
     int error = acquire(lock, kind);
     const struct undo *claimant;
-    /* A thread waits for at most a sixteenth of its time. */
-    enum { TIME_PER_WAIT = 16 };
-    static __thread uint64_t spent_until_ms;
-    uint64_t start_ms = 0, allowed_ms = 0;
     for (uint64_t deadline_ms = 0; !error && (claimant = other_claimant(lock, kind)); error = acquire(lock, kind)) {
-        if (!deadline_ms) {
-            start_ms = now_ms();
-            const uint64_t earned_ms = (start_ms - spent_until_ms) / TIME_PER_WAIT;
-            allowed_ms = start_ms < spent_until_ms ? 0 : earned_ms < LOCK_WAIT_MS_MAX ? earned_ms : LOCK_WAIT_MS_MAX;
-            deadline_ms = start_ms + allowed_ms;
-        }
+        if (!deadline_ms) deadline_ms = now_ms() + LOCK_WAIT_MS_MAX;
         if (now_ms() >= deadline_ms || blocks_claimant()) {
             remove_claim(lock, claimant);
             break;
@@ -134,6 +125,5 @@ int cordon_take_politely(void *lock, enum lock_kind kind) {
         if (cordon_undo.has_claims && &cordon_undo < claimant) cordon_withdraw_claims();
         while (other_claimant(lock, kind) && now_ms() < deadline_ms && !blocks_claimant()) sched_yield();
     }
-    if (allowed_ms) spent_until_ms = start_ms + (now_ms() - start_ms - allowed_ms) * TIME_PER_WAIT;
     return error;
 }
