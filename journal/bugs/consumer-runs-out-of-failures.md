@@ -8,6 +8,6 @@ Ids: undo-134. Fixed.
 
 **Cause.** Only a client's traffic adds to `failures_left` in `owner.c`. Neither time nor a job that ends well does.
 
-**The fix.** A thread that has never had a client earns one failure for each 16 inputs in a row that it answers. [More frequent attacks](frequent-attacks-end-a-consumer.md) still end it.
+**The fix.** A thread that has never had a client earns one failure for each 16 inputs in a row that it answers. [More frequent attacks](frequent-attacks-end-a-consumer.md) still end it, and so do about 1,024 in all.
 
 **Test.** `testing/known-bugs/run undo-134`, and the scene with a login in `containment/owners.c`.

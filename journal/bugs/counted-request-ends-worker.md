@@ -14,6 +14,6 @@ An armed loop of 50 million relaxed loads also takes 0.36 to 0.39 s, where it to
 
 **What is left.** The worker still ends if processes share the counter, or if a reader does not wait or gives up. One that has itself added to the counter does not wait, since two such would wait for each other.
 
-An addition that may have been seen can only be subtracted or left. Subtracting it is [the old bug](unlocked-store-is-undone.md), which changed data, and so was worse. We tried undoing all the rest and leaving an addition in shared memory. A request that moved a private count there then counted it twice. Nothing tells such an addition from a statistic.
+An addition that may have been seen can only be subtracted or left. Subtracting it is [the old bug](unlocked-store-is-undone.md), which changed data, and so was worse. We tried undoing all the rest and leaving an addition in shared memory. A request that moved a private count there then counted it twice. Nothing tells such an addition from a statistic. Delaying the addition until the commit was not built: a legitimate request that reads the counter plainly would miss its own addition.
 
 **Tests.** `testing/known-bugs/run undo-133` is an expected failure: its attack waits until it has been seen. `containment/sightings.c` has scenes for the wait and for the moved count.

@@ -8,6 +8,6 @@ Ids: contain-10, K3. Open.
 
 **Cause.** That is [the remedy](freed-block-is-shown.md) that keeps the worker alive.
 
-**Why it is open.** The alternatives end the worker, or [make up bytes](running-on-zeros.md), which was tried and was worse.
+**Failed attempts.** [Making up bytes](running-on-zeros.md) was worse. We also let only writes to a freed block go ahead (the commit "Try letting no read of a freed block go ahead"). Eleven other tests of containment failed, among them those for a second clean-up and for a job that reads a count and sends nothing. With no remedy left, each such attack ends the worker and drops its other clients, which we rank as worse than what a branch can reveal.
 
 **Test.** The expected failure `no_branch_depends_on_a_freed_block`, in `containment/scenes.rs`.

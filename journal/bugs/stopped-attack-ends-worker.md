@@ -51,6 +51,8 @@ It cannot be undone once the outside has seen it. It cannot be abandoned, since 
 To run on rightly it must read back what it wrote. But the attacker chooses the length and memory is finite, so any room has an end. Skipping its writes [crashed Redis](../decisions/containment.md#the-problem).
 A freed block is the same: its bytes cannot be kept for ever, and [made-up ones are acted on](running-on-zeros.md). A design can only choose the sizes, and pays for them in memory.
 
+We tried a room of 1 MB in place of 32 KB, by changing only `CORDON_ROOM_BYTES`. The differential test then ended 258 workers in place of 123, probably since a stack can seldom spare that much, and an array then gets no room at all.
+
 `containment/spilling.rs` holds the sizes from both sides, and `leaking.rs` the rule for freed blocks.
 
 **Replies that vary.** If an attack shares a read with requests that were answered, those [may run again](../decisions/when-work-commits.md), and the worker ends unless their replies are the same. The second run therefore gets the first one's readings of clocks and of `rand`.

@@ -8,6 +8,6 @@ Ids: contain-12, K11. Open.
 
 **Cause.** The fault does need the reader's request, and the store was acknowledged long before.
 
-**Why it is open.** Serving the reader would mean running every attack on. We did not try that.
+**A failed attempt.** An input that is shorter than the overrun cannot have supplied its bytes, so we served such a reader (the commit "Try serving a reader whose input is shorter than the overrun"). But an attack with a length field is short too. The differential test had 45 wrong cases of 600, where it has none. To the runtime, a reader that trips stored input is the same as the second step of a two-step attack. Only following each byte back to its client could tell them apart, and the stored attack would then run for every reader.
 
 **Test.** The expected failure `a_stored_attack_costs_its_reader_nothing`, in `containment/scenes.rs`.

@@ -16,4 +16,6 @@ Committing at each relaxed operation would have left Redis with no checkpoint, s
 
 **What is left.** Nothing reports a plain load, a load in unchecked code or in code that an earlier version compiled, or another process's read of a plain store. Threads may not share plain variables with no lock. Between processes, only committing at every store to a mapping would do, and that would leave half of each attack in a mapped file. An exchange cannot be repeated as a load can, so it is missed if the attack's change comes in the few instructions before it, and the whole rewind in the few after it.
 
+**A failed attempt.** We refused a rewind if the request had taken no lock, and had stored to a shared mapping, or to a global in a process with threads (the commit "Try refusing to undo plain stores that others could read"). Even that leaves out the heap. Ten other tests of containment failed, because most such stores are read by nobody. Their attacks ran on with all their effects, or ended the worker: 130 in the differential test, in place of 123.
+
 **Tests.** `containment/sightings.c`. The expected failure is `a_count_that_another_thread_has_seen_stays`, in `containment/scenes.rs`, which makes a plain store.

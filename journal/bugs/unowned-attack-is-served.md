@@ -10,4 +10,6 @@ Ids: contain-11, K4. Open.
 
 **Why it is open.** Guessing [dropped innocent clients](last-reader-is-blamed.md). The hook lets the program say.
 
+**A failed attempt.** We made the narrowest guess: if exactly one client has been read from and not answered, it is dropped (the commit "Try dropping the only unanswered client"). A client that had sent half a request was then dropped for a timer's fault, and so was one whose request had forked a helper. The differential test had a wrong case. An attacker could also avoid the guess with half a request on a second connection.
+
 **Test.** The expected failure `an_attack_in_a_later_turn_is_dropped`, in `containment/scenes.rs`.
