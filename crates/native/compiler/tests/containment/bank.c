@@ -174,14 +174,15 @@ int main(int count, char **arguments) {
     pthread_rwlockattr_init(&table), pthread_rwlockattr_setpshared(&table, is_shared);
     pthread_mutex_init(&bank->whole, &mutexes), pthread_rwlock_init(&bank->table, &table);
     for (int at = 0; at < ACCOUNTS; at++) pthread_mutex_init(&bank->accounts[at], &mutexes);
-    const int listener = start();
+    const int listener = start(), parent = getpid();
     setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
     if (shape != 't' && shape != 'f') loop(listener);
     for (struct client *client = clients;; client++) {
         client->descriptor = accept(listener, NULL, NULL);
         if (shape == 't') pthread_create(&(pthread_t){0}, NULL, serve, client);
         else if (fork()) close(client->descriptor);
-        else prctl(PR_SET_PDEATHSIG, SIGKILL), serve(client), _exit(0);
+        else if (prctl(PR_SET_PDEATHSIG, SIGKILL), getppid() != parent) _exit(0);
+        else serve(client), _exit(0);
     }
 }
 // NOLINTEND
