@@ -37,15 +37,16 @@ def case():
         fleet.settle()
         return {host.verdict(request)["verdict"] for host in fleet.hosts for request in requests}
 
-    for number in range(BUGS):
+    def race(number):
         variants = [bytes([number, 0, 16]), bytes([number, 1, 24])]
         assert "block" not in verdicts(variants)
         each(lambda host: wait_for(lambda: host.keeps(variants[detectors.index(host) % 2])), detectors)
         wait_for(lambda: all("entry" in host.check(variants[0]) for host in fleet.hosts))
         expect(verdicts(variants) == {"block"}, "every host blocks both variants")
         assert verdicts([bytes([number, 1, 16])]) == {"allow"}
-    for number in range(BUGS):
-        variants = [bytes([number, 0, 16]), bytes([number, 1, 24])]
+        return variants
+
+    for number, variants in enumerate([race(number) for number in range(BUGS)]):
         fleet.command("revoke", fleet.hosts[0].verdict(variants[number % 2])["entry"])
         expect(verdicts(variants) == {"allow"}, "one revocation lifts the bug under both names")
     say(f"{sum(entry['kind'] == 'signature' for entry in fleet.hosts[0].log())} entries for {BUGS} bugs")
