@@ -10,6 +10,7 @@
 /* OpenSSL's headers need not be installed. */
 const char *SSL_get_servername(const void *session, int type);
 void SSL_get0_alpn_selected(const void *session, const void **name, unsigned *length);
+long SSL_get_verify_result(const void *session);
 void *SSL_get_session(const void *session);
 void *SSL_SESSION_get0_peer(void *agreement);
 int i2d_X509(const void *certificate, unsigned char **out);
@@ -68,6 +69,7 @@ static void record_hello(int descriptor, const void *session) {
     unsigned length = 0;
     NEXT(SSL_get0_alpn_selected)(session, &protocol, &length);
     record_note(descriptor, CORDON_NOTE_PROTOCOL, protocol, length);
+    if (NEXT(SSL_get_verify_result)(session)) record_note(descriptor, CORDON_NOTE_UNVERIFIED, &(uint8_t){0}, 1);
 }
 
 void cordon_record_handshake(int descriptor, const void *session) {

@@ -14,6 +14,7 @@ enum cordon_note_kind {
     CORDON_NOTE_SERVER_NAME = 'n', /* The host that the client asked TLS for. */
     CORDON_NOTE_PROTOCOL = 'p',    /* What ALPN agreed on. */
     CORDON_NOTE_CERTIFICATE = 'c', /* The client's or the back end's, in DER form. */
+    CORDON_NOTE_UNVERIFIED = 'u',  /* The server admitted a client whose certificate did not verify. It has one zero byte. */
     CORDON_NOTE_RESET = 'r',       /* It follows a close that was a reset, and has one zero byte. */
 };
 

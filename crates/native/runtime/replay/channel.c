@@ -73,10 +73,12 @@ void enter_world(int descriptor) {
     RAW(close, descriptor);
 }
 
-bool may_refuse(void) {
-    world->doubted = true;
+unsigned doubt(unsigned ways) {
+    if (world->doubted < ways) world->doubted = ways;
     return world->refuses;
 }
+
+bool may_refuse(void) { return doubt(1); }
 
 void give_up(const char *action) {
     must(-ENOSPC, action);

@@ -102,6 +102,8 @@ long must(long result, const char *action);
 _Noreturn void give_up(const char *action);
 /* Says whether to fail a call that a real machine might or might not refuse. A fault must come either way. */
 bool may_refuse(void);
+/* Returns zero in the first replay. A fault must come again with each result from 1 to `ways`. */
+unsigned doubt(unsigned ways);
 /* Says that the server lacks something which it may take for granted, so that no later crash counts. */
 void doubt_crashes(void);
 

@@ -16,6 +16,7 @@ typedef int chain_callback(void *verification, void *argument);
 
 void *SSL_get_SSL_CTX(const void *tls), *SSL_get0_peer_certificate(const void *tls);
 void *OPENSSL_sk_value(const void *list, int index);
+void SSL_set_verify_result(void *tls, long result);
 
 void *find_openssl(const char *name);
 /* Returns the session's connection, if the transcript has its plaintext. */

@@ -3,6 +3,8 @@
 
 /* These are OpenSSL's values. */
 enum { ASKS_FOR_CERTIFICATE = 1, DEMANDS_CERTIFICATE = 3, IGNORE_DATES = 0x200000 };
+/* A callback may count its calls, so a chain of unknown length is tried with each length up to this. */
+enum { LINKS_MAX = 5 };
 
 typedef int link_callback(int is_valid, void *verification);
 
@@ -19,6 +21,8 @@ int X509_STORE_CTX_set_ex_data(void *verification, int index, const void *data),
 void X509_STORE_CTX_set_flags(void *verification, unsigned long flags);
 void X509_STORE_CTX_set_error(void *verification, int error), X509_STORE_CTX_set_error_depth(void *verification, int depth);
 void X509_STORE_CTX_set_current_cert(void *verification, void *certificate);
+int X509_STORE_CTX_set_default(void *verification, const char *purpose), X509_STORE_CTX_get_error(const void *verification);
+void X509_STORE_CTX_set_verify_cb(void *verification, link_callback *on_link);
 
 static bool is_demanded(const void *tls) {
     return (REAL(SSL_get_verify_mode)(tls) & DEMANDS_CERTIFICATE) == DEMANDS_CERTIFICATE;
@@ -65,17 +69,31 @@ LOOKS_AT_CHAIN(void *, X509_STORE_CTX_get0_untrusted)
 LOOKS_AT_CHAIN(int, X509_STORE_CTX_get_num_untrusted)
 LOOKS_AT_CHAIN(int, X509_STORE_CTX_get_error_depth)
 
-static void show_each_link(void *verification, link_callback *on_link) {
+/* A chain that is shorter than `links` repeats its last certificate. */
+static void show_each_link(void *verification, link_callback *on_link, int links) {
     const void *chain = REAL(X509_STORE_CTX_get0_chain)(verification);
-    if (REAL(OPENSSL_sk_num)(chain) < 1) doubt_crashes();
-    for (int depth = REAL(OPENSSL_sk_num)(chain) - 1; depth >= 0; depth--) {
+    const int known = REAL(OPENSSL_sk_num)(chain);
+    if (known < 1) return doubt_crashes();
+    for (int depth = (links > known ? links : known) - 1; depth >= 0; depth--) {
         REAL(X509_STORE_CTX_set_error_depth)(verification, depth);
-        REAL(X509_STORE_CTX_set_current_cert)(verification, REAL(OPENSSL_sk_value)(chain, depth));
+        REAL(X509_STORE_CTX_set_current_cert)(verification, REAL(OPENSSL_sk_value)(chain, depth < known ? depth : known - 1));
         if (!on_link(1, verification)) doubt_crashes();
     }
 }
 
-/* Where a certificate is missing, one replay skips the callbacks and the other shows them a stand-in. */
+/* This is what OpenSSL does for a client that offers only this certificate, so it leaves no doubt if the server accepts. */
+static void verify_stranger(void *tls, void *certificate, chain_callback *on_chain, void *argument) {
+    void *verification = new_verification(tls, certificate);
+    link_callback *on_link = REAL(SSL_get_verify_callback)(tls);
+    REAL(X509_STORE_CTX_set_default)(verification, "ssl_client");
+    if (on_link) REAL(X509_STORE_CTX_set_verify_cb)(verification, on_link);
+    REAL(ERR_set_mark)();
+    if ((on_chain ? on_chain(verification, argument) : REAL(X509_verify_cert)(verification)) <= 0) give_up("admit a client that TLS refuses");
+    REAL(ERR_pop_to_mark)();
+    REAL(SSL_set_verify_result)(tls, REAL(X509_STORE_CTX_get_error)(verification));
+}
+
+/* Where a certificate is missing, one replay skips the callbacks, and the others show them stand-ins. */
 void imitate_verification(void *tls, struct virtual_socket *connection, chain_callback *on_chain, void *argument) {
     struct bytes note = note_of(connection, CORDON_NOTE_CERTIFICATE);
     if (!connection->dialled && !(REAL(SSL_get_verify_mode)(tls) & ASKS_FOR_CERTIFICATE)) return;
@@ -83,7 +101,9 @@ void imitate_verification(void *tls, struct virtual_socket *connection, chain_ca
     link_callback *on_link = REAL(SSL_get_verify_callback)(tls);
     connection->tls.certificate = recorded;
     if (!on_link && !on_chain) return;
-    if (!recorded && !((connection->dialled || is_demanded(tls)) && may_refuse())) return;
+    if (recorded && !connection->dialled && note_of(connection, CORDON_NOTE_UNVERIFIED).length)
+        return verify_stranger(tls, recorded, on_chain, argument);
+    if (!recorded && !((connection->dialled || is_demanded(tls)) && doubt(on_link ? LINKS_MAX : 1))) return;
     void *certificate = recorded ? recorded : stand_in_certificate(tls);
     if (on_chain) {
         void *verification = new_verification(tls, certificate);
@@ -92,8 +112,9 @@ void imitate_verification(void *tls, struct virtual_socket *connection, chain_ca
     }
     if (on_link) {
         void *verification = new_verification(tls, certificate);
-        if (!builds_whole_chain(verification) || !recorded) unfaithful = verification;
-        show_each_link(verification, on_link);
+        const bool is_whole = builds_whole_chain(verification) && recorded;
+        if (!is_whole) unfaithful = verification;
+        show_each_link(verification, on_link, is_whole ? 0 : (int)doubt(LINKS_MAX));
     }
     unfaithful = NULL;
 }

@@ -15,7 +15,6 @@ void *SSL_SESSION_new(void);
 EXPORTED void *SSL_get_session(const void *tls);
 int SSL_set_session(void *tls, void *session);
 long SSL_get_verify_result(const void *tls);
-void SSL_set_verify_result(void *tls, long result);
 int SSL_SESSION_up_ref(void *session), SSL_SESSION_set_protocol_version(void *session, int version);
 int SSL_SESSION_set_cipher(void *session, const void *cipher), SSL_SESSION_set1_hostname(void *session, const char *name);
 int SSL_SESSION_set1_id(void *session, const uint8_t *id, unsigned length);

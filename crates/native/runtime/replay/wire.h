@@ -95,8 +95,8 @@ struct world {
     uint64_t dials;       /* How many more outgoing connections succeed. */
     uint64_t peer;        /* The sender of the latest datagram. */
     uint64_t dozing;      /* Zero until input begins. Then 1, plus the threads that it has put to sleep. */
-    uint64_t doubted;     /* Whether the server has made a call that a real machine might refuse. */
-    uint64_t refuses;     /* Whether such calls fail. */
+    uint64_t doubted;     /* In how many other ways a real machine might have answered the server. */
+    uint64_t refuses;     /* Which of those this replay takes. In each, a call that might be refused fails. */
     uint64_t random_length;
     uint64_t random_taken;
     uint64_t name_count;

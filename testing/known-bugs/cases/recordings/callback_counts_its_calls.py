@@ -2,7 +2,7 @@
 
 Trigger: a harmless request is replayed without its certificate, as a lying detector's would be.
 Control: the real server answers it, and its replay with the certificate is clean.
-Expected failure: the replay crashes, and the request is taken for an attack.
+Before the fix: the replay crashes, and the request is taken for an attack.
 """
 
 import json
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from rig.program import WORK, cordon
 from rig.recordings import FreshDetector, make_identity
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static int links;
@@ -46,7 +46,7 @@ def verdict_with(certificate):
     return json.loads(cordon("service", "replay", WORK / "services" / "mutual", "a.transcript"))["verdict"]
 
 
-@open_bug("verdict-213", needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-213", needs=["libssl-dev", "openssl"])
 def case():
     make_identity("issuer.pem")
     make_identity("customer.pem", "-CA", "issuer.pem", "-CAkey", "issuer.pem")

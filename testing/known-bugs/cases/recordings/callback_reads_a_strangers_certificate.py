@@ -2,12 +2,12 @@
 
 Trigger: the client that crashes it offers a certificate that it has signed itself.
 Control: another crash is signed, whose client offers none.
-Expected failure: the crash gets no signature.
+Before the fix: the crash gets no signature.
 """
 
 from rig.program import wait_for
 from rig.recordings import FreshDetector, make_identity
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static char *volatile nowhere;
@@ -30,7 +30,7 @@ static void serve(int client) {
 """
 
 
-@open_bug("verdict-170", needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-170", needs=["libssl-dev", "openssl"])
 def case():
     make_identity("stranger.pem")
     detector = FreshDetector("optional", SOURCE)

@@ -82,12 +82,15 @@ pub(crate) fn minimise_for(
     deadline: Instant,
 ) -> Option<Transcript> {
     // A replay's client has a made-up address, which the server's access rules may refuse. So it is first a local one.
-    let mut local = recording.events.clone();
-    local.retain(|event| event.note_kind() != Some(Event::ORIGIN_NOTE));
-    let remote = Some(&recording.events).filter(|it| it.len() > local.len());
-    let search = |events: &Vec<Event>| {
+    // Its certificate has lost its chain, which the server may refuse too.
+    let (origin, unverified) = (Event::ORIGIN_NOTE, Event::UNVERIFIED_NOTE);
+    let has = |kind: &u8| recording.events.iter().any(|it| it.note_kind() == Some(*kind));
+    let omissions = [&[origin][..], &[], &[origin, unverified], &[unverified]];
+    let search = |left_out: &[u8]| {
+        let mut events = recording.events.clone();
+        events.retain(|event| event.note_kind().is_none_or(|it| !left_out.contains(&it)));
         let (answered, overrun_bytes, masked, failures) = Default::default();
-        let (draft, replays_left) = (Draft::of_recording(events), usize::MAX);
+        let (draft, replays_left) = (Draft::of_recording(&events), usize::MAX);
         Search {
             sandbox,
             draft,
@@ -100,7 +103,8 @@ pub(crate) fn minimise_for(
             failures,
         }
     };
-    let mut searches = Vec::from_iter([&local].into_iter().chain(remote).map(search));
+    let mut searches =
+        Vec::from_iter(omissions.into_iter().filter(|it| it.iter().all(has)).map(search));
     let reaches = [Reach::Suspects, Reach::Near, Reach::All];
     for reach in reaches.into_iter().take(if clients == Clients::Last { 1 } else { usize::MAX }) {
         for nth in 0..searches.len() {

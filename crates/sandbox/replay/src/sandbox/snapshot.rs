@@ -27,6 +27,8 @@ const START_UP_PROCESSOR: Duration = Duration::from_secs(60);
 const START_UP_MEMORY_BYTES: u64 = 4 << 30;
 /// What a replay may add to the snapshot's memory.
 const REPLAY_MEMORY_BYTES: u64 = 512 << 20;
+/// The most repetitions that a replay can ask for.
+const OTHER_WAYS_MAX: u64 = 8;
 
 /// How a start-up is to differ from the usual one.
 #[derive(Clone, Copy)]
@@ -45,8 +47,8 @@ pub struct Outcome {
     /// `None` means that the server took everything, and fell idle.
     pub stop: Option<Stop>,
     pub heard: Heard,
-    /// Whether the server made a call that a real machine might refuse.
-    pub is_doubted: bool,
+    /// In how many other ways a real machine might have answered the server.
+    pub other_ways: u64,
     /// The faults that come only if a call succeeds which a real machine might refuse.
     pub doubtful: Vec<BugName>,
     pub progress: player::Progress,
@@ -263,21 +265,24 @@ impl Snapshot {
         })
     }
 
-    /// If a fault follows a call that a real machine might refuse, this plays again and refuses it.
+    /// If a fault follows an answer that a real machine might not give, this plays again with each other one.
     pub(super) fn in_fork(
         &self,
         processor: Duration,
         play: impl Fn(&mut Watch, &mut Outcome) -> Result<(), Stop>,
     ) -> io::Result<Outcome> {
         let mut outcome = self.in_unharmed_fork(processor, &play)?;
-        if outcome.is_doubted && !outcome.heard.faults.is_empty() {
-            let refused = self.in_unharmed_fork(processor, |watch, outcome| {
-                watch.world.set(Word::Refuses, 1)?;
+        let mut standing = Vec::from_iter(outcome.heard.faults.iter().map(|it| it.name));
+        let mut ways = 1..=outcome.other_ways;
+        while !standing.is_empty()
+            && let Some(way) = ways.next()
+        {
+            let again = self.in_unharmed_fork(processor, |watch, outcome| {
+                watch.world.set(Word::Refuses, way)?;
                 play(watch, outcome)
             })?;
-            let recurs = |name: &BugName| refused.heard.faults.iter().any(|it| it.name == *name);
-            let names = outcome.heard.faults.iter().map(|it| it.name);
-            outcome.doubtful = names.filter(|name| !recurs(name)).collect();
+            let is_gone = |name: &mut BugName| again.heard.faults.iter().all(|it| it.name != *name);
+            outcome.doubtful.extend(standing.extract_if(.., is_gone));
         }
         Ok(outcome)
     }
@@ -332,7 +337,7 @@ impl Snapshot {
                 stop: watch.heard.crashes.conclude(&mut watch.heard.faults, stop),
                 called_for_help: watch.has_called_for_help(),
                 clock_moved: watch.world.get(Word::UptimeNs)? != self.uptime_ns,
-                is_doubted: watch.world.get(Word::Doubted)? != 0,
+                other_ways: watch.world.get(Word::Doubted)?.min(OTHER_WAYS_MAX),
                 heard: std::mem::take(&mut watch.heard),
                 ..outcome
             })
