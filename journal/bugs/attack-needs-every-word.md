@@ -8,7 +8,7 @@ Ids: verdict-201, verdict-203. Fixed.
 
 **Cause.** The minimiser's last step takes a replay for each word that the fault needs, and reports nothing if time runs out. Binary data takes up to about 500 replays.
 
-**Fix.** Once 64 words have had to stay, each further one keeps the other words of one read. Another client's read then gets [a second pass](victim-of-a-wordy-attack.md). If one connection's reads are all that is left, the step gets a 25th of the remaining time, which is at most 0.4 s. With several senders, every read's words are still tried, and binary data then gets half of the remaining time. When either share runs out, the fault is reported with what has been overwritten so far. A limit on needed words alone did not help Redis.
+**Fix.** Once 64 words have had to stay, each further one keeps the other words of one read. Another client's read then gets [a second pass](victim-of-a-wordy-attack.md). Binary data has [a limit of its own](requests-on-a-shared-connection.md). A limit of 0.4 s on the whole step was faster, but let secrets leave. A limit on needed words alone did not help Redis.
 
 **Cost.** [More can stay in a shared connection's reads](requests-on-a-shared-connection.md). An attack that needs several connections to a slow server can still be signed seconds late, or not at all.
 

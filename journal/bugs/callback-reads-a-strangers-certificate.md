@@ -10,6 +10,8 @@ Ids: verdict-170. Partly fixed.
 
 **Fix.** A new note says that the server admitted a client whose certificate did not verify. The replay then runs OpenSSL's own verification, with the server's callbacks, and keeps its result. Any stranger can bring that about by offering the certificate alone, so nothing is doubted, and a liar gains nothing by the note. If the callbacks refuse, the minimiser tries without the note. Calling no callback, as 485952e9 does, [signs harmless requests](rest-of-a-handshake.md).
 
-**What remains.** A crash is still unsigned if the real server trusted the chain, and the build lacks a part of it. Adding the issuers to the build mends that.
+Evidence also held a victim's certificate, if the fault needed each client to have one. The minimiser now tries the first client's in place of each other.
 
-**Test.** `recordings/callback_reads_a_strangers_certificate.py` in `testing/known-bugs/cases`.
+**What remains.** The first client's certificate stays, and that client need not be the attacker. A crash is still unsigned if the real server trusted the chain, and the build lacks a part of it. Adding the issuers to the build mends that.
+
+**Test.** `recordings/callback_reads_a_strangers_certificate.py` and `recordings/callback_reads_a_victims_certificate.py` in `testing/known-bugs/cases`.

@@ -1,13 +1,15 @@
 # A request that shares the attack's line leaves the host
 
-Ids: verdict-207. Open.
+Ids: verdict-207. Fixed.
 
 **Found by** an independent test of the fixes to recordings.
 
-**How it shows.** A server split one line into requests at semicolons. The evidence held the password of a login that came before the attack.
+**How it showed.** A server split one line into requests at semicolons. The evidence held the password of a login that came before the attack.
 
-**Cause.** `is_one_request` takes a lone line or datagram for the attack alone, so the minimiser overwrites none of its words.
+**Cause.** `is_one_request` took a lone line or datagram for the attack alone, so the minimiser overwrote none of its words.
 
-**Fix.** None was tried. Removing that exception should do, but it adds replays to the simplest attacks and changes their evidence.
+**Fix.** The exception is gone.
 
-**Test.** `recordings/requests_on_one_line.py` in `testing/known-bugs/cases`, an expected failure.
+**Cost.** The simplest attacks take a few more replays, and their evidence has made-up words too, which [a stricter build may reject](overwritten-evidence-at-upgrade.md). In one trial, dnsmasq's three bugs were armed everywhere in 38 to 50 ms.
+
+**Test.** `recordings/requests_on_one_line.py` in `testing/known-bugs/cases`.

@@ -1,6 +1,6 @@
 # What may leave in a transcript when time is short
 
-A read leaves the host only if a replay without it has lost the fault, if it equals such a read, or if it has been overwritten. That holds for the faulting connection too. A search that cannot show this within its 10 s reports nothing.
+A read leaves the host only if a replay without it has lost the fault, if it equals such a read, or if it has been overwritten. That holds for the faulting connection too. A search that cannot show this within its 10 s, and 60 s more for overwriting, reports nothing.
 
 ## The problem
 
@@ -17,10 +17,10 @@ A stand-in has its read's length. Text is overwritten word by word. Any other st
 
 ## Inside a needed read
 
-A read can be needed [only for its number](../bugs/counted-requests-leave-the-host.md), or [only in part](../bugs/requests-on-a-shared-connection.md). So the third option was later added as a last step, by words to keep it cheap. A lone line or datagram is left alone, since it can only be the attack, and so is filler of one repeated letter. Cutting reads short was rejected by reasoning: an overflow that is cut to one byte would look fixed in a build with a larger buffer. For that reason, an overwrite must also keep the overflow's extent.
+A read can be needed [only for its number](../bugs/counted-requests-leave-the-host.md), or [only in part](../bugs/requests-on-a-shared-connection.md). So the third option was later added as a last step, by words to keep it cheap. Filler of one repeated letter is left alone. So was a lone line or datagram, until [that leaked a password](../bugs/requests-on-one-line.md). Cutting reads short was rejected by reasoning: an overflow that is cut to one byte would look fixed in a build with a larger buffer. For that reason, an overwrite must also keep the overflow's extent.
 
 ## The cost
 
 An attack that needs the exact contents of thousands of different reads now runs out of time, and is logged as `unreproduced`. A plain attack of one read takes one replay to show that the read is needed, and a few for its lines.
 
-Any attack but a lone line or datagram takes further replays for each word or binary byte that it needs, [within limits](../bugs/attack-needs-every-word.md), and its evidence shows made-up words such as `a001` in place of the others. On a loaded machine, minimising 257 additions to a table took 1.6 s as text, and 5.6 s as binary data.
+Any attack takes further replays for each word or binary byte that it needs, [within limits](../bugs/attack-needs-every-word.md), and its evidence shows made-up words such as `a001` in place of the others. On a loaded machine, minimising 257 additions to a table took 1.6 s as text, and 5.6 s as binary data.

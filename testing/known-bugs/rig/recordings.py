@@ -113,7 +113,9 @@ class FreshDetector(Detector):
 
     def evidence(self) -> bytes:
         """All that an auditor gets, once every host has logged the detector's signatures."""
-        wait_for(lambda: sum(it["kind"] == "signature" for it in self.host.log()) >= self.signatures())
+        # A server that has crashed is no longer listed.
+        signed = max([1, *(it["signatures"] for it in self.host.status()["servers"])])
+        wait_for(lambda: sum(it["kind"] == "signature" for it in self.host.log()) >= signed)
         height = self.host.height()
         wait_for(lambda: all(host.height() >= height for host in self.fleet.hosts))
         cordon("audit", "--export", "export", "--config", self.host.home.parents[1] / "operator.toml")

@@ -64,6 +64,8 @@ impl Event {
     pub const UNBOUND: u16 = u16::MAX;
     /// The kind of the note which says that a client is not on the server's own host.
     pub const ORIGIN_NOTE: u8 = b'o';
+    /// The kind of the note which has a peer's certificate.
+    pub const CERTIFICATE_NOTE: u8 = b'c';
     /// The kind of note that says that a client's certificate did not verify.
     pub const UNVERIFIED_NOTE: u8 = b'u';
 

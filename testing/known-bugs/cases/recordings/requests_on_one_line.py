@@ -2,12 +2,12 @@
 
 Trigger: a login shares its line with the attack.
 Control: the attack is signed, and its evidence has the attack.
-Expected failure: the evidence also has the password.
+Before the fix: the evidence also has the password.
 """
 
 from rig.program import wait_for
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 static void serve(int client) {
@@ -20,7 +20,7 @@ static void serve(int client) {
 """
 
 
-@open_bug("verdict-207")
+@fixed_bug("verdict-207")
 def case():
     detector = FreshDetector("app", SOURCE)
     detector.server.serves(b"LOGIN ada hunter2secret;" + b"!" * 40 + b";")

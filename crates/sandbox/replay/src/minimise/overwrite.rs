@@ -2,10 +2,12 @@
 //!
 //! A fault may need another client's request only because the server counts it, or because it shares a read with the
 //! attack. Nothing changes its length or its place, so every frame and offset stays valid.
+//!
+//! A step ends only once the fault has been shown to need many of its parts. Running out of time shows nothing.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_native::{Event, Transcript};
@@ -15,9 +17,9 @@ use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, own_part};
 use super::sweep::sweep;
 use super::{GaveUp, Search};
 
-/// One connection's reads are most often the attack alone, so they get only one such share of the time that is left.
+/// Looking for spare bytes among many needed ones gets one such share of the spare time. One connection's reads are most
+/// often the attack alone.
 const ONE_SENDER_SHARES: u32 = 25;
-/// Several senders' words must all be tried. Their binary data then gets one such share.
 const SEVERAL_SENDERS_SHARES: u32 = 2;
 /// Shorter runs of printable bytes are common in any binary data.
 const BINARY_WORD_BYTES_MIN: usize = 6;
@@ -25,7 +27,9 @@ const BINARY_WORD_BYTES_MIN: usize = 6;
 const NEEDED_WORDS_MAX: usize = 64;
 /// The replays for trying binary data place by place, from each of its ends.
 const PLACE_REPLAYS_MAX: usize = 128;
-/// The events that those replays may have in all.
+/// So many needed bytes in a row are taken for the attack itself, unless there is time to try more.
+const NEEDED_ROW_MAX: usize = 32;
+/// The events that the replays from one end may have in all.
 const PLACE_EVENTS_MAX: usize = 8192;
 
 /// A read's position, and an offset in that read.
@@ -43,6 +47,8 @@ enum Limit {
     Off,
     Shared,
     PerSender,
+    /// From this time on, [`NEEDED_ROW_MAX`] applies instead.
+    RowAfter(Instant),
 }
 
 /// A part of a read, with its place.
@@ -116,30 +122,22 @@ fn renamings<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<Patch> {
 }
 
 impl Search<'_> {
-    pub(super) fn overwritten(mut self, transcript: Transcript) -> Result<Transcript, GaveUp> {
-        let kept = &Vec::from_iter(0..transcript.events.len());
+    pub(super) fn overwritten(
+        mut self,
+        transcript: Transcript,
+        spare: Duration,
+    ) -> Result<Transcript, GaveUp> {
+        let (kept, start) = (&Vec::from_iter(0..transcript.events.len()), Instant::now());
         self.draft = Draft::new(transcript.events);
         self.draft.clock = transcript.clock;
-        if !self.is_one_request(kept) {
-            let mut has_words_left = false;
-            let shares = if self.has_several_senders(kept) {
-                has_words_left = !self.overwrite_phrases(kept, Limit::Shared)?;
-                SEVERAL_SENDERS_SHARES
-            } else {
-                ONE_SENDER_SHARES
-            };
-            // The transcript has the fault wherever these steps stop.
-            let now = Instant::now();
-            self.deadline = now + self.deadline.saturating_duration_since(now) / shares;
-            if !self.has_several_senders(kept) {
-                _ = self.overwrite_phrases(kept, Limit::Shared);
-            }
-            _ = self.overwrite_binary(kept);
-            // An attack may have used up the shared limit. This comes last, since many senders can make it long.
-            if has_words_left {
-                _ = self.overwrite_phrases(kept, Limit::PerSender);
-            }
+        self.overwrite_certificates(kept)?;
+        // An attack may use up the shared limit.
+        if !self.overwrite_phrases(kept, Limit::Shared)? {
+            self.overwrite_phrases(kept, Limit::PerSender)?;
         }
+        let senders = HashSet::<_>::from_iter(self.reads(kept).map(|((at, _), _)| self.sender(at)));
+        let shares = if senders.len() > 1 { SEVERAL_SENDERS_SHARES } else { ONE_SENDER_SHARES };
+        self.overwrite_binary(kept, Limit::RowAfter(start + spare / shares))?;
         Ok(self.draft.transcript(kept).0)
     }
 
@@ -151,15 +149,27 @@ impl Search<'_> {
         }
     }
 
-    fn has_several_senders(&self, kept: &[usize]) -> bool {
-        self.reads(kept).map(|((at, _), _)| self.sender(at)).collect::<HashSet<_>>().len() > 1
+    /// A fault may need each client to have some certificate. The first will often do for all, and a victim comes later.
+    fn overwrite_certificates(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        let Draft { events, owners, .. } = &self.draft;
+        let certificate = |at: &usize| match &events[*at] {
+            event @ Event::Random { bytes } if owners[*at].is_client() => {
+                (event.note_kind() == Some(Event::CERTIFICATE_NOTE)).then(|| (*at, bytes.clone()))
+            }
+            _ => None,
+        };
+        let notes = Vec::from_iter(kept.iter().filter_map(certificate));
+        for (at, _) in notes.iter().filter(|it| it.1 != notes[0].1) {
+            self.try_with(kept, vec![(*at, notes[0].1.clone())])?;
+        }
+        Ok(())
     }
 
     /// Returns whether it stayed within `limit`.
     fn overwrite_phrases(&mut self, kept: &[usize], limit: Limit) -> Result<bool, GaveUp> {
         let mut patches = renamings(self.reads(kept).flat_map(phrases));
         if limit == Limit::PerSender {
-            // Time may run out, and a victim's read comes after the attack.
+            // A victim's request may come after the attack.
             patches.sort_by_key(|it| std::cmp::Reverse(it.places.last().copied()));
         }
         let is_within = self.patch(kept, &patches, limit)?;
@@ -168,10 +178,10 @@ impl Search<'_> {
         Ok(self.patch(kept, &renamings(compounds.flat_map(words)), limit)? && is_within)
     }
 
-    fn overwrite_binary(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
-        if !self.overwrite_places(kept, |_| ())? {
-            self.overwrite_values(kept)?;
-            self.overwrite_places(kept, <[_]>::reverse)?;
+    fn overwrite_binary(&mut self, kept: &[usize], limit: Limit) -> Result<(), GaveUp> {
+        if !self.overwrite_places(kept, limit, |_| ())? {
+            self.overwrite_values(kept, limit)?;
+            self.overwrite_places(kept, limit, <[_]>::reverse)?;
         }
         Ok(())
     }
@@ -180,13 +190,6 @@ impl Search<'_> {
     pub(super) fn overwrite_words(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
         let texts = self.reads(kept).filter(|read| is_text(read.1));
         self.patch(kept, &renamings(texts.flat_map(words)), Limit::Off).map(drop)
-    }
-
-    /// A lone line or datagram can only be the attack itself.
-    fn is_one_request(&self, kept: &[usize]) -> bool {
-        let [((at, _), read)] = Vec::from_iter(self.reads(kept))[..] else { return false };
-        matches!(self.draft.events[at], Event::Datagram { .. })
-            || (is_text(read) && !read.trim_ascii().contains(&b'\n'))
     }
 
     fn reads<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {
@@ -213,6 +216,7 @@ impl Search<'_> {
     fn overwrite_places(
         &mut self,
         kept: &[usize],
+        limit: Limit,
         order: fn(&mut [Patch]),
     ) -> Result<bool, GaveUp> {
         let mut patches = Vec::from_iter(self.binary_runs(kept).map(|(place, run)| Patch {
@@ -221,7 +225,7 @@ impl Search<'_> {
         }));
         order(&mut patches);
         self.replays_left = PLACE_REPLAYS_MAX.min(PLACE_EVENTS_MAX / kept.len().max(1));
-        let outcome = self.patch(kept, &patches, Limit::Off);
+        let outcome = self.patch(kept, &patches, limit);
         match std::mem::replace(&mut self.replays_left, usize::MAX) {
             0 => Ok(outcome.is_ok()),
             _ => outcome,
@@ -229,13 +233,13 @@ impl Search<'_> {
     }
 
     /// Overwrites each value of a byte that the fault needs nowhere.
-    fn overwrite_values(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+    fn overwrite_values(&mut self, kept: &[usize], limit: Limit) -> Result<(), GaveUp> {
         let bytes = self.binary_runs(kept).flat_map(|((at, offset), run)| {
             (offset..).map(move |offset| (at, offset)).zip(run.chunks(1))
         });
         let patch =
             |(byte, places): (&[u8], _)| Patch { places, bytes: vec![made_up_byte(byte[0])] };
-        self.patch(kept, &Vec::from_iter(by_contents(bytes).into_iter().map(patch)), Limit::Off)
+        self.patch(kept, &Vec::from_iter(by_contents(bytes).into_iter().map(patch)), limit)
             .map(drop)
     }
 
@@ -243,9 +247,15 @@ impl Search<'_> {
     /// patches are then not tried. Returns whether it stayed within `limit`.
     fn patch(&mut self, kept: &[usize], patches: &[Patch], limit: Limit) -> Result<bool, GaveUp> {
         let (mut needed, mut settled) = (HashMap::<_, usize>::new(), HashSet::new());
+        let (mut row, mut is_cut_short) = (0, false);
         let parts = Vec::from_iter((0..patches.len()).map(|nth| vec![nth]));
         let own_secret = |nth: usize| vec![Bytes::copy_from_slice(&nth.to_le_bytes())];
         sweep(&parts, &Vec::from_iter((0..patches.len()).map(own_secret)), |run| {
+            is_cut_short |= row >= NEEDED_ROW_MAX
+                && matches!(limit, Limit::RowAfter(time) if Instant::now() > time);
+            if is_cut_short {
+                return Ok(true);
+            }
             let open_read = |patch: &Patch| {
                 patch.places.iter().map(|it| it.0).rfind(|at| !settled.contains(at))
             };
@@ -262,7 +272,9 @@ impl Search<'_> {
             }
             let reads = reads.into_iter().map(|(at, read)| (at, read.into())).collect();
             let is_taken = run.is_empty() || self.try_with(kept, reads)?;
-            if let (false, [patch]) = (is_taken || limit == Limit::Off, &run[..]) {
+            row = if is_taken { 0 } else { row + usize::from(run.len() == 1) };
+            if let (false, Limit::Shared | Limit::PerSender, [patch]) = (is_taken, limit, &run[..])
+            {
                 let read = open_read(patch);
                 let sender = read.filter(|_| limit == Limit::PerSender).map(|at| self.sender(at));
                 let needed = needed.entry(sender).or_default();
@@ -271,7 +283,7 @@ impl Search<'_> {
             }
             Ok(is_taken)
         })?;
-        Ok(settled.is_empty())
+        Ok(settled.is_empty() && !is_cut_short)
     }
 
     /// Replaces these reads if the fault comes all the same. It must reach as far, since the evidence will be replayed
@@ -283,8 +295,9 @@ impl Search<'_> {
     ) -> Result<bool, GaveUp> {
         let mut exchange = |draft: &mut Draft| {
             for (at, other) in &mut reads {
-                if let Event::Data { bytes, .. } | Event::Datagram { bytes, .. } =
-                    &mut draft.events[*at]
+                if let Event::Data { bytes, .. }
+                | Event::Datagram { bytes, .. }
+                | Event::Random { bytes } = &mut draft.events[*at]
                 {
                     std::mem::swap(bytes, other);
                 }

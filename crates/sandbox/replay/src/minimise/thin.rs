@@ -1,7 +1,7 @@
 //! Takes out of a transcript that has the fault whatever the fault does not need.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_native::{Event, Transcript};
@@ -15,6 +15,8 @@ use super::{GaveUp, Search};
 const OPTIONAL_REPLAYS_MAX: usize = 64;
 /// Once every read is accounted for, the remaining steps get one such share of the time that is left.
 const POLISHING_SHARES: u32 = 50;
+/// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
+const OVERWRITING_TIME: Duration = Duration::from_secs(60);
 
 impl Search<'_> {
     pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
@@ -38,7 +40,8 @@ impl Search<'_> {
         }
 
         let (now, deadline) = (Instant::now(), self.deadline);
-        self.deadline = now + self.deadline.saturating_duration_since(now) / POLISHING_SHARES;
+        let left = deadline.saturating_duration_since(now);
+        self.deadline = now + left / POLISHING_SHARES;
         self.optionally(|search| search.drop_parts(&mut kept, Self::pauses));
         // A server may read a request's length apart from its body.
         for skipped in 0..2 {
@@ -46,9 +49,9 @@ impl Search<'_> {
                 search.drop_parts(&mut kept, |it, kept| it.pairs(kept, skipped))
             });
         }
+        self.deadline = deadline + OVERWRITING_TIME;
         let needed = self.without_spare_lines(&kept);
-        self.deadline = deadline;
-        self.overwritten(needed)
+        self.overwritten(needed, left)
     }
 
     /// Runs a step that leaves a transcript with the fault wherever it stops.

@@ -111,7 +111,7 @@ fn time_random_bytes_and_back_ends_stay_when_they_are_needed() {
     let dated = [open(1), data(1, "after 2000000000")];
     assert_eq!(
         minimised(&server, &[&dated]),
-        Some(Transcript { clock: CLOCK, events: dated.to_vec() })
+        Some(Transcript { clock: CLOCK, events: vec![open(1), data(1, "after 0000000001")] })
     );
     let expected = transcript(&[open(1), data(1, "arm"), pause_seconds(20), data(1, "fire 15")]);
     let parts: [&[_]; 2] = [&[open(1), data(1, "arm")], &[data(1, "fire 15")]];
