@@ -4,6 +4,7 @@
 #include <string.h>
 #include <sys/random.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "../live/waits.h"
@@ -142,6 +143,15 @@ WRAPPER ssize_t readv(int descriptor, const struct iovec *parts, int count) {
     }
 WRAP_PREADV2(preadv2)
 WRAP_PREADV2(preadv64v2)
+
+long cordon_bare_read(long number, int descriptor, void *target, size_t count) {
+    const bool is_watched = cordon_contain_enabled && is_connection(cordon_descriptor(descriptor)) && cordon_inode_of(descriptor, S_IFSOCK);
+    if (is_watched && cordon_is_dropped(descriptor)) return refuse(descriptor);
+    const long result = NEXT(syscall)(number, (long)descriptor, target, count);
+    if (!is_watched) return result;
+    if (number == SYS_readv) return note(descriptor, &(struct msghdr){.msg_iov = target, .msg_iovlen = count}, 0, result);
+    return note(descriptor, &(struct msghdr){ONE_BUFFER(target, count)}, 0, result);
+}
 
 WRAPPER ssize_t recv(int descriptor, void *buffer, size_t capacity, int flags) {
     if (cordon_is_dropped(descriptor)) return refuse(descriptor);

@@ -2,11 +2,11 @@
 
 Trigger: the server makes the connection its standard input.
 Control: the same server's plain bug is signed.
-Expected failure: the detector sees the fault, and it gets no signature.
+Before the fix: the detector sees the fault, and it gets no signature.
 """
 
 from rig.recordings import Detector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
     dup2(client, 0), write(client, "ok", 2);
@@ -14,7 +14,7 @@ SERVE = r"""
 """
 
 
-@open_bug("verdict-13")
+@fixed_bug("verdict-13")
 def case():
     detector = Detector(SERVE)
     with detector.connect() as client:

@@ -1,7 +1,7 @@
-"""An attack gets no signature if the server reads it with `splice` or `syscall`.
+"""An attack gets no signature if the server reads it with `splice`.
 
-Trigger: a detector that reads in one of those ways is attacked.
-Control: with `read` or `preadv2` the same attack is signed. Each build's replay of the raw attack finds the fault.
+Trigger: a detector that reads in that way is attacked.
+Control: with `read`, `preadv2` or `syscall` the same attack is signed. Each build's replay of the raw attack finds the fault.
 Expected failure: no signature comes.
 """
 
@@ -33,7 +33,7 @@ __attribute__((noinline)) static void do_NAME(char *s) {
     sink = strspn(strcpy(name, s), "abc"); /* The planted bug. */
 }
 """
-CALLS = "read", "preadv2", "splice", "syscall"
+CALLS = "read", "preadv2", "syscall", "splice"
 EXPLOIT = b"NAME " + b"x" * 60
 
 
@@ -50,9 +50,10 @@ def attack(host, folder):
 
 @open_bug("clients-137")
 def case():
-    control, vectored, *triggers = (command_server(it, SOURCE, MAIN.replace("read(", f"by_{it}(")) for it in CALLS)
-    fleet = LabFleet(services=[control, vectored, *triggers])
+    control, vectored, bare, *triggers = (command_server(it, SOURCE, MAIN.replace("read(", f"by_{it}(")) for it in CALLS)
+    fleet = LabFleet(services=[control, vectored, bare, *triggers])
     wait_for(attack(fleet.hosts[-1], control))
     wait_for(attack(fleet.hosts[-2], vectored))
+    wait_for(attack(fleet.hosts[-3], bare))
     for host, folder in zip(fleet.hosts, triggers, strict=False):
         expect(eventually(attack(host, folder)), f"an attack that {folder.name} has read is signed")
