@@ -1,6 +1,6 @@
 # `check` vouches for a request that depends on a server's state
 
-Ids: K12. Open.
+Ids: K12. Partly fixed.
 
 **Who found it.** A review of the bugs that had been closed as limits.
 
@@ -12,4 +12,6 @@ Ids: K12. Open.
 
 **Test.** `a_request_that_faults_only_after_another_is_not_called_clean` is an expected failure.
 
-A back end is such state too. A raw request finds every back end down, and is clean if the server then turns it away. The expected failure for that is `a_request_that_faults_only_with_its_back_end_is_not_called_clean`.
+**Back ends.** A raw request finds every back end down, and was allowed if the server then turned it away. Now `check` answers `unchecked` for a request that dials one, as it does for a harness. That includes every request that a proxy passes on. A build carries its own replay library, so a stored one needs `cordon upgrade`. The test is the case `exploit_behind_a_back_end.py`.
+
+A server that also dials with no client, as a health check does, is still believed. So is a replay outside `check`, or evidence whose fixed bug lets it reach a back end would stop each upgrade. The expected failure for that is `a_request_that_faults_only_with_its_back_end_is_not_called_clean`.

@@ -1,6 +1,6 @@
 # The made-up `/proc/meminfo` decides verdicts
 
-Ids: verdict-180, verdict-185. Fixed. Ids: verdict-150. Open.
+Ids: verdict-180, verdict-185. Fixed. Ids: verdict-150. Partly fixed.
 
 **Found by** an independent test of the rule for files that a replay lacks.
 
@@ -10,6 +10,10 @@ Ids: verdict-180, verdict-185. Fixed. Ids: verdict-150. Open.
 
 **Fix.** The file has the 54 fields of a usual kernel, which ends verdict-180. A request that reads it is also played with figures for 1 TiB, and is clean only if it is clean with both. That ends verdict-185.
 
-**What remains.** Figures that start-up reads are believed, as those of `sysinfo` are (verdict-150). A second start with 1 TiB was not tried: a server that sizes its cache by that would not fit its budget.
+Figures that start-up read were believed, as were those of `sysinfo` and `sysconf` (verdict-150). Those functions now count as the file does. If start-up has read a figure, `check` also replays in a second server that started with 1 TiB. A build carries its own replay library, so a stored one needs `cordon upgrade`.
 
-**Test.** The cases `field_that_every_kernel_has.py` and `exploit_needs_more_memory.py`. The expected failure is `memory_read_in_start_up.py`.
+**What remains.** That second start gets only 512 MiB, so that a server which fills a table by the figure cannot fill the host. If it fails, the first server is believed, since the alternative is to allow no request at all. The bare system call `sysinfo` is believed too, because the C library makes it to sort.
+
+**Cost.** `check` keeps a second copy of such a server, and replays each request twice.
+
+**Test.** The cases `field_that_every_kernel_has.py`, `exploit_needs_more_memory.py`, `memory_read_in_start_up.py` and `memory_from_the_library.py`. The expected failure is `memory_sizes_a_table_in_start_up.py`.

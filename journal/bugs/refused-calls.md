@@ -23,7 +23,9 @@ The limits on threads and files end a replay too, where they gave an error. Comm
 | **Divert by default** | Chosen |
 | Sign nothing for a server whose start-up meets a refusal, or after it runs a program | Reasoned. One that only asks whether it has io_uring, or that calls a helper, would have no protection |
 
-**Still open.** In those last two cases, a fault on the error's path can be signed. A real host that refused the call would have that fault too. A stored build has its own library, which reports at most the thirteen calls.
+Another program now counts as a missing file. On [the full machine](../decisions/full-machine.md) it seems to run, and to succeed with no output, and a crash counts only if it comes there too. So an unchecked `popen` is no longer signed, but nor is a crash that needs a helper to fail. Overflows were left out by reasoning: a client can often make a helper fail, and error messages are a common place for them.
+
+**Still open.** A fault can be signed if it follows a refusal in start-up, if it is an overflow after a helper's failure, or if only the helper's output avoids it. A real host that refused the call would have that fault too. A stored build has its own library, which reports at most the thirteen calls.
 
 **The fix's cost, sandbox-44.** A bug that follows a refused call has no signature, even if the program ignores the error. A small server made one of 68 groups of calls, and then overran a block. At aa2868e5 every replay found the fault, and after the fix 25 did not.
 The library now also answers reads of extended attributes, `mincore`, `getitimer`, `sockatmark`, an interface's address, and changes of priority. POSIX timers, symbolic links, FIFOs, System V memory and signals to other processes are among those left.

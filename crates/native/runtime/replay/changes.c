@@ -48,6 +48,7 @@ long record_change(const char *path, enum change_kind kind, int descriptor, mode
     change->descriptor = descriptor;
     change->mode = mode & ALLPERMS;
     change->kind = kind;
+    change->is_imagined &= kind != REMOVED;
     if (replaced >= 0) release(replaced);
     return 0;
 }

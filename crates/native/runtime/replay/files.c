@@ -144,12 +144,20 @@ static long answer_mkdir(const struct call *call) {
     return first_path(call, call->number == SYS_mkdirat, path, &rest) ?: make_folder(path, rest[0] & ~creation_mask);
 }
 
+/* A real machine may have the file that a request changes. No start-up needs the old files that it clears away. */
+static long look_up_to_change(const char *path, enum interest interest) {
+    if (serves_requests || !world->dozing) return 0;
+    const long found = look_up(path, interest, &(struct stat){0});
+    if (!found && stat_path(path, &(struct stat){0})) give_up("imagine so many files");
+    return found;
+}
+
 static long answer_unlink(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
     const bool newer = call->number == SYS_unlinkat;
     const bool wants_folder = newer ? call->args[2] & AT_REMOVEDIR : call->number == SYS_rmdir;
-    return first_path(call, newer, path, &rest) ?: remove_path(path, wants_folder);
+    return first_path(call, newer, path, &rest) ?: look_up_to_change(path, wants_folder ? IN_FOLDER : IN_EXISTENCE) ?: remove_path(path, wants_folder);
 }
 
 static long answer_rename(const struct call *call) {
@@ -161,12 +169,12 @@ static long answer_rename(const struct call *call) {
     const unsigned flags = call->number == SYS_renameat2 ? call->args[4] : 0;
     if (flags & ~RENAME_NOREPLACE) return -ENOSYS;
     if (resolved == 0 && flags && stat_path(to, &(struct stat){0}) == 0) return -EEXIST;
-    return resolved ?: rename_path(from, to, call->number == SYS_link || call->number == SYS_linkat);
+    return resolved ?: look_up_to_change(from, IN_EXISTENCE) ?: rename_path(from, to, call->number == SYS_link || call->number == SYS_linkat);
 }
 
 static long answer_truncate(const struct call *call) {
     char path[PATH_BYTES];
-    const long file = resolve(AT_FDCWD, (char *)call->args[0], path) ?: open_path(path, O_WRONLY, 0);
+    const long file = resolve(AT_FDCWD, (char *)call->args[0], path) ?: look_up_to_change(path, IN_EXISTENCE) ?: open_path(path, O_WRONLY, 0);
     if (file < 0) return file;
     const long result = RAW(ftruncate, file, call->args[1]);
     RAW(close, file);

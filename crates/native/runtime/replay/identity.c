@@ -27,6 +27,25 @@ static long answer_sysinfo(const struct call *call) {
     return 0;
 }
 
+/* The figures are made up, so a server is also tried with 1 TiB. That is not done for the system call, which the C
+ * library makes to sort. */
+static long memory_factor(void) { return finds("memory") ? 256 : 1; }
+
+EXPORTED int sysinfo(struct sysinfo *figures) {
+    if (syscall(SYS_sysinfo, figures)) return -1;
+    const long factor = memory_factor();
+    figures->totalram *= factor, figures->freeram *= factor;
+    return 0;
+}
+
+extern long __sysconf(int name);
+
+EXPORTED long sysconf(int name) { return __sysconf(name) * (name == _SC_PHYS_PAGES || name == _SC_AVPHYS_PAGES ? memory_factor() : 1); }
+
+EXPORTED long get_phys_pages(void) { return sysconf(_SC_PHYS_PAGES); }
+
+EXPORTED long get_avphys_pages(void) { return sysconf(_SC_AVPHYS_PAGES); }
+
 /* The process seems to have been computing since it started, as its own clock says too. */
 static long answer_getrusage(const struct call *call) {
     const int who = (int)call->args[0];

@@ -40,6 +40,12 @@ static bool is_imagined(const char *name, const char *wildcard) {
     return false;
 }
 
+bool finds(const char *thing) {
+    if (!world || serves_requests) return false;
+    note_missing(thing, IN_EXISTENCE);
+    return is_imagined(thing, "?");
+}
+
 /* Asking for one path again and again makes no row. */
 static bool ends_row(const char *path) {
     static unsigned files;
@@ -52,11 +58,7 @@ static bool ends_row(const char *path) {
 
 /* Each path gets a file of its own while there is room. All further ones share one. */
 const char *imagine(const char *path, enum interest interest) {
-    /* The build's figures are made up. A machine that has all that a server asks about has far more memory too. */
-    if (!serves_requests && world->dozing && strcmp(path, "/proc/meminfo") == 0) {
-        note_missing("memory", IN_EXISTENCE);
-        return is_imagined("memory", "?") ? "/.cordon/meminfo" : path;
-    }
+    if (strcmp(path, "/proc/meminfo") == 0) return finds("memory") ? "/.cordon/meminfo" : path;
     const struct change *change = change_of(path);
     if (change && change->is_imagined) note_missing(path, interest);
     if (change || !is_imagined(path, interest == IN_FILE || interest == IN_FOLDER ? "*" : "?")) return path;

@@ -271,6 +271,7 @@ long rename_path(const char *from, const char *to, bool keep) {
     const bool replaces = stat_path(to, &replaced) == 0;
     if (replaces && (keep || S_ISDIR(replaced.st_mode))) return keep ? -EEXIST : -EISDIR;
     const long linked = (replaces ? 0 : check_making(to)) ?: link_file(from, to, status.st_mode);
+    if (linked == 0) change_of(to)->is_imagined = change_of(from)->is_imagined;
     return linked < 0 || keep ? linked : record_change(from, REMOVED, -1, 0);
 }
 

@@ -15,16 +15,23 @@ void set_handler(int signal, void *handler) {
     must(RAW(rt_sigaction, signal, &action, NULL, sizeof action.mask), "handle a signal");
 }
 
+/* No other program may run. On a machine that has everything, each seems to, and succeeds with no output. */
+static bool finds_program(void) {
+    tell(MESSAGE_EXEC, 0, 0, -1);
+    return world->dozing && finds("program");
+}
+
 static long answer_execve(const struct call *call) {
     (void)call;
-    tell(MESSAGE_EXEC, 0, 0, -1);
+    if (finds_program()) _exit(0);
     return -EACCES;
 }
 
 static long answer_fork(const struct call *call) {
-    const bool plain = call->number != SYS_clone;
-    /* A child that borrows its parent's memory could only run another program, which none may. */
-    if (!plain && call->args[0] & CLONE_VM) return answer_execve(call);
+    /* A child that borrows its parent's memory could only run another program. */
+    const bool spawns = call->number == SYS_clone && call->args[0] & CLONE_VM;
+    const bool plain = call->number != SYS_clone || spawns;
+    if (spawns && !finds_program()) return -EACCES;
     const uint64_t ordinal = __atomic_add_fetch(&world->forks, 1, __ATOMIC_RELAXED);
     if (replaying) share_memory_again(), share_changes();
     const int child = begin_fork();
@@ -38,6 +45,7 @@ static long answer_fork(const struct call *call) {
     result = finish_fork(child, result);
     set_signal_mask(mask);
     if (result > 0) __atomic_add_fetch(&world->children, 1, __ATOMIC_RELAXED);
+    if (result == 0 && spawns) _exit(0);
     if (result == 0) cancel_alarm();
     if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
     return result;

@@ -297,6 +297,8 @@ enum interest { IN_EXISTENCE, IN_FILE, IN_STATUS, IN_FOLDER };
 void note_missing(const char *name, enum interest interest);
 /* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
 long note_if_missing(const char *path, long result);
+/* Says whether a server is to find something that is no file: more "memory", or another "program". */
+bool finds(const char *thing);
 /* Returns the path to use for this one. If the supervisor has asked for that, an empty file or folder is there. */
 const char *imagine(const char *path, enum interest interest);
 

@@ -161,9 +161,12 @@ static long answer_accept(const struct call *call) {
     return received[0];
 }
 
-/* A transcript says which back ends answer, and a harness's request cannot. The C library needs no cache of names. */
-static bool is_unknown_back_end(const struct sockaddr_un *address) {
-    return replaying && serves_requests && !(address->sun_family == AF_UNIX && !strcmp(address->sun_path, "/var/run/nscd/socket"));
+/* A transcript says which back ends answer, and a bare request cannot. The C library needs no cache of names. */
+static long refuse_connection(const struct sockaddr_un *address) {
+    if (!replaying || (address->sun_family == AF_UNIX && !strcmp(address->sun_path, "/var/run/nscd/socket"))) return -ECONNREFUSED;
+    if (serves_requests) return -ENOSYS;
+    if (world->dozing) note_missing("back end", IN_EXISTENCE);
+    return -ECONNREFUSED;
 }
 
 static long answer_connect(const struct call *call) {
@@ -173,7 +176,7 @@ static long answer_connect(const struct call *call) {
     if (!socket->datagrams) {
         uint64_t dials = __atomic_load_n(&world->dials, __ATOMIC_RELAXED);
         do {
-            if (!dials) return is_unknown_back_end((void *)call->args[1]) ? -ENOSYS : -ECONNREFUSED;
+            if (!dials) return refuse_connection((void *)call->args[1]);
         } while (!__atomic_compare_exchange_n(&world->dials, &dials, dials - 1, true, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
         /* Nobody could answer a real handshake with a back end. */
         socket->plaintext = socket->dialled = true;

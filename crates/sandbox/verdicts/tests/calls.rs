@@ -143,6 +143,20 @@ fn a_server_that_starts_without_a_refused_call_gets_signatures_but_the_guard_doe
     }
 }
 
+#[test]
+fn a_crash_for_want_of_another_program_is_not_signed_and_running_one_hides_no_other() {
+    let by_fork = r#"({ int execl(const char *, const char *, ...), wait(int *), status = 1;
+        if (!fork()) execl("/bin/true", "true", NULL), _exit(127);
+        wait(&status), status; })"#;
+    for fails in [r#"system("true")"#, r#"!popen("true", "r")"#, by_fork] {
+        let crash = "*(volatile char *)(long)sink";
+        let (needy, _) = server("0", &format!("({fails} && {crash})"));
+        assert!(common::bugs(&needy, b"f\x01").is_empty(), "{fails}");
+        let (buggy, _) = server("0", &format!("({fails}, {crash})"));
+        assert_eq!(common::bugs(&buggy, b"f\x01").len(), 1, "{fails}");
+    }
+}
+
 mod known_bugs {
     use super::*;
 

@@ -2,12 +2,12 @@
 
 Trigger: `reserve SIZE NAME` is refused if the machine has less memory than that, and the attack asks for over 4 GiB.
 Control: the real server, which needs a machine that large, stops the exploit. One that asks for less is not allowed.
-Expected failure: `check` answers `allow`.
+Before the fix: `check` answers `allow`.
 """
 
 from rig.fleet import LabFleet
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 __attribute__((noinline)) void do_name(const char *text) { char *volatile name = malloc(16); strcpy(name, text); }
@@ -24,7 +24,7 @@ void do_reserve(const char *text) {
 LONG = b"A" * 40
 
 
-@open_bug("verdict-150")
+@fixed_bug("verdict-150")
 def case():
     folder = command_server("app", SOURCE)
     fleet = LabFleet(services=[folder])

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use cordon_native::{BugName, Class, Event, Transcript};
 
-use super::lacks::{Lack, Lacks, at_least, of_kind};
+use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, of_kind};
 use super::player::LINGER_MS;
 use super::renaming::{MADE_UP, renamings};
 use super::snapshot::Conditions;
@@ -20,6 +20,8 @@ use crate::Error;
 
 /// A snapshot keeps this many others running. Any further one is started for each use.
 const TWINS_KEPT_MAX: usize = 4;
+/// The guard tries each mixture of this many missing things. It does not vouch for a request that asks about more.
+const MIXED_MAX: usize = 5;
 /// The rules of `imagined` in the library's `wire.h` that give a server all that it opens, or asks about.
 const ALL_OPENED: &str = "*";
 const ALL_ASKED: &str = "?";
@@ -71,20 +73,93 @@ impl Inquiry<'_> {
         if self.needs_details(lacks, |idle| self.play(self.snapshot, idle, &[]))? {
             return Ok(true);
         }
-        if lacks.values().all(|it| matches!(it, Lack::Variable | Lack::InStartUp)) {
+        if lacks.values().all(|it| *it < Lack::OfKernel || *it == Lack::InStartUp) {
             return Ok(false);
         }
         if !self.snapshot.has_full_machine {
             return Ok(true);
         }
+        Ok(self.lacks_if_alike(lacks, &[], found)?.is_none())
+    }
+
+    /// Plays where all that the server asks about is there, unless it is `absent`. Returns what it asked about, if it
+    /// ends as it did in the sandbox.
+    fn lacks_if_alike(
+        &self,
+        lacks: &Lacks,
+        absent: &[&str],
+        found: &[BugName],
+    ) -> io::Result<Option<Lacks>> {
         // The input may ask for a file that a timer watches too.
-        let (files, rules) =
-            (at_least(lacks, Lack::OfKernel), [&NONE_OF_KERNEL[..], &[ALL_ASKED]].concat());
+        let absent = Vec::from_iter(absent.iter().copied().map(kept_missing));
+        let files = [borrowed(&absent), at_least(lacks, Lack::OfKernel)].concat();
+        let rules = [&NONE_OF_KERNEL[..], &[ALL_ASKED]].concat();
         let play = |it: &Transcript| self.play_on_full_machine(it, &files, &rules);
         let again = play(self.transcript)?;
-        Ok(again.stop.is_some()
-            || self.names(&again).iter().any(|name| !found.contains(name))
-            || self.needs_details(&again.heard.lacks, play)?)
+        let differs =
+            self.differs(&again, found) || self.needs_details(&again.heard.lacks, play)?;
+        Ok((!differs).then_some(again.heard.lacks))
+    }
+
+    fn differs(&self, again: &Outcome, found: &[BugName]) -> bool {
+        again.stop.is_some() || self.names(again).iter().any(|name| !found.contains(name))
+    }
+
+    /// The guard's word lets a request through, so it also tries the machines between the sandbox and the full one.
+    pub fn outcome_for_guard(&self) -> io::Result<Outcome> {
+        let mut outcome = self.outcome()?;
+        let (found, lacks) = (self.names(&outcome), &outcome.heard.lacks);
+        if outcome.stop.is_none() && !outcome.needs_missing_file {
+            outcome.needs_missing_file = self.differs_on_a_mixture(lacks, &found)?
+                || self.differs_after_a_vast_start(lacks, &found)?;
+        }
+        Ok(outcome)
+    }
+
+    /// No stand-in can answer for a back end, so a request that dials one on any of those machines may go further.
+    fn differs_on_a_mixture(&self, lacks: &Lacks, found: &[BugName]) -> io::Result<bool> {
+        let asked = |lacks: &Lacks| {
+            let names = [at_least(lacks, Lack::Asked), of_kind(lacks, Lack::BackEnd)].concat();
+            // The file that names a thread has another path in each replay.
+            Vec::from_iter(
+                names.into_iter().filter(|it| !it.starts_with("/proc/")).map(String::from),
+            )
+        };
+        if asked(lacks).is_empty() {
+            return Ok(false);
+        }
+        // What timers ask about counts as one thing, since they do so in every replay.
+        let no_client = self.no_client();
+        let rules = [&NONE_OF_KERNEL[..], &[ALL_ASKED]].concat();
+        let mut watched = asked(&self.play(self.snapshot, &no_client, &[])?.heard.lacks);
+        watched.extend(asked(&self.play_on_full_machine(&no_client, &[], &rules)?.heard.lacks));
+        let mut things = Vec::from_iter(Some(watched).filter(|it| !it.is_empty()));
+        let mut names = asked(lacks);
+        // Each bit stands for a thing that is absent. The sandbox itself has none of them.
+        for mixture in 0usize.. {
+            names.retain(|name| !things.iter().any(|it| it.contains(name)));
+            things.extend(names.iter().map(|it| vec![it.clone()]));
+            if things.len() > MIXED_MAX || names.iter().any(|it| it == BACK_END) {
+                break;
+            }
+            if mixture + 1 == 1 << things.len() {
+                return Ok(false);
+            }
+            let absent = things.iter().enumerate().filter(|(nth, _)| mixture >> nth & 1 == 1);
+            let absent = Vec::from_iter(absent.flat_map(|(_, it)| borrowed(it)));
+            let Some(more) = self.lacks_if_alike(lacks, &absent, found)? else { break };
+            names = asked(&more);
+        }
+        Ok(true)
+    }
+
+    /// Whether the figures for memory that start-up has read may turn the input away.
+    fn differs_after_a_vast_start(&self, lacks: &Lacks, found: &[BugName]) -> io::Result<bool> {
+        let has_read = self.snapshot.lacks.contains_key(MEMORY);
+        let again = if has_read { self.play_from_start(&[MEMORY])? } else { None };
+        let asks_more =
+            |again: &Outcome| again.heard.lacks.keys().any(|it| !lacks.contains_key(it));
+        Ok(again.is_some_and(|it| self.differs(&it, found) || asks_more(&it)))
     }
 
     /// Whether the input wanted to know more of a missing file than that it is there. No stand-in can answer that.
@@ -99,11 +174,14 @@ impl Inquiry<'_> {
             return Ok(has_opened);
         }
         // Timers watch such files in every replay. What the server misses with no client is not the input's doing.
+        let idle = on_same_machine(&self.no_client())?;
+        Ok(watched.iter().any(|it| !idle.heard.lacks.contains_key(*it)))
+    }
+
+    fn no_client(&self) -> Transcript {
         let pauses = self.transcript.events.iter().filter(|it| matches!(it, Event::Pause { .. }));
         let events = pauses.cloned().chain(LINGER_MS.map(|ms| Event::Pause { ns: ms * 1_000_000 }));
-        let no_client = Transcript { events: events.collect(), ..self.transcript.clone() };
-        let idle = on_same_machine(&no_client)?;
-        Ok(watched.iter().any(|it| !idle.heard.lacks.contains_key(*it)))
+        Transcript { events: events.collect(), ..self.transcript.clone() }
     }
 
     /// Plays where the `missed` things are there, and so is all else that `rules` grant and a real machine may have.

@@ -15,12 +15,20 @@ const MADE_UP: [&str; 4] = ["/run", "/tmp", "/var/run", "/var/tmp"];
 /// Beyond this many names, only the first of each kind is kept.
 const NAMES_MAX: usize = 256;
 
+/// The library's names for things that are no files.
+pub const MEMORY: &str = "memory";
+pub const BACK_END: &str = "back end";
+
 /// How a server came to miss something, from the weakest sign that it needs it to the strongest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lack {
     /// A variable of the environment. Most servers ask for some, and need none.
     Variable,
-    /// The same goes for the files in `/proc` and `/sys`.
+    /// Start-up has read the made-up figures for memory.
+    Memory,
+    /// A connection was refused, because the input does not say what the other end answers.
+    BackEnd,
+    /// Most servers need none of the files in `/proc` and `/sys`.
     OfKernel,
     InStartUp,
     /// An input made it ask whether the file is there.
@@ -65,6 +73,8 @@ impl KnownFolders {
         (!self.hold(name) && !name.ends_with('/') && !is_old_pid).then_some(
             match (in_start_up, interest) {
                 _ if name.starts_with('$') => Lack::Variable,
+                _ if name == BACK_END => Lack::BackEnd,
+                (true, _) if name == MEMORY => Lack::Memory,
                 // The C library opens this to name a thread.
                 (false, _) if name.starts_with("/proc/self/task/") && name.ends_with("/comm") => {
                     Lack::Asked

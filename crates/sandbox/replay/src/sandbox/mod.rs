@@ -252,9 +252,17 @@ impl Sandbox {
     }
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
+        self.inquire(transcript, cpu, |it| it.outcome())
+    }
+
+    fn inquire(
+        &self,
+        transcript: &Transcript,
+        cpu: Duration,
+        ask: fn(&Inquiry) -> std::io::Result<Outcome>,
+    ) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
-            let play =
-                |passes| Inquiry { sandbox: self, snapshot, transcript, cpu, passes }.outcome();
+            let play = |passes| ask(&Inquiry { sandbox: self, snapshot, transcript, cpu, passes });
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
         self.0.with_snapshot(replay).ok()

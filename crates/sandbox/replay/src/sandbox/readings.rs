@@ -172,7 +172,8 @@ impl Sandbox {
             Some(_) => Judged::abstained(Abstention::Inconclusive),
             None => judge(bundle, outcome),
         };
-        self.judge_readings(request, |it| self.outcome(it, cpu), judge, |it| !self.is_lifted(it))
+        let replay = |it: &Transcript| self.inquire(it, cpu, |it| it.outcome_for_guard());
+        self.judge_readings(request, replay, judge, |it| !self.is_lifted(it))
     }
 
     /// Every fault of every reading of a request, if its faulting writes go ahead.

@@ -14,7 +14,7 @@ use rustix::process::getpriority_process;
 use super::cache::{Unpacked, unpack};
 use super::child::Child;
 use super::jail::{Jail, Namespaces};
-use super::lacks::{KnownFolders, Lacks};
+use super::lacks::{KnownFolders, Lacks, MEMORY};
 use super::requests::{Mode, Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
@@ -157,7 +157,10 @@ impl Snapshot {
             confine::spawn(launch, &files.unpacked, &files.namespaces, far, printed.into());
         let keeper = keeper.map_err(|error| files.check().map_or_else(Error::from, |()| error))?;
         let first = keeper.id();
-        let budget = Budget::new(START_UP_PROCESSOR, START_UP_MEMORY_BYTES);
+        // A server that sizes its tables by a vast figure must not fill the host.
+        let is_vast = matches!(like, Some(Conditions::Imagining([MEMORY])));
+        let memory_bytes = if is_vast { REPLAY_MEMORY_BYTES } else { START_UP_MEMORY_BYTES };
+        let budget = Budget::new(START_UP_PROCESSOR, memory_bytes);
         let mut watch = Watch::new(channel, world, Tasks::new(first, false), budget);
         watch.output = Some(output);
         watch.harness = bundle.harness().cloned().map(Arc::new);

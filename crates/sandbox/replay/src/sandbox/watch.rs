@@ -471,7 +471,7 @@ impl Watch {
                     lacks::note(&mut self.heard.lacks, text, lack);
                 }
             }
-            (Kind::Missing, _) if text.starts_with('$') => {}
+            (Kind::Missing, _) if !text.starts_with('/') => {}
             (Kind::Missing, _)
                 if self.harness.as_ref().is_none_or(|it| it.knows(&text, trusted)) => {}
             (Kind::Missing, _) => {
