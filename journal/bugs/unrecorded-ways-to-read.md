@@ -8,8 +8,8 @@ Ids: clients-137. Partly fixed.
 
 **Cause.** The recorder's wrappers in `contain/input.c` see none of those calls, so the transcript lacks the attack. The manual does not list them as limits.
 
-**Fix.** `preadv2` is recorded.
+**Fix.** `preadv2` is recorded, as are a connection's `read` and `readv` through `syscall`.
 
-**Left to try.** Record `syscall` for reads. Name the others in the manual.
+**Left to try.** Peek at what `splice` will move. Record `aio_read`, and `recvfrom` and `recvmsg` through `syscall`.
 
 **Test.** [`unrecorded_ways_to_read.py`](../../testing/known-bugs/cases/recordings/unrecorded_ways_to_read.py), an expected failure.

@@ -1,7 +1,8 @@
 """An attack gets no signature if the server reads it with `splice`.
 
 Trigger: a detector that reads in that way is attacked.
-Control: with `read`, `preadv2` or `syscall` the same attack is signed. Each build's replay of the raw attack finds the fault.
+Control: with `read`, `preadv2` or `syscall` the same attack is signed.
+Each build's replay of the raw attack finds the fault.
 Expected failure: no signature comes.
 """
 
@@ -50,10 +51,10 @@ def attack(host, folder):
 
 @open_bug("clients-137")
 def case():
-    control, vectored, bare, *triggers = (command_server(it, SOURCE, MAIN.replace("read(", f"by_{it}(")) for it in CALLS)
-    fleet = LabFleet(services=[control, vectored, bare, *triggers])
+    control, vectored, raw, *triggers = (command_server(it, SOURCE, MAIN.replace("read(", f"by_{it}(")) for it in CALLS)
+    fleet = LabFleet(services=[control, vectored, raw, *triggers])
     wait_for(attack(fleet.hosts[-1], control))
     wait_for(attack(fleet.hosts[-2], vectored))
-    wait_for(attack(fleet.hosts[-3], bare))
+    wait_for(attack(fleet.hosts[-3], raw))
     for host, folder in zip(fleet.hosts, triggers, strict=False):
         expect(eventually(attack(host, folder)), f"an attack that {folder.name} has read is signed")
