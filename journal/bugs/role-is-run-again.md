@@ -1,6 +1,6 @@
 # Running the Ansible role again takes down the next agent
 
-Ids: tools-221. Fixed.
+Ids: tools-221. Open.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,6 +8,6 @@ Ids: tools-221. Fixed.
 
 **Cause.** The role waits for an agent only if this run changes its package or its setting. The first run has changed those already. `state: started` does not fail either, since Ansible takes a unit that is `activating` to be running.
 
-**Fix.** The role waits for every agent that had joined before this run. So a play also stops at an agent that is not ready for another reason.
+**Two failed attempts.** The role waited for every agent that had joined before the run, and then only for one that also had a store. Both passed this case, and both failed the transcript `package.md`, which repeats a play before the agent has started.
 
-**Test.** [`role_is_run_again.py`](../../testing/known-bugs/cases/operators/role_is_run_again.py). Its agents are real, but stubs stand in for the package and for systemd.
+**Test.** [`role_is_run_again.py`](../../testing/known-bugs/cases/operators/role_is_run_again.py), an expected failure. Its agents are real, but stubs stand in for the package and for systemd.

@@ -88,8 +88,7 @@
   ansible.builtin.meta: flush_handlers
 
 # If it does not come back, the play ends here, and the remaining hosts are left as they are.
-# An earlier run may have restarted it, so only a host that has just joined is not waited for.
-- name: Wait until the agent is ready
+- name: Wait until the restarted agent is ready
   ansible.builtin.uri:
     url: http://localhost/v1/status
     unix_socket: /run/cordon/api.sock
@@ -97,7 +96,7 @@
   until: cordon_status.json.ready | default(false)
   retries: 120
   delay: 1
-  when: cordon_join is not changed or cordon_restart.stdout | default('') != ''
+  when: cordon_restart.stdout | default('') != ''
   any_errors_fatal: true
 
 # A host that failed in an earlier task never comes to that wait, and Ansible goes on unless its whole batch has failed.
