@@ -18,11 +18,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | cc-46 | [One tolerated copy into a `std::string` excuses all the others](tolerated-copy-excuses-others.md) |
 | cc-47 | [A listed arena that is saved whole loses its data](listed-arena-lacks-its-data.md) |
 | cc-49 | [`--gc-sections` dropped no function](unused-functions-stay-linked.md) |
-| cc-140 | [A library's variable named `clone` crashes the program](variable-named-clone.md) |
 | checks-6, checks-20, checks-8, checks-9, checks-10 | [Faults that the checks inside a server miss](native-checks-gaps.md) |
 | clients-5, K25 | [Attacks that were stopped while the agent was down are lost if the server restarts](counts-end-with-their-server.md) |
 | clients-41 | [A burst of checks makes a host skip its samples](burst-skips-samples.md) |
-| clients-62, clients-63, clients-71, clients-28 | [A server that restarted itself through a shell came back unarmed](restart-through-a-shell.md) |
 | clients-67 | [Attacks lose their client if a server and its sidecar are of different versions](mixed-versions-name-no-client.md) |
 | clients-137 | [An attack that `preadv2`, `splice` or `syscall` has read gets no signature](unrecorded-ways-to-read.md) |
 | clients-140 | [A call of the C library through a pointer is not checked](library-call-through-a-pointer.md) |
@@ -34,15 +32,11 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | contain-10, K3 | [A stopped use after free that runs on is steered by the freed bytes](freed-block-steers-a-request.md) |
 | contain-11, K4 | [A stopped overrun with no known client is served](unowned-attack-is-served.md) |
 | contain-12, K11 | [A stored attack drops the clients that trip it](stored-attack-drops-its-reader.md) |
-| core-3 | [Substitutes gave one datacenter over f seats](crowded-datacenter.md) |
 | core-7 | [On a hung disk, a revocation stopped the agent's engine](lift-on-a-hung-disk.md) |
 | core-12 | [A full disk and a slow clock together cut a host off](full-disk-and-slow-clock.md) |
 | core-20 | [If only pruned hosts survive, an operator with no cache can give no command](only-pruned-hosts-survive.md) |
-| core-31 | [Giving a datacenter its seats back uses up a term's substitutes](balancing-spends-substitutes.md) |
 | core-32 | [A kept exploit lost its bug when it was cut to fit a lower limit](cut-that-lost-the-bug.md) |
 | core-110 | [An exploit whose replay did not finish on another build got no signature there](unfinished-on-another-build.md) |
-| core-111 | [A flipped bit in `last-vote` or `anchors` was believed](unchecked-vote-and-anchors.md) |
-| core-141 | [A kept over-read gets a harmless read signed, once its own build is retired](harmless-read-after-a-retirement.md) |
 | K5, K8, K9, K10, K20, K21 | [Some variants lie outside what a signature arms](variants-that-a-signature-misses.md) |
 | K6 | [An attacker can keep its attack from being signed](pushed-out-of-the-recording.md) |
 | K7 | [Some attacks cannot be replayed](attacks-that-no-replay-repeats.md) |
@@ -59,7 +53,6 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | K31 | [An attacker who silences the drawn hosts stops rotation](draws-can-be-silenced.md) |
 | K32 | [No attack is stopped during the move from 0.1.0](gap-in-the-move-from-the-first-version.md) |
 | K33 | [A damaged byte in an unpacked build lasts until a reboot](rotten-bit-in-unpacked-build.md) |
-| K34 | [The status misses an ordinary host's failing disk, and two approvals can share an entry](status-misses-a-failing-disk.md) |
 | K35 | [An old pulse gives a lease if the members' clocks have gained](old-pulse-after-clocks-gain.md) |
 | K36 | [The loss of over f disks can fork the log, or strand a confirmed signature](beyond-f-lost-disks.md) |
 | K37 | [`host leave --now` of a correct member stops a committee that has f traitors](expulsion-among-traitors.md) |
@@ -84,8 +77,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | outside-33, K39 | [A host gives no verdict until it has loaded an upgrade's build](newest-build-not-loaded.md) |
 | record-130, core-132 | [An over-read that has moved is signed on only one build](moved-read-on-one-build.md) |
 | record-132 | [A detector's report is lost if its build is retired while its agent is down](report-outlives-its-build.md) |
-| record-137 | [A bug whose revocation was carried over is reported as confirmed](barred-bug-is-reported.md) |
-| record-138 | [A revoked signature comes back during a second enrolment](revoked-during-a-second-enrolment.md) |
+| record-220 | [A slow client is cut off while no other waits](slow-large-body.md) |
+| record-221 | [A host whose port alone changes stays isolated](only-the-port-changes.md) |
+| record-222 | [A server's exploit of exactly 4 MiB is refused](servers-exploit-at-the-limit.md) |
 | replay-11 | [A transcript keeps other clients' requests from a shared connection](requests-on-a-shared-connection.md) |
 | sandbox-23 | [Some correct programs faulted in the sandbox, and some crashes were called clean](unnoticed-differences.md) |
 | sandbox-41, checks-21 | [A distant variant is not blocked](distant-variant.md) |
@@ -96,24 +90,19 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-17 | [`outcome` cannot see that a command is settled already](outcome-after-its-block.md) |
 | tools-29 | [An override does not cover another entry of its bug](override-misses-another-entry.md) |
 | tools-37, K17 | [An upgrade calls a bug fixed if its evidence is only a part of the attack](evidence-is-only-a-part.md) |
-| tools-54 | [A waiting import has new signatures only observed](import-suspends-new-signatures.md) |
-| tools-112 | [An import silently drops a lost end's signatures for a service that was retired again first](retired-before-the-import.md) |
-| tools-170 | [An import of the latest export silently keeps an earlier export's address](later-export-keeps-an-old-address.md) |
+| tools-221 | [Running the Ansible role again takes down the next agent](role-is-run-again.md) |
+| tools-222 | [An import keeps asking for an export that has been imported](import-of-an-imported-bar.md) |
 | undo-12, undo-80 | [Some ways to read take no checkpoint](reads-with-no-checkpoint.md) |
 | undo-18 | [For a minute after a fault or a signature, threads wait for free locks](threads-wait-for-free-locks.md) |
 | undo-27 | [A back end is dropped, and runs one request thousands of times](back-end-is-blamed.md) |
-| undo-114 | [What `fscanf` has read of an attack outlasts the rewind](scanned-attack-stays.md) |
-| undo-120 | [A fork in assembly leaves a shared mapping counted as private](fork-in-assembly.md) |
 | undo-121 | [Frequent attacks end a worker that takes jobs from a broker](frequent-attacks-end-a-consumer.md) |
 | undo-122 | [A loop with one connection blames its client for a timer's fault](timer-blames-the-only-client.md) |
 | undo-132 | [A fault after its own reply ends the worker, with nothing pipelined](fault-after-own-reply.md) |
 | undo-133 | [A relaxed count of requests makes a null pointer end the worker](counted-request-ends-worker.md) |
-| undo-141 | [Tail calls between pure functions fill an armed server's stack](pure-tail-calls-fill-the-stack.md) |
 | user-3 | [A login that another process reads is missing from the transcript](login-in-another-process.md) |
 | verdict-6 | [A bug behind a session token gets no signature](bug-behind-a-token.md) |
 | verdict-7 | [A bug on a connection's error path gets no signature](connection-errors-not-replayed.md) |
 | verdict-11, verdict-40 | [A server that misses a file or a variable gets no warning and no doubt](server-misses-a-file.md) |
-| verdict-13 | [Input from `stdin` is not recorded](stdin-is-not-recorded.md) |
 | verdict-21 | [Hosts give one input different verdicts if the server seeds from an address](hosts-differ-in-addresses.md) |
 | verdict-60 | [A file that the client names hides a real bug](client-chosen-path-hides-a-bug.md) |
 | verdict-61 | [A benign sample for one port makes another port's bug tolerated](sample-excuses-another-port.md) |
@@ -128,12 +117,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-188, verdict-151 | [A timer that looks for a second file makes every check `unchecked`](timer-looks-further.md) |
 | verdict-190 | [A request that sizes a table by the memory is `unchecked`](table-sized-by-memory.md) |
 | verdict-191 | [A crash that 1 TiB would avoid is neither signed nor blocked](crash-for-want-of-memory.md) |
-| verdict-192 | [An exploit is allowed if it first deletes or renames a missing file](exploit-behind-a-deleted-file.md) |
-| verdict-193 | [An exploit is allowed if it needs one missing file and not another](exploit-needs-one-file-of-two.md) |
-| verdict-207 | [A request that shares the attack's line leaves the host](requests-on-one-line.md) |
 | verdict-210 | [A crash that needs a resumed TLS session gets no signature](resumed-session-skips-a-callback.md) |
 | verdict-212 | [An upgrade to a stricter build calls a bug fixed if its evidence was overwritten](overwritten-evidence-at-upgrade.md) |
-| verdict-213 | [A harmless request is taken for an attack if a TLS callback counts its calls](callback-counts-its-calls.md) |
 
 ## Fixed
 
@@ -206,6 +191,9 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | cc-130 | [An armed parser overflows its stack if its handlers have the type of `strcpy`](checked-pointer-calls-no-longer-jump.md) |
 | cc-131 | [Trimmed buffers of many sizes keep a gigabyte](trimmed-buffers-keep-their-memory.md) |
 | cc-132 | [An older library's fortified read aborted an armed program](fortified-check-changed-its-arguments.md) |
+| cc-140 | [A library's variable named `clone` crashes the program](variable-named-clone.md) |
+| cc-150 | [A running loop that calls `va_start` was never armed](loop-with-variable-arguments.md) |
+| cc-151, cc-152 | [A running loop's arrays never got their bounds](arrays-of-a-running-loop.md) |
 | checks-7, replay-9 | [Correct servers that fault when armed, or in a replay](native-false-faults.md) |
 | checks-11 | [An armed server's crash reports lose function names](nameless-crash-reports.md) |
 | checks-70 | [One byte of data took the room from all of OpenSSL's arrays](byte-taken-for-a-stack-guard.md) |
@@ -231,6 +219,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | clients-23, clients-24 | [The Ansible role restarted too many agents](role-goes-on-after-a-failure.md) |
 | clients-25 | [A new container could not move its host](new-container-cannot-move.md) |
 | clients-26, clients-27 | [`CordonPaused` ended early, and `CordonBlockingMuch` paged falsely](two-alerts-were-wrong.md) |
+| clients-28, clients-62, clients-63, clients-71 | [A server that restarted itself through a shell came back unarmed](restart-through-a-shell.md) |
 | clients-29 | [A record of an attack names a later entry, and another build's line](record-names-later-entry.md) |
 | clients-31, clients-32 | [`cordon watch` skipped some crashes and alerts](watch-skips-inputs.md) |
 | clients-33, record-6 | [A full disk and one revocation disarmed a new server](full-disk-loses-table.md) |
@@ -287,6 +276,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | contain-8, K2, undo-50, undo-70, undo-71, undo-77, undo-81, undo-82 | [Failing a reply that has arrived undoes the work that followed it](sent-reply-is-failed.md) |
 | core-1 | [Hosts with a full disk took seats](seat-with-a-full-disk.md) |
 | core-2, stress-8, clients-18, stress-12 | [Hosts with no sandbox took seats and volunteered as witnesses](seat-without-a-sandbox.md) |
+| core-3 | [Substitutes gave one datacenter over f seats](crowded-datacenter.md) |
 | core-4, stress-10 | [A second input for one bug was called kept, and never saved](second-input-not-kept.md) |
 | core-5, tools-10, tools-19 | [The steps for a lost end of the log left hosts unready or disarmed](steps-for-a-lost-end.md) |
 | core-6 | [A host on another, longer log was ready](ready-on-another-log.md) |
@@ -300,16 +290,20 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | core-17, core-19 | [A host that has moved does not come back from a lost disk](moved-host-loses-its-data.md) |
 | core-18 | [A member that heard nobody kept its seat](deaf-member-keeps-its-seat.md) |
 | core-30 | [A member that had resigned kept a dead one from being replaced](resigned-member-blocked-a-replacement.md) |
+| core-31 | [Giving a datacenter its seats back uses up a term's substitutes](balancing-spends-substitutes.md) |
 | core-33 | [A mark that 0.2.0 had raised counted as damaged](marks-after-going-back.md) |
 | core-34 | [An input that found no witness made the status say that the log had stalled](unwitnessed-input-called-a-stall.md) |
 | core-35 | [A member kept a candidate whose reports had lapsed](candidate-across-two-handovers.md) |
+| core-111 | [A flipped bit in `last-vote` or `anchors` was believed](unchecked-vote-and-anchors.md) |
 | core-130 | [A detected over-read got a signature for a harmless read of another build](harmless-read-of-another-build.md) |
 | core-131 | [A member forgot a vote that 0.2.0 had noted](vote-noted-by-the-last-release.md) |
 | core-133 | [A revocation lifts only one entry of a moved over-read](revocation-misses-a-moved-read.md) |
 | core-140 | [A viewer's refused `host leave` stops the host from keeping detections](notice-from-a-viewer.md) |
+| core-141 | [A kept over-read gets a harmless read signed, once its own build is retired](harmless-read-after-a-retirement.md) |
 | K16 | [A server can start with an old table](table-saved-late.md) |
 | K18 | [Each entry of a bug needed its own `revoke` and `allow`](one-bug-with-several-entries.md) |
 | K19 | [A detection could wait for ever for its host's replay](detection-without-a-deadline.md) |
+| K34 | [The status misses an ordinary host's failing disk, and two approvals can share an entry](status-misses-a-failing-disk.md) |
 | lab-1 | [An agent aborted if it could not start a thread](abort-without-a-thread.md) |
 | lab-2 | [The lab says that a covered bug was never confirmed](lab-misses-covered-bug.md) |
 | ledger-1 | [A true checkpoint that only a traitor had stopped a state transfer](withheld-checkpoint.md) |
@@ -442,6 +436,8 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | record-134 | [Any observation makes a host with an older disk block nothing until it catches up](observation-suspends-every-service.md) |
 | record-135 | [Attack records are not saved again after a full disk](attack-records-are-not-saved-again.md) |
 | record-136 | [`cordon watch` skips some files in a folder named `crashes`](watch-skips-unlucky-names.md) |
+| record-137 | [A bug whose revocation was carried over is reported as confirmed](barred-bug-is-reported.md) |
+| record-138 | [A revoked signature comes back during a second enrolment](revoked-during-a-second-enrolment.md) |
 | replay-1 | [A raw request that faulted only after a long wait replayed as clean](long-wait.md) |
 | replay-2 | [A raw request that faults only after many silent waits replays as clean](silent-waits.md) |
 | replay-4, replay-3 | [A live attack can take seconds to become a signature](late-live-detections.md) |
@@ -549,6 +545,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-50, tools-51 | [A bug that a fix uncovered was taken for the fixed one](uncovered-bug-takes-a-revocation.md) |
 | tools-52 | [An upgrade made an enforcing service observe-only](upgrade-makes-service-observed.md) |
 | tools-53 | [After the end of the log was lost, an import dropped its decisions](import-of-a-lost-end.md) |
+| tools-54 | [A waiting import has new signatures only observed](import-suspends-new-signatures.md) |
 | tools-55 | [An approved enrolment brought no decision back](approved-enrolment-lacks-decisions.md) |
 | tools-56 | [The approval that an import asked for was refused](import-draft-is-refused.md) |
 | tools-57 | [An earlier export revoked what a later one had in force](earlier-export-revokes-again.md) |
@@ -557,6 +554,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-70 | [An earlier export revokes a bug that a later one had only allowed](earlier-export-bars-an-allowed-bug.md) |
 | tools-71 | [Of two exports of a lost end, the earlier one won](two-exports-of-a-lost-end.md) |
 | tools-110, tools-111 | [After a lost end of the log, an import blocked bugs that were allowed or observed](lost-end-lifts-a-signature.md) |
+| tools-112 | [An import silently drops a lost end's signatures for a service that was retired again first](retired-before-the-import.md) |
 | tools-120 | [`cordon events` prints no confirmations after a lost end of the log](events-after-a-lost-end.md) |
 | tools-130 | [An unfinished rollback counts as protection](unfinished-rollback.md) |
 | tools-131 | [After a lost end of the log, an import leaves enforced signatures only observed](lost-end-loses-enforcement.md) |
@@ -577,6 +575,13 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | tools-160 | [After going back to 0.2.0, an override can lift the wrong bug](override-cleared-by-the-release.md) |
 | tools-161 | [An override of a reused number lifts nothing if the agent is down](override-of-a-reused-number.md) |
 | tools-162 | [A forced override ends when its bug is signed again](forced-override-loses-its-bug.md) |
+| tools-170 | [An import of the latest export silently keeps an earlier export's address](later-export-keeps-an-old-address.md) |
+| tools-220 | [An import carries nothing if the fleet lacks one of the export's services](import-needs-every-service.md) |
+| tools-223 | [Retiring a service hides its blocks, and the entries of its attacks](retirement-hides-blocks.md) |
+| tools-224 | [An import silently skips an observed or retired service that is not enrolled yet](import-before-enrolment.md) |
+| tools-225 | [A viewer's seal spoils a roster](viewer-seals-the-roster.md) |
+| tools-400 | [A second import does not complete an observation for a host that has joined meanwhile](observer-joins-after-the-import.md) |
+| tools-401 | [The agent replaces an override that is a link](override-is-a-link.md) |
 | traitors-1 | [Restarts behind a slow link stretched the lease](slow-link-stretches-the-lease.md) |
 | traitors-2 | [Hosts stayed ready while one cut-off member had a certificate](ready-without-a-lone-certificate.md) |
 | undo-1, undo-2, undo-53, undo-55 | [An answered request runs again on data that others have changed](answered-request-runs-again.md) |
@@ -615,12 +620,15 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | undo-111 | [A rewind frees the locale tables that a check has loaded](check-loads-locale-tables.md) |
 | undo-112 | [A jump out of a signal's handler ends all checkpoints](jump-leaves-log-paused.md) |
 | undo-113 | [A server with no event loop stops dropping attackers](shared-handler-outlasts-accept.md) |
+| undo-114 | [What `fscanf` has read of an attack outlasts the rewind](scanned-attack-stays.md) |
+| undo-120 | [A fork in assembly leaves a shared mapping counted as private](fork-in-assembly.md) |
 | undo-130 | [An unlocked read locks its stream, and hangs `fflush(NULL)`](unlocked-read-takes-the-lock.md) |
 | undo-131 | [A rewind erases the store of a process that `_Fork` made](rewind-after-a-bare-fork.md) |
 | undo-134 | [A worker that takes jobs from a broker ends after a few attacks](consumer-runs-out-of-failures.md) |
 | undo-135 | [A pipelined overrun ends a TLS server that queues its own output](queued-tls-reply-ends-worker.md) |
 | undo-136 | [A tail call to a pure function of the C library prevents a rewind](pure-tail-call-ends-worker.md) |
 | undo-140 | [A rewind subtracts a count that another thread has collected](collected-count-is-subtracted.md) |
+| undo-141 | [Tail calls between pure functions fill an armed server's stack](pure-tail-calls-fill-the-stack.md) |
 | undo-142 | [A slow request holds a newly armed server to 100 connections a second](new-readers-wait-in-full.md) |
 | upgrade-1, upgrade-2, upgrade-3 | [An upgrade did not fully serve the servers that still run the old build](old-servers-after-upgrade.md) |
 | user-1 | [A `memcpy` to or from a local variable was not checked](copy-to-a-local-variable.md) |
@@ -635,6 +643,7 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-5 | [A skipped TLS handshake leaves an empty session](skipped-tls-handshake.md) |
 | verdict-9 | [A recorded pause is one tick, however long](pause-is-one-tick.md) |
 | verdict-10 | [A mapped file goes stale in a replay](stale-mapped-file.md) |
+| verdict-13 | [Input from `stdin` is not recorded](stdin-is-not-recorded.md) |
 | verdict-14, public-11 | [A folder's descriptor stops working in a replay, and `/proc/self/fd` is missing](folder-descriptor-forgotten.md) |
 | verdict-15, verdict-16 | [One send is replayed in pieces](one-send-in-pieces.md) |
 | verdict-17 | [A forking server with much shared memory gets no signatures](fork-pays-for-shared-memory.md) |
@@ -696,10 +705,16 @@ See also [what the fixes cost together](../runs/cost-of-the-fixes.md), [what bec
 | verdict-184 | [Naming a thread makes a request `unchecked`](named-thread-is-unchecked.md) |
 | verdict-186 | [A brief spin hides an attack](brief-spin-hides-an-attack.md) |
 | verdict-187 | [An exploit is allowed if it finds a folder, and then makes a file there](exploit-behind-an-upload-folder.md) |
+| verdict-192 | [An exploit is allowed if it first deletes or renames a missing file](exploit-behind-a-deleted-file.md) |
+| verdict-193 | [An exploit is allowed if it needs one missing file and not another](exploit-needs-one-file-of-two.md) |
 | verdict-200 | [A callback for progress keeps a TLS server's attacks from being signed](progress-callback-has-no-session.md) |
 | verdict-201, verdict-203 | [An attack that needs many words gets no signature](attack-needs-every-word.md) |
 | verdict-202, verdict-204, verdict-205, verdict-206 | [A callback for verification hides a TLS server's crashes](verify-callback-hides-crashes.md) |
+| verdict-207 | [A request that shares the attack's line leaves the host](requests-on-one-line.md) |
 | verdict-211 | [A victim's password leaves the host if the attack needs many words](victim-of-a-wordy-attack.md) |
+| verdict-213 | [A harmless request is taken for an attack if a TLS callback counts its calls](callback-counts-its-calls.md) |
+| W9 | [A host starts on a forged block that its snapshot covers](forged-block-under-a-snapshot.md) |
+| W10 | [One revocation leaves a bug blocked if two variants were detected at once](two-names-at-once.md) |
 | none | [The audit emptied disks without waiting for the evidence to be copied](audit-did-not-wait-for-copies.md) |
 | none | [The audit's pairs did not start the hosts that joined, and read the log too soon](audit-pairs.md) |
 | none | [The audit saw an entry late because it was spoiling disks](audit-stood-still.md) |

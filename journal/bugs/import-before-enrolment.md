@@ -8,4 +8,6 @@ Ids: tools-224. Fixed.
 
 **Cause.** `import` in `commands/services.rs` visits only the services that are enrolled here. It counts one as missing only if the export has it enrolled, with a ruling.
 
+**Fix.** The import names each such service, and exits with 1 after carrying the rest.
+
 **Test.** [`import_before_enrolment.py`](../../testing/known-bugs/cases/upgrades/import_before_enrolment.py).

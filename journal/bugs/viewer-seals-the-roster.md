@@ -8,4 +8,6 @@ Ids: tools-225. Fixed.
 
 **Cause.** `add_seal` finds the key among the roster's operators, viewers included, and `seal_roster` saves the roster whether or not the new seal verifies.
 
+**Fix.** `roster sign` refuses a viewer's key.
+
 **Test.** [`viewer_seals_the_roster.py`](../../testing/known-bugs/cases/joins/viewer_seals_the_roster.py).

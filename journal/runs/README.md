@@ -24,6 +24,7 @@ These entries record measurements, trials, reviews and changes to tests, includi
 
 - [Testing after 0.2.0](testing-after-0.2.0.md): fifteen independent tests, the check of every promise, and the leads that nobody has followed.
 - [Testing after 485952e9](testing-after-485952e9.md): fifteen more tests, a second check of the promises, and their leads.
+- [Testing after 35448d4e](testing-after-35448d4e.md): three more tests, what the next fixes cost, and their leads.
 - [The audit and the cases, without the twin and the proxy](ported-cases.md): each one that was deleted or changed, and why.
 - [40,000 hosts in the simulator](forty-thousand-simulated.md): the deadlines with ten traitors, and up to 99% of the hosts silent.
 - [40,000 real hosts with native replay and the pulse](forty-thousand-native.md): the slowest machine sets the last host.

@@ -950,3 +950,10 @@ No second reader has checked these.
 - The unit tests of the operator's `plan.rs` use new types, and `command_server` in `rig/servers.py` takes flags.
 - The request for the hello in `handshake_callbacks.py` became an expected failure, when that part of verdict-93's fix was undone.
 - The lab's `plan.rs` lets an earlier signature meet a covered need (lab-2), and `finds 0` in `commands.c` opens another file of `/proc`.
+- e1c14a91 restores the lab's wait of 6 s (W3) and two deleted tests (W6), and tightens the judge of B3 (W7) and the simulator's check of lifts (W8).
+- undo-114's scene moved to `scans.c`. The test of unloading in `programs.rs` no longer deletes the files itself.
+- `unknown_formats.md` relabels the roster as 3. The simulator's tests of core-3 and core-31 found their fleets with redraws.
+- `restore_by_two_operators.py`, `restore_keeps_lifts.py`, `upgrade_keeps_blocking.py` and `servers/upgrades.rs` no longer rely on record-138 or the import's hold.
+- `holding.rs` and clients-41's case send 9,000 checks in place of 300, to fill the larger queue.
+- `minimising.rs` expects a lone line to be overwritten. `unrecorded_ways_to_read.py` has `syscall` as a control. `rig/recordings.py` allows for a detector that has ended.
+- Three planted bugs were renewed for changed code. They apply, but were not run.

@@ -13,3 +13,5 @@ Each had one planted overrun, started as root with its usual option for changing
 | Got no signature | Dropbear | Probably verdict-6 |
 
 `cordon status` called Pure-FTPd and Dropbear protected. Once PgBouncer started, its first legitimate client got a signature that ended every server (user-5).
+
+The trial was [partly repeated at 35448d4e](testing-after-35448d4e.md).
