@@ -19,7 +19,7 @@ But discovery matched an answer, and then each datagram, by its source address, 
 | Who changes the log's address? | An operator or a token, as before | The host alone. A liar could then fill the log |
 | Both families in one fleet? | No | A host with only one could not reach its neighbours or the members |
 
-A changed port alone draws no challenge, or every host behind NAT would get all its traffic twice. Nor does a host that was heard at the log's address in the last 3 s: a clone of a running member would otherwise hear the committee, and vote twice in its name.
+A changed port alone is challenged [only while the log's port is silent](../bugs/only-the-port-changes.md), or every host behind NAT would get all its traffic twice. No challenge goes to a host that was heard at the log's address in the last 3 s: a clone of a running member would otherwise hear the committee, and vote twice in its name.
 
 At first a host that had moved was known only to those that it happened to write to. The test failed in about one run in five: when the committee's draw made that host one of only two witnesses, and the detector a member
 that it had not written to. The bug was then never confirmed. Such a host now greets all the others in turn, at a fixed rate, and the test chooses those roles. Hosts behind NAT never had their address, so they send no greetings.

@@ -209,6 +209,15 @@ pub const ROAMING_AFTER: Duration = Duration::from_secs(3);
 /// A challenge to such an address is repeated after this long, which is over a round trip.
 pub const ROAMING_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A host that sends from another port is challenged there once it has missed this many challenges at the log's.
+pub const LOGGED_PORT_CHALLENGES: u32 = 3;
+
+/// After an echo from the log's port, it is not challenged for this long.
+pub const LOGGED_PORT_TRUSTED_FOR: Duration = Duration::from_secs(10);
+
+/// The count of those challenges is kept for this long, which is over any pause of a host that waits for an answer.
+pub const LOGGED_PORT_REMEMBERED_FOR: Duration = Duration::from_secs(30);
+
 /// A host that has lost the log's address greets this many hosts in each sweep.
 pub const ROAMING_GREETINGS: usize = 16;
 
@@ -273,7 +282,7 @@ pub const DESCRIPTORS_RESERVED: usize = 256;
 /// Closing idle connections instead would race with clients that are about to use them.
 pub const KEEP_ALIVE_THIRDS: usize = 2;
 
-/// Such a connection is closed after this long in any case, so that a stalled client frees its
+/// Such a connection is closed after this long if the API is full, so that a stalled client frees its
 /// slot.
 pub const SINGLE_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -305,7 +314,7 @@ pub const LARGE_BODIES_MAX: usize = 4;
 /// A further body waits in its socket for [`CHECK_QUEUE_TIMEOUT`], and is then answered as busy.
 pub const LARGE_BODIES_BYTES_MAX: usize = LARGE_BODIES_MAX * cordon_sandbox::REQUEST_BYTES_MAX;
 
-/// A client that sends nothing of a large body for this long is refused, which frees its permit.
+/// A client that sends nothing of a large body for this long is refused once another needs its memory.
 pub const LARGE_BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A page of `/v1/log` ends with the block that brings it to this many entries, which bounds the

@@ -2,7 +2,7 @@
 
 Trigger: NAT gives a running host another port, and closes the old one. Nobody records that.
 Control: a host whose IP address changes along with its port finds the fleet by itself.
-Expected failure: the first host gets no new signature.
+Before the fix: the first host gets no new signature.
 """
 
 import subprocess
@@ -10,7 +10,7 @@ import subprocess
 from rig.fleet import FoundedFleet
 from rig.program import wait_for
 from rig.services import bug
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 
 def publish(host, ip, port):
@@ -25,7 +25,7 @@ def publish(host, ip, port):
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
-@open_bug("record-221", needs=["nftables"])
+@fixed_bug("record-221", needs=["nftables"])
 def case():
     fleet = FoundedFleet()
     detector, _, control, host = fleet.split()[1]
