@@ -2,7 +2,7 @@
 
 Trigger: a check and a detection each send 400 KB of 500 KB to an idle host, and the rest 12 s later.
 Control: a small check with the same pause is answered, and so is a large one with no pause.
-Expected failure: both get 400.
+Before the fix: both get 400.
 """
 
 import select
@@ -11,7 +11,7 @@ import socket
 from rig.clients import read_status, send
 from rig.fleet import LabFleet
 from rig.services import bug, toy
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, never, fixed_bug
 
 PAUSE_SECONDS = 12
 LARGE = bug(1).ljust(500_000)
@@ -32,7 +32,7 @@ def finish(connection, rest):
         return read_status(connection)
 
 
-@open_bug("record-220")
+@fixed_bug("record-220")
 def case():
     fleet = LabFleet(services=[toy(max_request_bytes=len(LARGE))])
     fleet.confirm(bug(1))

@@ -5,11 +5,10 @@ use std::pin::pin;
 use anyhow::{Result, bail};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use tokio::time::timeout;
 
 use crate::guard::body::Body;
 use crate::guard::body_memory::{BodyMemory, Room};
-use crate::limits::{LARGE_BODY_STALL_TIMEOUT, SMALL_BODY_BYTES_MAX};
+use crate::limits::SMALL_BODY_BYTES_MAX;
 
 /// Reads a body to its end. A large one needs room in `memory`, which is returned with it, and the result is `None`
 /// if no room came in time. Such a body, and one over `bytes_max`, is read too but not kept, so that the client gets
@@ -27,7 +26,11 @@ pub(crate) async fn read_body(
     let needed = body.size_hint().upper().unwrap_or(u64::MAX).min(bytes_max as u64) as u32;
     loop {
         let frame = match room {
-            Some(_) => timeout(LARGE_BODY_STALL_TIMEOUT, body.frame()).await?,
+            Some(_) => tokio::select! {
+                biased;
+                frame = body.frame() => frame,
+                () = memory.is_reclaimed() => bail!("the client has stalled, and others need its memory"),
+            },
             None if kept.is_none() => body.frame().await,
             None => tokio::select! {
                 biased;

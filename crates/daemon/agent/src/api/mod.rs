@@ -104,9 +104,14 @@ async fn serve_connection(agent: Arc<Agent>, stream: UnixStream, keep_alive: boo
     }
     // A client whose own thread is starved opens many connections long before it writes to them.
     let is_silent = || !has_asked.load(Relaxed) && !caller.has_unread_bytes();
+    let outstays = async {
+        tokio::time::sleep(SINGLE_REQUEST_TIMEOUT).await;
+        crowding::keeps_others_out(&agent, keep_alive).await
+    };
     tokio::select! {
         biased;
-        _ = tokio::time::timeout(SINGLE_REQUEST_TIMEOUT, serving) => {}
+        _ = serving => {}
+        () = outstays => {}
         () = crowding::stalls(&agent, keep_alive, is_silent) => {}
     }
 }
