@@ -1,0 +1,11 @@
+# 0.2.0 enrols a host in a fleet that it cannot read, and names another cause
+
+Ids: core-282. Open.
+
+An independent test of [roster format 2](crowded-datacenter.md) found it. That change caused it.
+
+**How it showed.** `cordon join` of 0.2.0 was given a token of a fleet that 0.3.0 had founded. It spent the token's use and enrolled the host, so the fleet was `NOT HEALTHY`. It then exited with 3, and said either that UDP may not reach the host, or that the committee had not enrolled it and may be paused. It named no version. The same command of 0.3.0 finished the join.
+
+**Cause.** The token still has format 1, so 0.2.0 takes it. It first meets the new format after the join is in the log, and treats a roster that it cannot read as one that has not arrived.
+
+**Test.** It has none, since it needs the program of 0.2.0.
