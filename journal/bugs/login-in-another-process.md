@@ -1,6 +1,6 @@
 # A login that another process reads is missing from the transcript
 
-Ids: user-3. Open.
+Ids: user-3. Fixed.
 
 **Found by** an independent trial of servers from Debian.
 
@@ -8,6 +8,10 @@ Ids: user-3. Open.
 
 **Cause.** The record is private to each process. A child inherits its parent's, but nothing goes back.
 
-**Fix.** None was tried. The processes would have to share a record, by each socket's inode, without giving an unprivileged one the others' plaintext.
+**Fix.** Before a fork, the recorder maps 256 KB of shared memory for the client that the thread is serving. Each process writes what it reads from that client there, and takes the others' reads into its own record when it next reads that client, or faults. A listener that only closes its copy takes nothing and unmaps the memory, so no later session inherits the plaintext. The server must be compiled again.
 
-**Test.** `recordings/login_in_another_process.py` in `testing/known-bugs/cases`.
+Input under TLS, after the first 256 KB, or on a connection that is passed over a socket, is still only in its reader's record.
+
+**Cost.** An armed server maps that memory once for each client that it forks for, and copies that much of the input twice.
+
+**Test.** `recordings/login_in_another_process.py` and `sessions_share_no_input.py` in `testing/known-bugs/cases`.

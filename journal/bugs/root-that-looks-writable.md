@@ -1,6 +1,6 @@
 # A session that checks that it cannot write to its root gets no signature
 
-Ids: user-221. Open.
+Ids: user-221. Fixed.
 
 **Found by** an independent trial of servers from Debian.
 
@@ -8,6 +8,8 @@ Ids: user-221. Open.
 
 **Cause.** In the sandbox, `access` with `W_OK` still succeeds on root's folders after `setuid`.
 
-**Fix.** None was tried.
+**Fix.** A process that has given up root is told that it cannot write to `/`, unless the server made that folder or changed its mode. A build does not say who owns its other folders, and a daemon's own are usually writable, so those stay so. Doubting both answers would not help, since vsftpd serves nobody with one of them.
+
+**Cost.** A session that is jailed in a folder of its own user, and tests `/` by that name, now gets the wrong answer.
 
 **Test.** `recordings/root_that_looks_writable.py` in `testing/known-bugs/cases`.

@@ -76,10 +76,13 @@ class Detector:
         """How many the server enforces. One that an attack has ended enforces none."""
         return sum(int(server["signatures"]) for server in self.host.status()["servers"][:1])
 
+    def signs(self, count: int) -> bool:
+        """Waits until the host has signed so many faults, or has given up on one."""
+        wait_for(lambda: self.signatures() == count or '"event":"unreproduced"' in self.host.said())
+        return self.signatures() == count
+
     def signs_second_bug(self) -> bool:
-        """Waits until the host has signed a second fault, or has given up on it."""
-        wait_for(lambda: self.signatures() == 2 or '"event":"unreproduced"' in self.host.said())
-        return self.signatures() == 2
+        return self.signs(2)
 
 
 def make_identity(file: str, *options: str) -> None:

@@ -9,6 +9,7 @@
 
 #include "locks.h"
 #include "next.h"
+#include "recorder.h"
 #include "undo.h"
 
 enum { MAPPINGS_MAX = 256 };
@@ -37,6 +38,7 @@ __attribute__((constructor(101))) static void start_mappings(void) { pthread_atf
 void cordon_undo_bare_fork(void) {
     __atomic_store_n(&has_bare_fork, true, __ATOMIC_SEQ_CST);
     count_fork();
+    cordon_record_fork();
 }
 
 static bool is_shared(const struct mapping *mapping) { return has_bare_fork || forks >= mapping->shared_from; }

@@ -14,11 +14,7 @@
 
 #pragma weak cordon_replay_arm
 
-#include "cordon_runtime.h"
-
 enum {
-    /* Longer reads are recorded in pieces. Every datagram fits in one. */
-    PAYLOAD_BYTES_MAX = 1 << 16,
     /* When room is short, the heaviest connections are forgotten first. Each read adds this much weight,
      * so a client that has made many requests goes before one that is sending a single long one. */
     READ_WEIGHT = 4096,
@@ -36,6 +32,9 @@ static uint64_t started_ns;
 static uint64_t accepted_ns;
 /* The client that this thread has dropped, until the thread waits or hears from another. */
 static __thread uint32_t offender;
+/* The last record of the client that this thread is serving, while that is connected and has no TLS. */
+static __thread struct record last_of_client;
+static uint64_t last_record_ns;
 
 static uint64_t now_ns(clockid_t clock) {
     struct timespec time;
@@ -71,10 +70,17 @@ static void unlock(void) {
 
 /* A child keeps its parent's record, because that input made its state too. */
 static __thread bool locked_for_fork;
-static void before_fork(void) { locked_for_fork = lock(); }
+
+static void before_fork(void) {
+    locked_for_fork = lock();
+    if (locked_for_fork) cordon_share_input(cordon_contain_enabled && last_of_client.connection ? &last_of_client : NULL);
+}
+
 static void after_fork(void) {
     if (locked_for_fork) unlock();
 }
+
+void cordon_record_fork(void) { before_fork(), after_fork(); }
 
 __attribute__((constructor(101))) static void start_recorder(void) {
     /* The sandbox must not take this for a start-up that reads the clock. */
@@ -151,6 +157,31 @@ static struct record *append(size_t payload_bytes) {
     return record_at(&lists[NEWER], lists[NEWER].used - bytes);
 }
 
+/* Records what other processes have read from the client that this one shares with them, and knows by `descriptor`. */
+static void catch_up(int descriptor) {
+    struct record header;
+    const uint64_t time_ns = now_ns(CLOCK_MONOTONIC);
+    for (const void *payload; (payload = cordon_take_input(&header));) {
+        if (header.time_ns > last_record_ns) last_record_ns = header.time_ns < time_ns ? header.time_ns : time_ns;
+        header.time_ns = last_record_ns, header.descriptor = descriptor;
+        struct record *record = append(header.length);
+        *record = header;
+        memcpy(record + 1, payload, header.length);
+    }
+}
+
+/* A process that only closes its copy of a connection takes none of the input, or its next child would inherit that. */
+static void follow_client(const struct record *header, const struct descriptor *entry) {
+    const bool is_over = header->kind == CORDON_CLOSE || header->kind == RECORD_SUPERSEDED;
+    if (cordon_is_input_shared(header)) {
+        if (is_stream_input(header) || (is_over && entry->finished)) catch_up(header->descriptor);
+        if (is_over) cordon_share_input(NULL);
+    }
+    if (is_over && last_of_client.connection == header->connection) last_of_client.connection = 0;
+    if (header->kind != CORDON_OPEN && !is_stream_input(header)) return;
+    last_of_client = header->tls ? (struct record){0} : *header;
+}
+
 /* Copies `bytes` bytes out of `parts`, after skipping `skipped`. */
 static void gather(char *to, const struct iovec *parts, size_t skipped, size_t bytes) {
     for (; bytes; parts++) {
@@ -188,7 +219,8 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
     int saved_errno = errno;
     if (!lock()) return;
     if (lists[KEPT].bytes || reserve()) {
-        header.time_ns = now_ns(CLOCK_MONOTONIC);
+        if (entry && entry->role == ROLE_CLIENT) follow_client(&header, entry);
+        header.time_ns = last_record_ns = now_ns(CLOCK_MONOTONIC);
         cordon_serving.recorded_ns = header.time_ns;
         if (is_newcomer) __atomic_store_n(&accepted_ns, header.time_ns, __ATOMIC_RELAXED);
         size_t done = 0;
@@ -197,6 +229,7 @@ void cordon_record(uint8_t kind, int descriptor, const struct iovec *parts, size
             struct record *record = append(header.length);
             *record = header;
             gather((char *)(record + 1), parts, done, header.length);
+            cordon_give_input(record);
             done += header.length;
         } while (done < length);
     }
@@ -232,6 +265,8 @@ void cordon_record_wait(void) { offender = 0; }
  * it would hold up the next report for seconds, so its transcript has only the offender's. */
 size_t cordon_record_copy(void *buffer, size_t capacity) {
     if (!lock()) return 0;
+    /* The fault may come of what another process has read, and passed on. */
+    catch_up(-1);
     struct scene scene = {.time_ns = now_ns(CLOCK_MONOTONIC), .only = offender};
     scene.clock_offset = (struct cordon_clock){now_ns(CLOCK_REALTIME) - scene.time_ns, -started_ns};
     scene.serves_datagram = has_role(cordon_serving.descriptor, ROLE_DATAGRAM);

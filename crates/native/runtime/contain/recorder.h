@@ -13,6 +13,8 @@ enum {
     RECORDER_HALF_BYTES = 1 << 20,
     /* Older input is kept for connections that are still open. */
     RECORDER_KEPT_BYTES = 4 << 20,
+    /* Longer reads are recorded in pieces. Every datagram fits in one. */
+    PAYLOAD_BYTES_MAX = 1 << 16,
     /* No record takes less room, which bounds the number of events in a transcript. */
     RECORD_BYTES_MIN = 80,
     RECORDS_MAX = (2 * RECORDER_HALF_BYTES + RECORDER_KEPT_BYTES) / RECORD_BYTES_MIN,
@@ -78,6 +80,17 @@ bool cordon_record_has_newcomer(void);
 void cordon_record_withdraw(int descriptor, uint64_t input_ns);
 /* Says that this thread has finished with the client that it dropped, so a later fault may be anyone's. */
 void cordon_record_wait(void);
+
+/* Comes before a fork that runs no handlers of `pthread_atfork`. */
+void cordon_record_fork(void);
+
+/* Has this process and its later children share the input of this record's connection, and of no other. Null is none. */
+void cordon_share_input(const struct record *of_client);
+bool cordon_is_input_shared(const struct record *record);
+/* Passes a whole record on to the other processes, if it is such input. */
+void cordon_give_input(const struct record *record);
+/* Returns the payload of the next record that one of them has given, or null. */
+const void *cordon_take_input(struct record *header);
 
 /* What the faulting thread knows of its fault. */
 struct scene {

@@ -21,6 +21,13 @@ THREAD_LOCAL int virtual_thread;
 /* Only `read` translates what comes from a signalfd, so a server that hears of children there gets real ids for later ones. */
 static bool needs_real_ids;
 
+/* The first process of this one's namespace, if the server made that. */
+static int init;
+
+void become_init(void) { init = virtual_process; }
+
+static int as_seen(int id) { return id == init ? INIT : id; }
+
 static struct task *task_of(int id) {
     const unsigned at = (unsigned)id - FIRST_ID;
     return at < IDS_MAX && at <= table->newest ? &table->tasks[at] : NULL;
@@ -33,6 +40,7 @@ static int new_id(void) {
 }
 
 long real_id(int id) {
+    if (id == INIT && init) id = init;
     if (id == virtual_process) return RAW(getpid);
     return task_of(id) ? task_of(id)->real ?: LEFT_OUT : id;
 }
@@ -74,14 +82,15 @@ void note_exit(void) {
 }
 
 static long answer_getpid(const struct call *call) {
-    if (call->number == SYS_getpid) return virtual_process;
-    return task_of(parent) && task_of(parent)->has_exited ? INIT : parent;
+    if (call->number == SYS_getpid) return as_seen(virtual_process);
+    if (virtual_process == init) return 0;
+    return task_of(parent) && task_of(parent)->has_exited ? INIT : as_seen(parent);
 }
 
 static long answer_gettid(const struct call *call) {
     if (!virtual_thread) virtual_thread = new_id();
     if (virtual_thread != virtual_process) task_of(virtual_thread)->real = (int)pass_on(call);
-    return virtual_thread;
+    return as_seen(virtual_thread);
 }
 
 static long answer_getpgid(const struct call *call) { return call->number == SYS_getsid ? session : group; }

@@ -1,6 +1,7 @@
 /* The server's forks and signals. */
 #include "replay.h"
 
+#include <linux/capability.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -27,7 +28,17 @@ static long answer_execve(const struct call *call) {
     return -EACCES;
 }
 
+/* A server that isolates a session carries on as if it had, since the sandbox has nothing to keep the session from. */
+#define ISOLATING (CLONE_NEWCGROUP | CLONE_NEWIPC | CLONE_NEWNET | CLONE_NEWNS | CLONE_NEWUTS)
+
+static long check_isolation(long flags) { return flags && !is_privileged(CAP_SYS_ADMIN) ? -EPERM : 0; }
+
+static long answer_unshare(const struct call *call) { return call->args[0] & ~ISOLATING ? -ENOSYS : check_isolation(call->args[0]); }
+
 static long answer_fork(const struct call *call) {
+    const long *args = call->args;
+    const long isolation = call->number == SYS_clone ? args[0] & (ISOLATING | CLONE_NEWPID) : 0;
+    if (check_isolation(isolation)) return -EPERM;
     /* A child that borrows its parent's memory could only run another program. */
     const bool spawns = call->number == SYS_clone && call->args[0] & CLONE_VM;
     const bool plain = call->number != SYS_clone || spawns;
@@ -40,13 +51,14 @@ static long answer_fork(const struct call *call) {
     /* A handler must not hear of the child before its id is known. A stop can still interrupt the wait for consent. */
     uint64_t mask = 0;
     RAW(rt_sigprocmask, SIG_BLOCK, &(uint64_t){UINT64_MAX}, &mask, sizeof mask);
-    do result = plain ? RAW(clone, SIGCHLD) : pass_on(call);
+    do result = plain ? RAW(clone, SIGCHLD) : RAW(clone, args[0] & ~isolation, args[1], args[2], args[3], args[4]);
     while (result == -EINTR);
     result = finish_fork(child, result);
     set_signal_mask(mask);
     if (result > 0) __atomic_add_fetch(&world->children, 1, __ATOMIC_RELAXED);
     if (result == 0 && spawns) _exit(0);
     if (result == 0) cancel_alarm();
+    if (result == 0 && isolation & CLONE_NEWPID) become_init();
     if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
     return result;
 }
@@ -138,6 +150,7 @@ const struct diversion process_calls[] = {
     {.number = SYS_clone, answer_fork, .argument = 0, .mask = ~(THREAD_FLAGS | CLONE_PARENT_SETTID | CLONE_CHILD_SETTID)},
     {.number = SYS_fork, answer_fork},
     {.number = SYS_vfork, answer_fork},
+    {.number = SYS_unshare, answer_unshare},
     {.number = SYS_execve, answer_execve},
     {.number = SYS_kill, answer_kill},
     {.number = SYS_tgkill, answer_kill},

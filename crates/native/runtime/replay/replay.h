@@ -376,6 +376,8 @@ void forget_other_ids(void);
 int begin_fork(void);
 /* Takes the real fork's result, and returns the server's. */
 long finish_fork(int child, long result);
+/* Makes this child the first process of a new namespace, in which its id is 1. */
+void become_init(void);
 void note_exit(void);
 
 /* ---- users.c and limits.c */
@@ -383,6 +385,9 @@ void note_exit(void);
 /* The user that starts the server, and owns every file. */
 extern uid_t first_user;
 void choose_user(void);
+bool is_privileged(int capability);
+/* Whether the real user is now one who neither owns the files, nor may ignore their modes. */
+bool has_given_up_root(void);
 bool keeps_capabilities(void);
 uint64_t descriptor_limit(void);
 /* Whether the server has asked for a larger stack than it has here. */

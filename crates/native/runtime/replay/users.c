@@ -30,9 +30,13 @@ void choose_user(void) {
     if (first_user == ROOT) give_root_capabilities();
 }
 
-static bool is_privileged(int capability) {
+bool is_privileged(int capability) {
     return users[EFFECTIVE] == ROOT || (untouched && users[EFFECTIVE] == first_user) ||
            capabilities[0].effective >> capability & 1;
+}
+
+bool has_given_up_root(void) {
+    return users[REAL] != ROOT && users[REAL] != first_user && !(capabilities[0].effective >> CAP_DAC_OVERRIDE & 1);
 }
 
 static id_t *ids_for(const struct call *call) {

@@ -2,11 +2,11 @@
 
 Trigger: a child reads the login, and its parent the attack.
 Control: the same server's plain bug is signed.
-Expected failure: the detector sees the fault, and it gets no signature.
+Before the fix: the detector saw the fault, and it got no signature.
 """
 
 from rig.recordings import Detector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
     int status = 1;
@@ -17,7 +17,7 @@ SERVE = r"""
 """
 
 
-@open_bug("user-3")
+@fixed_bug("user-3")
 def case():
     detector = Detector(SERVE)
     with detector.connect() as client:

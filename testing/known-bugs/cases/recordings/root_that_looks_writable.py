@@ -2,11 +2,11 @@
 
 Trigger: as in vsftpd, a session becomes nobody, and refuses to go on if it can write to `/`.
 Control: the same server's plain bug is signed, and a real session passes that test.
-Expected failure: the detector sees the fault, and it gets no signature.
+Before the fix: the detector saw the fault, and it got no signature.
 """
 
 from rig.recordings import Detector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
     if (fork()) return;
@@ -16,7 +16,7 @@ SERVE = r"""
 """
 
 
-@open_bug("user-221")
+@fixed_bug("user-221")
 def case():
     detector = Detector(SERVE)
     assert detector.server.serves(b"ada")

@@ -2,14 +2,14 @@
 
 Trigger: as in vsftpd, each session gets a new IPC namespace, or a plain fork after EINVAL or EPERM.
 Control: the same server with no such flag has the same bug signed.
-Expected failure: the detector sees the fault, and it gets no signature.
+Before the fix: the detector saw the fault, and it got no signature.
 """
 
 from rig.fleet import LabFleet
 from rig.program import wait_for
 from rig.recordings import BUGS, LOOP
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
 #include <errno.h>
@@ -40,7 +40,7 @@ def is_signed(host, folder):
     return signed()
 
 
-@open_bug("user-220")
+@fixed_bug("user-220")
 def case():
     plain = command_server("plain", "", BUGS + SERVE + LOOP, ["-DFLAGS=0"])
     isolated = command_server("isolated", "", BUGS + SERVE + LOOP, ["-DFLAGS=CLONE_NEWIPC"])

@@ -78,7 +78,7 @@ impl Entrance {
     }
 
     /// For TLS the request is plaintext, unless it begins with a handshake.
-    fn transcript_of(self, bytes: Bytes) -> Transcript {
+    pub(crate) fn transcript_of(self, bytes: Bytes) -> Transcript {
         let events = match self {
             Self::Listener { position, takes_tls, .. } => {
                 let tls = takes_tls && bytes.first() != Some(&TLS_HANDSHAKE);

@@ -64,6 +64,15 @@ pub fn run(bundle: &mut Bundle, folder: &Path, config: &Config) -> Result<Vec<St
         lessons = Lessons::gather(bundle, &snapshot, folder)?;
     }
 
+    if !config.is_harness()
+        && let Some(call) = call_before_any_input(&snapshot)?
+    {
+        let why = needs(call);
+        let problem =
+            format!("no attack on it could be signed: before it reads a client, it {why}");
+        return Err(Error::service(folder, problem));
+    }
+
     let Lessons { mut faults, mut warnings, .. } = lessons;
     faults.retain(|_, (fault, _)| bundle.sites().get(fault.name.site).is_some());
     if faults.len() > TOLERATED_MAX {
@@ -87,8 +96,9 @@ fn start_as_fitting_user(
 ) -> Result<Snapshot, Error> {
     let serves = |started: &Result<Snapshot, Error>| {
         let probe = Transcript::of_connection(Bytes::from_static(b"\n"));
-        let probed = started.as_ref().ok().and_then(|it| it.replay(&probe, BENIGN_PROCESSOR).ok());
-        probed.is_some_and(|it| !it.has_listener || it.outlook.has_sent)
+        let probed = || started.as_ref().ok()?.replay(&probe, BENIGN_PROCESSOR).ok();
+        // A child that another thread is starting may briefly hold a copy of the connection, and so hide a hang-up.
+        (0..2).all(|_| probed().is_some_and(|it| !it.has_listener || it.outlook.has_sent))
     };
     let as_user = start(bundle);
     if bundle.harness().is_some() || serves(&as_user) {
@@ -106,6 +116,20 @@ fn start_as_fitting_user(
         }
         (as_user, _) => as_user,
     }
+}
+
+/// The refused call that keeps the server from every client's first byte, if there is one.
+fn call_before_any_input(snapshot: &Snapshot) -> Result<Option<u32>, Error> {
+    let mut call = None;
+    for entrance in entrances(snapshot)? {
+        let probe = entrance.transcript_of(Bytes::from_static(b"\n"));
+        let probed = snapshot.replay(&probe, BENIGN_PROCESSOR)?;
+        call = probed.heard.refused.filter(|_| !probed.outlook.has_sent);
+        if call.is_none() {
+            break;
+        }
+    }
+    Ok(call)
 }
 
 impl Lessons {
@@ -238,7 +262,7 @@ impl Lessons {
 
 /// Describes a refused call. A machine that compiles C has the names.
 fn needs(call: u32) -> String {
-    if i64::from(call) == libc::SYS_execve {
+    if [libc::SYS_execve, libc::SYS_execveat].contains(&call.into()) {
         return "needs another program".into();
     }
     let header =

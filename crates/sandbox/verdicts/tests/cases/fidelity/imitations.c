@@ -13,6 +13,7 @@
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/syscall.h>
 #include <sys/sysinfo.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -98,6 +99,8 @@ static void run(int line, char *text) {
     FOLLOWS(other = getpgrp(), CHECK(IN_CHILD(getpgrp() == other && setsid() == getpid() && getsid(0) == getpid() && setsid() < 0)))
     FOLLOWS(CHECK(IN_CHILD(setgid(65534) || setuid(65534) || (getuid() == 65534 && getegid() == 65534 && setuid(0) && seteuid(0) && setgid(0)))))
     FOLLOWS(CHECK(IN_CHILD(other = geteuid(), seteuid(65534) || (geteuid() == 65534 && getuid() == other && !seteuid(0) && !seteuid(other)))))
+    FOLLOWS(CHECK(IN_CHILD(setuid(65534) || (access("/", W_OK) && !access("/", X_OK) && !access("/tmp", W_OK) && unshare(CLONE_NEWIPC) && errno == EPERM))))
+    FOLLOWS(if (!(child = syscall(SYS_clone, CLONE_NEWPID | CLONE_NEWIPC | SIGCHLD, 0))) _exit(getpid() != 1 || getppid() || !IN_CHILD(getppid() == 1)); CHECK(child < 0 ? errno == EPERM : wait(&number) == child && !number))
     FOLLOWS(mkdir(path, 0700), close(creat(inner, 0600)), other = IN_CHILD(chroot(path) ? errno == EPERM : !chdir("/..") && !access("/../a", R_OK) && !strcmp(getcwd(moved, 60), "/")), unlink(inner), rmdir(path), CHECK(other))
     FOLLOWS(CHECK(!fstat(open("/dev/urandom", O_RDONLY), &status) && S_ISCHR(status.st_mode) && !stat("/dev/random", &status) && S_ISCHR(status.st_mode)))
     FOLLOWS(pwrite(store, "x", 1, 9), view[8] = 'y', pread(store, inner, 1, 8), CHECK(view[9] == 'x' && *inner == 'y'))
