@@ -76,6 +76,11 @@ impl ReconfigurationVotes {
             entries.insert(0, Entry::Lapse { epoch, height: cx.chain.height().next() });
         }
         entries.retain(|entry| cx.chain.admits(entry).is_ok());
+        // The others must hear of a resignation even if no substitute is left, since they can then redraw.
+        let resignation = Entry::Replace { epoch, draw, host: cx.me };
+        if self.lacks_substitute && self.resigns(cx, peers) && !entries.contains(&resignation) {
+            entries.insert(0, resignation);
+        }
 
         // The oldest expiries go first, so that members whose clocks differ still name the same tokens.
         let tokens = cx.chain.fleet().tokens().iter().map(|(token, _)| (token.expires, token.key));

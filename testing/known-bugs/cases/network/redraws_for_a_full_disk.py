@@ -2,7 +2,7 @@
 
 Trigger: the only host of one of four datacenters has a full disk, and so loses its seat.
 Control: once its disk has room, it gets its seat back.
-Expected failure: meanwhile the seats change hands without end, and the status says that this will mend the crowding.
+Before the fix: meanwhile the seats change hands without end, and the status says that this will mend the crowding.
 """
 
 import shutil
@@ -12,7 +12,7 @@ from contextlib import suppress
 from rig.fleet import Fleet, FoundedFleet
 from rig.program import WORK, each, spawn, wait_for
 from rig.services import bug, toy
-from rig.verdict import expect, never, open_bug, say
+from rig.verdict import expect, never, fixed_bug, say
 
 DATACENTERS = ["lone", "a", "a", "b", "b", "c", "c", "c"]
 
@@ -47,7 +47,7 @@ def fill_disk(fleet, host):
     wait_for(lambda: detector.detect(bug(next(numbers))) and "cordon_disk_failing 1" in host.call("/metrics")[1])
 
 
-@open_bug("core-281", alone=True)
+@fixed_bug("core-281", alone=True)
 def case():
     fleet = UnevenFleet()
     lone = next(host for host in fleet.hosts if host.name == "h0")

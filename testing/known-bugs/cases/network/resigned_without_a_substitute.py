@@ -2,13 +2,13 @@
 
 Trigger: members restart in turn under a limit of descriptors that is too low for a sandbox, in one term.
 Control: the first few lose their seats, and so does the last once it is dead.
-Expected failure: the last keeps its seat while it runs, so that one more such member would pause the committee.
+Before the fix: the last keeps its seat while it runs, so that one more such member would pause the committee.
 """
 
 from rig.fleet import Fleet, FoundedFleet, founding_token
 from rig.program import each, spawn, wait_for, within
 from rig.services import toy
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 HOSTS = 8
 REPLACEMENTS_MAX = 5  # Each of a term's two draws has two substitutes, and the second draw is one too.
@@ -36,7 +36,7 @@ class ImpatientFleet(FoundedFleet):
         return member
 
 
-@open_bug("core-280", alone=True)
+@fixed_bug("core-280", alone=True)
 def case():
     fleet = ImpatientFleet()
     for count in range(REPLACEMENTS_MAX + 1):

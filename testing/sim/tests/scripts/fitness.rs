@@ -237,3 +237,32 @@ fn balancing_leaves_a_term_its_replacements() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_member_with_no_sandbox_is_replaced_as_often_as_a_dead_one() -> Verdict {
+    let mut world = fleet(Plan { allows_redraws: true, ..impatient(4, 0) })?;
+    for turn in 0..8 {
+        let member = world.members()[turn % 4];
+        world.set_has_sandbox(member, false);
+        world.expect("core-280", ms(60_000), |world| !world.members().contains(&member))?;
+        world.set_has_sandbox(member, true);
+        world.run_for(ms(3000))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn members_do_not_redraw_for_hosts_whose_disks_are_full() -> Verdict {
+    let mut world = in_four_datacenters(4, 0, true)?;
+    let mut full = world.hosts();
+    full.retain(|&host| world.chain().fleet().datacenter_of(host) == Some(0));
+    full.iter().for_each(|&host| world.set_disk(host, DiskFault::Full, ms(4)));
+    world.detect(*world.ordinary().last().unwrap(), 1);
+    world.run_for(ms(30_000))?;
+    let draws = world.chain().draws();
+    world.run_for(ms(90_000))?;
+    assert!(is_crowded(&world), "three datacenters cannot do better");
+    assert_eq!(world.chain().draws(), draws, "core-281");
+    full.iter().for_each(|&host| world.set_disk(host, DiskFault::None, ms(4)));
+    world.expect("the seats are even", ms(60_000), |world| !is_crowded(world))
+}

@@ -10,6 +10,7 @@ use crate::interface::{
     Action, Copies, Finding, Input, Job, Message, Presence, Query, Reply, Role, Stage, freshness,
     restoration, transfer,
 };
+use crate::membership::CALL_FOR_SEATS;
 use crate::outbox::AfterSync;
 use crate::storage::{is_evidence_replica, may_witness};
 
@@ -273,6 +274,10 @@ impl Host {
     /// A host answers even before its own recovery query has ended, so that a committee that
     /// restarts all at once can resume.
     fn answer_recovery_query(&mut self, to: HostId, nonce: u64) {
+        let is_call = nonce == CALL_FOR_SEATS && self.chain.committee().has(to);
+        if is_call && self.unfit_for(Role::Nominee).is_some() {
+            return;
+        }
         let (cx, mut presence) = (cx!(self), self.status().presence);
         // Members count losses to decide on a survey, which a power cut must not bring about.
         presence.lost &= to.as_operator().is_some() || self.startup.query.has_certain_loss();
@@ -295,7 +300,7 @@ impl Host {
         unordered: Vec<Signature>,
     ) {
         let cx = cx!(self);
-        self.membership.on_present(cx, from, &presence);
+        self.membership.on_present(cx, from, nonce, &presence);
         self.other_log.on_present(cx, from, &presence, &mut self.rng);
         self.next_block.iter_mut().for_each(|it| it.on_present(cx, from, nonce, presence));
         self.storage.on_extent(cx, from, presence.archived_through, &mut self.out.actions);

@@ -16,6 +16,9 @@ use cordon_ledger::{Context, Epoch, HostId, Time};
 use crate::interface::{Action, Message};
 use crate::limits::{BALANCE_ANSWER_LASTS, BALANCE_CALL_EVERY};
 
+/// The nonce of such a call. A host that could not take a seat does not answer it.
+pub(crate) const CALL_FOR_SEATS: u64 = 1;
+
 #[derive(Default)]
 pub(super) struct Balance {
     /// The epoch, the counts of draws and of changes to the fleet, whether redraws were allowed, and whether a
@@ -46,10 +49,9 @@ impl Balance {
             self.call_at = cx.now + BALANCE_CALL_EVERY;
             let mut uncalled = self.called.clone();
             let hosts = self.lists.iter().flat_map(|it| &it.1).copied();
-            // Any answer shows that its sender runs, so the nonce is not checked.
             out.push(Action::send(
                 hosts.filter(|it| uncalled.remove(it).is_some()),
-                Message::RecoveryQuery { nonce: 0 },
+                Message::RecoveryQuery { nonce: CALL_FOR_SEATS },
             ));
         }
         let helps = |(_, hosts): &&(bool, Vec<HostId>)| {

@@ -23,6 +23,7 @@ use crate::interface::{Action, Presence, TermAge};
 use crate::limits::{JOIN_COST, JOINS_BURST};
 use crate::outbox::{AfterSync, Outbox};
 use balance::Balance;
+pub(crate) use balance::CALL_FOR_SEATS;
 use term_clock::TermClock;
 pub(crate) use term_keys::{Succession, TermKeys};
 use witness_count::WitnessCount;
@@ -217,11 +218,11 @@ impl Membership {
     }
 
     /// `from` has answered a recovery query, and so is running.
-    pub fn on_present(&mut self, cx: Context, from: HostId, presence: &Presence) {
+    pub fn on_present(&mut self, cx: Context, from: HostId, nonce: u64, presence: &Presence) {
         if !presence.paused || cx.chain.committee().has(from) {
             self.witnesses.on_answer(cx, from);
         }
-        if presence.ready && !presence.paused {
+        if nonce == CALL_FOR_SEATS && presence.ready && !presence.paused {
             self.balance.on_answer(cx.now, from);
         }
     }

@@ -110,6 +110,10 @@ impl FleetCensus {
         (!self.1.is_empty()).then(|| format!("a disk is failing on {names}"))
     }
 
+    pub fn is_disk_failing(&self, host: HostId) -> bool {
+        self.1.contains(&host)
+    }
+
     pub fn version(&self, host: HostId) -> Option<&str> {
         self.0.get(&host).map(|it| it.version.as_str())
     }

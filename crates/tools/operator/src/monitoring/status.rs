@@ -197,7 +197,8 @@ fn survey_fleet(session: &mut Session) -> Status {
         too_few_witnesses: witnesses.count() < chain.committee().weak_quorum(),
         hosts_lacking: hosts_lacking(chain),
         crowded: find_crowded(chain, |host| {
-            answers.get(&host).is_some_and(|it| it.ready && !it.paused)
+            answers.get(&host).is_some_and(|it| it.ready && !it.paused && !it.fetching)
+                && !census.is_disk_failing(host)
         }),
         paused: voting < chain.committee().quorum(),
         stalled: stalled >= chain.committee().weak_quorum(),
