@@ -1,0 +1,11 @@
+# A crash after deleting many missing files gets no signature
+
+Ids: verdict-281. Open.
+
+**Found by** an independent test of fixes to the sandbox. It is a regression since commit b0ebf1a9.
+
+**How it shows.** Before its null pointer, a request deletes `part.0`, `part.1` and so on, until one is missing or for 200 names. The detection gets 422, and 35448d4e accepted it. With 128 names it is still accepted.
+
+**Cause.** `unlink` now asks whether its path exists, so the full machine imagines each. `look_up_to_change` gives up once there is no room for more, and a replay that gave up counts as one that avoided the crash. A loop that ends at the first miss always gets that far.
+
+**Test.** The case `crash_after_clearing_files.py`, an expected failure.
