@@ -1,6 +1,6 @@
 # After a second enrolment, a finished upgrade is called unfinished
 
-Ids: tools-280. Open.
+Ids: tools-280. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,6 @@ Ids: tools-280. Open.
 
 **Cause.** Since f98464e0 such an enrolment is the entry `reenrol`. `unfinished_upgrades` counts only `enrol` and `add_build` as making a build the newest.
 
-**Test.** [`finished_upgrade_is_a_gap.py`](../../testing/known-bugs/cases/upgrades/finished_upgrade_is_a_gap.py), an expected failure.
+**Fix.** It counts `reenrol` too.
+
+**Test.** [`finished_upgrade_is_a_gap.py`](../../testing/known-bugs/cases/upgrades/finished_upgrade_is_a_gap.py).

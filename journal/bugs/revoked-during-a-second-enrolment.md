@@ -18,6 +18,6 @@ An independent test of the core found it.
 
 **Fix.** A new kind of entry, `reenrol`, enrols the service with its revocations. It has the observations too, which had the same gap. Each `bar` still follows, so that `allow` has an entry to name. A service with nothing lifted gets a plain `enrol`.
 
-**Cost.** A host or a command of 0.2.0 cannot follow a log with that entry. One entry holds 1,900 revocations, and 60,800 bytes in all. Anything beyond that follows in later commands, as before.
+**Cost.** A host or a command of 0.2.0 cannot follow a log with that entry. So a fleet that 0.2.0 founded [keeps the gap until it allows redraws](release-cannot-follow-the-log.md). One entry holds 1,900 revocations, and 60,800 bytes in all. Anything beyond that follows in later commands, as before.
 
 **Test.** [`revoked_during_a_second_enrolment.py`](../../testing/known-bugs/cases/upgrades/revoked_during_a_second_enrolment.py), and `observed_during_a_second_enrolment.py` beside it.

@@ -14,7 +14,7 @@ Independent tests found nine ways to lose an operator's decision. Each command h
 | A bug with two entries | A new kind of entry that merges two names | One command would be atomic, and would need one approval. But a host of 0.2.0 could not follow that log, so an urgent `revoke` would strand it. Two bugs that share a name on one build could never be parted again |
 | | **A command for each entry** | Chosen. The named entry goes first. Running the command again, or approving it, carries on |
 | An observed signature in an import | Confirm it, and then observe it | It blocks legitimate requests in between, and with two operators until the approval |
-| | Observe all new signatures meanwhile, by a *hold* | Built first, since it needs no new kind of entry. But those hosts [passed every new bug](../bugs/import-suspends-new-signatures.md) until the last approval |
+| | Observe all new signatures meanwhile, by a *hold* | Built first, since it needs no new kind of entry. But those hosts [passed every new bug](../bugs/import-suspends-new-signatures.md) until the last approval. It is kept for [fleets that may have hosts of 0.2.0](../bugs/release-cannot-follow-the-log.md) |
 | | **Observe the bug by its name first** | Chosen. It takes a new kind of entry, as [a second enrolment](../bugs/revoked-during-a-second-enrolment.md) does. Neither command is urgent, unlike `revoke` |
 | The state before a retirement | Keep it in the ledger | Every checkpoint's hash would change |
 | | **Keep it in the operator's copy of the log** | Chosen. That copy has every block, and so has an export |

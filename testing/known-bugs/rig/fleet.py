@@ -3,12 +3,13 @@
 import itertools
 import json
 import re
+import shutil
 import tomllib
 from pathlib import Path
 
 from driver import lab_hosts
 from rig.host import Host
-from rig.program import WORK, attempt, cordon, each, spawn, summary, wait_for
+from rig.program import ROOT, WORK, attempt, cordon, each, spawn, summary, wait_for
 from rig.services import fixture, name_of, toy
 
 UNKNOWN = 3  # The exit code of a command whose outcome is unknown.
@@ -134,6 +135,33 @@ class FoundedFleet(Fleet):
         file = re.search(r"cordon approve ([^-\s`][^\s`]*)", done.stderr)
         assert file, summary(done)
         return WORK / file[1]
+
+
+class ReleasedFleet(FoundedFleet):
+    """A copy of the sample fleet that 0.2.0 founded, with this version's agents, and `service` enrolled.
+
+    Every command needs both Alice and Bob. Its ports are fixed, so only one can run at a time.
+    """
+
+    def __init__(self, service):
+        Fleet.__init__(self)
+        self.service = service
+        shutil.copytree(ROOT / "testing/samples/0.2.0", self.folder)
+        for file in self.folder.rglob("*.toml"):
+            file.write_text(file.read_text().replace("/tmp/cordon-sample", str(self.folder)))
+        for number in range(9):
+            home = self.folder / f"host{number}"
+            self.hosts.append(Host(home, home / "api.sock", home.name, ("127.0.0.1", 7400 + number), name_of(service)))
+        each(Host.start, self.hosts)
+        # Two of its signatures were still on their way into the log.
+        wait_for(lambda: sum(it["kind"] == "signature" for it in self.hosts[0].log()) == 8)
+        self.settle()
+        self.command("approve", self.draft("enrol", service), by="bob")
+        self.settle()
+
+    def suits_the_release(self):
+        """Whether 0.2.0 knows the kind of every entry in the log."""
+        return not {it["kind"] for it in self.hosts[0].log()} & {"reenrol", "observe_bug", "allow_redraws", "redraw"}
 
 
 def founding_token(init, folder):

@@ -2,6 +2,7 @@
 
 import re
 import shlex
+import signal
 
 from rig.program import WORK, cordon, summary, wait_for
 from rig.servers import MAIN, Server
@@ -15,6 +16,17 @@ FUNCTION = """__attribute__((noinline)) static void %(function)s(const char *tex
     free((void *)field);
 }
 """
+# A request in lower case is a variant: it overruns another block at the same place.
+TWINS = """__attribute__((noinline)) static void fill_%(function)s(volatile char *field, const char *text) {
+    for (long at = 0; text[at]; at++) field[at] = text[at];
+    sink += field[0] + '%(bug)s';
+    free((void *)field);
+}
+__attribute__((noinline)) static void %(function)s(const char *text) { fill_%(function)s(malloc(%(size)d), text); }
+__attribute__((noinline)) static void other_%(function)s(const char *text) {
+    fill_%(function)s(malloc(%(size)d - 1), text);
+}
+"""
 
 
 def overrun(bug, length=18):
@@ -22,12 +34,14 @@ def overrun(bug, length=18):
     return f"{bug} ".encode() + b"x" * length
 
 
-def app(version, renamed="", size=16):
+def app(version, renamed="", size=16, twins=False):
     """Builds a version of the service `app`. Each bug in `renamed` has a name that no other version gives it."""
     (folder := WORK / "services" / f"app{version}").mkdir(parents=True)
     functions = {bug: f"copy_{bug}{version if bug in renamed else ''}" for bug in BUGS}
     source = f"int version = {version};\n"
-    source += "".join(FUNCTION % {"function": name, "size": size, "bug": bug} for bug, name in functions.items())
+    text = TWINS if twins else FUNCTION
+    source += "".join(text % {"function": name, "size": size, "bug": bug} for bug, name in functions.items())
+    functions |= {bug.lower(): f"other_{name}" for bug, name in functions.items() if twins}
     calls = "\n".join(f'if (!strcmp(line, "{bug}")) {function}(argument);' for bug, function in functions.items())
     (folder / "server.c").write_text(COMMANDS % {"source": source, "calls": calls} + MAIN)
     (folder / "service.toml").write_text('name = "app"\ncommand = ["./server", "7000"]\n')
@@ -50,6 +64,18 @@ def sign(fleet, request):
     wait_for(lambda: not any(host.status().get("unordered") for host in fleet.running()))
     fleet.settle()
     return wait_for(lambda: (reply := detector.check(request)).get("entry") or reply.get("would_block"))
+
+
+def sign_twins(fleet, bug):
+    """Has two variants detected while the members are paused, so that each gets an entry. Returns one of those."""
+    members, (first, second, *_) = fleet.split()
+    for host in members:
+        host.signal(signal.SIGSTOP)
+    wait_for(lambda: first.keeps(overrun(bug)))
+    wait_for(lambda: second.keeps(overrun(bug.lower())))
+    for host in members:
+        host.signal(signal.SIGCONT)
+    return sign(fleet, overrun(bug))
 
 
 def with_approvals(fleet, *words):

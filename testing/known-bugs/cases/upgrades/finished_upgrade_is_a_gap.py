@@ -2,15 +2,15 @@
 
 Trigger: a service with a revoked signature is retired, enrolled again, and upgraded.
 Control: the same steps leave no gap while the signature is in force.
-Expected failure: the status is NOT FULLY PROTECTED, and asks for an upgrade to the older build.
+Before the fix: the status is NOT FULLY PROTECTED, and asks for an upgrade to the older build.
 """
 
 from rig.fleet import FoundedFleet
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("tools-280")
+@fixed_bug("tools-280")
 def case():
     old, new = toy(bugs=4), toy(1, bugs=4)
     fleet = FoundedFleet(service=old)

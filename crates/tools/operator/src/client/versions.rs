@@ -2,18 +2,20 @@
 
 use anyhow::{Result, bail};
 use cordon_host::Message;
-use cordon_ledger::{Command, Time};
+use cordon_ledger::{Chain, Command, Time};
 
 use crate::client::session::Session;
 use crate::limits::THOROUGH_PASSES;
 
-fn needs_new_hosts(command: &Command) -> bool {
-    matches!(command, Command::ObserveBug { .. } | Command::Reenrol { .. } | Command::AllowRedraws)
+/// Whether 0.2.0 cannot follow this log anyway, so that it may have any kind of entry. Asking the hosts would miss
+/// those that are down.
+pub(crate) fn has_only_new_hosts(chain: &Chain) -> bool {
+    chain.allows_redraws()
 }
 
 /// Fails if a host that answers runs 0.2.0, and that cannot read `command`.
 pub(crate) fn ensure_hosts_read(session: &mut Session, command: &Command) -> Result<()> {
-    if !needs_new_hosts(command) {
+    if *command != Command::AllowRedraws {
         return Ok(());
     }
     // A notice of no length changes nothing, and only later versions answer it.

@@ -98,7 +98,7 @@ impl Observe {
 
 /// The log gives the `wanted` observers of new signatures to all since the first such command. So if that would lift
 /// one of those on some host, this returns the command that first has it keep its present observers.
-fn pin_earlier(chain: &Chain, service: &str, wanted: &Observers) -> Option<Command> {
+pub(super) fn pin_earlier(chain: &Chain, service: &str, wanted: &Observers) -> Option<Command> {
     let (services, fleet) = (chain.services(), chain.fleet());
     let build = services.get(service)?.active;
     let (_, present) = services.observations(build)?.new.as_ref()?;
@@ -112,7 +112,7 @@ fn pin_earlier(chain: &Chain, service: &str, wanted: &Observers) -> Option<Comma
 }
 
 /// Whether `wanted` has a host that `present` lacks.
-fn adds_hosts(fleet: &Fleet, present: &Observers, wanted: &Observers) -> bool {
+pub(super) fn adds_hosts(fleet: &Fleet, present: &Observers, wanted: &Observers) -> bool {
     let mut places = fleet.hosts().filter_map(|host| Some((host, fleet.datacenter_of(host)?)));
     places.any(|it| wanted.include(it.0, it.1) && !present.include(it.0, it.1))
 }

@@ -3,6 +3,7 @@
 use cordon_ledger::{HostId, Observers};
 
 use crate::client::session::Session;
+use crate::commands::builds::hold::Hold;
 
 /// Marks the observers that an import gave without some hosts or datacenters, which this fleet lacked. They are no
 /// operator's word, so a later import completes them. No host can have this id, so `cordon observe` never names it.
@@ -13,6 +14,12 @@ pub(crate) fn is_partial(observers: &Observers) -> bool {
 }
 
 pub(crate) fn describe(session: &Session, observers: &Observers) -> String {
+    if let Some(hold) = Hold::of(observers) {
+        let mut rest = observers.clone();
+        rest.hosts.remove(&hold.mark());
+        let (places, command) = (describe(session, &rest), hold.command());
+        return format!("{places}, until `cordon {command}` has run to its end");
+    }
     let all = session.chain().fleet().datacenter_names().zip(0..=u8::MAX);
     let datacenters = all.filter(|it| observers.datacenters.contains(&it.1));
     // Another host may have the name now, and an observation does not pass to it.

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::audit::export::Export;
 use crate::client::session::Session;
+use crate::commands::builds::hold::Hold;
 use crate::commands::builds::observing::Observing;
 use crate::commands::builds::{NativeBuild, left_out, lost_changes, lost_end, on_retired_engine};
 use crate::commands::report::{Consent, Report};
@@ -125,6 +126,7 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
         for mut build in builds {
             reports.push(build.import(session, &export, &observing)?);
         }
+        Hold::Import.end(session, name)?;
         imported
             .add(reports, |it| lost_end::is_signed_here(&export, it, session.chain().services()));
         if observing.is_partial() {

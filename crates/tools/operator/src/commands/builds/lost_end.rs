@@ -10,6 +10,7 @@ use anyhow::Result;
 use cordon_ledger::{BugId, BuildId, Command, Digest, LogIndex, Moved, Services, Signature};
 
 use super::decisions::{decisions, foreign_number, observers_in};
+use super::hold::{self, Hold};
 use super::notes::{PEG, record};
 use super::observing::{last_word_on_new, translate};
 use super::standing::{self, Standing};
@@ -17,6 +18,7 @@ use crate::audit::export::OpenExport;
 use crate::client::evidence::may_prove;
 use crate::client::history::History;
 use crate::client::session::Session;
+use crate::client::versions::has_only_new_hosts;
 use crate::commands::exploits::{self, Exploits};
 use crate::commands::observers::is_partial;
 use crate::commands::submit::submit_command;
@@ -93,8 +95,8 @@ fn words(log: &History) -> BTreeMap<Topic, Vec<Word>> {
         }
         _ => None,
     };
-    let mut words = BTreeMap::<_, Vec<_>>::new();
-    for (at, command) in log.commands() {
+    let (mut words, holds) = (BTreeMap::<_, Vec<_>>::new(), hold::entries(log));
+    for (at, command) in log.commands().filter(|it| !holds.contains(&it.0)) {
         // A revocation also ends its signature's observation.
         let ended = match *command {
             Command::Revoke(_) => bug(command, Topic::Observation),
@@ -304,7 +306,9 @@ fn give(
             standing::revoke(session, signature, None, &input).map(drop)
         }
         Some(input) => {
-            if !observers.is_nobody() && now.observers(signature) != Some(&observers) {
+            if !has_only_new_hosts(session.chain()) {
+                Hold::Import.begin(session, topic.service(), &[&observers])?;
+            } else if !observers.is_nobody() && now.observers(signature) != Some(&observers) {
                 submit_command(session, Command::ObserveBug { signature, observers })?;
             }
             unsigned.push((proved.build, [(signature, input)].into()));

@@ -7,6 +7,7 @@
 mod decisions;
 mod findings;
 mod heirs;
+pub mod hold;
 pub mod left_out;
 pub mod lost_changes;
 pub mod lost_end;
@@ -31,6 +32,7 @@ use crate::audit::export::{Export, OpenExport};
 use crate::client::evidence::read_module;
 use crate::client::history::History;
 use crate::client::session::Session;
+use crate::client::versions::has_only_new_hosts;
 use crate::commands::exploits;
 use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
@@ -38,6 +40,7 @@ use crate::commands::submit::{PendingCommand, submit, submit_command, submit_wit
 use crate::file::{self, Format};
 use decisions::is_foreign;
 use findings::Findings;
+use hold::Hold;
 use observing::Observing;
 use plan::Plan;
 
@@ -137,6 +140,7 @@ impl NativeBuild {
     }
 
     /// The command that adds the service. Servers enforce from then on, so it lifts what was lifted before a retirement.
+    /// For hosts of 0.2.0, that has to follow in commands of its own.
     fn enrolment(&mut self, session: &mut Session) -> Result<Command> {
         let (decisions, module) =
             (self.findings.of(session, &self.module, None)?, self.module.clone());
@@ -144,7 +148,7 @@ impl NativeBuild {
         let then = log.before_retirements(&module.name).next().map(|it| (it, log.chain.fleet()));
         let plan = Plan::new(log, NO_BUILD, &module, decisions);
         let lifted = Observing::new(log, &module.name, then).lifted(&plan);
-        Ok(match lifted == Lifted::default() {
+        Ok(match lifted == Lifted::default() || !has_only_new_hosts(&log.chain) {
             true => Command::Enrol(module),
             false => Command::Reenrol { module, lifted },
         })
@@ -228,9 +232,15 @@ impl NativeBuild {
         exploits::submit(session, enforced, &self.findings.new)?;
         observing.carry(session, build, &observers)?;
         observing.observe_new(session)?;
+        let hold = if export.is_some() { Hold::Import } else { Hold::Enrol };
+        let groups = Vec::from_iter(observed.keys().map(|it| &observers[&it.bug].observers));
+        hold.begin(session, &self.module.name, &groups)?;
         exploits::submit(session, observed, &self.findings.new)?;
         ensure!(self.id(session)? == build, OVERTAKEN);
         observing.carry(session, build, &observers)?;
+        if export.is_none() {
+            hold.end(session, &self.module.name)?;
+        }
         let services = session.chain().shared_services();
         let loose = links.extract_if(.., |it| !services.knows(Signature { build, bug: it.from }));
         let notes = Vec::from_iter(loose.filter(is_foreign).filter_map(|it| it.linked_entry()));
@@ -338,7 +348,9 @@ pub(crate) fn unfinished_upgrades(log: &History) -> Vec<String> {
     let mut finished = BTreeSet::from_iter(&log.chain.fleet().genesis().services);
     for (_, command) in log.commands() {
         match command {
-            Command::Enrol(module) | Command::AddBuild { module, is_newest: true, .. } => {
+            Command::Enrol(module)
+            | Command::Reenrol { module, .. }
+            | Command::AddBuild { module, is_newest: true, .. } => {
                 finished.insert(module);
             }
             Command::Retire { service } => finished.retain(|it| it.name != *service),

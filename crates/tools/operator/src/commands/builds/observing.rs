@@ -1,7 +1,7 @@
 //! Carries over what `cordon observe` has said, from an export or from before a service was retired.
 //!
 //! A bug gets its observers by name before it is handed in, so that it never blocks on those hosts, and no other bug
-//! is let through for its sake.
+//! is let through for its sake. A fleet that may have hosts of 0.2.0 needs a [`Hold`] instead.
 
 use std::collections::BTreeMap;
 
@@ -12,10 +12,12 @@ use cordon_ledger::{
 };
 
 use super::decisions::Observation;
+use super::hold::{self, Hold};
 use super::plan::Plan;
 use super::standing::Standing;
 use crate::client::history::History;
 use crate::client::session::Session;
+use crate::client::versions::has_only_new_hosts;
 use crate::commands::observers::{LACKING, is_partial};
 use crate::commands::submit::submit_command;
 
@@ -81,7 +83,7 @@ impl Observing {
 
     /// This comes after the enforced signatures are in, and before those that are observed.
     pub(super) fn observe_new(&self, session: &mut Session) -> Result<()> {
-        if !self.new.is_nobody() && self.present(session.history()) != self.new {
+        if !self.new.is_nobody() && observers_of_new(session.history(), &self.service) != self.new {
             let (service, observers) = (self.service.clone(), self.new.clone());
             submit_command(session, Command::ObserveNew { service, observers })?;
         }
@@ -101,10 +103,13 @@ impl Observing {
             let services = log.chain.services();
             let entry = match services.standing(signature) {
                 Some(ruling) if ruling.is_revoked => continue,
-                None if observers.is_nobody() => continue,
+                None if observers.is_nobody() || !has_only_new_hosts(&log.chain) => continue,
                 ruling => ruling.map(|it| it.entry),
             };
-            let present = services.observers(signature).cloned().unwrap_or_default();
+            let present = match services.observers(signature) {
+                Some(it) if Hold::of(it).is_some() => observers_of_new(log, &self.service),
+                present => present.cloned().unwrap_or_default(),
+            };
             let awaits_new = !self.new.is_nobody()
                 && services.named_observers(signature).is_none()
                 && (entry.is_none() || is_partial(&present));
@@ -139,7 +144,7 @@ impl Observing {
             since_enrolment(log, &self.service).filter_map(|it| Standing::wish(log, it.1));
         services.named_observers(signature).is_some_and(|it| match it.is_nobody() {
             true => wishes.any(|it| services.first_name(it.1) == services.first_name(signature)),
-            false => !is_partial(it),
+            false => !is_partial(it) && Hold::of(it).is_none(),
         })
     }
 
@@ -149,10 +154,11 @@ impl Observing {
         before.is_some_and(|it| !it.1.is_nobody())
             && last_word_on_new(log, &self.service).is_some_and(|it| it.0 > entry)
     }
+}
 
-    fn present(&self, log: &History) -> Observers {
-        words_on_new(log, &self.service).last().map(|it| it.1.clone()).unwrap_or_default()
-    }
+/// Who observes new signatures, apart from any hold.
+pub(super) fn observers_of_new(log: &History, service: &str) -> Observers {
+    words_on_new(log, service).last().map(|it| it.1.clone()).unwrap_or_default()
 }
 
 /// The commands since the service was last retired.
@@ -170,7 +176,9 @@ fn words_on_new<'a>(
     log: &'a History,
     service: &str,
 ) -> impl Iterator<Item = (LogIndex, &'a Observers)> {
+    let holds = hold::entries(log);
     since_enrolment(log, service).filter_map(move |(at, command)| match command {
+        _ if holds.contains(&at) => None,
         Command::ObserveNew { service: it, observers } if it == service => Some((at, observers)),
         Command::Reenrol { module, lifted } if module.name == service => {
             Some((at, &lifted.new)).filter(|it| !it.1.is_nobody())

@@ -249,12 +249,19 @@ impl Planner<'_> {
         let holds = telling.all(|(bug, _)| self.outcomes.get(bug) == Some(&Some(is_revoked)));
         let service = self.services.get(&self.services.build(self.build)?.module.name)?;
         let is_observed = |bug: &BugId| {
+            let moved = self.plan.moved.iter().find(|it| it.to == *bug);
+            let known = self.here(moved.map_or(*bug, |it| it.from));
             self.plan.observers.get(bug).is_some_and(|it| !it.observers.is_nobody())
-                || !observers_in(self.services, self.here(*bug)).is_nobody()
+                || !observers_in(self.services, known).is_nobody()
                 || service.observe_only
         };
         Some(match (decision.origin, doubt) {
             (Origin::Shared, Some(STILL_STOPPED)) if is_revoked => Fate::StillRevoked,
+            (Origin::Shared, Some(STILL_STOPPED))
+                if is_observed(&decision.ruling.signature.bug) =>
+            {
+                Fate::Observed
+            }
             (Origin::Shared, Some(STILL_STOPPED)) => Fate::Carried,
             (Origin::Shared, Some(why)) if names.is_empty() && !is_revoked => Fate::Endangered(why),
             (_, Some(why)) => Fate::Doubtful(why),
@@ -263,7 +270,7 @@ impl Planner<'_> {
             }
             _ if names.is_empty() => Fate::Fixed,
             _ if holds && is_revoked => Fate::StillRevoked,
-            _ if holds && decision.is_pending && names.keys().any(is_observed) => Fate::Observed,
+            _ if holds && names.keys().any(is_observed) => Fate::Observed,
             _ if holds => Fate::Carried,
             _ if names.keys().all(|it| self.outcomes.get(it).is_none_or(Option::is_none)) => {
                 Fate::Overruled

@@ -227,6 +227,9 @@ fn with_twins(session: &Session, entry: LogIndex) -> Vec<LogIndex> {
         let all = state.ordered.iter().chain(state.revoked.iter());
         entries.extend(all.filter(|it| is_twin(Signature { build, bug: *it.0 })).map(|it| *it.1));
     }
+    let is_shared = |it: Signature| services.sharing(own.build).any(|own| own.0 == it.build);
+    let bars = services.bars().filter(|it| is_shared(it.signature) && is_twin(it.signature));
+    entries.extend(bars.map(|it| it.entry));
     entries
 }
 
