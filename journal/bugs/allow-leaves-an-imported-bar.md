@@ -1,6 +1,6 @@
 # After an import into two builds, `allow` leaves the bug revoked on one
 
-Ids: tools-282. Open.
+Ids: tools-282. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -8,4 +8,6 @@ Ids: tools-282. Open.
 
 **Cause.** The import gives each name a bar of its own, with no link, and `allow` cannot tie two bars together, since neither has evidence. By the code, this is because f98464e0 moved `follow_bars` into `prepare_import`. It now runs before the first build's bar exists, so the second build's plan has no move from it.
 
-**Test.** [`allow_leaves_an_imported_bar.py`](../../testing/known-bugs/cases/upgrades/allow_leaves_an_imported_bar.py), an expected failure.
+**Fix.** Each build's import follows the bars again, after the builds before it have had theirs.
+
+**Test.** [`allow_leaves_an_imported_bar.py`](../../testing/known-bugs/cases/upgrades/allow_leaves_an_imported_bar.py).

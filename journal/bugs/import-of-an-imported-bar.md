@@ -1,6 +1,6 @@
 # An import keeps asking for an export that has been imported
 
-Ids: tools-222. Open.
+Ids: tools-222. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,8 @@ Ids: tools-222. Open.
 
 **Cause.** `findings.rs` doubts an export's bar that has no evidence and no site in the build. It does not see that an earlier import has barred the bug's new name.
 
-**Test.** [`import_of_an_imported_bar.py`](../../testing/known-bugs/cases/upgrades/import_of_an_imported_bar.py), an expected failure.
+**Fix.** `import` takes `--imported`, as `upgrade` does, and asks for that. The earlier export lends its evidence, which shows the bug's new name. Nothing else can, since a bar has no evidence. The option may now be repeated, for a fleet that has had several imports.
+
+A note in the log could have tied the two names at the first import, at the cost of an approval. It was not built, because importing the earlier export [is itself harmful](earlier-export-revokes-again.md).
+
+**Test.** [`import_of_an_imported_bar.py`](../../testing/known-bugs/cases/upgrades/import_of_an_imported_bar.py).

@@ -1,6 +1,6 @@
 # An import drops a lost `observe off` after a second enrolment
 
-Ids: tools-283. Open.
+Ids: tools-283. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -8,4 +8,6 @@ Ids: tools-283. Open.
 
 **Cause.** `lost_end::words` does not count what a `reenrol` observes. So `give_again` sees no word on the new name, and leaves it to the rest of the import. That takes the same observers for this fleet's word, in `is_spoken_of`, and keeps them.
 
-**Test.** [`lost_end_keeps_a_restored_observation.py`](../../testing/known-bugs/cases/upgrades/lost_end_keeps_a_restored_observation.py), an expected failure.
+**Fix.** A lost word on a bug is also given again if this log has no word on that name, but has observers for it.
+
+**Test.** [`lost_end_keeps_a_restored_observation.py`](../../testing/known-bugs/cases/upgrades/lost_end_keeps_a_restored_observation.py).

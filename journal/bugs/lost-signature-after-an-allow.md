@@ -1,6 +1,6 @@
 # An import drops a lost signature if its bug was allowed before the backup
 
-Ids: tools-281. Open.
+Ids: tools-281. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -8,4 +8,6 @@ Ids: tools-281. Open.
 
 **Cause.** `give_again` hands in a signature after an `allow` only if that `allow` is in the lost end too. The rest of the import takes any `allow` in this log for a decision since the export.
 
-**Test.** [`lost_signature_after_an_allow.py`](../../testing/known-bugs/cases/upgrades/lost_signature_after_an_allow.py), an expected failure.
+**Fix.** If both logs end with the same `allow`, and this one has no signature for the bug, `give_again` hands in the one that the export has.
+
+**Test.** [`lost_signature_after_an_allow.py`](../../testing/known-bugs/cases/upgrades/lost_signature_after_an_allow.py).

@@ -83,8 +83,8 @@ def with_approvals(fleet, *words):
     done, by = fleet.attempt(*words), "operator"
     while draft := re.search(r"cordon approve ([^-\s`][^`]*)`", done.stderr):
         by = "bob" if by == "operator" else "operator"
-        export = words[-1] if "--imported" in words else None
-        done = fleet.attempt("approve", *shlex.split(draft[1]), *(["--imported", export] if export else []), by=by)
+        exports = words[words.index("--imported") :] if "--imported" in words else ()
+        done = fleet.attempt("approve", *shlex.split(draft[1]), *exports, by=by)
         if done.returncode == 0 and words[0] in ("import", "enrol", "upgrade"):
             done, by = fleet.attempt(*words), "operator"
     assert done.returncode == 0, f"cordon {words}: {summary(done)}\n{fleet.command('log')}"

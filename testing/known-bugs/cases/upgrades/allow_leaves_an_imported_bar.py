@@ -2,16 +2,16 @@
 
 Trigger: the builds give a revoked bug different names. The operator allows it, and it is signed again.
 Control: the same steps protect both builds from a bug that has one name.
-Expected failure: the older build's servers pass the exploit, though the newest blocks it.
+Before the fix: the older build's servers pass the exploit, though the newest blocks it.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK, wait_for
-from rig.verdict import eventually, expect, open_bug, say
+from rig.verdict import eventually, expect, fixed_bug, say
 from rig.versions import app, linked_server, overrun, sign
 
 
-@open_bug("tools-282")
+@fixed_bug("tools-282")
 def case():
     old, new = app(0), app(1, renamed="A")
 

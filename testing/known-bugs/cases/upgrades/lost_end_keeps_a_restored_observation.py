@@ -2,7 +2,7 @@
 
 Trigger: the service was retired and enrolled again, with a build that renames the observed bug.
 Control: the import ends the observation of a bug that kept its name.
-Expected failure: the import exits with 0, and every host still lets the exploit through.
+Before the fix: the import exits with 0, and every host still lets the exploit through.
 """
 
 import shutil
@@ -10,11 +10,11 @@ import shutil
 from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 from rig.versions import app, overrun, sign
 
 
-@open_bug("tools-283")
+@fixed_bug("tools-283")
 def case():
     fleet = FoundedFleet(hosts=7, service=app(0))
     host = fleet.hosts[0]

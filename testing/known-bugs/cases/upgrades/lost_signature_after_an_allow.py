@@ -2,7 +2,7 @@
 
 Trigger: a bug is revoked and allowed, the hosts are backed up, and the bug is signed again. That entry is lost.
 Control: the same import brings back another lost signature.
-Expected failure: the import exits with 0, says that a later decision holds, and no host blocks the exploit.
+Before the fix: the import exits with 0, says that a later decision holds, and no host blocks the exploit.
 """
 
 import shutil
@@ -11,10 +11,10 @@ from rig.fleet import FoundedFleet
 from rig.lost_end import back_up, restore, while_stopped
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("tools-281")
+@fixed_bug("tools-281")
 def case():
     fleet = FoundedFleet(hosts=7, service=toy(bugs=4))
     entry = fleet.confirm(bug(1))

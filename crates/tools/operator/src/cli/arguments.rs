@@ -7,7 +7,7 @@ use crate::commands::approvers::Approvers;
 use crate::commands::hosts::HostChanges;
 use crate::commands::operators::NamedOperator;
 use crate::commands::outcome::Expired;
-use crate::commands::report::Consent;
+use crate::commands::report::{Consent, EarlierExports};
 use crate::commands::tokens::TokenOptions;
 use crate::founding::init;
 use crate::founding::inventory::NewHost;
@@ -208,6 +208,8 @@ pub enum WriteSubcommand {
     /// Get the signatures of another fleet's export confirmed on this one
     Import {
         export: PathBuf,
+        #[command(flatten)]
+        earlier: EarlierExports,
         #[command(flatten)]
         options: FleetOptions,
     },

@@ -171,9 +171,11 @@ fn run_write(command: WriteSubcommand) -> Result<()> {
                 submit_safely(session, command, force)
             })
         }
-        WriteSubcommand::Import { export, options } => {
-            let imported = import(&mut options.connect()?, Export::load(&export)?)
-                .map_err(|it| AwaitsApproval::as_step(it, "import", Some(&export)))?;
+        WriteSubcommand::Import { export, mut earlier, options } => {
+            let imported = import(&mut options.connect()?, Export::load(&export)?, &earlier);
+            earlier.paths.push(export);
+            let imported =
+                imported.map_err(|it| AwaitsApproval::as_step(it, "import", &earlier.paths))?;
             options.print(&imported)?;
             ensure!(
                 imported.doubtful == 0,

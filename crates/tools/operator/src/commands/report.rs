@@ -8,6 +8,9 @@ use anyhow::{Result, anyhow};
 use cordon_ledger::{LogIndex, Module};
 use serde::Serialize;
 
+use crate::audit::export::{Export, OpenExport};
+use crate::file::Format;
+
 /// What an operator has agreed to, beyond an upgrade that leaves no doubt.
 #[derive(Default, clap::Args)]
 pub struct Consent {
@@ -18,9 +21,21 @@ pub struct Consent {
     /// Upgrade even if this signature cannot be carried over, and its bug may not be fixed. May be repeated
     #[arg(long, value_name = "INDEX", value_parser = |text: &str| text.parse().map(LogIndex))]
     pub(crate) lift: Vec<LogIndex>,
-    /// The export from which revocations were imported. Its evidence shows where their bugs have moved
-    #[arg(long, value_name = "FILE")]
-    pub(crate) imported: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) imported: EarlierExports,
+}
+
+#[derive(Default, clap::Args)]
+pub struct EarlierExports {
+    /// An export from which revocations were imported. Its evidence shows where their bugs have moved. May be repeated
+    #[arg(long = "imported", value_name = "FILE")]
+    pub(crate) paths: Vec<PathBuf>,
+}
+
+impl EarlierExports {
+    pub(crate) fn open(&self) -> Result<Vec<OpenExport>> {
+        self.paths.iter().map(|it| Export::load(it)?.open()).collect()
+    }
 }
 
 pub(super) enum Fate {

@@ -19,7 +19,7 @@ use crate::client::session::Session;
 use crate::commands::builds::hold::Hold;
 use crate::commands::builds::observing::Observing;
 use crate::commands::builds::{NativeBuild, left_out, lost_changes, lost_end, on_retired_engine};
-use crate::commands::report::{Consent, Report};
+use crate::commands::report::{Consent, EarlierExports, Report};
 use crate::commands::submit::{AwaitsApproval, submit_with_module};
 use crate::founding::roster::build_service;
 use crate::output::command_line;
@@ -57,7 +57,9 @@ pub(super) fn add_build(
 ) -> Result<Report> {
     let has_steps = is_restored(session, &module);
     let added = NativeBuild::load(session, module, bytes)?.add(session, consent, command);
-    added.map_err(|it| if has_steps { AwaitsApproval::as_step(it, "enrol", None) } else { it })
+    added.map_err(|it| {
+        if has_steps { AwaitsApproval::as_step(it, "enrol", &consent.imported.paths) } else { it }
+    })
 }
 
 /// Adds a service, with this as its first build.
@@ -89,7 +91,12 @@ pub(crate) struct Imported {
 }
 
 /// Carries another fleet's signatures, revocations and observations over to all of this fleet's builds.
-pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> {
+pub(crate) fn import(
+    session: &mut Session,
+    export: Export,
+    earlier: &EarlierExports,
+) -> Result<Imported> {
+    let earlier = earlier.open()?;
     let (export, here) = (export.open()?, session.chain().shared_services());
     let not_restored = lost_changes::restore(session, &export.history)?;
     let mut services = Vec::new();
@@ -120,11 +127,11 @@ pub(crate) fn import(session: &mut Session, export: Export) -> Result<Imported> 
         let (mut builds, mut reports) = (Vec::new(), Vec::new());
         for (id, _) in here.enrolled(name) {
             let mut build = NativeBuild::enrolled(session, id)?;
-            build.prepare_import(session, &export, &observing)?;
+            build.prepare_import(session, (&export, &earlier), &observing)?;
             builds.push(build);
         }
         for mut build in builds {
-            reports.push(build.import(session, &export, &observing)?);
+            reports.push(build.import(session, (&export, &earlier), &observing)?);
         }
         Hold::Import.end(session, name)?;
         imported

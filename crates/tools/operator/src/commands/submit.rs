@@ -135,14 +135,14 @@ pub(crate) struct AwaitsApproval {
 }
 
 impl AwaitsApproval {
-    /// If `error` is this, has it say that the draft is only a step of `cordon SUBCOMMAND`, and which export it rests on.
+    /// If `error` is this, has it say that the draft is only a step of `cordon SUBCOMMAND`, and which exports it rests on.
     pub fn as_step(
         mut error: anyhow::Error,
         subcommand: &str,
-        export: Option<&Path>,
+        exports: &[PathBuf],
     ) -> anyhow::Error {
         if let Some(draft) = error.downcast_mut::<Self>() {
-            draft.options.extend(export.map(|it| format!(" --imported {}", quoted(it))));
+            draft.options.extend(exports.iter().map(|it| format!(" --imported {}", quoted(it))));
             draft.sequel = format!(". Then run `cordon {subcommand}` again, until it succeeds");
         }
         error

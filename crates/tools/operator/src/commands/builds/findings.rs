@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ptr;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
@@ -97,14 +98,9 @@ impl Findings {
             }
         }
         if known.is_none() && !decision.revoked_names.iter().any(|&it| self.new.has_site_of(it)) {
-            finding.doubt = Some(match decision.origin {
-                Origin::Export => {
-                    "it bars a bug in a function that has changed; import the export that it came from too"
-                }
-                _ => {
-                    "it bars a bug in a function that has changed; give --imported the export that it came from"
-                }
-            });
+            finding.doubt = Some(
+                "it bars a bug in a function that has changed; give --imported the export that it came from",
+            );
         }
         if decision.origin == Origin::Earlier && !is_restored {
             // An operator has already accepted such a doubt.
@@ -135,11 +131,13 @@ impl Findings {
     }
 
     /// Follows each barred bug by the evidence of the revocation that it came from, in this log or in `export`.
+    /// The `earlier` exports lend their evidence, and none of their decisions.
     pub fn follow_bars(
         &mut self,
         session: &mut Session,
         module: &Module,
         export: Option<&OpenExport>,
+        earlier: &[OpenExport],
     ) -> Result<()> {
         let revoked =
             all_decisions(session, module, export).into_iter().filter(|it| it.ruling.is_revoked);
@@ -149,19 +147,45 @@ impl Findings {
         sources.retain(|it| {
             it.origin != Origin::Shared || it.revoked_names.iter().any(|it| barred.contains(it))
         });
+        let bars = Vec::from_iter(bars.iter().map(Decision::key));
+        let mut found = self.trace(session, (&bars, export), (&sources, export))?;
+        for earlier in earlier {
+            let mut sources = decisions(&earlier.history, &module.name, true);
+            sources.retain(|it| it.ruling.is_revoked && !it.is_bar);
+            let left = Vec::from_iter(bars.iter().copied().filter(|it| !found.contains_key(it)));
+            // The builds of two exports have the same numbers.
+            let own = std::mem::take(&mut self.known);
+            let more = self.trace(session, (&left, export), (&sources, Some(earlier)));
+            self.known = own;
+            found.extend(more?);
+        }
+        self.known.extend(found);
+        Ok(())
+    }
+
+    /// What was found of the source of each bar that has one. Both lists come with the export that their foreign
+    /// items are from.
+    fn trace(
+        &mut self,
+        session: &mut Session,
+        (bars, bars_export): (&[(Origin, Signature)], Option<&OpenExport>),
+        (sources, export): (&[Decision], Option<&OpenExport>),
+    ) -> Result<BTreeMap<(Origin, Signature), Finding>> {
+        let (mut found, mut on_their_builds) = (BTreeMap::new(), BTreeMap::new());
         if bars.is_empty() || sources.is_empty() {
-            return Ok(());
+            return Ok(found);
         }
         self.learn(session, export, sources.iter().map(Decision::key))?;
-        let mut on_their_builds = BTreeMap::new();
-        for (origin, barred) in bars.iter().map(Decision::key) {
-            let its_export = export.filter(|_| origin == Origin::Export);
+        for &(origin, barred) in bars {
+            let its_export = bars_export.filter(|_| origin == Origin::Export);
             let log = its_export.map_or(session.history(), |it| &it.history);
             let then = log.before_retirement_of(barred.build).unwrap_or(log.chain.services());
             let names = then.names_of(barred);
             let mut source = sources.iter().find(|it| {
                 let link = Moved::link(barred.bug, it.ruling.entry).to;
-                let is_in_its_log = (it.origin == Origin::Export) == its_export.is_some();
+                let source_export = export.filter(|_| it.origin == Origin::Export);
+                let is_in_its_log =
+                    source_export.map(ptr::from_ref) == its_export.map(ptr::from_ref);
                 names.contains(&it.ruling.signature.bug)
                     || it.revoked_names.contains(&barred.bug)
                     || (is_in_its_log && names.contains(&link))
@@ -178,10 +202,10 @@ impl Findings {
                 source = sources.iter().find(|it| name(it).is_some_and(|it| it.is_same));
             }
             if let Some(source) = source {
-                self.known.insert((origin, barred), self.known[&source.key()].clone());
+                found.insert((origin, barred), self.known[&source.key()].clone());
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     fn learn(

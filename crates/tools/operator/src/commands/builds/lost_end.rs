@@ -148,11 +148,20 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
     let (mut notes, mut due) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for (topic, lost) in &theirs {
         let lost = &lost[lost.partition_point(|it| it.0 <= last_shared)..];
-        let Some((last, earlier)) = lost.split_last() else { continue };
+        let own = ours.get(topic).map_or(&[][..], Vec::as_slice);
+        let Some((last, earlier)) = lost.split_last() else {
+            // Both logs may end with one `allow`, and only the signature that followed it was lost.
+            if let Some((at, allow @ Command::Allow(entry))) = own.last()
+                && *at <= last_shared
+                && !is_signed_here(export, *entry, &now)
+            {
+                due.push((topic, allow.clone()));
+            }
+            continue;
+        };
         if Note::Replaced(last).is_in(&now, topic) {
             continue;
         }
-        let own = ours.get(topic).map_or(&[][..], Vec::as_slice);
         let is_older = own.last().is_none_or(|word| {
             let repeats =
                 |it| agree(word, it) && Note::GivenAfter(it, own.len() - 1).is_in(&now, topic);
@@ -175,6 +184,12 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
             // Even if it changes nothing, this keeps an earlier export's word out.
             (None, Command::Observe { only, .. }) => !only,
             (None, Command::ObserveNew { observers, .. }) => observers.is_nobody(),
+            // A second enrolment names a bug's observers with no word of its own, and they would outweigh this too.
+            (None, word @ (Command::ObserveEntry { .. } | Command::ObserveBug { .. })) => {
+                let named = Standing::wish(&export.history, word);
+                let bug = named.and_then(|it| bug_here(export, it.1, &now));
+                bug.is_some_and(|it| now.named_observers(it).is_some())
+            }
             // The rest of the import carries any other topic of which this log has no word.
             (None, _) => false,
             (_, Command::Observe { .. } | Command::ObserveNew { .. }) => {

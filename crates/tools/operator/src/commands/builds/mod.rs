@@ -28,7 +28,7 @@ use cordon_ledger::{
 };
 use cordon_sandbox::Program;
 
-use crate::audit::export::{Export, OpenExport};
+use crate::audit::export::OpenExport;
 use crate::client::evidence::read_module;
 use crate::client::history::History;
 use crate::client::session::Session;
@@ -37,7 +37,7 @@ use crate::commands::exploits;
 use crate::commands::report::{Consent, Report};
 use crate::commands::services::await_modules;
 use crate::commands::submit::{PendingCommand, submit, submit_command, submit_with_module};
-use crate::file::{self, Format};
+use crate::file;
 use decisions::is_foreign;
 use findings::Findings;
 use hold::Hold;
@@ -173,10 +173,10 @@ impl NativeBuild {
     pub fn prepare_import(
         &mut self,
         session: &mut Session,
-        export: &OpenExport,
+        (export, earlier): (&OpenExport, &[OpenExport]),
         observing: &Observing,
     ) -> Result<()> {
-        self.findings.follow_bars(session, &self.module, Some(export))?;
+        self.findings.follow_bars(session, &self.module, Some(export), earlier)?;
         let Plan { mut observers, moved, .. } = self.plan(session, Some(export))?;
         observers.retain(|bug, _| moved.iter().all(|it| it.to != *bug));
         observing.carry(session, self.id(session)?, &observers)
@@ -186,9 +186,11 @@ impl NativeBuild {
     pub fn import(
         &mut self,
         session: &mut Session,
-        export: &OpenExport,
+        (export, earlier): (&OpenExport, &[OpenExport]),
         observing: &Observing,
     ) -> Result<Report> {
+        // Another build's import may have given bars since, to which this build's names must be tied.
+        self.findings.follow_bars(session, &self.module, Some(export), earlier)?;
         self.complete(session, Some(export), observing)
     }
 
@@ -315,8 +317,7 @@ impl NativeBuild {
     }
 
     fn follow_bars(&mut self, session: &mut Session, consent: &Consent) -> Result<()> {
-        let export = consent.imported.as_deref().map(|it| Export::load(it)?.open()).transpose()?;
-        self.findings.follow_bars(session, &self.module, export.as_ref())
+        self.findings.follow_bars(session, &self.module, None, &consent.imported.open()?)
     }
 
     fn plan(&mut self, session: &mut Session, export: Option<&OpenExport>) -> Result<Plan> {
