@@ -1,6 +1,6 @@
 # Running the Ansible role again takes down the next agent
 
-Ids: tools-221. Open.
+Ids: tools-221. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -10,4 +10,6 @@ Ids: tools-221. Open.
 
 **Two failed attempts.** The role waited for every agent that had joined before the run, and then only for one that also had a store. Both passed this case, and both failed the transcript `package.md`, which repeats a play before the agent has started.
 
-**Test.** [`role_is_run_again.py`](../../testing/known-bugs/cases/operators/role_is_run_again.py), an expected failure. Its agents are real, but stubs stand in for the package and for systemd.
+**Fix.** Before it changes anything on a host with a running agent, the role writes `/var/lib/cordon.restarting`. It removes that once the agent is ready. A run that finds the file restarts the agent and waits for it, under the same limit on batches. So a play that was interrupted between a change and its restart is finished too.
+
+**Test.** [`role_is_run_again.py`](../../testing/known-bugs/cases/operators/role_is_run_again.py). Its agents are real, but stubs stand in for the package and for systemd.

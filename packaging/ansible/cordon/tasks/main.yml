@@ -17,6 +17,7 @@
 - name: Find out whether a running agent will be restarted
   ansible.builtin.shell:
     cmd: |
+      [ ! -e /var/lib/cordon.restarting ] || { echo unfinished; grep -x wire /var/lib/cordon.restarting; }
       [ -S /run/cordon/api.sock ] || exit 0
       [ "$(dpkg-deb --field /var/cache/cordon.deb Version)" = "$(dpkg-query --show --showformat '${Version}' cordon)" ] || echo package
       [ "$(dpkg-deb --field /var/cache/cordon.deb Provides)" = "$(dpkg-query --show --showformat '${Provides}' cordon)" ] || echo wire
@@ -42,6 +43,15 @@
     - cordon_restart.stdout | default('') != '' and 'wire' not in cordon_restart.stdout_lines
     - ansible_play_batch | length > cordon_restarts_at_once | int
   any_errors_fatal: true
+
+# If this run fails or is interrupted, the next finds nothing left to change. The note has it restart the agent, and wait.
+- name: Note that the agent has yet to come back
+  ansible.builtin.command:
+    cmd: tee /var/lib/cordon.restarting
+    stdin: "{{ cordon_restart.stdout }}"
+  when: cordon_restart.stdout | default('') != ''
+  changed_when: "'unfinished' in cordon_restart.stdout_lines"
+  notify: Restart the agent
 
 - name: Install the package
   ansible.builtin.apt:
@@ -98,6 +108,11 @@
   delay: 1
   when: cordon_restart.stdout | default('') != ''
   any_errors_fatal: true
+
+- name: Note that the agent is back
+  ansible.builtin.command:
+    cmd: rm /var/lib/cordon.restarting
+  when: cordon_restart.stdout | default('') != ''
 
 # A host that failed in an earlier task never comes to that wait, and Ansible goes on unless its whole batch has failed.
 - name: Stop if a running agent could not be upgraded or restarted

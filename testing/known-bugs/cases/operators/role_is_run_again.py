@@ -3,7 +3,7 @@
 Trigger: `cordon_metrics` lacks its IP address, so no restarted agent starts. The failed play is run again.
 Control: the first run stops at the first member, and the committee still confirms. The agents are real. Stubs stand in
 for the package and for systemd, whose module takes a unit that is waiting for its next restart to be started.
-Expected failure: a second member is down, and the committee is paused.
+Before the fix: a second member is down, and the committee is paused.
 """
 
 import json
@@ -13,7 +13,7 @@ import subprocess
 
 from rig.fleet import FoundedFleet
 from rig.program import ROOT, WORK, wait_for
-from rig.verdict import eventually, expect, open_bug
+from rig.verdict import eventually, expect, fixed_bug
 
 STUB = """
 import os, select, signal, subprocess
@@ -57,7 +57,7 @@ def play(hosts):
     assert done.returncode
 
 
-@open_bug("tools-221", needs=["ansible-core"])
+@fixed_bug("tools-221", needs=["ansible-core"])
 def case():
     fleet = FoundedFleet()
     members = fleet.split()[0]
