@@ -1,4 +1,4 @@
-"""A model of what operators have decided, and the random commands that compare a fleet with it. Set SEED to vary them."""
+"""A model of what operators have decided, and random commands that compare a fleet with it. SEED varies them."""
 
 import os
 import random
