@@ -33,5 +33,5 @@ def case():
     for command in (b"row", b"all"):
         server = Server(host, folder)
         assert server.serves(command + b" 0") and not server.serves(command + b" 1")
-        code = wait_for(lambda: (code := host.detect(command + b" 1")[0]) not in (0, 429, 503) and code)
+        code = wait_for(lambda it=command: (code := host.detect(it + b" 1")[0]) not in (0, 429, 503) and code)
         expect(code in (200, 202), f"the crash in {command.decode()} is accepted")

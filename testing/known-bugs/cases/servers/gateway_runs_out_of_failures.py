@@ -1,6 +1,6 @@
 """A gateway that never asks its back end again ends after about 1,000 attacks.
 
-Trigger: its event loop writes each question once the back end is writable, and an attack's answer leads to a null pointer.
+Trigger: its loop writes each question once the back end is writable, and an attack's answer leads to a null pointer.
 Control: a loop that writes the question at once outlives 1,200 attacks.
 Expected failure: the worker ends.
 """
