@@ -1,13 +1,11 @@
-# An import's advice brings back a revocation that was undone
+# An earlier export revoked what a later one had in force
 
-Ids: tools-260. Fixed.
+Ids: tools-57. Fixed.
 
-**Found by** a reading of [the import that kept asking for an export](import-of-an-imported-bar.md), and then shown on real fleets.
+An independent test of the fixes to upgrades and restores found it. A bug was revoked, exported, allowed, signed again and exported again. Importing the later export and then the earlier one revoked it.
 
-**How it showed.** A second fleet imported two revocations, and allowed one, which was signed again. A third fleet, whose build renames both bugs, imported the second's export. It was told to import the first's too. That revoked the allowed bug, and its exploit passed.
+**Cause.** [The fix for tools-20](traffic-overrules-revocation.md) took the imported signature for a detector's, since nothing in the new log showed the `allow`.
 
-**Cause.** The import needed only the first export's evidence. But no log says that one fleet came from another, so importing that export also carries its outdated decisions.
+**Fix.** An import links each undone revocation to its bug, under a number that is hashed from the old fleet and the entry. A linked revocation outweighs nothing. That costs one more command. Giving a bar and an `allow` instead was rejected by reasoning: an earlier export would then undo a later one's revocation. [A bug that was not signed again](earlier-export-bars-an-allowed-bug.md) is still revoked.
 
-**Fix.** The import asks for `--imported`, which takes an export's evidence and none of its decisions. The recovery guide says not to import the earlier export.
-
-**Test.** [`earlier_export_revokes_again.py`](../../testing/known-bugs/cases/upgrades/earlier_export_revokes_again.py).
+**Test.** `testing/known-bugs/cases/upgrades/restore_by_two_operators.py`.

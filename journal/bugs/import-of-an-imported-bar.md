@@ -10,6 +10,6 @@ Ids: tools-222. Fixed.
 
 **Fix.** `import` takes `--imported`, as `upgrade` does, and asks for that. The earlier export lends its evidence, which shows the bug's new name. Nothing else can, since a bar has no evidence. The option may now be repeated, for a fleet that has had several imports.
 
-A note in the log could have tied the two names at the first import, at the cost of an approval. It was not built, because importing the earlier export [is itself harmful](earlier-export-revokes-again.md).
+A note in the log could have tied the two names at the first import, at the cost of an approval. It was not built, because importing the earlier export [is itself harmful](advice-revokes-again.md).
 
 **Test.** [`import_of_an_imported_bar.py`](../../testing/known-bugs/cases/upgrades/import_of_an_imported_bar.py).
