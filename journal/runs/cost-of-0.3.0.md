@@ -45,6 +45,30 @@ A cell has the three runs in order. Times are in ms, and bold figures break a pr
 In `power-cut` the worst time to immunity is 104 to 136 ms longer in every run. The cause was not looked for. In `thirty-bugs` the ranges overlap.
 An earlier measurement of 8c539b8b confirmed the worst of `thirty-bugs` in 652 to 833 ms, so compare only runs that were made in turn.
 
+## Four scenarios, at 53bc130f
+
+The machine and the command are those above, with 8c539b8b and 53bc130f in turn. No run blocked a legitimate request or allowed a variant.
+
+| Milliseconds | 8c539b8b | 53bc130f |
+|---|---|---|
+| `storm-at-handover`: confirmed, worst | 660, 433, 510 | 428, 462, 446 |
+| Last host immune, worst | 756, 539, 614 | 708, 638, 626 |
+| `bad-leaders`: confirmed, worst | 317, 363, 361 | 292, 203, 547 |
+| Last host immune, worst | 512, 496, 544 | 451, 401, 681 |
+| `power-cut`: confirmed, worst | 102, 100, 105 | 123, 118, 128 |
+| Last host immune, worst | 272, 181, 181 | 229, 202, 206 |
+| Slowest catch-up | 2,143, 1,400, 2,264 | 3,239, 2,971, 2,885 |
+| `thirty-bugs`: confirmed, worst | **1,125**, 824, 646 | **1,310**, 906, **1,698** |
+| Confirmed, median | 281, 280, 272 | 426, 344, 395 |
+| Last host immune, worst | 1,414, 1,021, 1,060 | 1,871, 1,545, **2,021** |
+| Last host logged, worst | 1,564, 1,474, 1,235 | 2,212, 1,678, 2,294 |
+| Outbreaks with a view change, of 150 | 3, 18, 17 | 65, 54, 33 |
+| Kept every promise | No, no, yes | No, no, no |
+| All four: CPU, s | 3,760, 3,526, 3,510 | 4,154, 3,939, 4,015 |
+| Virtual cores' wait for the host, s | 116, 48, 13 | 40, 6, 12 |
+
+The first three scenarios broke no promise on either commit. `thirty-bugs` and catch-up had become worse since d6780111, and [one cause](../bugs/hashing-delays-catch-up.md) was found.
+
 ## A protected server
 
 - **Commits:** 8c539b8b and 52c7fb57, which is later than the commit above, in turn, three times each, with no warm-up.

@@ -60,17 +60,26 @@ fn stamp_folders(copy: &Path, launch: &Launch) -> Vec<(PathBuf, Option<Stamp>)> 
     real.map(|path| (path.clone(), stamp(&path))).collect()
 }
 
+/// How closely a copy that is already there is examined.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Check {
+    /// Sizes and dates, for a caller that runs nothing. An agent does this as it catches up.
+    Listing,
+    /// Every byte too, before the files are run.
+    Contents,
+}
+
 /// If the cache's disk is full or read-only, the copy is a temporary one, so that the host still replays.
-pub fn unpack(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
+pub fn unpack(bundle: &Bundle, cache: &Path, check: Check) -> Result<Unpacked, Error> {
     let in_spare = || {
         let spare = tempfile::Builder::new()
             .prefix("cordon-code-")
             .permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700))
             .tempdir()?;
-        let unpacked = unpack_in(bundle, spare.path())?;
+        let unpacked = unpack_in(bundle, spare.path(), check)?;
         Ok::<_, Error>(Unpacked { _spare: Some(spare), ..unpacked })
     };
-    unpack_in(bundle, cache).or_else(|error| match &error {
+    unpack_in(bundle, cache, check).or_else(|error| match &error {
         Error::File { cause, .. } | Error::Sandbox(cause) if cause.raw_os_error().is_some() => {
             in_spare().map_err(|_| error)
         }
@@ -93,14 +102,14 @@ fn locate(launch: &Launch, cache: &Path) -> io::Result<(PathBuf, String)> {
     Ok((cache.join(format!("{PREFIX}{}{boot}", &key.to_hex()[..32])), boot))
 }
 
-fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
+fn unpack_in(bundle: &Bundle, cache: &Path, check: Check) -> Result<Unpacked, Error> {
     let launch = &bundle.manifest.launch;
     let (cache, guard) = enter(cache).map_err(Error::file(cache))?;
     let (copy, boot) = locate(launch, &cache)?;
 
     guard.lock_shared()?;
     // The stamps come before the check, so that they miss no deletion after it.
-    let examine = || (stamp_folders(&copy, launch), is_whole(&copy, launch));
+    let examine = || (stamp_folders(&copy, launch), is_whole(&copy, launch, check));
     let (mut folders, mut is_usable) = examine();
     if !is_usable {
         guard.unlock()?;
@@ -116,7 +125,7 @@ fn unpack_in(bundle: &Bundle, cache: &Path) -> Result<Unpacked, Error> {
             .and_then(|()| replace(&copy, launch, &contents))
             .map_err(Error::file(&copy))?;
         folders = stamp_folders(&copy, launch);
-        if !is_whole(&copy, launch) {
+        if !is_whole(&copy, launch, check) {
             return Err(Error::file(&copy)(rustix::io::Errno::NOENT.into()));
         }
     }
@@ -156,7 +165,7 @@ pub fn inside(root: &Path, path: &str) -> PathBuf {
 }
 
 /// Notices files that another program has deleted or written to, or that the disk has damaged, which would silently change verdicts.
-fn is_whole(copy: &Path, launch: &Launch) -> bool {
+fn is_whole(copy: &Path, launch: &Launch, check: Check) -> bool {
     let (root, modified) = (copy.join("root"), SystemTime::UNIX_EPOCH + MODIFIED);
     inside(&root, URANDOM).exists()
         && launch.entries.iter().all(|entry| {
@@ -165,8 +174,9 @@ fn is_whole(copy: &Path, launch: &Launch) -> bool {
                     && (!it.is_file() || it.modified().is_ok_and(|at| at == modified))
             })
         })
-        && fs::read(copy.join(HASH))
-            .is_ok_and(|noted| hash_files(&root, launch).is_ok_and(|it| it == *noted))
+        && fs::read(copy.join(HASH)).is_ok_and(|noted| {
+            check == Check::Listing || hash_files(&root, launch).is_ok_and(|it| it == *noted)
+        })
 }
 
 fn hash_files(root: &Path, launch: &Launch) -> io::Result<blake3::Hash> {

@@ -140,7 +140,7 @@ impl Sandbox {
 
     /// Writes the bundle's files to the cache now, so that the first replay need not.
     pub fn unpack(&self) -> Result<(), Error> {
-        cache::unpack(&self.0.bundle, &self.0.cache).map(drop)
+        cache::unpack(&self.0.bundle, &self.0.cache, cache::Check::Listing).map(drop)
     }
 
     /// The bundle's files are then deleted from the cache, unless another sandbox is running them.
@@ -177,7 +177,8 @@ impl Sandbox {
         if !std::mem::replace(&mut self.0.state().is_prepared, true) {
             let shared = self.0.clone();
             _ = spawn(move || {
-                cache::unpack(&shared.bundle, &shared.cache).map(|it| shared.jail.namespaces(&it))
+                cache::unpack(&shared.bundle, &shared.cache, cache::Check::Listing)
+                    .map(|it| shared.jail.namespaces(&it))
             });
         }
     }

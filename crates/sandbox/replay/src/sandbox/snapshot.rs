@@ -11,7 +11,7 @@ use std::time::Duration;
 use cordon_native::{BugName, Fault, Transcript};
 use rustix::process::getpriority_process;
 
-use super::cache::{Unpacked, unpack};
+use super::cache::{Check, Unpacked, unpack};
 use super::child::Child;
 use super::jail::{Jail, Namespaces};
 use super::lacks::{KnownFolders, Lacks, MEMORY};
@@ -135,7 +135,7 @@ impl Snapshot {
         like: Option<Conditions>,
     ) -> Result<Self, Error> {
         let launch = &bundle.manifest.launch;
-        let unpacked = unpack(bundle, cache)?;
+        let unpacked = unpack(bundle, cache, Check::Contents)?;
         let root = unpacked.root.as_os_str().as_encoded_bytes();
         let paths = [root, launch.folder.as_bytes(), launch.program.as_bytes()];
         let filter = filters::replay().map_err(io::Error::other)?;

@@ -223,6 +223,20 @@ fn a_damaged_byte_in_an_unpacked_build_is_mended() {
     assert!(is_mended_after(|server| server.sandbox.stop()));
 }
 
+/// An agent loads each build before it is ready, and most never replay it.
+#[test]
+fn loading_a_build_does_not_read_its_unpacked_files() {
+    let bytes_read = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let server = Running::shaped("epoll");
+    server.sandbox.unpack().unwrap();
+    let before = bytes_read();
+    server.sandbox.unpack().unwrap();
+    assert!(bytes_read() - before < 4096);
+}
+
 mod known_bugs {
     use super::*;
 
