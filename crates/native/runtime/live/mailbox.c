@@ -15,6 +15,8 @@ static const uint64_t HOLD_NS = SECOND_NS;
 /* One request can trip dozens of names. So beyond its first second, a server spends at most a tenth of its
  * time in holds. A hold that could last less than a tenth of a second is saved for later. */
 static const uint64_t HOLD_COST = 10, HOLD_MIN_NS = SECOND_NS / 10;
+/* A hold is paid for this often while it lasts, so one that begins meanwhile gets only what is left. */
+static const uint64_t PAYMENT_NS = SECOND_NS / 100;
 /* A fault that could not be reproduced is reported again, since other input may reproduce it. */
 static const uint64_t REPORT_AGAIN_NS = 2ULL * SECOND_NS;
 /* Five attacks a second wake the sidecar, which is half of what the agent gives records to. */
@@ -139,25 +141,25 @@ static void begin_hold(struct cordon_tally *tally, uint64_t now) {
     atomic_compare_exchange_strong(&tally->hold_until_ns, &never_held, now + HOLD_NS - spent);
 }
 
-static void pay_for_hold(uint64_t began) {
-    uint64_t now = now_ns(), paid_at = cordon_mailbox->holds_paid_at_ns, later = 0;
-    do {
-        later = (paid_at > began ? paid_at : began) + (now - began) * HOLD_COST;
-        /* Many threads may have been held at once, but the debt is never more than one whole hold's. */
-        if (later > now + HOLD_NS * HOLD_COST) later = now + HOLD_NS * HOLD_COST;
-    } while (!atomic_compare_exchange_weak(&cordon_mailbox->holds_paid_at_ns, &paid_at, later));
+/* The debt is never more than one whole hold's. */
+static void owe_until(uint64_t due, uint64_t now) {
+    if (due > now + HOLD_NS * HOLD_COST) due = now + HOLD_NS * HOLD_COST;
+    uint64_t paid_at = cordon_mailbox->holds_paid_at_ns;
+    while (paid_at < due && !atomic_compare_exchange_weak(&cordon_mailbox->holds_paid_at_ns, &paid_at, due)) {}
 }
 
-/* Returns whether the table has changed. */
-static bool wait_for_answer(const struct cordon_tally *tally, uint64_t generation) {
+/* Returns whether the table has changed. Threads that are held together reach the same debt, so their time counts once. */
+static bool wait_for_answer(const struct cordon_tally *tally, uint64_t generation, uint64_t began) {
+    uint64_t paid_at = cordon_mailbox->holds_paid_at_ns;
+    if (paid_at < began) paid_at = began;
     for (;;) {
         uint32_t answers = cordon_mailbox->answers;
         uint64_t now = now_ns(), until = tally->hold_until_ns;
+        owe_until(paid_at + (now - began) * HOLD_COST, now);
         if (cordon_table->generation != generation) return true;
         if (now >= until || !cordon_mailbox->linked) return false;
-        struct timespec left = {.tv_sec = (time_t)((until - now) / SECOND_NS),
-                                .tv_nsec = (long)((until - now) % SECOND_NS)};
-        kernel(SYS_futex, (long)&cordon_mailbox->answers, FUTEX_WAIT, answers, (long)&left);
+        struct timespec pause = {.tv_nsec = (long)(until - now < PAYMENT_NS ? until - now : PAYMENT_NS)};
+        kernel(SYS_futex, (long)&cordon_mailbox->answers, FUTEX_WAIT, answers, (long)&pause);
     }
 }
 
@@ -169,7 +171,5 @@ bool cordon_hold(const struct cordon_fault *fault, uint64_t generation) {
     uint64_t began = now_ns();
     if (tally->hold_until_ns == 0) begin_hold(tally, began);
     if (tally->hold_until_ns <= began) return cordon_table->generation != generation;
-    bool has_changed = wait_for_answer(tally, generation);
-    pay_for_hold(began);
-    return has_changed;
+    return wait_for_answer(tally, generation, began);
 }

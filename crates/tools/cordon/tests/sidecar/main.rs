@@ -155,6 +155,13 @@ fn a_request_with_many_names_is_not_held_for_each() {
 }
 
 #[test]
+fn a_hold_that_still_lasts_leaves_less_time_for_the_next() {
+    let host = Host::new();
+    let (mut server, _agent) = host.linked("", &certified([name(1, 2)]));
+    assert_eq!(server.ask("outwait judge 1 3 4 1 100 0"), "spent");
+}
+
+#[test]
 fn a_signature_that_comes_during_the_hold_stops_the_fault() {
     let (host, mut table) = (Host::new(), certified([name(1, 2)]));
     let (mut server, mut agent) = host.linked("", &table);

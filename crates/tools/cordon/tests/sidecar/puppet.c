@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sched.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -9,6 +11,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "cordon_runtime.h"
@@ -108,6 +111,17 @@ static void scribble(void) {
     for (size_t i = 0; i < CORDON_REPORTS; i++) cordon_mailbox->reports[i].state = CORDON_READY;
 }
 
+/* Has another process held for ever, and returns once that has spent most of the server's second. */
+static void outwait_endless_hold(const char *line) {
+    for (size_t i = 0; i < CORDON_TALLIES; i++) cordon_mailbox->tallies[i].hold_until_ns = UINT64_MAX;
+    const pid_t held = fork();
+    if (held == 0) prctl(PR_SET_PDEATHSIG, SIGKILL), judge(line), _exit(1);
+    struct timespec now;
+    do clock_gettime(CLOCK_MONOTONIC, &now);
+    while (cordon_mailbox->holds_paid_at_ns / 1000000000 < (uint64_t)now.tv_sec + 8 && !sched_yield());
+    kill(held, SIGKILL);
+}
+
 int main(int count, char **arguments) {
     /* With arguments, it stands for a unit whose filter forbids changes of priority. */
     if (count > 1) return die_at_any(SYS_sched_setattr) && execv(arguments[1], arguments + 1);
@@ -118,6 +132,9 @@ int main(int count, char **arguments) {
         cordon_live_refresh();
         if (strncmp(line, "judge", 5) == 0) {
             puts(judge(line));
+        } else if (strncmp(line, "outwait ", 8) == 0) {
+            outwait_endless_hold(line + 8);
+            puts("spent");
         } else if (strcmp(line, "next client\n") == 0) {
             client[7]++;
         } else if (strcmp(line, "armed\n") == 0) {
