@@ -32,7 +32,7 @@ constexpr StringLiteral RareClonesSection = "cordon_rare_clones";
 
 // These match `struct cordon_undo_log`, and the layouts in `runtime/contain/log.c`.
 enum LogField { Cursor, End, InvertedTop, Allocations, HasUsedAtomics, Actions };
-constexpr uint64_t ArgumentListBytes = 24;
+constexpr uint64_t ArgumentListBytes = 24, TimeZoneBytes = 8;
 constexpr unsigned SizeShift = 48, UsualSize = 8;
 constexpr uint64_t VariableNoteSeal = 0x5ea1c04d0f4a3e51;
 
@@ -59,12 +59,20 @@ bool hasParameters(const FunctionType &type, StringRef letters) {
              });
 }
 
+// These commands of OpenSSL's `BIO_ctrl` only ask whether the kernel does the encryption.
+bool asksAboutKernelTls(const CallBase &call) {
+    enum { GetKtlsSend = 73, GetKtlsRecv = 76 };
+    auto *command = dyn_cast<ConstantInt>(call.getArgOperand(1));
+    return command && (command->equalsInt(GetKtlsSend) || command->equalsInt(GetKtlsRecv));
+}
+
 std::optional<Effects> effectsOfCall(const CallBase &call) {
     const Function *callee = call.getCalledFunction();
     if (!callee || !callee->isDeclarationForLinker()) return std::nullopt;
     std::optional<Effects> effects = effectsOf(callee->getName());
     if (!effects) return std::nullopt;
     if (!effects->parameters.empty() && !hasParameters(*call.getFunctionType(), effects->parameters)) return std::nullopt;
+    if (effects->name == "BIO_ctrl" && !asksAboutKernelTls(call)) return std::nullopt;
     if (effects->pointer >= int(call.arg_size()) || (effects->keepsState && !isa<CallInst>(call))) return std::nullopt;
     return effects;
 }
@@ -416,6 +424,7 @@ private:
         const unsigned bits = call.getType()->getPrimitiveSizeInBits();
         if (!bits || bits > 64 || !filled->getType()->isPointerTy()) return commit();
         save(filled, bytes);
+        if (effects.name == "gettimeofday" && call.arg_size() == 2) save(call.getArgOperand(1), builder.getInt64(TimeZoneBytes));
         if (!isa<CallInst>(call) || call.isMustTailCall()) return void(callRuntime(builder, "looking", {}));
         SmallVector<Use *> uses(make_pointer_range(call.uses()));
         before(call.getNextNode());

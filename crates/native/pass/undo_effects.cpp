@@ -28,7 +28,11 @@ const Row Rows[] = {
      "_ZNKSt5ctypeIcE13_M_widen_initEv "
      "_ZNSaIcEC1Ev _ZNSaIcEC2Ev _ZNSaIcEC1ERKS_ _ZNSaIcEC2ERKS_ _ZNSaIcED1Ev _ZNSaIcED2Ev "
      "pcre2_get_ovector_count_8 pcre2_get_ovector_pointer_8 SSL_get_fd SSL_pending SSL_in_init SSL_get_shutdown "
-     "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data"},
+     "SSL_get_verify_result SSL_is_init_finished SSL_get_ex_data SSL_get_rbio SSL_get_wbio SSL_get_rfd SSL_get_wfd "
+     "SSL_get_SSL_CTX SSL_version SSL_get_version SSL_session_reused SSL_get_servername SSL_get_current_cipher "
+     "SSL_CIPHER_get_name"},
+    // Only with the commands that `effectsOfCall` accepts.
+    {{Effect::None}, "BIO_ctrl:pilp"},
     {{Effect::None, NoArgument, NoArgument, true},
      "strerror strerrordesc_np syslog vsyslog __syslog_chk pcre2_match_8 gai_strerror fnmatch "
      "SSL_get_error ERR_peek_error ERR_clear_error"},
@@ -171,7 +175,7 @@ const llvm::StringMap<Effects> &table() {
 std::optional<Effects> effectsOf(llvm::StringRef function) {
     // The C library's headers rename some calls, and keep their leading arguments.
     if (llvm::is_contained({"fopen64", "open64", "openat64", "pread64", "sendfile64", "stat64", "lstat64", "fstat64",
-                          "posix_fadvise64"}, function))
+                          "posix_fadvise64", "ftello64"}, function))
         function = function.drop_back(2);
     if (function == "__getdelim") function = "getdelim";
     function.consume_front("__isoc99_");

@@ -1,6 +1,7 @@
 //! Tests of `runtime/contain`, on small servers with planted bugs.
 
 mod batching;
+mod crossing;
 mod differential;
 mod draining;
 mod effects;
