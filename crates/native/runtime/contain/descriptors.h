@@ -52,6 +52,9 @@ struct descriptor {
     bool owes_answer;
     bool has_lost_answer;
     uint32_t replies;
+    /* Of an epoll descriptor: the thread that last waited on it, and whether another has too. */
+    const void *waiter;
+    bool has_several_waiters;
     /* The latest registration with epoll, so that a rewind can put it back. */
     bool watched;
     int watcher;

@@ -81,18 +81,23 @@ ssize_t cordon_logged_pread(int descriptor, void *buffer, size_t capacity, off_t
 static void restore_watch(void *packed) {
     int watcher = (int)((uintptr_t)packed >> 32);
     int descriptor = (int)(uint32_t)(uintptr_t)packed;
-    struct descriptor wanted = *cordon_descriptor(descriptor);
-    epoll_ctl(watcher, EPOLL_CTL_DEL, descriptor, NULL);
-    if (wanted.watched) epoll_ctl(watcher, EPOLL_CTL_ADD, descriptor, &wanted.watch);
+    struct descriptor *wanted = cordon_descriptor(descriptor);
+    NEXT(epoll_ctl)(watcher, EPOLL_CTL_DEL, descriptor, NULL);
+    if (wanted->watched) NEXT(epoll_ctl)(watcher, EPOLL_CTL_ADD, descriptor, &wanted->watch);
 }
 
-/* A registration is seen only at the next wait, unless it hands the descriptor to another thread. */
+/* A registration is seen only at the next wait, unless it hands the descriptor to another thread. Any thread may
+ * change it meanwhile, as it may an atomic variable. */
 int cordon_logged_epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
     struct descriptor *entry = cordon_descriptor(descriptor);
+    if (entry) cordon_undo_used(&entry->watch);
     bool adds = operation == EPOLL_CTL_ADD;
     bool known = is_connection(entry) && (adds ? !entry->watched : entry->watched && entry->watcher == watcher);
     bool one_shot = known && (entry->watch.events | (operation != EPOLL_CTL_DEL && event ? event->events : 0)) & EPOLLONESHOT;
-    if (known && !one_shot && watcher == cordon_undo.watcher && cordon_undo.loop_frame_count) {
+    const struct descriptor *set = cordon_descriptor(watcher);
+    bool is_own = watcher == cordon_undo.watcher && cordon_undo.loop_frame_count && set && !set->has_several_waiters;
+    if (known && !one_shot && is_own) {
+        cordon_show(&entry->watch, STORE);
         cordon_undo_at_rewind(restore_watch, (void *)((uintptr_t)watcher << 32 | (uint32_t)descriptor));
         cordon_undo_save(&entry->watched, (char *)(entry + 1) - (char *)&entry->watched);
     } else {

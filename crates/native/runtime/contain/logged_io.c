@@ -318,6 +318,7 @@ ssize_t cordon_logged_write(int descriptor, const void *bytes, size_t length) {
 }
 
 ssize_t cordon_logged_writev(int descriptor, const struct iovec *parts, int count) {
+    if (count >= 0 && answers_dropped_datagram(descriptor, NULL, 0)) return (ssize_t)capacity_of(parts, count);
     SEND(descriptor, parts, count > 0 ? count : 0, writev(descriptor, parts, count))
 }
 
@@ -391,6 +392,14 @@ static void before_wait(bool is_loop, struct frame *caller) {
     if (is_loop && cordon_undo_wanted()) cordon_undo_waiting(caller);
 }
 
+static void before_epoll(int watcher, struct frame *caller) {
+    struct descriptor *entry = cordon_descriptor_added(watcher);
+    if (entry && entry->waiter != &cordon_undo && __atomic_exchange_n(&entry->waiter, &cordon_undo, __ATOMIC_RELAXED))
+        entry->has_several_waiters = true;
+    cordon_undo.watcher = watcher;
+    before_wait(true, caller);
+}
+
 static void note_polled(int descriptor) {
     struct descriptor *entry = cordon_descriptor_added(descriptor);
     if (entry && !entry->is_polled) entry->is_polled = true;
@@ -437,22 +446,19 @@ static bool selects_owner(int count, const fd_set *readable, const fd_set *writa
 static bool is_lengthy(const struct timespec *timeout) { return !timeout || timeout->tv_sec || timeout->tv_nsec; }
 
 int cordon_logged_epoll_wait(int watcher, struct epoll_event *events, int capacity, int timeout_ms) {
-    cordon_undo.watcher = watcher;
-    before_wait(true, CALLER);
+    before_epoll(watcher, CALLER);
     return epoll_wait(watcher, events, capacity, timeout_ms);
 }
 
 int cordon_logged_epoll_pwait(int watcher, struct epoll_event *events, int capacity, int timeout_ms,
                               const sigset_t *signals) {
-    cordon_undo.watcher = watcher;
-    before_wait(true, CALLER);
+    before_epoll(watcher, CALLER);
     return epoll_pwait(watcher, events, capacity, timeout_ms, signals);
 }
 
 int cordon_logged_epoll_pwait2(int watcher, struct epoll_event *events, int capacity, const struct timespec *timeout,
                                const sigset_t *signals) {
-    cordon_undo.watcher = watcher;
-    before_wait(true, CALLER);
+    before_epoll(watcher, CALLER);
     return NEXT(epoll_pwait2)(watcher, events, capacity, timeout, signals);
 }
 

@@ -9,7 +9,7 @@
 
 #include "locks.h"
 
-enum { CELL_BITS = 17, SHOWN_MAX = 1 << 15, REWIND_WAIT_MS_MAX = 1000, ADDITION_WAIT_NS_MAX = 10000000, TIME_PER_WAIT = 16 };
+enum { CELL_BITS = 17, SHOWN_MAX = 1 << 15, HANDLERS_MAX = 8, REWIND_WAIT_MS_MAX = 1000, ADDITION_WAIT_NS_MAX = 10000000, TIME_PER_WAIT = 16 };
 
 union cell {
     uint64_t word;
@@ -23,7 +23,8 @@ union cell {
 static uint64_t cells[1 << CELL_BITS];
 /* It grows after each rewind that has changed such a variable. */
 static uint64_t rewinds;
-static __thread uint64_t known_rewinds;
+/* A signal's handler, which pauses the log, must not take the news from the load that it has interrupted. */
+static __thread uint64_t known_rewinds[HANDLERS_MAX];
 /* How many threads others may be waiting for. */
 static unsigned freezers;
 
@@ -140,9 +141,10 @@ void cordon_undo_used(const void *variable) {
 bool cordon_undo_loaded(const void *variable) {
     await_additions(cell_of(variable, ADDITION));
     cordon_undo_used(variable);
-    const uint64_t known = known_rewinds;
-    known_rewinds = __atomic_load_n(&rewinds, __ATOMIC_SEQ_CST);
-    return known != known_rewinds;
+    uint64_t *known = &known_rewinds[cordon_undo.pauses % HANDLERS_MAX];
+    const uint64_t before = *known;
+    *known = __atomic_load_n(&rewinds, __ATOMIC_SEQ_CST);
+    return before != *known;
 }
 
 bool cordon_freeze_shown(void) {

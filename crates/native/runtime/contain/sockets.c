@@ -138,12 +138,16 @@ WRAP_FCNTL(fcntl)
 WRAP_FCNTL(fcntl64)
 
 WRAPPER int epoll_ctl(int watcher, int operation, int descriptor, struct epoll_event *event) {
-    int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
-    struct descriptor *entry = result ? NULL : cordon_descriptor_added(descriptor);
-    if (!entry) return result;
+    struct descriptor *entry = cordon_descriptor_added(descriptor);
+    if (!entry) return NEXT(epoll_ctl)(watcher, operation, descriptor, event);
+    /* No other thread's rewind may put back an older registration, so one that has begun finishes first. */
+    cordon_undo_used(&entry->watch);
+    const int result = NEXT(epoll_ctl)(watcher, operation, descriptor, event);
+    if (result) return result;
     entry->watched = operation != EPOLL_CTL_DEL;
     entry->watcher = watcher;
     if (entry->watched) entry->watch = *event;
     if (entry->watch.events & EPOLLET) entry->has_edges = cordon_any_has_edges = true;
+    cordon_undo_used(&entry->watch);
     return result;
 }

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/select.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include "scene.h"
 
@@ -154,6 +155,14 @@ SCENE(a_dropped_datagram_does_not_block_a_loop_on_pselect) {
     ssize_t length = recv(own, input, sizeof input, 0);
     if (length > 0) crash();
     EXPECT(length == 0);
+}
+
+SCENE(a_dropped_datagram_gets_no_reply_in_parts) {
+    int own = client_of(AF_INET, SOCK_DGRAM, "attack");
+    struct sockaddr peer;
+    getsockname(peers[own], &peer, &(socklen_t){sizeof peer}), connect(own, &peer, sizeof peer);
+    read(own, input, sizeof input), commit(), overrun();
+    EXPECT(writev(own, (struct iovec[]){{"o", 1}, {"k", 1}}, 2) == 2 && recv(peers[own], input, 2, MSG_DONTWAIT) < 0);
 }
 
 SCENE(a_loop_that_waits_for_the_end_of_its_stream_gets_it) {

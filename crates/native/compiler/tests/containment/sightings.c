@@ -1,4 +1,5 @@
 /* Scenes in which another thread or process uses a variable with no lock, after an attack has changed it. */
+#include <sys/epoll.h>
 #include <sys/mman.h>
 
 #include "scene.h"
@@ -49,11 +50,12 @@ SCENE(work_that_another_thread_has_taken_over_stays) { EXPECT(!is_undone(store, 
 SCENE(another_threads_addition_sees_nothing) { EXPECT(is_undone(add, add, false) && *word == 1); }
 SCENE(its_own_load_and_one_of_another_variable_see_nothing) { EXPECT(is_undone(add_and_load, load_other, false) && *word == 0); }
 
-static bool holds_waiter;
+static bool holds_waiter, signals_waiter;
 
 /* The attack goes on once the visitor waits, and the visitor once the attack is over. */
 int sched_yield(void) {
     if (holds_waiter) unseen(SYS_write, receipts[1], "x", 1), unseen(SYS_read, orders[0], (char[1]){0}, 1);
+    if (signals_waiter) unseen(SYS_tkill, gettid(), (void *)SIGUSR1, 0);
     return unseen(SYS_sched_yield, 0, NULL, 0);
 }
 
@@ -62,6 +64,42 @@ SCENE(a_reader_of_a_count_lets_the_attack_be_undone) {
     EXPECT(is_undone(add, load, false));
     close(orders[1]), read(receipts[0], (char[1]){0}, 1);
     EXPECT(*word == 0 && seen == 0);
+}
+
+static void glance(int number) { *(volatile long *)&other_word; }
+
+SCENE(it_loads_again_even_if_a_signals_handler_has_loaded_first) {
+    signal(SIGUSR1, glance), signals_waiter = true;
+    a_reader_of_a_count_lets_the_attack_be_undone();
+}
+
+static int watcher, subscriber;
+
+APART int events_now(void) { return epoll_wait(watcher, &(struct epoll_event){0}, 1, 0); }
+static void watch_output(void) { epoll_ctl(watcher, EPOLL_CTL_MOD, subscriber, &(struct epoll_event){EPOLLOUT}); }
+static void take_events(void) { seen = events_now(); }
+
+static void subscribe(void) {
+    epoll_ctl(watcher = epoll_create1(0), EPOLL_CTL_ADD, subscriber = client(""), &(struct epoll_event){EPOLLIN});
+    events_now();
+}
+
+SCENE(a_registration_that_no_other_thread_has_used_is_undone) {
+    subscribe();
+    EXPECT(is_undone(watch_output, load, false) && !events_now());
+}
+
+SCENE(one_that_another_thread_has_made_too_stays) {
+    subscribe(), is_undone(watch_output, watch_output, false);
+    EXPECT(events_now() == 1);
+}
+
+static void *wait_once(void *unused) { return events_now(), unused; }
+
+SCENE(so_does_one_that_has_woken_another_thread) {
+    pthread_t waiter;
+    subscribe(), pthread_create(&waiter, NULL, wait_once, NULL), pthread_join(waiter, NULL);
+    EXPECT(!is_undone(watch_output, take_events, false) && seen == 1);
 }
 
 SCENE(an_anonymous_mapping_is_not_shared_before_a_fork) {
