@@ -12,10 +12,17 @@ const TABLE: &str = include_str!("../../../pass/undo_effects.cpp");
 const FLAGS: [&str; 3] =
     ["-O0 -fno-builtin", "-O2", "-O2 -D_FORTIFY_SOURCE=2 -D_FILE_OFFSET_BITS=64"];
 /// The calls of these rows commit, take a checkpoint, or end the process.
-const UNCROSSED_ROWS: [&str; 6] =
-    ["Effect::ReadsInput", "Effect::GivesUp", "\"next_job\"", "\"sleep\"", "\"control\"", "\"accept\""];
+const UNCROSSED_ROWS: [&str; 6] = [
+    "Effect::ReadsInput",
+    "Effect::GivesUp",
+    "\"next_job\"",
+    "\"sleep\"",
+    "\"control\"",
+    "\"accept\"",
+];
 /// These commit too, but for the last, which only a module calls. It has a scene in calls.c.
-const UNCROSSED_CALLS: &str = "writev send sendto sendmsg sendmmsg sendfile SSL_write SSL_write_ex shutdown __tls_get_addr";
+const UNCROSSED_CALLS: &str =
+    "writev send sendto sendmsg sendmmsg sendfile SSL_write SSL_write_ex shutdown __tls_get_addr";
 
 fn crossed_calls() -> BTreeSet<&'static str> {
     let rows = TABLE.split_once("Rows[] = {").unwrap().1.split_once("\n};").unwrap().0;
@@ -36,7 +43,8 @@ fn every_modelled_call_is_among_the_works() {
         String::from_utf8(clang.output().unwrap().stdout).unwrap()
     }));
     let declared = compiled.lines().filter(|line| line.starts_with("declare "));
-    let called = declared.map(|line| line.split(['@', '(']).find(|it| line.contains(&format!("@{it}("))));
+    let called =
+        declared.map(|line| line.split(['@', '(']).find(|it| line.contains(&format!("@{it}("))));
     let called = BTreeSet::from_iter(called.flatten().map(|it| it.trim_start_matches("__isoc99_")));
     let crossed = crossed_calls();
     let untested = Vec::from_iter(crossed.difference(&called));
@@ -54,12 +62,18 @@ fn a_rewind_across_a_modelled_call_leaves_no_trace() {
         let failure = |(number, work): (usize, &str), company: &[&str]| {
             let folder = tempfile::tempdir().unwrap();
             let mut command = Command::new(&program);
-            let ran = command.arg(number.to_string()).args(company).current_dir(&folder).output().unwrap();
+            let ran = command
+                .arg(number.to_string())
+                .args(company)
+                .current_dir(&folder)
+                .output()
+                .unwrap();
             let complaint = String::from_utf8_lossy(&ran.stderr);
             (!ran.status.success())
                 .then(|| format!("\n{flags} {company:?}, {number}: {work}: {}", complaint.trim()))
         };
-        let runs = works.lines().enumerate().map(|it| [failure(it, &[]), failure(it, &["threads"])]);
+        let runs =
+            works.lines().enumerate().map(|it| [failure(it, &[]), failure(it, &["threads"])]);
         Vec::from_iter(runs.flatten().flatten())
     });
     let failures: String = failures.collect();

@@ -5,14 +5,13 @@
 
 use std::net::Shutdown;
 use std::path::Path;
-use std::process::Command;
 use std::{fs, panic};
 
 use cordon_compiler::Language;
 use rand::prelude::*;
 use rayon::prelude::*;
 
-use crate::rig::{Server, build};
+use crate::rig::{Server, build, build_plain};
 
 const SHAPES: [&str; 5] = ["handler", "inlined", "split", "threads", "forks"];
 const LOCKS: [&str; 4] = ["mutex", "writers-and-readers", "hand-over-hand", "recursive"];
@@ -150,11 +149,7 @@ fn compare(checked: &Path, plain: &Path, case: &Case) -> bool {
 #[test]
 fn an_attack_changes_nothing_that_anyone_else_was_told() {
     let checked = build("bank", Language::C, &["bank.c", "-O2", "-Wno-unused-result"]);
-    let plain = checked.with_extension("plain");
-    let mut cc = Command::new("cc");
-    cc.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment"));
-    cc.args(["bank.c", "-w", "-DPLAIN", "-D_GNU_SOURCE", "-I../../../runtime/include", "-o"]);
-    assert!(cc.arg(&plain).status().unwrap().success());
+    let plain = build_plain("bank");
 
     let cases = cases();
     let run = |case| (case, panic::catch_unwind(|| compare(&checked, &plain, case)).ok());

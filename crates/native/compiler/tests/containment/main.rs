@@ -6,6 +6,7 @@ mod differential;
 mod draining;
 mod effects;
 mod enlarging;
+mod histories;
 mod leaking;
 mod recording;
 mod resuming;

@@ -53,6 +53,16 @@ pub fn build(name: &str, language: Language, arguments: &[&str]) -> PathBuf {
     program.into()
 }
 
+/// Builds a server's C file without Cordon.
+pub fn build_plain(name: &str) -> PathBuf {
+    let program = format!("{}/containment-{name}.plain", env!("CARGO_TARGET_TMPDIR"));
+    let mut cc = Command::new("cc");
+    cc.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/containment"));
+    cc.args([&format!("{name}.c"), "-w", "-DPLAIN", "-D_GNU_SOURCE", "-I../../../runtime/include"]);
+    assert!(cc.args(["-o", &program]).status().unwrap().success());
+    program.into()
+}
+
 pub struct Server {
     child: Child,
     output: BufReader<ChildStdout>,
