@@ -73,11 +73,11 @@ impl Case {
         let can_work = !runs_at_once(shape) || UNLOCKED_POINTS.contains(&point);
         let counts = [rng.random_range(0..4), if can_work { rng.random_range(1..3) } else { 0 }];
         let [ahead, others] =
-            counts.map(|count| (0..count).map(|_| request(rng, "aaemmgd") + " - 0").collect());
+            counts.map(|count| (0..count).map(|_| request(rng, "aaeemmgd") + " - 0").collect());
         Self {
             server: [shape, lock, store, output],
             ahead,
-            attack: request(rng, "aaemmgd"),
+            attack: request(rng, "aaeemmgd"),
             fault: "shogfn".chars().choose(rng).unwrap(),
             point,
             others,
@@ -184,10 +184,15 @@ fn explains(
 /// A request that was not answered happens wholly or not at all, unless the worker ends as a crash at the fault would end it.
 fn is_explained(plain: &Path, case: &Case, history: &History) -> bool {
     let whole = [&case.ahead[..], &[format!("{} - 0", case.attack)]].concat();
-    let cut = [&case.ahead[..], &[format!("{} x {}", case.attack, case.point)]].concat();
-    let mut owns =
-        Vec::from_iter((history.attacker.len()..=whole.len()).map(|count| &whole[..count]));
-    owns.extend((history.memory.is_none() && case.point < 4).then_some(&cut[..]));
+    let cut = |count: usize, point| {
+        let last = whole[count - 1].replace("- 0", &format!("x {point}"));
+        [&whole[..count - 1], &[last]].concat()
+    };
+    let counts = history.attacker.len()..=whole.len();
+    let mut owns = Vec::from_iter(counts.clone().map(|count| whole[..count].to_vec()));
+    // A reply that fails skips the work after it.
+    owns.extend(counts.skip(1).map(|count| cut(count, 3)));
+    owns.extend(history.memory.is_none().then(|| cut(whole.len(), case.point.min(3))));
     (history.other.len()..=case.others.len()).rev().any(|count| {
         let others = &case.others[..count];
         owns.iter().any(|own| {
@@ -205,6 +210,8 @@ fn judge(checked: &Path, plain: &Path, case: &Case) -> bool {
         has_ended || history.other.len() == case.others.len(),
         "the other client was dropped: {history:?}"
     );
+    let is_answered = case.point < 4 && history.attacker.len() > case.ahead.len();
+    assert!(!is_answered, "the attack was answered");
     // The hook is asked before a write may end in a global's padding, and it refuses what was not undone.
     let can_run_on = if case.server[0] == "hooked" { "sf" } else { "sfg" }.contains(case.fault);
     assert!(!has_ended || !can_run_on, "a fault that could run on ended the worker");

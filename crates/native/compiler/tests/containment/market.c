@@ -181,15 +181,15 @@ APART bool run(struct client *client, const char *line) {
     int file = lock(it.verb != 'g');
     if (reach(&it, 1)) {
         if (it.verb == 'a' || it.verb == 'm') add(it.stall, it.amount);
-        if (it.verb == 'e') add(it.stall, -get(it.stall));
+        if (it.verb == 'e' && get(it.stall)) add(it.stall, -get(it.stall));
         if (reach(&it, 2) && it.verb == 'm') add(!it.stall, -it.amount);
     }
     it.verb == 'g' ? sprintf(text, "%ld %ld %ld\n", get(0), get(1), get(2)) : sprintf(text, "ok\n");
     unlock(file);
     if (!reach(&it, 3)) return true;
-    const bool is_open = reply(client, text);
+    if (!reply(client, text)) return false;
     if (it.verb == 'd') file = lock(true), add(2, 1), unlock(file);
-    return is_open && (reach(&it, 4), true);
+    return reach(&it, 4), true;
 }
 
 INLINE ssize_t receive(struct client *client, size_t most, int flags) {
