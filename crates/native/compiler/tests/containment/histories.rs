@@ -60,6 +60,14 @@ fn runs_at_once(shape: &str) -> bool {
 }
 
 impl Case {
+    /// Such a loop runs a request while another client also awaits its reply, or in a later turn. See contain-11.
+    fn hides_its_client(&self) -> bool {
+        matches!(
+            self.server,
+            ["gathered" | "delayed" | "hooked", ..] | ["selected", .., "when-writable"]
+        )
+    }
+
     fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (shape, point) = (*SHAPES.choose(rng).unwrap(), rng.random_range(0..5));
@@ -211,7 +219,7 @@ fn judge(checked: &Path, plain: &Path, case: &Case) -> bool {
         "the other client was dropped: {history:?}"
     );
     let is_answered = case.point < 4 && history.attacker.len() > case.ahead.len();
-    assert!(!is_answered, "the attack was answered");
+    assert!(!is_answered || case.hides_its_client(), "the attack was answered");
     // The hook is asked before a write may end in a global's padding, and it refuses what was not undone.
     let can_run_on = if case.server[0] == "hooked" { "sf" } else { "sfg" }.contains(case.fault);
     assert!(!has_ended || !can_run_on, "a fault that could run on ended the worker");
@@ -241,5 +249,5 @@ fn a_plain_run_explains_every_history() {
     let failures = Vec::from_iter(results.iter().filter_map(|it| it.clone().err()));
     println!("{} cases, {} wrong, {ended} workers ended", results.len(), failures.len());
     assert!(failures.is_empty(), "{}", failures.concat());
-    assert!(ended * 4 < results.len(), "more workers were ended than before");
+    assert!(ended * 6 < results.len(), "more workers were ended than before");
 }
