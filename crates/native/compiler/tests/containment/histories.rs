@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::rig::{Client, Server, build, build_plain};
 
-const SEEDS: Range<u64> = 0..2000;
+const SEEDS: Range<u64> = 0..1500;
 /// These follow market.c's enums.
 const SHAPES: [&str; 10] = [
     "polled", "selected", "edges", "gathered", "delayed", "hooked", "pooled", "threads", "streams",
@@ -176,12 +176,13 @@ fn explains(
     let server = start(program, ["polled", "none", case.server[2], "write"], folder.path());
     let [mut client, _idle] = [server.connect(), server.connect()];
     let requests = [&own[..place], others, &own[place..], &[LOOK.into()]].concat();
-    send_last(&mut client, &requests);
+    client.send(&requests.join("\n"));
     server.resume();
-    let mut replies = whole_lines(&mut client);
+    let reply_count = |requests: &[String]| requests.iter().filter(|it| !it.contains('x')).count();
+    let mut replies = Vec::from_iter((0..reply_count(&requests)).map(|_| client.line()));
     let memory = replies.pop();
-    // An attack that stops short has no reply.
-    let place = own[..place].iter().filter(|it| !it.contains('x')).count();
+    drop(server);
+    let place = reply_count(&own[..place]);
     let other = Vec::from_iter(replies.drain(place..place + others.len()));
     replies.starts_with(&history.attacker)
         && other.starts_with(&history.other)

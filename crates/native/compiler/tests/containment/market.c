@@ -350,6 +350,10 @@ int main(int count, char **arguments) {
     make_locks();
     const int listener = start();
     setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
+#ifdef PLAIN
+    /* Thousands of runs must leave no ports waiting. */
+    setsockopt(listener, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+#endif
     old_block = malloc(100), free(freed_block = malloc(8));
     for (EACH(it)) it->descriptor = -1;
     admit(listener), admit(listener);
