@@ -61,7 +61,8 @@ void cordon_note_job_done(void) {
 
 bool cordon_may_fail_back_end(void) {
     jobs_in_a_row = 0;
-    return !cordon_is_out_of_failures();
+    return !cordon_is_out_of_failures() && __atomic_load_n(&earned_by_traffic, __ATOMIC_RELAXED) > 0 &&
+           __atomic_fetch_sub(&earned_by_traffic, 1, __ATOMIC_RELAXED) > 0;
 }
 
 bool cordon_is_out_of_failures(void) { return __atomic_load_n(&earned_by_giving_up, __ATOMIC_RELAXED) <= 0; }
