@@ -6,7 +6,7 @@
 #include "undo.h"
 
 enum { SPARE_FAILURES = 16, FAILURES_PER_CALL = 4, JOBS_PER_FAILURE = 16, FAILURES_MAX = 1024 };
-static int earned_by_traffic = SPARE_FAILURES, earned_by_giving_up = 2 * SPARE_FAILURES;
+static int earned_by_traffic = SPARE_FAILURES, earned_by_giving_up = FAILURES_MAX;
 
 static __thread bool has_clients;
 static __thread unsigned jobs_in_a_row;
