@@ -121,4 +121,14 @@ SCENE(a_bystander_that_was_peeked_at_is_not_dropped) {
     TURN();
     SHOULD(!is_dropped(own));
 }
+
+static void check_journal(void) { SHOULD(lseek(total, 0, SEEK_END) == 0); }
+
+SCENE(an_earlier_job_is_not_given_up_for_an_attack) {
+    static char *volatile result;
+    total = fileno(tmpfile()), rig_at_end = check_journal;
+    if (!(result = malloc(8))) write(total, "the job has failed", 18);
+    if (!is_triggered) commit();
+    crash();
+}
 // NOLINTEND

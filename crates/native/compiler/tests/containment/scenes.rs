@@ -163,6 +163,15 @@ mod known_bugs {
     }
 
     #[test]
+    #[should_panic(expected = "undo-267: the job is given up")]
+    fn an_earlier_job_is_not_given_up_for_an_attack() {
+        assert!(
+            survives_trigger("an_earlier_job_is_not_given_up_for_an_attack"),
+            "undo-267: the job is given up"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "contain-6: the last client is dropped")]
     fn a_bystander_that_was_peeked_at_is_not_dropped() {
         assert!(
