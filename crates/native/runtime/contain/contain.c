@@ -122,7 +122,7 @@ static void try_refusing_allocation(const struct cordon_fault *fault) {
     struct undo *undo = &cordon_undo;
     unsigned count = undo->enlargement.refusal_count;
     if (!undo->repeatable || !undo->latest_allocation || undo->enlargement.is_refusal_futile) return;
-    if (undo->checkpoint.kind == AT_REPLY || undo->has_replied || !cordon_is_owner_certain()) return;
+    if (undo->checkpoint.kind == AT_REPLY || undo->has_replied) return;
     if (count == REFUSALS_MAX || (count && undo->refusals[count - 1] == undo->latest_allocation)) return try_withdrawing_refusals();
     /* The allocation may belong to acknowledged work, which would outlast this process. */
     if (undo->checkpoint.kind != AT_READ && cordon_undo_has_stored_to(cordon_is_shared_memory)) return try_withdrawing_refusals();
