@@ -16,4 +16,6 @@ Two other waits only cast doubt: one that does not sleep or finds input, since a
 
 **What is left.** In the two doubtful cases, a timer that faults and then writes to the client makes the same calls as that client's own attack, so it is taken for one.
 
+**A failed attempt.** We deleted the doubt, and let both waits end the request (the commit "Try ending a request at every doubtful wait"). The heartbeat then arrived. But an attack whose handler had waited ran on and was answered, as `an_attack_is_not_answered_because_its_handler_has_waited` shows. One of its shapes makes exactly the expected failure's calls, so no rule that goes by calls can pass both.
+
 **Tests.** `a_timer_is_not_the_only_clients_work` and the three scenes after it, in `containment/owners.c`. The expected failure is `a_heartbeat_after_a_glance_is_no_reply`, in `containment/scenes.rs`.

@@ -4,7 +4,7 @@ Ids: contain-11, K4. Open.
 
 **Found by** a review of the design.
 
-**How it showed.** An overrun in a later turn, or on a thread that read no socket, runs on in an enlarged array and is answered. An overlong text may stay in a global.
+**How it showed.** An overrun in a later turn, or on a thread that read no socket, runs on in an enlarged array and is answered. So does one in a loop that has read from another client in the same turn and not answered it, once something has committed. `containment/histories.rs` shows that, also with the hook, which comes after the enlarged array. An overlong text may stay in a global.
 
 **Cause.** Nothing says whose request it is.
 

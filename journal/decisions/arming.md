@@ -38,7 +38,7 @@ We built only the last. The objections to the others are reasoning.
 - **The agent also writes each table to a file**, by renaming. That arms a server which starts while the agent is down.
 - **Nothing is armed until the host has the service's build**, because the build lists the tolerated faults.
 - **Holds share one budget.** Our first version held each name for up to a second. One attack on Redis then walked a freed tree, tripped more than
-  a dozen names, and stalled the detector for 9.8 s. A server now has one second to spend on holds, and earns it back in ten.
+  a dozen names, and stalled the detector for 9.8 s. A server now has one second to spend on holds, and earns it back in ten. [A hold is paid for while it lasts](../bugs/holds-chain.md).
 - **A transcript is sent only when the agent asks for it.** At first it came with the report, and the server's counts waited behind it for 10 to 15 s
   while an earlier report was being replayed in vain.
 - **Limits apply to each user and service.** A program that reaches the socket can claim to be many servers, but the kernel gives its user.

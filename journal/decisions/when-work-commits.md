@@ -30,6 +30,8 @@ Most of 0.2.0's wrong cases were attacks that it answered. All 14 of the second 
 `examples/run contain --seconds 2` did not tell the two designs apart. With either, memcached, nginx with TLS and gearmand lost no request and no worker in 6,000 attacks.
 Redis without its hook died 128 times in 3,000 attacks with 0.2.0, 138 with no search and 61 with the sound search. Those are single runs on a busy machine, where the time to restart decides the count.
 
+A wider test, `containment/histories.rs`, draws from ten shapes, six ways to lock, eight to store, five to reply and six faults, with another client's requests in the same turn. It had no wrong case in 40,000 fresh seeds, of which 12% ended the worker. On 0.2.0, no plain run explained 8 of 2,000. It has no TLS, datagrams or back ends, and one attack in each case.
+
 ## Wrong guesses
 
 - We first failed the last reply whenever the work was not sealed, and left work that follows its reply out of those cases of the test. An independent attack lost a deposit that way, so steps 3 and 4 changed places. The second design was measured before that, which would have mended its overruns but not its null pointers. With those cases in the test, 0.2.0 has 75 wrong and 163 ended, and that code none and 80.

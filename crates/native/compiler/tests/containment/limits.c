@@ -122,7 +122,8 @@ SCENE(a_bystander_that_was_peeked_at_is_not_dropped) {
     SHOULD(!is_dropped(own));
 }
 
-static void check_journal(void) { SHOULD(lseek(total, 0, SEEK_END) == 0); }
+/* After a failed allocation, `_exit` would end the worker again. */
+static void check_journal(void) { syscall(SYS_exit_group, lseek(total, 0, SEEK_END) ? 2 : 0); }
 
 SCENE(an_earlier_job_is_not_given_up_for_an_attack) {
     static char *volatile result;
