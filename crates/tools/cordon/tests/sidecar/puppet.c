@@ -116,9 +116,11 @@ static void outwait_endless_hold(const char *line) {
     for (size_t i = 0; i < CORDON_TALLIES; i++) cordon_mailbox->tallies[i].hold_until_ns = UINT64_MAX;
     const pid_t held = fork();
     if (held == 0) prctl(PR_SET_PDEATHSIG, SIGKILL), judge(line), _exit(1);
+    alarm(120);
     struct timespec now;
     do clock_gettime(CLOCK_MONOTONIC, &now);
     while (cordon_mailbox->holds_paid_at_ns / 1000000000 < (uint64_t)now.tv_sec + 8 && !sched_yield());
+    alarm(0);
     kill(held, SIGKILL);
 }
 
