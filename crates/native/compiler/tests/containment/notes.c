@@ -112,7 +112,7 @@ static void serve_datagrams(bool uses_messages) {
     struct sockaddr_in address;
     socklen_t bytes = sizeof address;
     const int own = take_datagrams();
-    for (char request[32], reply[32]; recvfrom(own, request, sizeof request, 0, &address, &bytes) > 0;) {
+    for (char request[32], reply[32]; recvfrom(own, memset(request, 0, sizeof request), sizeof request - 1, 0, &address, &bytes) > 0;) {
         struct iovec part = {reply, answer(request, reply)};
         const struct msghdr message = {.msg_name = &address, .msg_namelen = bytes, .msg_iov = &part, .msg_iovlen = 1};
         if ((uses_messages ? sendmsg(own, &message, 0) : sendto(own, reply, part.iov_len, 0, &address, bytes)) <= 0) abort();
