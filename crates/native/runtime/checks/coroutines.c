@@ -117,6 +117,8 @@ static struct landing survey(const void *context, const char *stack_pointer) {
 uint64_t cordon_stack_expect(const void *context, const char *stack_pointer) {
     const bool has_records = cordon_variables && cordon_variables->count;
     landing = has_records && !cordon_is_shallow(stack_pointer, 1) ? survey(context, stack_pointer) : (struct landing){0};
+    /* A jump that only threw past this context may have been taken for a yield. */
+    if (landing.digest) set_aside(context, NULL);
     return landing.digest;
 }
 

@@ -7,7 +7,7 @@ Expected failure: the confirmed over-read is served.
 
 from rig.fleet import LabFleet
 from rig.servers import armed_server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <setjmp.h>
@@ -50,7 +50,7 @@ void do_list(const char *argument) { start(list, argument); }
 ATTACK = b"greet e48"
 
 
-@open_bug("cc-280")
+@fixed_bug("cc-280")
 def case():
     folder = command_server("app", SOURCE)
     fleet = LabFleet(services=[folder])

@@ -83,3 +83,24 @@ CASE(array_of_an_abandoned_creator_rightly) {
     if (!setjmp(scheduler)) start_on(1, serve);
     start_on(1, lend);
 }
+
+static jmp_buf outer, inner;
+
+APART static void fail_to(jmp_buf *handler) {
+    if (!setjmp(inner)) longjmp(*handler, 1);
+}
+
+static void fail_inside(void) { fail_to(&inner); }
+
+/* The first failure leaves the inner handler as a yield would. That must not count once the handler is set again. */
+static void serve_after_failure(void) {
+    char earlier[40];
+    opaque(earlier);
+    if (!setjmp(outer)) fail_to(&outer);
+    serve();
+}
+
+CASE(array_after_a_throw_past_a_handler) {
+    pause_task = fail_inside;
+    start_on(0, serve_after_failure);
+}
