@@ -57,14 +57,14 @@ Value *withoutOffsets(Value *address) {
     return address;
 }
 
-// Returns the one pointer that `address` is calculated from on every path, or null.
-Value *soleBase(Value *address) {
+// Returns the one value that `strip` leads to from `address` on every path, or null.
+Value *soleSource(Value *address, function_ref<Value *(Value *)> strip) {
     constexpr unsigned VisitsMax = 64;
     SmallPtrSet<Value *, 8> seen;
     SmallVector<Value *> pending{address};
     Value *base = nullptr;
     while (!pending.empty()) {
-        Value *value = withoutOffsets(pending.pop_back_val());
+        Value *value = strip(pending.pop_back_val());
         if (!seen.insert(value).second) continue;
         if (seen.size() > VisitsMax) return nullptr;
         if (auto *merge = dyn_cast<PHINode>(value)) {
@@ -77,6 +77,9 @@ Value *soleBase(Value *address) {
     }
     return base;
 }
+
+// The one pointer that `address` is calculated from.
+Value *soleBase(Value *address) { return soleSource(address, withoutOffsets); }
 
 struct Distance {
     Value *from, *to;
@@ -99,13 +102,21 @@ std::optional<Distance> distanceIn(Value *index, unsigned depth = 4) {
     return found ? found : distanceIn(right, depth - 1);
 }
 
-std::optional<Distance> distanceAddedTo(Value *address) {
-    for (; auto *step = dyn_cast<GEPOperator>(address); address = step->getPointerOperand()) {
-        for (Value *index : step->indices()) {
-            if (auto found = distanceIn(index)) return found;
-        }
+std::optional<Distance> distanceOf(Value *address) {
+    auto *step = dyn_cast_or_null<GEPOperator>(address);
+    if (!step) return std::nullopt;
+    for (Value *index : step->indices()) {
+        if (auto found = distanceIn(index)) return found;
     }
     return std::nullopt;
+}
+
+// A loop may have moved the pointer on since the distance was added.
+std::optional<Distance> distanceAddedTo(Value *address) {
+    return distanceOf(soleSource(address, [](Value *value) {
+        while (isa<GEPOperator>(value) && !distanceOf(value)) value = cast<GEPOperator>(value)->getPointerOperand();
+        return value;
+    }));
 }
 
 // Unoptimised code keeps a parameter in a variable, which stands for it unless it is ever changed.

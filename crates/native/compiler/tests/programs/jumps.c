@@ -56,6 +56,13 @@ IDIOM(across, long, set_across(opaque(malloc(8)), array, at))
 IDIOM(shifted, char, char *old = opaque(malloc(COUNT)); set_shifted(old + 1, old, array, at - 1))
 IDIOM(copied_across, char, copy_across(opaque(malloc(8)), array, at))
 IDIOM(from_a_global, long, set_from_global(array, at))
+/* CPython's sort moves its values in this way, by their distance from the keys. */
+APART void slide_across(long *cursor, long *keys, long *values, long at, long count) {
+    for (volatile long *place = cursor + (values - keys) + at; count--; place--) *place = 1;
+}
+#ifdef __OPTIMIZE__
+IDIOM(slid_across, long, long *keys = opaque(malloc(8)); slide_across(keys, keys, array, at, number(1 + !!at)))
+#endif
 CASE(from_a_global_to_a_mapping) {
     set_from_global(mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), number(1));
 }
