@@ -10,10 +10,33 @@
 typedef void (*handler)(int, siginfo_t *, void *);
 typedef void (*any_function)(void);
 
-static handler handlers[NSIG];
+/* Each of the program's handlers has an entry of its own, whose address the kernel keeps in its place. So a child of
+ * `vfork`, which shares this table, changes none of its parent's. The first entries are by signal, and are used only
+ * once the others have run out. */
+#define ENTRY_COUNT 256
+#define ENTRY_BYTES 16
+#define QUOTE(text) #text
+#define TEXT_OF(macro) QUOTE(macro)
+static handler handlers[ENTRY_COUNT];
+extern const char cordon_signal_entries[] __attribute__((visibility("hidden")));
+__asm__(".pushsection cordon_runtime, \"ax\", @progbits\n"
+        ".balign " TEXT_OF(ENTRY_BYTES) "\n"
+        "cordon_signal_entries:\n"
+        ".set .Lentry, 0\n"
+        ".rept " TEXT_OF(ENTRY_COUNT) "\n"
+        ".cfi_startproc\n"
+        "mov $.Lentry, %ecx\n"
+        "jmp on_signal\n"
+        ".cfi_endproc\n"
+        ".balign " TEXT_OF(ENTRY_BYTES) "\n"
+        ".set .Lentry, .Lentry + 1\n"
+        ".endr\n"
+        ".popsection");
 
-static void on_signal(int number, siginfo_t *information, void *context);
-/* This stands for SIG_DFL. The table must not say so, because a child of `vfork` resets signals and shares its parent's. */
+static size_t entry_of(sighandler_t installed) { return ((uintptr_t)installed - (uintptr_t)cordon_signal_entries) / ENTRY_BYTES; }
+static bool is_entry(sighandler_t installed) { return entry_of(installed) < ENTRY_COUNT; }
+
+/* This stands for SIG_DFL. */
 static void on_unhandled(int number, siginfo_t *information, void *context);
 
 static bool is_crash(int number) { return number == SIGSEGV || number == SIGFPE; }
@@ -24,7 +47,7 @@ static void watch_crash(int number) {
     if (NEXT(sigaction)(number, NULL, &action)) return;
     if (action.sa_handler == SIG_DFL) action = (struct sigaction){.sa_sigaction = on_unhandled};
     action.sa_flags |= SA_SIGINFO;
-    if (action.sa_sigaction == on_signal || action.sa_sigaction == on_unhandled) NEXT(sigaction)(number, &action, NULL);
+    if (is_entry(action.sa_handler) || action.sa_sigaction == on_unhandled) NEXT(sigaction)(number, &action, NULL);
 }
 
 __attribute__((constructor(101))) static void watch_crashes(void) {
@@ -40,7 +63,7 @@ void cordon_guard_broken_pipes(void) {
 
 bool cordon_has_crash_handler(int number) {
     struct sigaction action;
-    return !NEXT(sigaction)(number, NULL, &action) && action.sa_sigaction == on_signal;
+    return !NEXT(sigaction)(number, NULL, &action) && is_entry(action.sa_handler);
 }
 
 /* A faulting instruction runs again once the handler returns. */
@@ -90,25 +113,36 @@ static void deliver(handler own, int number, siginfo_t *information, void *conte
     if (is_caused) cordon_check_recovery(context);
 }
 
-static void on_signal(int number, siginfo_t *information, void *context) {
-    deliver(__atomic_load_n(&handlers[number], __ATOMIC_ACQUIRE), number, information, context);
+__attribute__((used)) static void on_signal(int number, siginfo_t *information, void *context, unsigned entry) {
+    deliver(__atomic_load_n(&handlers[entry], __ATOMIC_ACQUIRE), number, information, context);
 }
 
 static void on_unhandled(int number, siginfo_t *information, void *context) { deliver(NULL, number, information, context); }
 
 static bool is_function(sighandler_t given) { return given != SIG_DFL && given != SIG_IGN && given != SIG_ERR; }
 
+static size_t entry_for(int number, handler given) {
+    for (size_t entry = NSIG; entry < ENTRY_COUNT; entry++) {
+        handler known = NULL;
+        if (__atomic_compare_exchange_n(&handlers[entry], &known, given, false, __ATOMIC_RELEASE, __ATOMIC_RELAXED) || known == given)
+            return entry;
+    }
+    __atomic_store_n(&handlers[number], given, __ATOMIC_RELEASE);
+    return number;
+}
+
 /* Returns what to install for `given`. A signal that refuses a handler never reaches it, so a failure needs no
  * putting back. */
 static sighandler_t enclose(int number, sighandler_t given) {
-    if (!is_function(given) || given == (sighandler_t)(any_function)on_signal) return given;
-    __atomic_store_n(&handlers[number], (handler)(any_function)given, __ATOMIC_RELEASE);
-    return (sighandler_t)(any_function)on_signal;
+    if (!is_function(given) || is_entry(given)) return given;
+    return (sighandler_t)(cordon_signal_entries + entry_for(number, (handler)(any_function)given) * ENTRY_BYTES);
 }
 
+/* `enclosed` is what the signal's own entry had before this call. */
 static sighandler_t reveal(sighandler_t installed, handler enclosed) {
     if (installed == (sighandler_t)(any_function)on_unhandled) return SIG_DFL;
-    return installed == (sighandler_t)(any_function)on_signal ? (sighandler_t)(any_function)enclosed : installed;
+    if (!is_entry(installed)) return installed;
+    return (sighandler_t)(any_function)(entry_of(installed) < NSIG ? enclosed : handlers[entry_of(installed)]);
 }
 
 WRAPPER int sigaction(int number, const struct sigaction *action, struct sigaction *previous) {

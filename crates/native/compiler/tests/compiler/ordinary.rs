@@ -166,3 +166,28 @@ fn an_older_library_keeps_its_fortified_bound() {
     let program = Program::build("-O2 -D_GNU_SOURCE slips.c");
     assert_eq!(program.run("an_older_library_keeps_its_bound", Armed::Fully), None);
 }
+
+#[test]
+fn a_child_of_vfork_installs_no_handler_in_its_parent() {
+    let folder = Folder::new();
+    folder.write(
+        "spawner.c",
+        r#"#include <signal.h>
+        #include <unistd.h>
+        #include "probe.h"
+        static volatile int count;
+        static void note(int number) { count++; }
+        static void spawn(void (*childs)(int)) {
+            signal(SIGUSR1, note);
+            if (!vfork()) signal(SIGUSR1, childs), _exit(0);
+            EXPECT(!raise(SIGUSR1) && count == 1 && signal(SIGUSR1, SIG_IGN) == note);
+        }
+        CASE(resets) { spawn(SIG_DFL); }
+        CASE(installs) { spawn(_exit); }
+        CASE(has_more_handlers_than_entries) {
+            for (long at = 2; at < 1000; at++) EXPECT(signal(SIGUSR2, (void *)at) == (void *)(at > 2 ? at - 1 : 0));
+            spawn(SIG_DFL);
+        }"#,
+    );
+    never_faults(&folder.build("-w -Wno-incompatible-pointer-types spawner.c"));
+}
