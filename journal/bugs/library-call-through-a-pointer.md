@@ -12,6 +12,8 @@ Ids: clients-140. Partly fixed.
 
 It now does the same for 25 more that fill a buffer or send one, such as `sprintf`, `read` and `send`, and for any checked function whose address the same source file takes. `pass/indirect.cpp` lists them. A call costs up to six comparisons, and one for each such address.
 
-**What is left.** Any other function, such as `strlen` or `strcmp`, is unchecked through a pointer that another source file took. Those have the types of most callbacks and virtual functions, so each of a program's own calls would get a dozen comparisons, with their checks.
+So are the eight that programs pass as callbacks for a table's keys: `strlen`, `strnlen`, `strdup`, `strcmp`, `strncmp`, `strcasecmp`, `strncasecmp` and `memcmp`. A call of a C++ method is compared with none.
 
-**Test.** [`library_call_through_a_pointer.py`](../../testing/known-bugs/cases/servers/library_call_through_a_pointer.py), `the_library_is_checked_through_a_pointer_from_elsewhere` in `crates/native/compiler/tests/compiler/overruns.rs`, and the cases `indirect_` and `measuring_` in `programs/disguises.c`. The rest is `strlen_is_checked_through_a_pointer_from_elsewhere` in `compiler/known_bugs.rs`, which is expected to fail.
+**What is left.** Any other function, such as `atoi` or `strstr`, is unchecked through a pointer that another source file took. Over a hundred have rules, and each of a program's own calls would get a dozen comparisons, with their checks.
+
+**Test.** [`library_call_through_a_pointer.py`](../../testing/known-bugs/cases/servers/library_call_through_a_pointer.py), `the_library_is_checked_through_a_pointer_from_elsewhere` in `crates/native/compiler/tests/compiler/overruns.rs`, and the cases `indirect_` and `measuring_` in `programs/disguises.c`. The rest is `atoi_is_checked_through_a_pointer_from_elsewhere` in `compiler/known_bugs.rs`, which is expected to fail.

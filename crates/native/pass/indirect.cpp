@@ -13,8 +13,9 @@ using namespace llvm;
 namespace cordon {
 namespace {
 
-// Any unit may be given a pointer to one of these, which fill a buffer or send one. A letter stands for the result and
-// for each parameter: `p` for a pointer, `i` for an int, `l` for a long, `v` for void, and `.` for any further arguments.
+// Any unit may be given a pointer to one of these, which fill a buffer, send one, or serve as callbacks for a table's
+// keys. A letter stands for the result and for each parameter:
+// `p` for a pointer, `i` for an int, `l` for a long, `v` for void, and `.` for any further arguments.
 // `memmove` must come first, because the C library may give `memcpy` the same address.
 constexpr std::pair<StringRef, StringRef> Common[] = {
     {"pppl", "memmove memcpy strncpy strncat mempcpy stpncpy"},
@@ -33,6 +34,11 @@ constexpr std::pair<StringRef, StringRef> Common[] = {
     {"iplp.", "snprintf"},
     {"ippp", "vsprintf"},
     {"iplpp", "vsnprintf"},
+    {"lp", "strlen"},
+    {"lpl", "strnlen"},
+    {"pp", "strdup"},
+    {"ipp", "strcmp strcasecmp"},
+    {"ippl", "memcmp strncmp strncasecmp"},
 };
 
 FunctionType *typeOf(StringRef letters, LLVMContext &context) {
@@ -48,7 +54,7 @@ FunctionType *typeOf(StringRef letters, LLVMContext &context) {
 
 } // namespace
 
-// Most other functions have the types of common callbacks, so they count only in a unit that takes their address.
+// The other functions are too many to test for at every call, so they count only in a unit that takes their address.
 IndirectCalls::IndirectCalls(Module &module) {
     for (auto [letters, names] : Common) {
         for (StringRef name : split(names, ' ')) candidates[typeOf(letters, module.getContext())].push_back(name.str());
@@ -65,6 +71,8 @@ void IndirectCalls::expose(Function &copy) const {
     for (Instruction *instruction : to_vector(make_pointer_range(instructions(copy)))) {
         auto *call = dyn_cast<CallBase>(instruction);
         if (!call || !call->isIndirectCall() || call->isMustTailCall() || call->getCallingConv() != CallingConv::C) continue;
+        // This is a call of a method, or passes a reference.
+        if (!call->arg_empty() && call->getParamDereferenceableBytes(0)) continue;
         FunctionType *type = call->getFunctionType();
         for (const std::string &name : candidates.lookup(type)) {
             auto *callee = dyn_cast<Function>(module.getOrInsertFunction(name, type).getCallee());

@@ -204,6 +204,14 @@ fn the_library_is_checked_through_a_pointer_from_elsewhere() {
         ("fread", "name, count, 1, zeros"),
         ("fwrite", "name, count, 1, zeros"),
         ("explicit_bzero", "name, count"),
+        ("strlen", "memset(name, 'a', count - 1)"),
+        ("strnlen", "memset(name, 'a', 8), count"),
+        ("strdup", "memset(name, 'a', count - 1)"),
+        ("strcmp", r#"memset(name, 'a', count - 1), "aaaaaaaaa""#),
+        ("strcasecmp", r#"memset(name, 'a', count - 1), "AAAAAAAAA""#),
+        ("memcmp", r#"name, "aaaaaaaaa", count"#),
+        ("strncmp", r#"memset(name, 'a', 8), "aaaaaaaaa", count"#),
+        ("strncasecmp", r#"memset(name, 'a', 8), "AAAAAAAAA", count"#),
     ];
     let headers = ["dlfcn.h", "stdio.h", "string.h", "sys/uio.h", "unistd.h", "probe.h"];
     let mut source = headers.map(|it| format!("#include \"{it}\"\n")).concat();

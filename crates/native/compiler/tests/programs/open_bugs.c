@@ -153,3 +153,8 @@ PAIR(measuring_by_a_pointer) {
     char *name = memset(opaque(calloc(8, 1)), 'a', 8);
     number((long)(is_triggered ? ((__typeof__(&strlen))dlsym(RTLD_DEFAULT, "strlen"))(name) : strlen(name)));
 }
+
+PAIR(converting_by_a_pointer) {
+    char *digits = memset(opaque(calloc(8, 1)), '1', 8);
+    number(is_triggered ? ((__typeof__(&atoi))dlsym(RTLD_DEFAULT, "atoi"))(digits) : atoi(digits));
+}
