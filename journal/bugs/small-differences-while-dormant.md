@@ -8,8 +8,10 @@ An independent test of the compiler and the checks found it. Six rare but correc
 
 **Fix.** The first three are fixed: names are looked up at start, such a program's other calls go to the C library, and the runtime defines `mallinfo2`.
 
-If a program is linked with `--wrap=read` or the like, `cordon cc` sends the stand-in's calls to its wrapper. Such a read takes no checkpoint, like [one in an unchecked library](reads-with-no-checkpoint.md). A signal's default action now has its own handler in the kernel, so a child of `vfork` that resets SIGSEGV writes nothing to the table.
+If a program is linked with `--wrap=read` or the like, `cordon cc` sends the stand-in's calls to its wrapper. Such a read takes no checkpoint, like [one in an unchecked library](reads-with-no-checkpoint.md). The same holds for a shared library, and for position-independent code in a program. Their references to the stand-in are weak, so the code that redirects it is always linked.
 
-**What is left.** A child of `vfork` that installs a handler of its own still replaces its parent's. `--wrap` is still bypassed in the link of a shared library. `mlockall` needs privilege, because the kernel compares its limit with all of a process's addresses, and the runtime's own tables pass the usual 8 MB.
+Each signal handler has an entry of its own, whose address the kernel keeps, and so does the default action. So a child of `vfork` changes nothing of its parent's. Only a program with over 191 different handlers goes back to a table by signal.
 
-**Test.** `a_loaders_error_outlasts_other_calls`, `the_heap_is_measured`, `a_program_may_have_its_own_malloc`, `a_wrapped_read_reaches_its_wrapper` and `a_child_of_vfork_leaves_its_parents_crash_handler` cover the fixes. Of the rest, only the first has a test: `a_child_of_vfork_installs_no_handler_in_its_parent` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.
+**What is left.** `mlockall(MCL_CURRENT)` needs privilege, or no limit on locked memory. The kernel compares that limit with all of a process's addresses, and the shadow alone has 16 TB. The call returns its error at once. Locking the program's mappings one by one would not serve the usual `MCL_FUTURE`, under which the undo log could not be mapped when a signature came.
+
+**Test.** `a_loaders_error_outlasts_other_calls`, `the_heap_is_measured`, `a_program_may_have_its_own_malloc`, `a_wrapped_read_reaches_its_wrapper`, `position_independent_code_and_libraries_reach_their_wrappers`, `a_child_of_vfork_leaves_its_parents_crash_handler` and `a_child_of_vfork_installs_no_handler_in_its_parent` cover the fixes. The rest has no test, since no design avoids it.

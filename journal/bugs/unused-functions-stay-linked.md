@@ -8,8 +8,10 @@ An independent test of real servers and their clients found it. A link fails if 
 
 **Fix.** With `-ffunction-sections`, each function has a section group of its own, which is all that lld needs. GNU ld keeps every section whose bounds it must define, so `cordon cc` wraps those symbols and defines them by the sections' addresses.
 
+With `-fdata-sections`, a global that holds addresses has its record in a section that the linker keeps only with that global. The unit's own list had kept every unused table, and all that it named.
+
 **Failed attempts.** With GNU ld 2.40, `-z start-stop-gc` still kept the function. So did defining the bounds under their own names, which also gave warnings.
 
-**What is left.** A unit's list of checked globals keeps them all, so an unused table still keeps the functions that it names. GNU ld drops no function from a shared library.
+**What is left.** GNU ld drops no function from a shared library. The bounds can be defined by address only for sections that surely exist, and a library has no runtime to supply them. The link fails with the absent function's name.
 
-**Test.** `the_linker_drops_an_unused_function` and `collecting_sections_loses_no_fault_and_none_of_the_programs_tables` in `crates/native/compiler/tests/compiler/builds.rs`. The rest is `the_linker_drops_an_unused_table_of_functions` in `compiler/known_bugs.rs`, which is expected to fail.
+**Test.** `the_linker_drops_an_unused_function`, `the_linker_drops_an_unused_table_and_the_others_stay_checked` and `collecting_sections_loses_no_fault_and_none_of_the_programs_tables` in `crates/native/compiler/tests/compiler/builds.rs`. The rest is `gnu_ld_drops_a_librarys_unused_function` in `compiler/known_bugs.rs`, which is expected to fail.

@@ -97,6 +97,7 @@ public:
         }
         for (Function *function : functions) instrument(*function, waits);
         undo::instrument(module, cloned);
+        mentionReplacedCallees();
         rooms.offer(names.sites, unit);
         gaps.offer(unit);
         followDepartures(module);
@@ -114,6 +115,16 @@ private:
             return instruction.mayReadOrWriteMemory() || instruction.isIntDivRem() ||
                    (isHarness() && any_of(instruction.operands(), isStep));
         });
+    }
+
+    // The linker takes a program's `--wrap` function from an archive only if the name that it wraps is mentioned.
+    void mentionReplacedCallees() {
+        for (const Function &standIn : module) {
+            StringRef name = standIn.getName();
+            const Function *callee = name.consume_front("cordon_logged_") ? module.getFunction(name) : nullptr;
+            if (callee && callee->isDeclaration() && callee->hasExternalLinkage() && callee->use_empty())
+                module.appendModuleInlineAsm((".globl " + name).str());
+        }
     }
 
     // `-ffunction-sections` does not apply to a named section, such as the undo log's. A group gets its own part of one.

@@ -4,6 +4,7 @@
 #include "resume.h"
 
 #include "llvm/ADT/SCCIterator.h"
+#include "llvm/ADT/SetVector.h"
 #include "llvm/Analysis/TargetLibraryInfo.h"
 #include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/CFG.h"
@@ -165,8 +166,7 @@ public:
         }
         for (Argument &parameter : original.args()) noteWhereLive(parameter, nullptr);
         for (Instruction &instruction : instructions(original)) {
-            if (isFixedAddress(instruction)) fixedAddresses.push_back(&instruction);
-            else if (!frame.contains(&instruction)) noteWhereLive(instruction, instruction.getParent());
+            if (!frame.contains(&instruction) && !noteIfFixed(&instruction)) noteWhereLive(instruction, instruction.getParent());
         }
         for (auto &point : points) bufferBytes = std::max(bufferBytes, bytesFor(point.second));
         Resumed resumed = copy();
@@ -176,10 +176,14 @@ public:
     }
 
 private:
-    // The copy works these out for itself. Each padded variable has one, which would otherwise be passed at every point.
-    bool isFixedAddress(Instruction &instruction) const {
-        auto *step = dyn_cast<GetElementPtrInst>(&instruction);
-        return step && step->hasAllConstantIndices() && frame.contains(step->getPointerOperand());
+    // The copy works out for itself where each padded variable and its fields lie. Those addresses would otherwise be
+    // passed at every point. Each is listed after the one that it starts from.
+    bool noteIfFixed(Value *address) {
+        auto *step = dyn_cast<GetElementPtrInst>(address);
+        if (!step || !step->hasAllConstantIndices()) return false;
+        if (!frame.contains(step->getPointerOperand()) && !noteIfFixed(step->getPointerOperand())) return false;
+        fixedAddresses.insert(step);
+        return true;
     }
 
     void noteWhereLive(Value &value, const BasicBlock *home) {
@@ -365,7 +369,7 @@ private:
     // `va_start` works only in the original, so the copy is given a list that it copies instead.
     const bool startsList = any_of(instructions(original), IsaPred<VAStartInst>);
     ValueToValueMapTy clones;
-    SmallVector<Instruction *> fixedAddresses;
+    SetVector<Instruction *> fixedAddresses;
     uint64_t bufferBytes = 0;
     // Its address in the function that is being written, which is first the copy and then the original.
     Value *ownBuffer = nullptr;

@@ -134,10 +134,58 @@ Constant *Unit::addLayout(ArrayRef<cordon_variable> variables) {
     return table(bytesOf(module.getContext(), variables), true);
 }
 
-void Unit::addGlobal(Constant *start, uint64_t bytes, uint64_t paddedBytes, uint64_t key) {
+void Unit::addGlobal(GlobalVariable &global, uint64_t bytes, uint64_t paddedBytes, uint64_t key) {
     IRBuilder<> builder(module.getContext());
-    globals.push_back(ConstantStruct::getAnon(
-        {start, builder.getInt64(bytes), builder.getInt64(paddedBytes), builder.getInt64(key)}));
+    // The record must describe this copy, even if another ELF file's definition takes its place.
+    Constant *start = &global;
+    if (!global.isDSOLocal()) start = GlobalAlias::create(GlobalValue::PrivateLinkage, "cordon.own", &global);
+    Constant *record =
+        ConstantStruct::getAnon({start, builder.getInt64(bytes), builder.getInt64(paddedBytes), builder.getInt64(key)});
+    if (!getenv("CORDON_DATA_SECTIONS") || !global.getInitializer()->needsRelocation()) return globals.push_back(record);
+
+    // The unit's list would keep an unused table, and all that it names. This record goes only if the table stays.
+    GlobalVariable *loose = table(record, false);
+    loose->setSection(TablesSection);
+    loose->setMetadata(LLVMContext::MD_associated, MDNode::get(module.getContext(), ValueAsMetadata::get(&global)));
+    appendToCompilerUsed(module, {loose});
+    hasLooseTables = true;
+}
+
+static GlobalVariable *boundOf(Module &module, StringRef side, StringRef section) {
+    auto *bound = new GlobalVariable(module, Type::getInt8Ty(module.getContext()), true, GlobalValue::ExternalWeakLinkage,
+                                     nullptr, side + section);
+    bound->setVisibility(GlobalValue::HiddenVisibility);
+    return bound;
+}
+
+Function *Unit::announcer(StringRef name, Constant *unit) {
+    const Runtime runtime(module);
+    Function *function = createSanitizerCtor(module, (name + ".call").str());
+    IRBuilder<> builder(runtime.ifPresent(function->getEntryBlock().getTerminator()));
+    runtime.call(builder, name, {unit});
+    return function;
+}
+
+// Each ELF file has one more unit, which has nothing but the records of those tables.
+void Unit::emitForTables(ConstantStruct &ownFields) {
+    enum { GlobalCount = 4, Globals = 10 };
+    SmallVector<Constant *> fields(map_range(ownFields.operands(), [](Value *each) { return cast<Constant>(each); }));
+    for (Constant *&field : MutableArrayRef(fields).take_front(Globals)) field = Constant::getNullValue(field->getType());
+    fields[Globals] = boundOf(module, "__start_", TablesSection);
+    GlobalVariable *unit = table(ConstantStruct::getAnon(fields), false);
+    unit->setName("cordon_tables_unit");
+    unit->setLinkage(GlobalValue::WeakAnyLinkage);
+    unit->setVisibility(GlobalValue::HiddenVisibility);
+    unit->setComdat(module.getOrInsertComdat(unit->getName()));
+
+    Function *adding = announcer("cordon_unit_added", unit), *removing = announcer("cordon_unit_unloaded", unit);
+    IRBuilder<> builder(&adding->getEntryBlock().front());
+    Value *bytes = builder.CreatePtrDiff(builder.getInt8Ty(), boundOf(module, "__stop_", TablesSection), fields[Globals]);
+    builder.CreateStore(builder.CreateTrunc(builder.CreateUDiv(bytes, builder.getInt64(sizeof(cordon_global))), builder.getInt32Ty()),
+                        builder.CreateStructGEP(unit->getValueType(), unit, GlobalCount));
+    for (Function *each : {adding, removing}) each->setComdat(unit->getComdat());
+    appendToGlobalCtors(module, adding, 1, unit);
+    appendToGlobalDtors(module, removing, 1, unit);
 }
 
 GlobalVariable *Unit::table(Constant *value, bool isConstant, GlobalVariable *placeholder) {
@@ -157,12 +205,6 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
     IRBuilder<> builder(context);
     Runtime runtime(module);
     Constant *null = ConstantPointerNull::get(builder.getPtrTy());
-    auto boundOfAccesses = [&](StringRef side) {
-        auto *bound = new GlobalVariable(module, builder.getInt8Ty(), true, GlobalValue::ExternalWeakLinkage, nullptr,
-                                         side + AccessesSection);
-        bound->setVisibility(GlobalValue::HiddenVisibility);
-        return bound;
-    };
     // The section lets a tool tell which of a program's keys are origins.
     GlobalVariable *originKeys = table(ConstantDataArray::get(context, origins), true);
     if (!origins.empty()) originKeys->setSection("cordon_origins");
@@ -188,23 +230,18 @@ void Unit::emit(ArrayRef<uint64_t> origins) {
             ? null
             : table(ConstantArray::get(ArrayType::get(globals[0]->getType(), globals.size()), globals), true),
         runtime.armed(),
-        boundOfAccesses("__start_"),
-        boundOfAccesses("__stop_"),
+        boundOf(module, "__start_", AccessesSection),
+        boundOf(module, "__stop_", AccessesSection),
     });
+    if (hasLooseTables) emitForTables(*cast<ConstantStruct>(fields));
     Constant *unit = table(fields, false, firstOrigin(module));
 
-    auto announcer = [&](StringRef name) {
-        Function *function = createSanitizerCtor(module, (name + ".call").str());
-        builder.SetInsertPoint(runtime.ifPresent(function->getEntryBlock().getTerminator()));
-        runtime.call(builder, name, {unit});
-        return function;
-    };
     // Programs may use priorities from 101 on.
-    appendToGlobalCtors(module, announcer("cordon_unit_added"), 1);
-    if (measuresStack) appendToGlobalCtors(module, announcer("cordon_stack_is_measured"), 1);
-    if (module.getFunction("_Znwm") || module.getFunction("_Znam")) appendToGlobalCtors(module, announcer("cordon_check_new"), 1);
+    appendToGlobalCtors(module, announcer("cordon_unit_added", unit), 1);
+    if (measuresStack) appendToGlobalCtors(module, announcer("cordon_stack_is_measured", unit), 1);
+    if (module.getFunction("_Znwm") || module.getFunction("_Znam")) appendToGlobalCtors(module, announcer("cordon_check_new", unit), 1);
     runtime.refuseEarlier();
-    appendToGlobalDtors(module, announcer("cordon_unit_unloaded"), 1);
+    appendToGlobalDtors(module, announcer("cordon_unit_unloaded", unit), 1);
 }
 
 } // namespace cordon

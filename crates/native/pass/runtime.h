@@ -50,6 +50,7 @@ llvm::Instruction *afterCall(llvm::CallBase &call);
 llvm::Instruction *rarely(llvm::Value *condition, llvm::Instruction *before);
 
 constexpr const char *AccessesSection = "cordon_accesses";
+constexpr const char *TablesSection = "cordon_tables";
 
 // Collects a `struct cordon_unit`.
 class Unit {
@@ -64,12 +65,14 @@ public:
     llvm::Constant *addressMask() const;
     llvm::Constant *addSite(uint64_t key, uint64_t bytes, unsigned flags, uint64_t elementBytes = 0);
     llvm::Constant *addLayout(llvm::ArrayRef<cordon_variable> variables);
-    void addGlobal(llvm::Constant *start, uint64_t bytes, uint64_t paddedBytes, uint64_t key);
+    void addGlobal(llvm::GlobalVariable &global, uint64_t bytes, uint64_t paddedBytes, uint64_t key);
     void emit(llvm::ArrayRef<uint64_t> origins);
 
     bool measuresStack = false;
 
 private:
+    llvm::Function *announcer(llvm::StringRef name, llvm::Constant *unit);
+    void emitForTables(llvm::ConstantStruct &ownFields);
     llvm::GlobalVariable *table(llvm::Constant *value, bool isConstant, llvm::GlobalVariable *placeholder = nullptr);
 
     llvm::Module &module;
@@ -77,6 +80,7 @@ private:
     std::vector<cordon_site> sites;
     std::vector<llvm::Constant *> globals;
     uint32_t groupCount = 0;
+    bool hasLooseTables = false;
 };
 
 } // namespace cordon

@@ -167,12 +167,6 @@ SmallPtrSet<const Instruction *, 1> accessesAfter(ArrayRef<IntrinsicInst *> mark
     return accesses;
 }
 
-// Inlining can give several arrays one key. Once they have moved, the runtime could not tell whose scope has ended.
-bool hasTwin(const Variable &array, const Variables &variables) {
-    return array.isOpenArray &&
-           count_if(variables, [&](const auto &other) { return other.second.site.key == array.site.key; }) > 1;
-}
-
 class Publisher {
 public:
     Publisher(Instruction *start, Sites &sites, Unit &unit, bool isChecked)
@@ -204,7 +198,7 @@ public:
             const SmallVector<IntrinsicInst *> marks = scopes.lookup(entry.first);
             auto outside = accessesAfter(marks, true);
             if (number >= CORDON_SCOPES_MAX || outside.empty() || all_of(marks, endsScope) ||
-                hasTwin(variables[entry.first], variables)) {
+                (variables[entry.first].isOpenArray && hasTwin(variables[entry.first], variables))) {
                 // A variable that takes over a shared place needs its own marks there.
                 for (IntrinsicInst *mark : marks) {
                     if (variables[entry.first].place && !endsScope(mark)) followed.emplace_back(mark, number);
@@ -308,6 +302,10 @@ private:
 
 } // namespace
 
+bool hasTwin(const Variable &variable, const Variables &frame) {
+    return count_if(frame, [&](const auto &other) { return other.second.site.key == variable.site.key; }) > 1;
+}
+
 Variables padGlobals(Module &module, Sites &sites, Unit &unit) {
     Variables variables;
     for (GlobalVariable *global : to_vector(make_pointer_range(module.globals()))) {
@@ -325,10 +323,7 @@ Variables padGlobals(Module &module, Sites &sites, Unit &unit) {
         if (variable.isPublished) {
             const uint64_t paddedBytes = cordon_padded_bytes(variable.bytes) + spaceAfter(*global);
             global = withPadding(*global, paddedBytes - variable.bytes);
-            // The record must describe this copy, even if another ELF file's definition takes its place.
-            Constant *own = global;
-            if (!global->isDSOLocal()) own = GlobalAlias::create(GlobalValue::PrivateLinkage, "cordon.own", global);
-            unit.addGlobal(own, variable.bytes, paddedBytes, sites.publish(variable.site));
+            unit.addGlobal(*global, variable.bytes, paddedBytes, sites.publish(variable.site));
         }
         if (global->isDSOLocal()) variables[global] = std::move(variable);
     }

@@ -31,6 +31,9 @@ struct Variable {
 // The keys are the variables' storage: globals, allocas, or in a resumed copy, pointers to its caller's allocas.
 using Variables = llvm::MapVector<llvm::Value *, Variable>;
 
+// Inlining can give several variables one key. If they moved, the runtime could not tell whose scope has ended.
+bool hasTwin(const Variable &variable, const Variables &frame);
+
 Variables padGlobals(llvm::Module &module, Sites &sites, Unit &unit);
 
 // Moves the allocas of a fixed size to the top of the function, so that splitting a block leaves them static.

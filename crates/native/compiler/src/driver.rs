@@ -61,8 +61,8 @@ const EXPORTS: &str = "-Wl,--export-dynamic-symbol=cordon_*";
 const WRAPS: &str = "-Wl,--wrap=BIO_ctrl,--wrap=BIO_push";
 
 const STOPS_BEFORE_LINKING: [&str; 6] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only"];
-const LINKS_NO_PROGRAM: [&str; 7] =
-    ["-r", "-i", "-Ur", "--relocatable", "-shared", "--shared", "-Bshareable"];
+const LINKS_PART: [&str; 4] = ["-r", "-i", "-Ur", "--relocatable"];
+const LINKS_LIBRARY: [&str; 3] = ["-shared", "--shared", "-Bshareable"];
 /// Each one's name, and its library's.
 const RIVAL_SANITIZERS: [(&str, &str); 5] = [
     ("address", "asan"),
@@ -96,7 +96,7 @@ fn jobs(
 
 fn links_executable(job: &[String]) -> Result<bool, Error> {
     let has = |flag: &&str| job.iter().any(|word| word == flag);
-    let is_partial = LINKS_NO_PROGRAM.iter().any(has);
+    let is_partial = LINKS_PART.iter().chain(&LINKS_LIBRARY).any(has);
     if has(&"-static") && !is_partial {
         return Err(Error::Static);
     }
@@ -123,7 +123,7 @@ fn loose_bounds(link: &[String]) -> Vec<String> {
             define(format!("__stop_{it}"), format!("ADDR({it})+SIZEOF({it})")),
         ]
     };
-    ["cordon_entries", "cordon_clones", "cordon_rare_clones", "cordon_accesses"]
+    ["cordon_entries", "cordon_clones", "cordon_rare_clones", "cordon_accesses", "cordon_tables"]
         .map(bounds)
         .concat()
 }
@@ -164,6 +164,9 @@ pub fn command(
     if arguments.iter().any(|it| it == "-ffunction-sections") {
         clang.env("CORDON_FUNCTION_SECTIONS", "");
     }
+    if arguments.iter().any(|it| it == "-fdata-sections") {
+        clang.env("CORDON_DATA_SECTIONS", "");
+    }
     clang.arg("--start-no-unused-arguments").args(BEFORE).args(EXEMPTIONS).arg(plugin);
     // These would outrank a later `-Werror`, with which a `configure` script may be testing for a declaration.
     if !arguments.iter().any(|it| it == "-Werror" || it == "-pedantic-errors") {
@@ -182,12 +185,15 @@ pub fn command(
         arguments.split_at(arguments.iter().take_while(|each| **each != "--").count());
     clang.args(options);
     // The runtime comes after the user's archives, or its weak functions would keep theirs from being linked.
-    if let Some(runtime) = runtime {
-        clang.arg("-Xlinker").arg(&runtime).args([EXPORTS, WRAPS]).args(exports);
-        for argument in wraps::redirect(&runtime, link)? {
+    if let Some(runtime) = &runtime {
+        clang.arg("-Xlinker").arg(runtime).args([EXPORTS, WRAPS]).args(exports);
+        clang.args(loose_bounds(link));
+    }
+    let is_library = link.iter().any(|word| LINKS_LIBRARY.contains(&&**word));
+    if is_library || runtime.is_some() {
+        for argument in wraps::redirect(link, is_library)? {
             clang.arg("-Xlinker").arg(argument);
         }
-        clang.args(loose_bounds(link));
     }
     clang.arg("--start-no-unused-arguments").args(AFTER);
     clang.arg("--end-no-unused-arguments").args(files);

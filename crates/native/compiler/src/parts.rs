@@ -7,7 +7,7 @@ use std::process::Command;
 use rayon::prelude::*;
 
 use crate::driver::Language;
-use crate::{Error, cache, link};
+use crate::{Error, cache};
 
 /// A path under `crates/native`, and the file's contents.
 type Source = (&'static str, &'static [u8]);
@@ -157,16 +157,11 @@ pub(crate) fn runtime() -> Result<PathBuf, Error> {
     RUNTIME.get()
 }
 
-/// Code that passes the calls of the stand-in for `function` to the program's wrapper of that. It is an archive, because a
-/// program need not define a wrapper for a function that it never calls.
+/// Code that passes the calls of the stand-in for `function` to the program's wrapper of that.
 pub(crate) fn detour(function: &str) -> Result<PathBuf, Error> {
     const DETOUR: Source = ("detour.c", include_bytes!("../../runtime/linking/detour.c"));
     let headers: Vec<_> = sources_in(&["runtime/include/"]).collect();
-    let object = RUNTIME.object(DETOUR, &headers, &format!(" -DWRAPPED={function}"))?;
-    cache::get_or_build("detour.a", digest(&[&object.to_string_lossy()], &[]), |scratch| {
-        link::run("ar", Command::new("ar").arg("rcs").arg(scratch.join("detour.a")).arg(&object))
-            .map(drop)
-    })
+    RUNTIME.object(DETOUR, &headers, &format!(" -fPIC -DWRAPPED={function}"))
 }
 
 /// The headers that come ahead of the system's.

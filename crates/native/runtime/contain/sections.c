@@ -4,3 +4,4 @@ KEEP(cordon_entries, "ax", "int3");
 KEEP(cordon_clones, "ax", "int3");
 KEEP(cordon_rare_clones, "ax", "int3");
 KEEP(cordon_accesses, "a", "");
+KEEP(cordon_tables, "aw", "");

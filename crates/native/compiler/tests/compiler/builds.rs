@@ -4,9 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use cordon_compiler::Error;
-use cordon_native::{Class, Sites};
+use cordon_native::{BugName, Class, Sites};
 
-use crate::rig::{Armed, Folder, Program, succeeds};
+use crate::rig::{Armed, Folder, Program, absent_key, succeeds};
 
 const LIBRARY: &str = "
     #include <stdlib.h>
@@ -330,4 +330,84 @@ fn a_librarys_variable_may_have_the_name_of_a_wrapper() {
         folder.compile(&format!("main.c {line} -Wl,-rpath,$ORIGIN -o main"));
         assert!(Command::new(folder.path("main")).status().unwrap().success(), "{line}");
     }
+}
+
+#[test]
+fn the_linker_drops_an_unused_table_and_the_others_stay_checked() {
+    for flags in ["", "-fPIC -O2", "-fno-pie -no-pie -O2"] {
+        let folder = Folder::new();
+        folder.write("unused.c", "void absent(void); void (*const unused[])(void) = {absent};");
+        folder
+            .write("words.c", r#"const char *words[] = {"one", "two"}, *const fixed[] = {"six"};"#);
+        folder.write(
+            "main.c",
+            r#"#include "probe.h"
+            extern const char *words[], *const fixed[];
+            static void *own[] = {own};
+            CASE(fits) { opaque(words[number(1)]), opaque(fixed[number(0)]), opaque(((void **)opaque(own))[0]); }
+            CASE(past_words) { opaque(words[number(2)]); }
+            CASE(past_fixed) { opaque(fixed[number(1)]); }
+            CASE(past_own) { opaque(((void **)opaque(own))[1]); }"#,
+        );
+        let program = folder
+            .build(&format!("{flags} -fdata-sections -Wl,--gc-sections unused.c words.c main.c"));
+        assert_eq!(program.run("fits", Armed::Fully), None);
+        for table in ["words", "fixed", "own"] {
+            let case = format!("past_{table}");
+            let name = program.name_of(&case);
+            assert_eq!(program.sites().get(name.object).unwrap().variable.as_deref(), Some(table));
+            let by_object = Armed::For(BugName { site: absent_key(), ..name });
+            assert!(program.run(&case, by_object).is_some(), "{case} with {flags}");
+        }
+    }
+}
+
+#[test]
+fn position_independent_code_and_libraries_reach_their_wrappers() {
+    let folder = Folder::new();
+    folder.write(
+        "user.c",
+        r#"#include <stdio.h>
+        #include <unistd.h>
+        int is_wrapped(void) { char byte; return read(-1, &byte, 1) == 7; }
+        int formats(char *text) { return snprintf(text, 9, "%d %d %d %d %f", 1, 2, 3, 4, 5.0) == 7; }"#,
+    );
+    folder.write(
+        "wrapper.c",
+        "long __wrap_read(void) { return 7; }
+        int __wrap_snprintf(char *to, long room, char *format, int a, int b, int c, int d, double e) { return c + d * (e == 5); }",
+    );
+    let cases = |more| {
+        format!(
+            "#include \"probe.h\"\nint is_wrapped(void), formats(char *);\nCASE(calls) {{ EXPECT(is_wrapped() {more}); }}"
+        )
+    };
+    folder.write("main.c", &cases("&& formats((char[9]){0})"));
+    folder.write("reader.c", &cases(""));
+    let wraps = "-O2 -fPIC user.c wrapper.c -Wl,--wrap=read,--wrap=recv";
+    folder.compile(&format!("-w {wraps},--wrap=snprintf -shared -Wl,-z,defs -o libuser.so"));
+    let mut program = Program(folder);
+    for line in ["main.c -L. -luser -Wl,-rpath,$ORIGIN".to_owned(), format!("reader.c {wraps}")] {
+        program = program.0.build(&line);
+        for armed in [Armed::Not, Armed::Fully] {
+            assert_eq!(program.run("calls", armed), None, "{line}");
+        }
+    }
+}
+
+#[test]
+fn a_running_function_is_not_handed_the_addresses_of_its_own_fields() {
+    let lines = |calls: usize| {
+        let folder = Folder::new();
+        let fill = "{ struct wide each; lend(&each); while (more()) each.last = more(), lend(&each.last); }\n";
+        let source = format!(
+            "struct wide {{ long first, last; }}; void lend(void *); long more(void);
+            int main(void) {{ while (more()) {{ {} }} }}",
+            fill.repeat(calls)
+        );
+        folder.write("long.c", &source);
+        folder.compile("-O2 -S -emit-llvm long.c -o -").stdout.split(|it| *it == b'\n').count()
+    };
+    let (short, long) = (lines(50), lines(100));
+    assert!(long < short * 22 / 10, "twice the source takes {long} lines for {short}");
 }

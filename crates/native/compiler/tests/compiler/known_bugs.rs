@@ -157,37 +157,19 @@ fn each_copy_into_a_string_is_its_own_site() {
 
 #[test]
 #[should_panic(expected = "cc-49: the link fails")]
-fn the_linker_drops_an_unused_table_of_functions() {
+fn gnu_ld_drops_a_librarys_unused_function() {
     let folder = Folder::new();
-    folder
-        .write("main.c", "void absent(void); void (*unused[])(void) = {absent}; int main(void) {}");
-    let line = "-ffunction-sections -fdata-sections -Wl,--gc-sections main.c";
+    folder.write("part.c", "char *absent(void); void unused(void) { ++*absent(); }");
+    let line =
+        "-fPIC -shared -fvisibility=hidden -ffunction-sections -Wl,--gc-sections,-z,defs part.c";
     folder.run(&format!("clang-19 {line}"));
     let linked = folder.compiler(line).unwrap().output().unwrap();
     assert!(linked.status.success(), "cc-49: the link fails");
 }
 
 #[test]
-#[should_panic(expected = "cc-35: the child's handler runs")]
-fn a_child_of_vfork_installs_no_handler_in_its_parent() {
-    let folder = Folder::new();
-    folder.write(
-        "spawner.c",
-        r#"#include <signal.h>
-        #include <unistd.h>
-        #include "probe.h"
-        static void ignore(int number) {}
-        static void spawn(void (*childs)(int)) { signal(SIGUSR1, ignore); if (!vfork()) signal(SIGUSR1, childs), _exit(0); raise(SIGUSR1); }
-        CASE(resets) { spawn(SIG_DFL); }
-        CASE(installs) { spawn(_exit); }"#,
-    );
-    let program = folder.build("spawner.c");
-    assert!(program.passes("resets", Armed::Not));
-    assert!(program.passes("installs", Armed::Not), "cc-35: the child's handler runs");
-}
-
-#[test]
 #[should_panic(expected = "clients-140: the variant passes")]
-fn strlen_is_checked_through_a_pointer_from_elsewhere() {
-    expect_to_be_stopped("measuring_by_a_pointer", "clients-140: the variant passes");
+fn atoi_is_checked_through_a_pointer_from_elsewhere() {
+    expect_to_be_stopped("measuring_by_a_pointer", "strlen is unchecked");
+    expect_to_be_stopped("converting_by_a_pointer", "clients-140: the variant passes");
 }
