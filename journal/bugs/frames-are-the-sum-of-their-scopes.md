@@ -6,6 +6,6 @@ An independent test of the compiler and the checks found it. A recursive functio
 
 **Cause.** Variables are on record for their whole call, so none could share a place.
 
-**Fix.** Variables whose scopes never overlap share a place, if that saves a third of the frame and 512 bytes. Each stores its number before the place when its scope starts, so the runtime always knows the exact bounds and name, even in a call that began while dormant, or after a rewind. That costs one store for each such scope. A use after a scope is no longer seen once another variable has taken the place.
+**Fix.** Variables whose scopes never overlap share a place, if that saves a third of the frame and 512 bytes. Each stores its number before the place when its scope starts, so the runtime always knows the exact bounds and name, even in a call that began while dormant, or after a rewind. That costs one store for each such scope. A use after a scope is no longer seen once another variable has taken the place, unless [a signature names it](variable-in-a-shared-place.md).
 
 **Test.** `scopes_share_a_place` in `crates/native/compiler/tests/programs/stacks.c`. The `shared_` cases of `disguises.cpp` show that the bounds stay exact.

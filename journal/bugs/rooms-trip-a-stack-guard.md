@@ -8,7 +8,7 @@ An independent test of the compiler and the checks found it. Once a 32-byte arra
 
 **Fix.** The pass notices code that measures the stack: it takes a frame's address, reads the stack pointer, or uses a variable only for its position. Such a program gets at most 12 KB of gaps, and one room for a named array. A deeper overrun there that cannot be rewound ends the worker. With every check armed, PostgreSQL 15.20 then passed all 221 of its regression tests, with no fault. Rooms on a second stack were rejected without being built, since they would hide arrays from programs that scan or copy their stacks.
 
-**What is left.** A guard inside a library that `cordon cc` did not compile is not noticed.
+**What is left.** A guard inside a library that `cordon cc` did not compile is not noticed. It sees [at most 100 KB of rooms](rooms-exhaust-a-deep-stack.md) for each named array, and on a detector up to a sixteenth of the stack.
 
 **Failed attempt.** We treated every program as one that measures its stack. The library's guard then passed, but unnamed arrays lost their room, and 13 tests of containment failed.
 

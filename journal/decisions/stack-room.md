@@ -37,4 +37,4 @@ The array keeps its bounds until a fault is stopped, so it is detected and named
 ## What is left
 
 Globals and short overruns have since got [their padding](../bugs/stopped-attack-ends-worker.md). Beyond that, with nothing to rewind to, the worker still ends for an overrun of over 32 KB, an access before the array, a struct or a global, an array in unoptimised code,
-one in a call that began before arming, or one below the top eighth of the stack. A thread that reads no socket has no client to drop, so that request is served with the larger array.
+one in a call that began before arming, one below the top eighth of the stack, or one [beyond the third call of a recursion](../bugs/rooms-exhaust-a-deep-stack.md). A thread that reads no socket has no client to drop, so that request is served with the larger array.

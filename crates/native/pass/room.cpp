@@ -54,11 +54,13 @@ void Rooms::note(Function &copy, const Variables &frame) {
     if (copy.hasOptNone()) return;
     for (const auto &[value, variable] : frame) {
         auto *storage = cast<AllocaInst>(value);
-        if (!variable.isOpenArray) continue;
+        const bool sharesPlace = variable.place && variable.escapes && !hasTwin(variable, frame);
+        if (!variable.isOpenArray && !sharesPlace) continue;
+        const uint32_t traits = (sharesPlace ? CORDON_SHARES_PLACE : 0) | (variable.isOpenArray ? 0 : CORDON_NEEDS_NO_ROOM);
         IRBuilder<> builder(&*copy.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
         auto *handle = builder.Insert(GetElementPtrInst::Create(builder.getInt8Ty(), storage, builder.getInt64(0)));
         storage->replaceUsesWithIf(handle, [&](Use &use) { return use.getUser() != handle && !describesFrame(use); });
-        arrays[&copy].push_back({handle, variable.site, uint32_t(variable.offset), uint32_t(variable.bytes),
+        arrays[&copy].push_back({handle, variable.site, uint32_t(variable.offset), uint32_t(variable.bytes), traits,
                                  std::max(storage->getAlign(), Align(CORDON_PAD_BEFORE))});
     }
 }
@@ -86,7 +88,7 @@ Value *Rooms::offer(const Array &array, Instruction *body, Sites &sites, Unit &u
     unit.startGroup();
     unit.addSite(key, 0, CORDON_SITE_STATIC | CORDON_SITE_ESCAPES);
     Constant *layouts = unit.addLayout(
-        {{key, CORDON_PAD_BEFORE, array.bytes}, {0, 0, CORDON_ROOM_BYTES}, {key, CORDON_PAD_BEFORE, grown}, {}});
+        {{key, CORDON_PAD_BEFORE, array.bytes}, {0, array.traits, CORDON_ROOM_BYTES}, {key, CORDON_PAD_BEFORE, grown}, {}});
 
     IRBuilder<> builder(body);
     Value *watched = builder.getInt64(CORDON_FOLLOWS_SCOPES);

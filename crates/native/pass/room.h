@@ -1,5 +1,6 @@
 // Lets the runtime move a watched array to a part of the stack that has room after it. An overrun that cannot be
 // rewound is then contained by enlarging the array where it is. `journal/decisions/stack-room.md` gives the reasons.
+// A variable that is used after its scope moves too, if another would take its place.
 #pragma once
 
 #include "variables.h"
@@ -21,7 +22,7 @@ private:
         // All uses of the storage go through this, except those that describe the frame to the runtime.
         llvm::Instruction *storage;
         Site site;
-        uint32_t offset, bytes;
+        uint32_t offset, bytes, traits;
         llvm::Align alignment;
     };
 

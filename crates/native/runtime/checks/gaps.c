@@ -14,14 +14,16 @@ static bool has_named(const struct cordon_variable *layout) {
     return layout->key;
 }
 
-static bool is_running(const struct variables *own, uint64_t key) {
-    for (const struct variable_frame *record = own->list; record < own->list + own->count; record++) {
-        if (record->storage && record->layout->key == key) return true;
+/* Whether this many running calls, or more, have the variable. */
+static bool is_running(const struct variables *own, uint64_t key, unsigned calls) {
+    const void *frame = NULL;
+    for (const struct variable_frame *record = own->list; calls && record < own->list + own->count; record++) {
+        if (record->storage && record->layout->key == key && record->frame != frame) frame = record->frame, calls--;
     }
-    return false;
+    return !calls;
 }
 
-/* Gaps use only the top of the stack. An unnamed variable gets one only once in a recursion. */
+/* Gaps use only the top of the stack. A named variable gets only a few in a recursion, and any other only one. */
 bool cordon_stack_wants_gap(const struct cordon_variable *layout) {
     cordon_thread_attach();
     const struct variables *own = cordon_variables;
@@ -29,7 +31,7 @@ bool cordon_stack_wants_gap(const struct cordon_variable *layout) {
     bool is_named = has_named(layout);
     return (is_named || cordon_mode & (WATCHES_EVERYTHING | SCOPES_EVERYTHING)) &&
            cordon_stack_can_spare(GAP_BYTES + GAP_STEP * GAP_STEPS, 32, is_named) &&
-           (is_named || !is_running(own, layout->key));
+           !is_running(own, layout->key, is_named ? NAMED_GAPS_MAX : 1);
 }
 
 /* Calls with a named variable take turns at many depths. Any other's gap is fixed, so that all replays agree. */

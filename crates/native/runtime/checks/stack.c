@@ -132,10 +132,11 @@ COLD_ENTRY void cordon_stack_scope(const char *storage, unsigned number, unsigne
     }
 }
 
-static bool is_on_record(const struct cordon_variable *layout) {
-    for (uint32_t at = 0; cordon_variables && at < cordon_variables->count; at++)
-        if (cordon_variables->list[at].layout == layout) return true;
-    return false;
+/* Whether this many running calls, or more, have the layout. */
+static bool is_on_record(const struct cordon_variable *layout, unsigned calls) {
+    for (uint32_t at = 0; calls && cordon_variables && at < cordon_variables->count; at++)
+        calls -= cordon_variables->list[at].layout == layout;
+    return !calls;
 }
 
 static bool is_measured;
@@ -168,12 +169,15 @@ bool cordon_stack_can_spare(size_t bytes, unsigned parts, bool is_named) {
 }
 
 /* Checked code asks this before it moves an array. Rooms use only the top of the stack, so that they do not exhaust it,
- * and those of unnamed arrays only half of that, and once in a recursion. */
+ * and only a few calls of a recursion get one. Those of unnamed arrays use half of that part, and come once. */
 bool cordon_stack_wants_room(const struct cordon_variable *array) {
-    bool is_named = roles_of(array->key) & NAMED_FOR_BOUNDS;
-    return cordon_contain_enabled && (is_named || cordon_mode & WATCHES_EVERYTHING) &&
+    const unsigned roles = roles_of(array->key), traits = array[1].offset;
+    const bool needs_own_place = roles & NAMED_FOR_STALE && traits & CORDON_SHARES_PLACE;
+    if (!needs_own_place && (!cordon_contain_enabled || traits & CORDON_NEEDS_NO_ROOM)) return false;
+    const bool is_named = needs_own_place || roles & NAMED_FOR_BOUNDS;
+    return (is_named || cordon_mode & WATCHES_EVERYTHING) &&
            cordon_is_shallow((char *)__builtin_frame_address(0) - array->bytes, is_named ? NAMED_STACK_PARTS : 16) &&
-           cordon_stack_can_spare(CORDON_ROOM_BYTES, 16, is_named) && (is_named || !is_on_record(array));
+           cordon_stack_can_spare(CORDON_ROOM_BYTES, 16, is_named) && !is_on_record(array, is_named ? NAMED_ROOMS_MAX : 1);
 }
 
 /* The records whose arrays are enlarged, each with the layout that it had. */

@@ -53,6 +53,8 @@ struct cordon_variable {
 /* An array that has moved to where it can grow by this much has a layout to itself. The `bytes` at that layout's end
  * are not zero, and the layout of the grown array follows. */
 enum { CORDON_ROOM_BYTES = 32 << 10 };
+/* The `offset` at that layout's end has these. A variable that shares its place may move even if it is no array. */
+enum { CORDON_SHARES_PLACE = 1, CORDON_NEEDS_NO_ROOM = 2 };
 /* Only this many of a layout's first variables have their scopes followed. */
 enum { CORDON_SCOPES_MAX = 64 };
 

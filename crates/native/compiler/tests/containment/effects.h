@@ -1,8 +1,9 @@
-/* The server of effects.rs, which adds the `handlers`. Each has one bug, and neighbours that are full of SECRET.
+/* The server of effects.rs and lifetimes.rs, which add the `handlers`. Each has one bug, and neighbours that are full of SECRET.
  *
- *   program HANDLER COUNT [everything | CLASS SITE OBJECT [late]]
+ *   program HANDLER COUNT[,CROWD] [everything | CLASS SITE OBJECT [late]]
  *
- * It serves one request that touches COUNT bytes, and prints each effect that a client or a neighbour has felt. */
+ * It serves one request that touches COUNT bytes, and prints each effect that a client or a neighbour has felt.
+ * With CROWD, the object's life has ended by then, and that many others have been made since. */
 #include <alloca.h>
 #include <netinet/in.h>
 #include <pthread.h>
@@ -20,7 +21,7 @@ enum { SECRET = 'S', INPUT_BYTES = 2048, NEIGHBOURS_MAX = 4 };
 
 extern void (*const handlers[])(void);
 static int own, peer;
-static long volatile wanted;
+static long volatile wanted, crowd = -1;
 static char input[INPUT_BYTES], reply[INPUT_BYTES];
 static FILE *stream;
 static struct neighbour {
@@ -31,6 +32,11 @@ static struct neighbour {
 APART void *lend(void *object) {
     __asm__ volatile("" : "+r"(object) : : "memory");
     return object;
+}
+
+APART struct iovec *vector(void *start, size_t bytes) {
+    static struct iovec only;
+    return only = (struct iovec){start, bytes}, &only;
 }
 
 APART void plant(int number, void *start, size_t bytes) { neighbours[number] = (struct neighbour){memset(start, SECRET, bytes), bytes}; }
@@ -101,6 +107,7 @@ int main(int count, char **words) {
     if (write(peer, memset(input, 'A', sizeof input), sizeof input) != sizeof input) abort();
     stream = fmemopen(memcpy(malloc(sizeof input), input, sizeof input), sizeof input, "r");
     input[(wanted = atol(words[2])) - 1] = 0;
+    if (strchr(words[2], ',')) crowd = atol(strchr(words[2], ',') + 1);
 
     configure(count - 3, words + 3);
     if (count == 7) await = arm;

@@ -4,6 +4,7 @@
 //! send one of its bytes. A plain build shows that the variants do have those effects.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,7 +15,7 @@ use rayon::prelude::*;
 
 use crate::rig::build;
 
-const FLAGS: [&str; 6] = [
+pub const FLAGS: [&str; 6] = [
     "-O0",
     "-O1 -fno-builtin",
     "-O2",
@@ -24,7 +25,7 @@ const FLAGS: [&str; 6] = [
 ];
 const SEEDS: u64 = 2;
 const HANDLERS: usize = 64;
-const SIZES: [usize; 8] = [5, 8, 13, 16, 24, 32, 100, 256];
+pub const SIZES: [usize; 8] = [5, 8, 13, 16, 24, 32, 100, 256];
 const VARIANTS: [usize; 4] = [1, 9, 70, 700];
 
 /// Each declares an object `@` of `SIZE` bytes, and gives its address.
@@ -42,7 +43,7 @@ const OBJECTS: [(&str, &str); 11] = [
     ("char *@; if (posix_memalign((void **)&@, 32, SIZE)) abort();", "@"),
 ];
 /// Each touches the first `count` bytes of `OWN`.
-const WRITES: [&str; 17] = [
+pub const WRITES: [&str; 17] = [
     "memcpy(OWN, input, count);",
     "memmove(OWN, input, count);",
     "memset(OWN, *input, count);",
@@ -61,7 +62,7 @@ const WRITES: [&str; 17] = [
     "fread(OWN, count, 1, stream);",
     "fgets(OWN, count, stream);",
 ];
-const READS: [&str; 8] = [
+pub const READS: [&str; 8] = [
     "memcpy(reply, OWN, count);",
     "memmove(reply, OWN, count);",
     "memccpy(reply, OWN, '?', count);",
@@ -121,7 +122,7 @@ impl Bug {
 }
 
 /// What the program printed, and whether it ended well.
-fn run(program: &Path, number: usize, count: usize, armed: &str) -> (String, bool) {
+pub fn run(program: &Path, number: usize, count: impl Display, armed: &str) -> (String, bool) {
     let mut command = Command::new(program);
     command.args(format!("{number} {count} {armed}").split_whitespace());
     let output = command.env("ASAN_OPTIONS", "symbolize=0:detect_leaks=0").output().unwrap();
@@ -131,27 +132,27 @@ fn run(program: &Path, number: usize, count: usize, armed: &str) -> (String, boo
     )
 }
 
-fn has_effect(printed: &str) -> bool {
+pub fn has_effect(printed: &str) -> bool {
     printed.contains("spoiled") || printed.contains("leaked")
 }
 
-fn name_in(printed: &str) -> Option<&str> {
+pub fn name_in(printed: &str) -> Option<&str> {
     printed.lines().find_map(|line| line.strip_prefix("fault "))
 }
 
-struct Builds {
-    protected: PathBuf,
-    sanitized: PathBuf,
-    plain: PathBuf,
+pub struct Builds {
+    pub protected: PathBuf,
+    pub sanitized: PathBuf,
+    pub plain: PathBuf,
 }
 
 /// Whether AddressSanitizer reported the bug, and whether it took effect in the plain build.
 type Controls = [bool; 2];
 
 impl Builds {
-    fn new(name: &str, flags: &str, bugs: &[Bug]) -> Self {
-        let handlers = String::from_iter(bugs.iter().enumerate().map(|(at, bug)| bug.handler(at)));
-        let list = Vec::from_iter((0..bugs.len()).map(|at| format!("handle_{at}"))).join(", ");
+    pub fn new(name: &str, flags: &str, handlers: &[String]) -> Self {
+        let list = Vec::from_iter((0..handlers.len()).map(|at| format!("handle_{at}"))).join(", ");
+        let handlers = handlers.concat();
         let stem = format!("{}/{name}", env!("CARGO_TARGET_TMPDIR"));
         let source = format!("{stem}.c");
         fs::write(
@@ -208,7 +209,8 @@ fn no_overrun_takes_effect_once_it_is_signed() {
     let rounds = (0..SEEDS * FLAGS.len() as u64).into_par_iter().flat_map_iter(|seed| {
         let (mut random, flags) = (StdRng::seed_from_u64(seed), FLAGS[seed as usize % FLAGS.len()]);
         let bugs = Vec::from_iter((0..HANDLERS).map(|_| Bug::draw(&mut random)));
-        let builds = Builds::new(&format!("effects-{seed}"), flags, &bugs);
+        let handlers = Vec::from_iter(bugs.iter().enumerate().map(|(at, bug)| bug.handler(at)));
+        let builds = Builds::new(&format!("effects-{seed}"), flags, &handlers);
         bugs.into_iter().enumerate().map(move |(number, bug)| {
             match builds.judge(number, bug.size) {
                 Ok(controls) => Ok((bug, controls)),

@@ -8,6 +8,7 @@ mod effects;
 mod enlarging;
 mod histories;
 mod leaking;
+mod lifetimes;
 mod recording;
 mod resuming;
 mod rewinding;

@@ -1,6 +1,9 @@
 /* probe                                     lists the cases
  * probe CASE [everything | CLASS SITE OBJECT...]   runs one. At the first fault it writes the record, and exits
  *
+ * With PROBE_AFTER=N, it also keeps the undo log as a server does, and is armed only in the Nth call of `opaque` or
+ * `number`. The names may be in a file instead, given as @FILE. With -DUNPROTECTED, it is for a plain build.
+ *
  * It takes the place of the sandbox's library, so that faults come here with no agent. */
 #include "probe.h"
 
@@ -13,7 +16,7 @@
 
 #include "cordon_runtime.h"
 
-enum { CASES_MAX = 256, NAMES_MAX = 64, FAULTED = 86, HUNG_SECONDS = 300 };
+enum { CASES_MAX = 256, NAMES_MAX = 16384, FAULTED = 86, HUNG_SECONDS = 300 };
 
 static struct {
     const char *name;
@@ -30,9 +33,24 @@ void probe_add(const char *name, void (*run)(void), bool arms_itself) {
     cases[case_count++].arms_itself = arms_itself;
 }
 
+#ifdef UNPROTECTED
+void cordon_arm(const struct cordon_fault *names, size_t count, bool everything) {}
+void cordon_contain_enable(bool enabled) {}
+#endif
+
 void probe_arm(void) { cordon_arm(names, name_count, everything); }
-void *opaque(const void *pointer) { return (void *)pointer; }
-long number(long value) { return value; }
+
+static _Atomic long calls_left;
+
+static void count_call(void) {
+    if (calls_left <= 0) return;
+    if (--calls_left) return;
+    cordon_contain_enable(true);
+    probe_arm();
+}
+
+void *opaque(const void *pointer) { return count_call(), (void *)pointer; }
+long number(long value) { return count_call(), value; }
 
 void probe_lend(char *place, void (*borrow)(char *)) {
     char array[128 << 10] = "";
@@ -84,7 +102,9 @@ void cordon_replay_fault(const struct cordon_fault *fault) {
 
 int main(int count, char **arguments) {
     alarm(HUNG_SECONDS);
-    everything = count == 3;
+    FILE *list = count == 3 && *arguments[2] == '@' ? fopen(arguments[2] + 1, "r") : NULL;
+    everything = count == 3 && !list;
+    if (list) name_count = fread(names, sizeof *names, NAMES_MAX, list), fclose(list);
     for (int at = 2; at + 2 < count && name_count < NAMES_MAX; at += 3) {
         names[name_count++] = (struct cordon_fault){.kind = strtoul(arguments[at], NULL, 10),
                                                     .site = strtoul(arguments[at + 1], NULL, 10),
@@ -93,7 +113,9 @@ int main(int count, char **arguments) {
     for (size_t at = 0; at < case_count; at++) {
         if (count == 1) puts(cases[at].name);
         if (count == 1 || strcmp(cases[at].name, arguments[1]) != 0) continue;
-        if (!cases[at].arms_itself) probe_arm();
+        const char *after = getenv("PROBE_AFTER");
+        if (after) calls_left = strtol(after, NULL, 10) + 1, count_call();
+        else if (!cases[at].arms_itself) probe_arm();
         cases[at].run();
         return 0;
     }
