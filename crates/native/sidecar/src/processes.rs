@@ -1,5 +1,6 @@
 //! What `/proc` says of the server's processes.
 
+use std::collections::BTreeSet;
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 
@@ -7,6 +8,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::layout::{MAILBOX_DESCRIPTOR, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR};
+
+/// What `/proc` calls a table.
+pub const TABLE_LINK: &str = "/memfd:cordon-table (deleted)";
 
 /// The field of `/proc/PID/stat` that is `at` places after the process's name.
 fn field(pid: u32, at: usize) -> Option<String> {
@@ -27,6 +31,28 @@ pub fn can_detect(main: u32) -> bool {
     let children = children.split_whitespace().filter_map(|it| it.parse().ok());
     let mut workers = children.filter(|&it| program_inode(it) == program).peekable();
     !cannot_report(main) && (workers.peek().is_none() || !workers.all(cannot_report))
+}
+
+pub fn descendants(ancestor: u32) -> BTreeSet<u32> {
+    let (mut found, mut pending) = (BTreeSet::new(), vec![ancestor]);
+    while let Some(pid) = pending.pop() {
+        for thread in std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten()
+        {
+            let children =
+                std::fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+            let children = children.split_whitespace().filter_map(|it| it.parse().ok());
+            pending.extend(children.filter(|&it| found.insert(it)));
+        }
+    }
+    found
+}
+
+/// Whether the process surely has no sidecar's table, either open or mapped.
+pub fn lacks_table(pid: u32) -> bool {
+    let spare = std::fs::read_link(format!("/proc/{pid}/fd/{SPARE_DESCRIPTOR}"));
+    let lacks = |maps: Vec<u8>| !String::from_utf8_lossy(&maps).contains(TABLE_LINK);
+    !spare.is_ok_and(|it| it.as_os_str() == TABLE_LINK)
+        && std::fs::read(format!("/proc/{pid}/maps")).is_ok_and(lacks)
 }
 
 pub fn parent(pid: u32) -> Option<u32> {

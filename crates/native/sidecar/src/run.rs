@@ -21,7 +21,7 @@ use rustix::process::{getgid, getuid};
 use crate::layout::{
     FORMAT, FORMAT_SECTION, MAILBOX_DESCRIPTOR, MailboxFile, SPARE_DESCRIPTOR, TABLE_DESCRIPTOR,
 };
-use crate::{foster, signals};
+use crate::{foster, processes, signals};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Choice {
@@ -150,7 +150,7 @@ fn execute(program: &mut Command) -> std::io::Error {
 /// Every program that a protected server starts inherits its table, and this one is to have its own.
 fn close_inherited_table() {
     let file = std::fs::read_link(format!("/proc/self/fd/{SPARE_DESCRIPTOR}"));
-    if file.is_ok_and(|it| it == Path::new("/memfd:cordon-table (deleted)")) {
+    if file.is_ok_and(|it| it == Path::new(processes::TABLE_LINK)) {
         nix::unistd::close(SPARE_DESCRIPTOR).ok();
     }
 }

@@ -25,6 +25,7 @@ use crate::run::{Choice, Link, leave_at};
 use crate::standby::{self, Predecessor, Role};
 use crate::successor::Executable;
 use crate::table::TableWriter;
+use crate::workers::Workers;
 
 /// How long a server's start waits for a stuck agent. It then starts with the table on the disk.
 const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,7 +70,7 @@ struct State {
     table: Table,
     identity: Identity,
     chosen: bool,
-    /// The server has become a program with no runtime, so it enforces nothing of `armed`.
+    /// The server has become a program with no runtime, or has a worker with no table. That enforces nothing of `armed`.
     is_unprotected: bool,
     armed: Armed,
     connection: Option<Connection>,
@@ -430,7 +431,7 @@ impl Shared {
     ///
     /// A report keeps its slot until it is answered, so an agent that restarts is sent it again.
     fn serve_mailbox(&self) {
-        let (mut last_slot, mut executable) = (0, Executable::new());
+        let (mut last_slot, mut executable, mut workers) = (0, Executable::new(), Workers::new());
         let mut unfinished_since = [None; REPORTS];
         loop {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
@@ -438,7 +439,7 @@ impl Shared {
             let (stream, mut messages) = self.news(&mut last_slot, has_ended);
             let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
             // The agent then closes the connection, and the next one names the new program.
-            let is_replaced = self.follow_execution(&mut executable);
+            let is_replaced = self.follow_execution(&mut executable, &mut workers);
             messages.extend((is_done || is_replaced).then_some(ToAgent::Ended));
             let stream = stream.or_else(|| {
                 Some(self.state().connection.as_ref().filter(|_| is_replaced)?.stream.clone())
@@ -457,10 +458,11 @@ impl Shared {
     }
 
     /// Returns whether the server has become another program.
-    fn follow_execution(&self, executable: &mut Executable) -> bool {
+    fn follow_execution(&self, executable: &mut Executable, workers: &mut Workers) -> bool {
         let State { armed, identity, .. } = *self.state();
         let new = executable.changed(armed.pid).filter(|&it| it != identity.program);
-        self.state().is_unprotected = executable.is_unprotected;
+        let is_unprotected = executable.is_unprotected || workers.has_unarmed(armed.pid);
+        self.state().is_unprotected = is_unprotected;
         new.inspect(|&program| self.state().identity = Identity { program, libraries: None })
             .is_some()
     }

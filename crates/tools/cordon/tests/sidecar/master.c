@@ -32,6 +32,7 @@ static void race(void) {
 
 int main(int count, char **arguments) {
     const char *way = arguments[1];
+    if (!strcmp(way, "serve")) return getchar() == EOF;
     if (!strcmp(way, "worker")) {
         return printf("%s%s\n", cordon_generation_page[0] ? "table" : "", fcntl(221, F_GETFD) < 0 ? "" : " mailbox") < 0;
     }
@@ -46,6 +47,10 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "shell")) return spawn((char *[]){"/bin/sh", "-c", "./master worker", NULL}, NULL), 0;
     if (!strcmp(way, "wrapper"))
         return spawn((char *[]){"/bin/bash", "-c", "exec ./master worker 222<&-", NULL}, NULL), 0;
+    if (!strcmp(way, "lasting")) {
+        if (getchar() != EOF) spawn((char *[]){"/bin/bash", "-c", "exec ./master serve 222<&-", NULL}, NULL);
+        return getchar() != EOF;
+    }
     if (!strcmp(way, "close_range")) syscall(SYS_close_range, 3, ~0U, 0);
     if (!strcmp(way, "path")) return setenv("PATH", "/absent:.", 1) || execvp("other-name", worker);
     return execveat(AT_FDCWD, worker[0], worker, environ, 0);

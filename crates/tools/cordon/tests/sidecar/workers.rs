@@ -11,14 +11,19 @@ fn cordon(host: &Host, line: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// Returns a function that runs the master with these arguments.
-fn master() -> impl Fn(&str) -> String {
+fn host_with_master() -> Host {
     let host = Host::new();
     let folder = host.0.path();
     fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap();
     fs::write(folder.join("master.c"), include_str!("master.c")).unwrap();
     cordon(&host, "cc -D_GNU_SOURCE master.c -o master");
     fs::hard_link(folder.join("master"), folder.join("other-name")).unwrap();
+    host
+}
+
+/// Returns a function that runs the master with these arguments.
+fn master() -> impl Fn(&str) -> String {
+    let host = host_with_master();
     move |arguments| cordon(&host, &format!("run depot --api api.sock -- ./master {arguments}"))
 }
 
@@ -97,6 +102,21 @@ fn a_worker_is_armed_behind_a_wrapper_that_closes_its_descriptors() {
     let run = master();
     assert_eq!(run("shell"), "table mailbox\n");
     assert_eq!(run("wrapper"), "table mailbox\n");
+}
+
+#[test]
+fn a_server_does_not_count_as_armed_while_a_worker_has_no_table() {
+    let host = host_with_master();
+    let script = r#"exec "$1" run depot --api run/api.sock -- ./master lasting as-nobody"#;
+    let mut server = host.start_under(script, "");
+    let mut agent = Agent::accept(&host.listen());
+    agent.publish(&certified([name(1, 2)]), false);
+    while agent.armed().signatures != 1 {}
+    // Each of these starts the worker, or ends it.
+    for signatures in [0, 1] {
+        server.tell("");
+        assert_eq!(agent.armed().signatures, signatures);
+    }
 }
 
 mod known_bugs {
