@@ -1,5 +1,6 @@
 /* An access to an unmapped address passes its check, because its shadow is zero. The processor stops it instead, and
  * the instruction's address leads to its site. */
+#include <pthread.h>
 #include <signal.h>
 #include <ucontext.h>
 
@@ -122,13 +123,21 @@ void cordon_check_recovery(const void *context) {
 }
 
 /* The kernel runs no handler for a crash whose signal is blocked, and workers often block every signal. */
-#define WRAP_MASK(name)                                                    \
-    WRAPPER int name(int how, const sigset_t *given, sigset_t *previous) { \
-        if (!given || how == SIG_UNBLOCK) return NEXT(name)(how, given, previous); \
-        sigset_t others = *given;                                          \
-        sigdelset(&others, SIGSEGV);                                       \
-        sigdelset(&others, SIGFPE);                                        \
-        return NEXT(name)(how, &others, previous);                         \
+static const sigset_t *without_crashes(const sigset_t *given, sigset_t *others) {
+    if (!given) return NULL;
+    *others = *given;
+    sigdelset(others, SIGSEGV);
+    sigdelset(others, SIGFPE);
+    return others;
+}
+
+#define WRAP_MASK(name)                                                                                       \
+    WRAPPER int name(int how, const sigset_t *given, sigset_t *previous) {                                    \
+        return NEXT(name)(how, how == SIG_UNBLOCK ? given : without_crashes(given, &(sigset_t){0}), previous); \
     }
 WRAP_MASK(sigprocmask)
 WRAP_MASK(pthread_sigmask)
+
+WRAPPER int pthread_attr_setsigmask_np(pthread_attr_t *attributes, const sigset_t *given) {
+    return NEXT(pthread_attr_setsigmask_np)(attributes, without_crashes(given, &(sigset_t){0}));
+}

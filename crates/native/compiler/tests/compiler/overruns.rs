@@ -308,3 +308,24 @@ fn a_running_loop_gives_bounds_to_the_arrays_that_it_made_while_dormant() {
         }
     }
 }
+
+#[test]
+fn a_crash_is_named_in_a_thread_that_starts_with_every_signal_blocked() {
+    let folder = Folder::new();
+    folder.write(
+        "pool.c",
+        r#"#include <pthread.h>
+        #include <signal.h>
+        #include "probe.h"
+        static void *work(void *unused) { return *(void **)number(0x300000000000); }
+        CASE(crashes) {
+            pthread_attr_t attributes;
+            pthread_t thread;
+            sigset_t all;
+            sigfillset(&all), pthread_attr_init(&attributes), pthread_attr_setsigmask_np(&attributes, &all);
+            pthread_create(&thread, &attributes, work, NULL), pthread_join(thread, NULL);
+        }"#,
+    );
+    let program = folder.build("-O2 -D_GNU_SOURCE pool.c");
+    assert!(program.run("crashes", Armed::For(program.name_of("crashes"))).is_some());
+}
