@@ -1,6 +1,7 @@
 #include "library.h"
 
 #include "llvm/ADT/StringExtras.h"
+#include "llvm/Analysis/ValueTracking.h"
 #include "llvm/IR/IntrinsicInst.h"
 #include "llvm/Transforms/Utils/ModuleUtils.h"
 
@@ -18,16 +19,19 @@ namespace {
 //   pN  argument N, a pointer      nN  argument N, a number      bN  the base of argument N
 //   0   a null pointer             max  no limit                 ten  the number 10
 //   N.. the arguments from N on    one  the number 1            wide  the size of a wide character
+//   kN  the length of the buffer before it, or 0 if that is null. The kernel only returns an error for such a buffer
 struct Rule {
     StringRef callees, check, arguments;
 };
 
 constexpr Rule Rules[] = {
     {"memcpy mempcpy", "memcpy", "p0 p1 n2 b0 b1"},
-    {"memmove memcmp bcmp write pwrite pwrite64 send sendto SSL_write SSL_write_ex", "read", "p1 n2 b1"},
+    {"memmove memcmp bcmp SSL_write SSL_write_ex", "read", "p1 n2 b1"},
+    {"write pwrite pwrite64 send sendto", "read", "p1 k2 b1"},
     {"memcmp bcmp", "read", "p0 n2 b0"},
     {"memmove memset", "write", "p0 n2 b0"},
-    {"bzero explicit_bzero getrandom", "write", "p0 n1 b0"},
+    {"bzero explicit_bzero", "write", "p0 n1 b0"},
+    {"getrandom", "write", "p0 k1 b0"},
     {"memrchr", "read", "p0 n2 b0"},
     {"memmem", "read", "p0 n1 b0"},
     {"memmem", "read", "p2 n3 b2"},
@@ -55,9 +59,9 @@ constexpr Rule Rules[] = {
     {"wcsncat", "wcscat", "p0 p1 n2 b0"},
     {"wmemcpy wmempcpy wmemmove", "wide_read", "p1 n2 b1"},
     {"wmemcpy wmempcpy wmemmove wmemset wcsncpy wcpncpy", "wide_write", "p0 n2 b0"},
-    {"strlen strdup strrchr puts fputs fopen fopen64", "string", "p0 max b0"},
+    {"strlen strdup strrchr puts fputs", "string", "p0 max b0"},
     {"stat stat64 lstat lstat64 opendir readlink realpath getpwnam getpwnam_r getgrnam getgrnam_r getaddrinfo "
-     "gethostbyname",
+     "gethostbyname fopen fopen64",
      "name", "p0 b0"},
     {"realpath", "realpath", "p0 p1 b1"},
     {"getaddrinfo strxfrm", "name", "p1 b1"},
@@ -190,8 +194,13 @@ public:
                                : word == "one"  ? builder.getInt64(1)
                                : word == "wide" ? builder.getInt64(sizeof(wchar_t))
                                : word == "ten"  ? builder.getInt64(10)
-                                                : argumentOf(call, word[1] - '0', word[0] != 'n');
+                                                : argumentOf(call, word[1] - '0', word[0] != 'n' && word[0] != 'k');
                 if (!value) return false;
+                if (word[0] == 'k' && !isa<AllocaInst, GlobalValue>(getUnderlyingObject(values.back()))) {
+                    Value *address = builder.CreatePtrToInt(values.back(), builder.getInt64Ty());
+                    Value *isNull = builder.CreateICmpULT(address, builder.getInt64(CORDON_NULL_BYTES));
+                    value = builder.CreateSelect(isNull, builder.getInt64(0), value);
+                }
                 values.push_back(word[0] == 'b' ? checker.trueBaseOf(builder, site(), value) : value);
             }
         }

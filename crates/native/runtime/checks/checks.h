@@ -143,8 +143,7 @@ COLD_ENTRY void cordon_mark_for(const char *address, size_t bytes);
 
 /* ---- shadow.c */
 
-/* No program maps memory below this address. */
-enum { NULL_BYTES = 65536 };
+enum { NULL_BYTES = CORDON_NULL_BYTES };
 enum { SHADOW_MARK = -1 };
 
 static inline int8_t *shadow_of(const void *address) {

@@ -200,6 +200,7 @@ void cordon_check_vectors(const struct cordon_site *site, const struct iovec *ve
     if (count <= 0 || count > UIO_MAXIOV || !vectors) return;
     cordon_check_read(site, (const char *)vectors, count * sizeof *vectors, (const char *)vectors);
     for (long at = 0; at < count; at++) {
+        if ((uintptr_t)vectors[at].iov_base < NULL_BYTES) continue;
         /* It has no base, because a program may join neighbouring pool blocks into one vector. */
         cordon_check_read(site, vectors[at].iov_base, vectors[at].iov_len, NULL);
     }

@@ -43,6 +43,9 @@ enum {
     CORDON_FOLLOWS_SCOPES = 2,
 };
 
+/* No program maps memory below this address. */
+enum { CORDON_NULL_BYTES = 65536 };
+
 /* A function's variables share one piece of its frame. Its layout lists them in order of address, and ends with a
  * key of zero. A variable whose size is not constant has a layout to itself. */
 struct cordon_variable {

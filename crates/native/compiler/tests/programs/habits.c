@@ -8,6 +8,7 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/random.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -164,5 +165,15 @@ CASE(tables_hold_functions) {
         qsort(words, 4, sizeof *words, (int (*)(const void *, const void *))comparisons[kind]);
         printf("%s %d\n", words[0], comparisons[kind](words[1], words[2]) < 0);
     }
+}
+
+/* The kernel only returns an error for these. */
+CASE(null_pointers_are_given_to_the_kernel) {
+    int ends[2];
+    char *none = opaque(NULL);
+    EXPECT(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    printf("%zd %zd\n", write(ends[0], none, number(5)), send(ends[0], none + 24, 5, 0));
+    printf("%zd %zd\n", writev(ends[0], &(struct iovec){none, 5}, 1), getrandom(none, 4, 0));
+    printf("%d\n", !fopen(none, "r"));
 }
 // NOLINTEND
