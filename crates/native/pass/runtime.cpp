@@ -147,6 +147,11 @@ void Unit::addGlobal(GlobalVariable &global, uint64_t bytes, uint64_t paddedByte
     GlobalVariable *loose = table(record, false);
     loose->setSection(TablesSection);
     loose->setMetadata(LLVMContext::MD_associated, MDNode::get(module.getContext(), ValueAsMetadata::get(&global)));
+    // In a partial link, GNU ld would merge the records that are in no group, and tie them all to one table.
+    loose->setName("cordon.record");
+    loose->setLinkage(GlobalValue::InternalLinkage);
+    loose->setComdat(module.getOrInsertComdat(loose->getName()));
+    loose->getComdat()->setSelectionKind(Comdat::NoDeduplicate);
     appendToCompilerUsed(module, {loose});
     hasLooseTables = true;
 }

@@ -349,8 +349,10 @@ fn the_linker_drops_an_unused_table_and_the_others_stay_checked() {
             CASE(past_fixed) { opaque(fixed[number(1)]); }
             CASE(past_own) { opaque(((void **)opaque(own))[1]); }"#,
         );
-        let program = folder
-            .build(&format!("{flags} -fdata-sections -Wl,--gc-sections unused.c words.c main.c"));
+        let compiled = flags.replace("-no-pie", "");
+        folder.compile(&format!("{compiled} -fdata-sections -r unused.c words.c -o both.o"));
+        let program =
+            folder.build(&format!("{flags} -fdata-sections -Wl,--gc-sections both.o main.c"));
         assert_eq!(program.run("fits", Armed::Fully), None);
         for table in ["words", "fixed", "own"] {
             let case = format!("past_{table}");
