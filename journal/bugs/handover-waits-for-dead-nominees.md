@@ -8,4 +8,6 @@ Ids: K29. Open.
 
 **Cause.** The old committee hands over on the nominees' acceptances, and cannot take its seats back.
 
-By reasoning, a later check only moves the gap: nominees can die just after their last message, and over f of the sitting committee are then down. Taking the seats back could fork the log, since they may only be cut off. No fix was tried, and it has no test.
+**Why no fix is possible.** Once the handover is certified, the nominees are the committee, and over f of them are down. Take two runs: in one they are dead, and in the other they are only cut off from the old members, and go on confirming and ordering. The old members see the same in both. If they took their seats back in the first, they would fork the log in the second. A later check of the nominees only moves the moment, since they can die just after their last message.
+
+**Test.** The simulator's expected failure `confirmation_goes_on_if_over_f_nominees_die_after_accepting`.

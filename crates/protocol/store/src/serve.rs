@@ -26,8 +26,11 @@ impl<D: Disk> Reader<'_, D> {
                 return self.evidence(height, signature).map(Message::Evidence).or_else(|| {
                     let record =
                         self.read(|index| index.candidates.get(height, signature).copied()).ok()?;
-                    let Record::Rivals(_, rivals) = record else { return None };
-                    Some(Message::Rivals(rivals))
+                    match record {
+                        Record::Rivals(_, rivals) => Some(Message::Rivals(rivals)),
+                        Record::Unreproduced(_, candidate) => Some(Message::Evidence(candidate)),
+                        _ => None,
+                    }
                 });
             }
             Query::FindOriginal(evidence) => {

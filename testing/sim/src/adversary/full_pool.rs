@@ -70,3 +70,33 @@ fn a_bug_that_flooding_liars_send_first_waits_only_for_those_before_it() -> Verd
         Ok(())
     })
 }
+
+mod known_bugs {
+    use cordon_ledger::Time;
+
+    use super::*;
+
+    /// The time to confirm a correct host's bug, or 20 s. The pool is far smaller than an agent's.
+    fn confirmation_among(liars: usize) -> Result<Time, Broken> {
+        let limits = (Default::default(), Limits { entries: 8, ..Limits::default() });
+        let mut world = World::new(Plan { limits, others: 60, ..Plan::new(4, 0) });
+        world.start_all()?;
+        world.expect("ready", ms(5000), |world| world.all_have(Height(0)))?;
+        let hosts = world.ordinary();
+        let outsiders = hosts.iter().filter(|&&it| !world.is_eligible(it)).take(liars);
+        Vec::from_iter(outsiders).into_iter().for_each(|&liar| world.corrupt(liar));
+        flood(&mut world, 100, |_| false)?;
+        let began = world.now();
+        world.detect(*hosts.last().unwrap(), GENUINE);
+        flood(&mut world, 2000, |world| world.confirmed_at(GENUINE).is_some())?;
+        Ok(world.now() - began)
+    }
+
+    #[test]
+    #[should_panic(expected = "K27: the bug waits behind the liars'")]
+    fn a_bug_is_confirmed_in_time_while_many_liars_fill_the_reserve_too() {
+        let [few, many] = [2, 58].map(|liars| confirmation_among(liars).unwrap());
+        assert!(few <= ms(1000), "the control took {few:?}");
+        assert!(many <= ms(1000), "K27: the bug waits behind the liars' for {many:?}");
+    }
+}

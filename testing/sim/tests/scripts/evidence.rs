@@ -210,3 +210,28 @@ fn a_later_detection_restores_evidence_that_every_host_has_lost() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_member_that_cannot_reproduce_some_evidence_keeps_it_and_stops_copying() -> Verdict {
+    let mut world = fleet(Plan { is_native: true, ..Plan::new(4, 0) })?;
+    let members = world.members();
+    world.hide_bug(members[0], 1);
+    outbreak(&mut world, 1)?;
+    world.run_for(4 * PATIENCE)?;
+    let is_copying = |world: &World, host| world.host(host).unwrap().status().presence.copying;
+    assert!(!is_copying(&world, members[1]));
+    assert!(!is_copying(&world, members[0]), "K23: the member is copying for ever");
+    // The checker refuses a cumulative precommit from it, also after a restart.
+    outbreak(&mut world, 2)?;
+    world.crash(members[0]);
+    world.start(members[0])?;
+    outbreak(&mut world, 3)?;
+    world.run_for(PATIENCE)?;
+    assert!(!is_copying(&world, members[0]));
+
+    for host in world.hosts().into_iter().filter(|&it| it != members[0]) {
+        world.lose_disk(host, Loss::Empty, true);
+    }
+    world.start_all()?;
+    world.expect("its copy is served", 4 * PATIENCE, |it| it.evidence(members[1], 1).is_some())
+}

@@ -7,15 +7,26 @@ use crate::*;
 
 #[test]
 #[should_panic(expected = "K23: the member is copying for ever")]
-fn a_member_that_cannot_reproduce_some_evidence_stops_copying() {
+fn a_member_that_cannot_reproduce_the_last_copy_of_some_evidence_stops_copying() {
     let mut world = fleet(Plan { is_native: true, ..Plan::new(4, 0) }).unwrap();
     let members = world.members();
-    world.hide_bug(members[0], 1);
     outbreak(&mut world, 1).unwrap();
-    world.run_for(4 * PATIENCE).unwrap();
-    let is_copying = |host| world.host(host).unwrap().status().presence.copying;
-    assert!(!is_copying(members[1]));
-    assert!(!is_copying(members[0]), "K23: the member is copying for ever");
+    world.run_for(PATIENCE).unwrap();
+    for host in world.hosts().into_iter().filter(|&it| it != members[0]) {
+        world.lose_disk(host, Loss::Empty, true);
+    }
+    members[2..].iter().for_each(|&member| world.hide_bug(member, 1));
+    world.start_all().unwrap();
+    let is_copying = |world: &World, host| world.host(host).unwrap().status().presence.copying;
+    world.run_for(8 * PATIENCE).unwrap();
+    assert!(!is_copying(&world, members[2]), "two members have it, which is f+1");
+    for host in world.hosts().into_iter().filter(|&it| it != members[0]) {
+        world.lose_disk(host, Loss::Empty, true);
+    }
+    world.hide_bug(members[1], 1);
+    world.start_all().unwrap();
+    world.run_for(8 * PATIENCE).unwrap();
+    assert!(!is_copying(&world, members[2]), "K23: the member is copying for ever");
 }
 
 #[test]
@@ -82,4 +93,21 @@ fn a_committee_with_f_traitors_outlives_the_expulsion_of_a_correct_member() {
     };
     assert!(confirms(0).unwrap());
     assert!(confirms(1).unwrap(), "K37: the committee has stopped for good");
+}
+
+#[test]
+#[should_panic(expected = "K29: confirmation waits for the nominees")]
+fn confirmation_goes_on_if_over_f_nominees_die_after_accepting() {
+    let confirms = |dead: usize| -> Result<bool, Broken> {
+        let mut world = fleet(Plan { eligible: 40, ..Plan::new(4, 0) })?;
+        let members = world.members();
+        world.command_rotation();
+        world.expect("the handover", PATIENCE, |world| world.members() != members)?;
+        let new = world.members().into_iter().filter(|it| !members.contains(it));
+        Vec::from_iter(new.take(dead)).into_iter().for_each(|host| world.crash(host));
+        world.detect(members[0], 1);
+        world.run_until(ms(1000), |world| world.confirmed_at(1).is_some())
+    };
+    assert!(confirms(1).unwrap());
+    assert!(confirms(2).unwrap(), "K29: confirmation waits for the nominees");
 }

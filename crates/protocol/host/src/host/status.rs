@@ -73,7 +73,8 @@ impl Host {
     }
 
     pub(super) fn candidates_missing(&self) -> usize {
-        self.storage.evidence.missing() + self.membership.unordered_candidates_missing(cx!(self))
+        let cx = cx!(self);
+        self.storage.evidence.lacking(cx) + self.membership.unordered_candidates_missing(cx)
     }
 
     fn why_not_voting(&self) -> Option<Waiting> {

@@ -17,11 +17,12 @@ use super::record::Record;
 pub struct Candidates<Place> {
     places: BTreeMap<(Height, Signature), Place>,
     doubtful: BTreeSet<(Height, Signature)>,
+    unreproduced: BTreeSet<(Height, Signature)>,
 }
 
 impl<Place> Default for Candidates<Place> {
     fn default() -> Self {
-        Self { places: BTreeMap::new(), doubtful: BTreeSet::new() }
+        Self { places: BTreeMap::new(), doubtful: BTreeSet::new(), unreproduced: BTreeSet::new() }
     }
 }
 
@@ -30,6 +31,11 @@ impl<Place> Candidates<Place> {
     pub fn add(&mut self, record: &Record, place: Place) {
         if let Some((height, candidate)) = record.candidate() {
             self.insert(height, candidate.signature, place);
+        } else if let Record::Unreproduced(height, candidate) = record
+            && let Entry::Vacant(vacant) = self.places.entry((*height, candidate.signature))
+        {
+            self.unreproduced.insert(*vacant.key());
+            vacant.insert(place);
         } else if let Record::Rivals(height, rivals) = record
             && let Some((first, _)) = rivals.all.first()
         {
@@ -45,11 +51,17 @@ impl<Place> Candidates<Place> {
     pub(crate) fn insert(&mut self, height: Height, signature: Signature, place: Place) {
         self.places.insert((height, signature), place);
         self.doubtful.remove(&(height, signature));
+        self.unreproduced.remove(&(height, signature));
     }
 
     /// The candidate with which the block at `height` ordered `signature`, or the rivals that stand in for it.
     pub fn get(&self, height: Height, signature: Signature) -> Option<&Place> {
         self.places.get(&(height, signature))
+    }
+
+    /// The candidates that this host has only on the members' word.
+    pub(crate) fn unreproduced(&self) -> &BTreeSet<(Height, Signature)> {
+        &self.unreproduced
     }
 
     /// Whether there are only rivals, which may all be false.

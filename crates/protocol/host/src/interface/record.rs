@@ -56,6 +56,8 @@ pub enum Record {
         date: Time,
         within: Time,
     },
+    /// Stands in for `Candidate` while this host cannot reproduce the input, which f+1 members have sent.
+    Unreproduced(Height, Candidate),
 }
 
 impl Record {

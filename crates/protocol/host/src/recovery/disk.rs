@@ -181,7 +181,7 @@ impl Recovery {
                     self.notice_of_removal.max((date.saturating_add(within), within))
             }
             Record::TermAge(age) => self.term_age = age,
-            Record::Candidate(..) | Record::Rivals(..) => {}
+            Record::Candidate(..) | Record::Rivals(..) | Record::Unreproduced(..) => {}
             Record::Detection(..) | Record::Certificate(_) => {}
             Record::Unsettled { .. } | Record::Settled(_) => {}
             Record::Original(..) | Record::Captured(..) | Record::Staged(..) => {}

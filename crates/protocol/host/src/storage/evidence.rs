@@ -5,6 +5,9 @@
 //! would. A few ordinary hosts for each signature, its evidence replicas, do the same in case every
 //! member loses its disk. This applies to every signature that the log has ever held, since an
 //! audit asks for them all.
+//!
+//! An input may be too racy or too slow for one host. That host keeps it once f+1 members have sent the same one, and
+//! goes on trying to reproduce it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -30,8 +33,8 @@ use crate::limits::{
 
 pub(crate) struct EvidenceCopier {
     held: Candidates<()>,
-    /// The signatures whose evidence this host should keep and lacks, with how often it has asked
-    /// for each.
+    /// The signatures whose evidence this host should keep and lacks or has yet to reproduce, with how often it has
+    /// asked for each.
     missing: BTreeMap<Signature, u8>,
     /// How far the current pass through `missing` has come.
     last_asked: Option<Signature>,
@@ -41,6 +44,8 @@ pub(crate) struct EvidenceCopier {
     replaying: VecDeque<Answer>,
     /// What has been heard about each of `missing` that cannot be replayed.
     hearsay: BTreeMap<Signature, Hearsay>,
+    /// For each of `missing`, the digest of the last input from each member that did not trip the bug here.
+    offered: BTreeMap<Signature, BTreeMap<HostId, Digest>>,
     /// Those of `hearsay` that may be holding inputs, of up to a message's size each.
     gathering: Vec<Signature>,
     due: Time,
@@ -84,6 +89,7 @@ impl EvidenceCopier {
             fetcher: Fetcher::new(EVIDENCE_FETCH, cx.chain.fleet().genesis().round_trip),
             replaying: VecDeque::new(),
             hearsay: BTreeMap::new(),
+            offered: BTreeMap::new(),
             gathering: Vec::new(),
             due,
             unasked: Vec::new(),
@@ -117,6 +123,7 @@ impl EvidenceCopier {
         if let Some(candidate) = candidate.filter(|it| self.holds(cx, it.signature)) {
             self.missing.remove(&candidate.signature);
             self.hearsay.remove(&candidate.signature);
+            self.offered.remove(&candidate.signature);
         }
         out.push(Action::Save(record));
     }
@@ -125,9 +132,15 @@ impl EvidenceCopier {
     fn holds(&self, cx: Context, signature: Signature) -> bool {
         cx.chain.ordered_in(signature).is_some_and(|at| {
             self.held.get(at, signature).is_some()
+                && !self.held.unreproduced().contains(&(at, signature))
                 && !(self.held.is_doubtful(at, signature)
                     && cx.chain.services().live_build(signature.build).is_some())
         })
+    }
+
+    fn keeps_unreproduced(&self, cx: Context, signature: Signature) -> bool {
+        let at = cx.chain.ordered_in(signature);
+        at.is_some_and(|at| self.held.unreproduced().contains(&(at, signature)))
     }
 
     /// A member wants the evidence of every signature, and any other host only its own share.
@@ -138,6 +151,7 @@ impl EvidenceCopier {
             self.gives_way_until = Time::ZERO;
         }
         self.hearsay.retain(|signature, _| self.missing.contains_key(signature));
+        self.offered.clear();
         self.due = cx.now + EVIDENCE_START_AFTER;
     }
 
@@ -311,6 +325,7 @@ impl EvidenceCopier {
         let is_in_force =
             |it: Signature| matches!(cx.chain.signature_state(it), SignatureState::Ordered(_));
         let mut wanted = Vec::from_iter(self.missing.iter().filter(|it| is_in_force(*it.0)));
+        wanted.retain(|it| !self.keeps_unreproduced(cx, *it.0));
         wanted.sort_by_key(|&(_, &asks)| Reverse(asks));
         wanted.into_iter().take(EVIDENCE_LISTED_MAX).map(|it| *it.0).collect()
     }
@@ -364,22 +379,47 @@ impl EvidenceCopier {
         }
     }
 
-    /// `bugs` is `None` if the sandbox could not be run, which is not the sender's fault.
+    /// `bugs` is `None` if the replay gave no verdict, which is not the sender's fault.
     pub fn on_replayed(&mut self, cx: Context, bugs: Option<&[BugId]>, out: &mut Vec<Action>) {
-        match self.replaying.pop_front().zip(bugs) {
-            Some((Answer { height, candidate, .. }, bugs))
-                if bugs.contains(&candidate.signature.bug) =>
-            {
-                self.replaying.retain(|it| it.candidate.signature != candidate.signature);
-                self.save(cx, Record::Candidate(height, candidate), out);
-            }
-            Some((Answer { from: liar, .. }, _)) => {
-                self.replaying.retain(|it| it.from != liar);
-                self.fetcher.ban(cx.now, liar);
-            }
-            None => {}
+        let Some(Answer { from, height, candidate, copies, .. }) = self.replaying.pop_front()
+        else {
+            return;
+        };
+        if bugs.is_some_and(|bugs| bugs.contains(&candidate.signature.bug)) {
+            self.replaying.retain(|it| it.candidate.signature != candidate.signature);
+            self.save(cx, Record::Candidate(height, candidate), out);
+            return self.replay_next(cx, out);
+        }
+        if bugs.is_some() {
+            self.replaying.retain(|it| it.from != from);
+            self.fetcher.ban(cx.now, from);
+        }
+        if matches!(copies, Copies::One(_)) {
+            self.on_unreproduced(cx, from, (height, candidate), out);
         }
         self.replay_next(cx, out);
+    }
+
+    /// One of any f+1 members is correct, and so has only what some correct host has reproduced.
+    fn on_unreproduced(
+        &mut self,
+        cx: Context,
+        from: HostId,
+        (height, candidate): (Height, Candidate),
+        out: &mut Vec<Action>,
+    ) {
+        let (signature, committee) = (candidate.signature, cx.chain.committee());
+        if !committee.has(from) || self.held.get(height, signature).is_some() {
+            return;
+        }
+        let input = Digest::of("cordon unreproduced", &(height, &candidate.input));
+        let offered = self.offered.entry(signature).or_default();
+        offered.insert(from, input);
+        offered.retain(|&host, _| committee.has(host));
+        if offered.values().filter(|&&it| it == input).count() >= committee.weak_quorum() {
+            self.offered.remove(&signature);
+            self.save(cx, Record::Unreproduced(height, candidate), out);
+        }
     }
 
     pub fn on_unreplayable(&mut self, cx: Context, out: &mut Vec<Action>) {
@@ -414,8 +454,17 @@ impl EvidenceCopier {
         builds.any(|build| build.module.digest == digest)
     }
 
-    pub fn missing(&self) -> usize {
-        self.missing.len()
+    /// How many candidates this host should keep, and has no copy of.
+    pub fn lacking(&self, cx: Context) -> usize {
+        let is_missing = |&&(at, signature): &&(Height, Signature)| {
+            self.missing.contains_key(&signature) && cx.chain.ordered_in(signature) == Some(at)
+        };
+        self.missing.len() - self.held.unreproduced().iter().filter(is_missing).count()
+    }
+
+    /// Whether it has them all, and has reproduced each.
+    pub fn has_replayed_all(&self) -> bool {
+        self.missing.is_empty()
     }
 
     pub fn next_tick(&self) -> Option<Time> {
