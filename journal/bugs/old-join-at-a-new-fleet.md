@@ -8,4 +8,6 @@ An independent test of [roster format 2](crowded-datacenter.md) found it. That c
 
 **Cause.** The token still has format 1, so 0.2.0 takes it. It first meets the new format after the join is in the log, and treats a roster that it cannot read as one that has not arrived.
 
+**An attempt.** Fleets that allow redraws gave tokens that begin with `cordon2.`, which 0.2.0 refuses by name before it sends anything. That was written, and taken out before it was run: each step of a format raises the minor version, and 0.3.0 has had its one. It can come with 0.4.0. A mark inside a token of format 1 would also stop the join, but 0.2.0 would call that token damaged.
+
 **Test.** It has none, since it needs the program of 0.2.0.

@@ -37,4 +37,17 @@ A review proposed counting the age of the (f+1)-th oldest queue as lag, so that 
 
 Dropping after a turn's reads, and not before them, gave 2.5 and 3.9 s in the first column, with a limit of 1 s.
 
-The review's two other causes were not tried: a late pulse ends the submitters' pauses, and admission opens in a stall. None of the older mechanisms against overload was removed.
+The review's two other causes are that a late pulse ends the submitters' pauses, and that admission opens in a stall. Each remedy was built behind a switch, and run in the same model. A cell has the seconds of recovery after 5 s and after 30 s of overload, each the median of three workloads. The last column has another workload: four hosts each detect 2.5 new bugs a second, and it times a fresh bug after the overload, as the worse of two runs.
+
+| | 100, then 1,000 | 100, then 500 | 200, then 1,000 | 20, then 1,000 | Many bugs: 100, then 1,000 |
+|---|---|---|---|---|---|
+| **As it is** | 1.2, 1.2 | 4.7, 4.0 | 1.0, 1.1 | 4.0, 2.5 | 1.7, 3.5 |
+| A pulse ends a pause once, until progress or a gap twice as long | 1.2, 1.2 | 4.7, 4.0 | 1.0, 2.1 | 4.0, 2.5 | 1.7, 3.5 |
+| A pulse never ends a pause | 1.2, 1.1 | 4.7, 3.8 | 1.0, 0.9 | 3.8, 2.2 | 2.2, 3.4 |
+| A host limits its overdue submissions in a stall too | 1.2, 1.2 | 4.7, 4.0 | 1.0, 1.1 | 4.0, 2.5 | 1.7, 3.3 |
+| A starved member answers `Busy` for whatever it has not staged | 3.6, 4.3 | 6.6, 8.5 | 2.8, 3.1 | 4.3, 5.4 | 4.4, 5.2 |
+| ... unless f+1 hosts have claimed it | 1.3, 1.5 | 3.4, 4.3 | 0.7, 1.4 | 4.0, 2.2 | 4.4, 5.2 |
+
+None was kept. Even with no pause ever ended, the claims fell by at most 16%, and recovery hardly changed, so late pulses are not the cause. Refusals made it worse: the first kind nearly doubled the claims, probably because each refused submitter tries again at the next progress. The second kind cut the claims for many bugs to a third, but turned away three detections in four, and recovered more slowly.
+
+With many bugs, the longer overload leaves six times the backlog, and recovery takes twice as long. None of the older mechanisms against overload was removed.
