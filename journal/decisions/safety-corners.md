@@ -271,8 +271,8 @@ that was on the disks of a quorum, as it does every saved block. A number does n
 certificate's unordered signatures. A host that has taken a rival waits for the next certificate, or for the block that orders them.
 A certificate leaves out what the log has ordered, so it counts only together with the blocks up to its height, even if its attester lacked them.
 
-**What this does not cover.** Beyond f, if every signer loses its disk and its `keys/unordered` before the block and before any has copied the candidate again, and the detector does too, hosts enforce a signature that the log never gets. It cannot be revoked
-until it is detected again; a local override or an upgrade lifts it. That committee then confirms nothing more, and new signatures reach the hosts through the log.
+**What this does not cover.** Beyond f, if every signer loses its disk and its `keys/unordered` before the block and before any has copied the candidate again, and the detector does too, hosts enforce a signature that the log never gets. `cordon revoke`
+[bars it](../bugs/beyond-f-lost-disks.md), and a local override or an upgrade lifts it too. That committee then confirms nothing more, and new signatures reach the hosts through the log.
 A member whose keys are rolled back with its data cannot learn of a list that it sealed and that had no quorum when it recovered. If that list becomes a certificate, the member counts among the f until the signatures are ordered, although it says that it is whole. [Forgotten votes](../../docs/safety.md#2-lost-disks) have the same limit.
 
 ### Across a handover or an upgrade

@@ -14,8 +14,9 @@ use crate::cli::arguments::{
     CliCommand, FleetOptions, Host, Keygen, Operator, ReadSubcommand, Roster, Token,
     WithFleetOptions, WriteSubcommand,
 };
-use crate::client::lookup::await_entry;
+use crate::client::lookup::{FoundSignature, await_ordering};
 use crate::client::session::Session;
+use crate::client::unordered::is_stranded;
 use crate::commands::builds::NativeBuild;
 use crate::commands::builds::standing::Standing;
 use crate::commands::drill::drill;
@@ -318,8 +319,14 @@ impl FleetOptions {
     /// Like [`Self::command`], for a command about the bug that the user has named.
     fn command_about(&self, signature: &str, standing: Standing) -> Result<()> {
         let mut session = self.connect()?;
-        let index = await_entry(&mut session, signature)?;
-        standing.give(&mut session, index, self.entry_printer())
+        let found = await_ordering(&mut session, signature)?;
+        if let (FoundSignature::Unordered(it), Standing::Revoked) = (&found, &standing)
+            && is_stranded(&mut session, it)?
+        {
+            let index = submit_command(&mut session, Command::Bar(it.signature))?;
+            return self.print_entry(&session, index);
+        }
+        standing.give(&mut session, found.entry()?, self.entry_printer())
     }
 
     /// Prints the entries of a command that may take several. JSON is one value, so it has only the first.

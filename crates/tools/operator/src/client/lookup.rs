@@ -16,6 +16,18 @@ pub(crate) enum FoundSignature {
     Unordered(Unordered),
 }
 
+impl FoundSignature {
+    pub fn entry(self) -> Result<LogIndex> {
+        let Self::Entry(index) = self else {
+            bail!(
+                "that signature is confirmed, but the log is not moving, so nothing has been \
+                 revoked; `cordon override` works on a host without the log"
+            )
+        };
+        Ok(index)
+    }
+}
+
 /// `name` is an entry's index, or a bug as `cordon status` or `cordon log` shows it. Bugs of two
 /// services can have the same name, so it may also be `SERVICE/BUG`.
 pub(crate) fn find_signature(session: &mut Session, name: &str) -> Result<FoundSignature> {
@@ -64,21 +76,24 @@ fn resolve(session: &Session, name: &str) -> Result<Option<FoundSignature>> {
 /// Returns the entry of the signature that `name` names. If the signature is not in the log yet,
 /// this waits until it is, since a command refers to a signature by its entry.
 pub(crate) fn await_entry(session: &mut Session, name: &str) -> Result<LogIndex> {
-    let signature = match find_signature(session, name)? {
-        FoundSignature::Entry(index) => return Ok(index),
-        FoundSignature::Unordered(unordered) => unordered.signature,
+    await_ordering(session, name)?.entry()
+}
+
+/// The same, but it returns a signature that is still unordered after the wait.
+pub(crate) fn await_ordering(session: &mut Session, name: &str) -> Result<FoundSignature> {
+    let unordered = match find_signature(session, name)? {
+        FoundSignature::Unordered(unordered) => unordered,
+        entry => return Ok(entry),
     };
     let deadline = Instant::now() + limits::ORDERING_TIMEOUT;
-    while session.chain().is_open(signature) {
-        ensure!(
-            Instant::now() < deadline,
-            "that signature is confirmed, but the log is not moving, so nothing has been \
-             revoked; `cordon override` works on a host without the log"
-        );
+    while session.chain().is_open(unordered.signature) {
+        if Instant::now() >= deadline {
+            return Ok(FoundSignature::Unordered(unordered));
+        }
         session.poll_log();
     }
-    match session.chain().signature_state(signature) {
-        SignatureState::Ordered(index) => Ok(index),
+    match session.chain().signature_state(unordered.signature) {
+        SignatureState::Ordered(index) => Ok(FoundSignature::Entry(index)),
         _ => {
             bail!("another operator has just revoked it or upgraded its service; see `cordon log`")
         }

@@ -9,6 +9,7 @@ use anyhow::Result;
 use cordon_ledger::{BackedCandidate, Candidate, HostId, Signature};
 use serde::Serialize;
 
+use crate::client::catch_up::Reached;
 use crate::client::evidence::{fetch_candidates, load_programs, may_prove};
 use crate::client::session::Session;
 
@@ -29,7 +30,17 @@ pub(crate) fn list_unordered(session: &Session) -> Vec<Unordered> {
         let service = session.history().service_name(signature.build)?.to_owned();
         Some(Unordered { signature, service, bug: signature.short_name(), signers: signers.into() })
     };
-    session.confirmed.iter(session.chain()).filter_map(view).collect()
+    let is_revoked = |it| session.chain().services().ruling(it).is_some_and(|it| it.is_revoked);
+    let in_force = session.confirmed.iter(session.chain()).filter(|it| !is_revoked(it.0));
+    in_force.filter_map(view).collect()
+}
+
+/// Whether the committee answers, and none of its members has the candidate. The log then cannot order the signature.
+pub(crate) fn is_stranded(session: &mut Session, unordered: &Unordered) -> Result<bool> {
+    let is_lost = unordered_candidates(session, std::slice::from_ref(unordered))?.is_empty();
+    Ok(is_lost
+        && session.catch_up() == Reached::Quorum
+        && session.chain().is_open(unordered.signature))
 }
 
 /// Fetches the candidate behind each of `all`. Only candidates that have f+1 reports and trip their
