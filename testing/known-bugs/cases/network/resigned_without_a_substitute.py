@@ -35,16 +35,20 @@ class ImpatientFleet(FoundedFleet):
         wait_for(member.is_ready)
         return member
 
+    def unseats(self, member):
+        return within(12, lambda: member not in self.split()[0])
+
 
 @fixed_bug("core-280", alone=True)
 def case():
     fleet = ImpatientFleet()
-    for count in range(REPLACEMENTS_MAX + 1):
+    replaced, has_gone = 0, True
+    while has_gone and replaced <= REPLACEMENTS_MAX:
         member = fleet.break_a_member()
-        if not (has_gone := within(12, lambda: member not in fleet.split()[0])):
-            break
-        member.restart()
-    assert count >= 3, "the first members lose their seats"
+        if has_gone := fleet.unseats(member):
+            replaced += 1
+            member.restart()
+    assert replaced >= 3, "the first members lose their seats"
     expect(has_gone, "every member that cannot replay loses its seat")
     member.kill()
     wait_for(lambda: member not in fleet.split()[0])
