@@ -1,6 +1,6 @@
 # An earlier export observes what a later one enforces
 
-Ids: tools-284. Open.
+Ids: tools-284. Fixed.
 
 **Found by** an independent test of the operator's tools, with random commands against a model.
 
@@ -8,4 +8,6 @@ Ids: tools-284. Open.
 
 **Cause.** An import writes nothing for an observation that has ended, so the new log has no word that could outweigh the earlier export's. [Undone revocations](earlier-export-revokes-again.md) get a link for that purpose.
 
-**Test.** [`earlier_export_observes_again.py`](../../testing/known-bugs/cases/upgrades/earlier_export_observes_again.py), an expected failure.
+**Fix.** The later import leaves [a receipt](../decisions/receipts-for-imports.md) for each of its export's words. An export with no other word changes no observation.
+
+**Test.** [`earlier_export_observes_again.py`](../../testing/known-bugs/cases/upgrades/earlier_export_observes_again.py).

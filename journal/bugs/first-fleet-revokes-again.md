@@ -1,6 +1,6 @@
 # A first fleet's export revokes what its successor had signed again
 
-Ids: tools-286. Open.
+Ids: tools-286. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,6 @@ Ids: tools-286. Open.
 
 **Cause.** [An undone revocation](earlier-export-revokes-again.md) is linked under a number that is hashed from its fleet and entry. The second fleet undid its own bar, and nothing ties that to the first fleet's entry. So the imported signature passes for a detector's, which a revocation outweighs.
 
-**Test.** [`first_fleet_revokes_again.py`](../../testing/known-bugs/cases/upgrades/first_fleet_revokes_again.py), an expected failure.
+**Fix.** The second fleet's import left [a receipt](../decisions/receipts-for-imports.md), and the third inherits it. An export with an inherited receipt revokes nothing. `import` also [no longer asks for it](advice-revokes-again.md).
+
+**Test.** [`first_fleet_revokes_again.py`](../../testing/known-bugs/cases/upgrades/first_fleet_revokes_again.py).

@@ -1,6 +1,6 @@
 # A later export loses to an earlier one that was imported first
 
-Ids: tools-285. Open.
+Ids: tools-285. Fixed.
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,6 @@ Ids: tools-285. Open.
 
 **Cause.** The plan takes any standing that this log has for its operators' word, even if an import gave it. The export's undone revocation is only linked, which stops a later bar and does not end an earlier one.
 
-**Test.** [`later_export_loses_to_an_earlier.py`](../../testing/known-bugs/cases/upgrades/later_export_loses_to_an_earlier.py), an expected failure.
+**Fix.** The earlier import leaves [a receipt](../decisions/receipts-for-imports.md). The words that came after it are given again, as those of a lost end are, unless an operator has spoken here.
+
+**Test.** [`later_export_loses_to_an_earlier.py`](../../testing/known-bugs/cases/upgrades/later_export_loses_to_an_earlier.py).

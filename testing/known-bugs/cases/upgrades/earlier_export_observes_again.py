@@ -2,16 +2,16 @@
 
 Trigger: the first export has a service, or one signature, observed. The second, of the same fleet, has ended that.
 Control: the second export alone blocks both exploits.
-Expected failure: the import of the first exits with 0, and both exploits pass.
+Before the fix: the import of the first exits with 0, and both exploits pass.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("tools-284")
+@fixed_bug("tools-284")
 def case():
     whole, single = toy(name="whole", bugs=4), toy(name="single", bugs=4)
 

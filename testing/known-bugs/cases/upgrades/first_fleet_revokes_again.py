@@ -2,16 +2,16 @@
 
 Trigger: a third fleet imports the second's export, and then the first's, as it must for a renamed bug's revocation.
 Control: the second's export alone blocks the exploit.
-Expected failure: the import of the first's exits with 0, and the exploit passes.
+Before the fix: the import of the first's exits with 0, and the exploit passes.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("tools-286")
+@fixed_bug("tools-286")
 def case():
     def successor(fleet, export):
         fleet.command("audit", "--export", export)

@@ -2,16 +2,16 @@
 
 Trigger: the first export has one bug revoked and one observed. The second, of the same fleet, enforces both.
 Control: a fleet that imports only the second blocks both exploits.
-Expected failure: after the first and then the second, which exits with 0, both exploits pass.
+Before the fix: after the first and then the second, which exits with 0, both exploits pass.
 """
 
 from rig.fleet import FoundedFleet
 from rig.program import WORK
 from rig.services import bug, toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 
-@open_bug("tools-285")
+@fixed_bug("tools-285")
 def case():
     lost = FoundedFleet(hosts=7, service=toy(bugs=4))
     revoked, observed = (lost.confirm(bug(number)) for number in (1, 2))

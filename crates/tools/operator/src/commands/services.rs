@@ -18,6 +18,7 @@ use crate::audit::export::Export;
 use crate::client::session::Session;
 use crate::commands::builds::hold::Hold;
 use crate::commands::builds::observing::Observing;
+use crate::commands::builds::receipts::{self, Receipt};
 use crate::commands::builds::{NativeBuild, left_out, lost_changes, lost_end, on_retired_engine};
 use crate::commands::report::{Consent, EarlierExports, Report};
 use crate::commands::submit::{AwaitsApproval, submit_with_module};
@@ -110,6 +111,7 @@ pub(crate) fn import(
     }
     let lost_end::Missed { entries: missed, observers: partly_observed } =
         lost_end::give_again(session, &export)?;
+    let is_given_whole = missed.is_empty() && partly_observed.is_empty();
     let not_enrolled = left_out::services(session.history(), &export.history);
     let doubtful = missed.len() + partly_observed.len() + not_restored.len() + not_enrolled.len();
     let mut imported = Imported {
@@ -121,8 +123,11 @@ pub(crate) fn import(
         ..Imported::default()
     };
     for (name, then) in services {
-        let observing =
-            Observing::new(session.history(), name, Some((then, export.history.chain.fleet())));
+        let receipt = Receipt::find(session.history(), &export.history, name);
+        let then = (!receipt.is_some_and(Receipt::is_whole))
+            .then_some((then, export.history.chain.fleet()));
+        let (observing, doubts) =
+            (Observing::new(session.history(), name, then), imported.doubtful);
         observing.begin(session)?;
         let (mut builds, mut reports) = (Vec::new(), Vec::new());
         for (id, _) in here.enrolled(name) {
@@ -139,6 +144,9 @@ pub(crate) fn import(
         if observing.is_partial() {
             imported.doubtful += 1;
             imported.partly_observed.push(name.into());
+        }
+        if is_given_whole && imported.doubtful == doubts {
+            receipts::give(session, &export.history, name)?;
         }
     }
     Ok(imported)

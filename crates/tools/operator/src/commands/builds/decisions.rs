@@ -149,8 +149,9 @@ pub(super) fn decisions(log: &History, service: &str, is_export: bool) -> Vec<De
     all
 }
 
-/// No log is this long.
-const FOREIGN: u64 = 1 << 52;
+/// No log is this long. Each of these begins a range of numbers, which ends at twice its value.
+pub(super) const RECEIPTS: u64 = 1 << 51;
+const FOREIGN: u64 = 2 * RECEIPTS;
 
 /// The number by which another fleet links an `entry` of `log`. An import links each revocation that was undone, so that
 /// an earlier export of that log cannot bring it back.
@@ -162,11 +163,15 @@ pub(super) fn foreign(log: &History, entry: LogIndex) -> LogIndex {
 }
 
 pub(super) fn foreign_number(digest: Digest) -> LogIndex {
-    LogIndex(FOREIGN + u64::from_le_bytes(std::array::from_fn(|at| digest.0[at])) % FOREIGN)
+    hashed_number(FOREIGN, digest)
+}
+
+pub(super) fn hashed_number(range: u64, digest: Digest) -> LogIndex {
+    LogIndex(range + u64::from_le_bytes(std::array::from_fn(|at| digest.0[at])) % range)
 }
 
 pub(super) fn is_foreign(link: &Moved) -> bool {
-    link.linked_entry().is_some_and(|it| it.0 >= FOREIGN)
+    link.linked_entry().is_some_and(|it| it.0 >= RECEIPTS)
 }
 
 pub(super) fn observers_in(services: &Services, signature: Signature) -> Observers {

@@ -13,6 +13,7 @@ use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 
 use super::decisions::{Decision, Observation, Origin, decisions, foreign};
 use super::observing::translate;
+use super::receipts::Receipt;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::{
@@ -63,8 +64,20 @@ impl Findings {
         let mut shared =
             services.get(&module.name).into_iter().flat_map(|it| services.sharing(it.active));
         let is_first = shared.all(|it| it.1.module == *module);
+        let receipt =
+            export.and_then(|it| Receipt::find(session.history(), &it.history, &module.name));
+        let settled = services.get(&module.name).filter(|_| receipt.is_some_and(Receipt::is_whole));
         let with_finding = |mut decision: Decision| {
             let mut finding = self.finding(&decision, is_first && decision.is_pending);
+            // Whatever observers such a bug has here are newer than the export's.
+            let is_settled = |&bug: &BugId| {
+                settled.is_some_and(|it| {
+                    services.standing(Signature { build: it.active, bug }).is_some()
+                })
+            };
+            if decision.origin == Origin::Export && finding.names.keys().any(is_settled) {
+                decision.observation = None;
+            }
             if let (Origin::Export, Some(export), Some(Observation { observers, .. })) =
                 (decision.origin, export, &mut decision.observation)
             {
@@ -329,11 +342,14 @@ fn all_decisions(session: &Session, module: &Module, export: Option<&OpenExport>
     let Some(OpenExport { history, .. }) = export else { return all };
     let services = session.chain().services();
     let active = services.get(&module.name).map(|it| it.active);
+    let is_superseded =
+        Receipt::find(session.history(), history, &module.name).is_some_and(Receipt::is_superseded);
     for mut it in decisions(history, &module.name, true) {
         let bug = Moved::link(it.ruling.signature.bug, foreign(history, it.ruling.entry)).to;
         // A later export has undone this revocation.
         let is_outdated = it.ruling.is_revoked
-            && active.is_some_and(|build| services.knows(Signature { build, bug }));
+            && (is_superseded
+                || active.is_some_and(|build| services.knows(Signature { build, bug })));
         it.is_pending &= !is_outdated;
         it.is_undone |= is_outdated;
         all.push(it);

@@ -2,7 +2,8 @@
 //!
 //! An import takes this log's word over an export's. But a word that both logs have is older than any that only the
 //! export has, so those are first given again. Notes in the log tell them from what an operator has said since, so
-//! several exports of one lost end can be imported in any order.
+//! several exports of one lost end can be imported in any order. The same goes for the words that another fleet
+//! has said since an export of it was imported.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,7 @@ use super::decisions::{decisions, foreign_number, observers_in};
 use super::hold::{self, Hold};
 use super::notes::{PEG, record};
 use super::observing::{last_word_on_new, translate};
+use super::receipts::Receipt;
 use super::standing::{self, Standing};
 use crate::audit::export::OpenExport;
 use crate::client::evidence::may_prove;
@@ -109,6 +111,15 @@ fn words(log: &History) -> BTreeMap<Topic, Vec<Word>> {
     words
 }
 
+pub(super) fn words_on(log: &History, service: &str) -> Vec<Word> {
+    words(log).into_iter().filter(|it| it.0.service() == service).flat_map(|it| it.1).collect()
+}
+
+/// Whether `log` has every block of `theirs`.
+pub(super) fn is_part_of(log: &History, theirs: &History) -> bool {
+    log.chain.fleet().id() == theirs.chain.fleet().id() && shared_blocks(log, theirs).is_none()
+}
+
 /// How many blocks the logs share, if `theirs` is this fleet's and has others after those.
 pub(super) fn shared_blocks(log: &History, theirs: &History) -> Option<usize> {
     let pairs = log.blocks.iter().zip(&theirs.blocks);
@@ -122,8 +133,7 @@ pub(super) fn has_news(log: &History, theirs: &History, service: &str) -> bool {
     let Some(shared) = shared_blocks(log, theirs) else {
         return log.chain.fleet().id() != theirs.chain.fleet().id();
     };
-    let words =
-        words(theirs).into_iter().filter(|it| it.0.service() == service).flat_map(|it| it.1);
+    let words = words_on(theirs, service).into_iter();
     let entries = decisions(theirs, service, true).into_iter().map(|it| it.ruling.entry);
     entries.chain(words.map(|it| it.0)).any(|it| it > theirs.blocks[shared].previous.0)
 }
@@ -137,22 +147,34 @@ pub(crate) struct Missed {
     pub observers: Vec<String>,
 }
 
-/// This does nothing for another fleet's export.
+/// This does nothing for the first export of another fleet.
 /// If this is interrupted, running it again carries on where it stopped.
 pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<Missed> {
     let mut missed = Missed::default();
     let (log, theirs) = (session.history(), &export.history);
-    let Some(shared) = shared_blocks(log, theirs) else { return Ok(missed) };
-    let (last_shared, ours, theirs) = (theirs.blocks[shared].previous.0, words(log), words(theirs));
-    let now = log.chain.shared_services();
+    let fork = shared_blocks(log, theirs).map(|it| theirs.blocks[it].previous.0);
+    let (ours, now) = (words(log), log.chain.shared_services());
+    let receipts = BTreeMap::from_iter(
+        now.iter().filter_map(|it| Some((it.0, Receipt::find(log, theirs, it.0)?))),
+    );
+    let theirs = words(theirs);
     let (mut notes, mut due) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for (topic, lost) in &theirs {
-        let lost = &lost[lost.partition_point(|it| it.0 <= last_shared)..];
+        // The last entry of each log at which they agreed.
+        let (their_last, last_shared) = match (fork, receipts.get(topic.service())) {
+            (Some(fork), Some(it)) if it.is_whole() => (it.word, fork),
+            (Some(fork), _) => (fork, fork),
+            (None, Some(it)) => (it.word, it.at),
+            (None, None) => continue,
+        };
+        let (known, lost) = lost.split_at(lost.partition_point(|it| it.0 <= their_last));
         let own = ours.get(topic).map_or(&[][..], Vec::as_slice);
         let Some((last, earlier)) = lost.split_last() else {
             // Both logs may end with one `allow`, and only the signature that followed it was lost.
-            if let Some((at, allow @ Command::Allow(entry))) = own.last()
-                && *at <= last_shared
+            if let Some((_, allow @ Command::Allow(entry))) = known.last()
+                && own
+                    .last()
+                    .is_some_and(|it| it.0 <= last_shared && matches!(it.1, Command::Allow(_)))
                 && !is_signed_here(export, *entry, &now)
             {
                 due.push((topic, allow.clone()));
@@ -165,7 +187,10 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
         let is_older = own.last().is_none_or(|word| {
             let repeats =
                 |it| agree(word, it) && Note::GivenAfter(it, own.len() - 1).is_in(&now, topic);
-            word.0 <= last_shared || earlier.iter().any(repeats)
+            // An operator may have spoken here before the earlier import, and that word held.
+            let came_by_import = |it: &Word| agree(word, &(it.0, as_given(log, export, &it.1)));
+            (word.0 <= last_shared && (fork.is_some() || known.iter().any(came_by_import)))
+                || earlier.iter().any(repeats)
         });
         if is_older {
             let is_news = own.last().is_none_or(|it| !agree(it, last));
@@ -193,7 +218,7 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
             // The rest of the import carries any other topic of which this log has no word.
             (None, _) => false,
             (_, Command::Observe { .. } | Command::ObserveNew { .. }) => {
-                is_older && !holds(log, &last.1)
+                is_older && !holds(log, &as_given(log, export, &last.1))
             }
             _ => is_older,
         };
@@ -225,6 +250,18 @@ pub(crate) fn give_again(session: &mut Session, export: &OpenExport) -> Result<M
         }
     }
     Ok(missed)
+}
+
+/// The export's command, with this fleet's numbers for its hosts and datacenters.
+fn as_given(log: &History, export: &OpenExport, command: &Command) -> Command {
+    let mut command = command.clone();
+    if let Command::ObserveEntry { observers, .. }
+    | Command::ObserveBug { observers, .. }
+    | Command::ObserveNew { observers, .. } = &mut command
+    {
+        *observers = translate(observers, export.history.chain.fleet(), log.chain.fleet());
+    }
+    command
 }
 
 /// Whether this is a word about a whole service that would change nothing.

@@ -14,6 +14,7 @@ pub mod lost_end;
 mod notes;
 pub mod observing;
 mod plan;
+pub mod receipts;
 #[cfg(test)]
 mod retired_tests;
 pub mod standing;
