@@ -57,12 +57,30 @@ static bool may_ring(void) {
     return true;
 }
 
+static bool has_address(const uint8_t *noted, size_t bytes, const struct sockaddr_storage *client) {
+    enum { PORT_END = 4 };
+    return !memcmp(noted + PORT_END, (const char *)client + PORT_END, bytes - PORT_END);
+}
+
+/* A sidecar of 0.2.0 blames the tally's one client for every count. So that is given only until another, or an unknown
+ * one, has tripped the fault. The first byte is the address's family. */
+static void note_only_client(struct cordon_tally *tally, const struct sockaddr_storage *client) {
+    enum { WRITING = 0xfe, SEVERAL = 0xff };
+    _Atomic uint8_t *family = (_Atomic uint8_t *)tally->client;
+    uint8_t known = 0;
+    if (client && atomic_compare_exchange_strong(family, &known, WRITING)) {
+        memcpy(tally->client + 1, (const char *)client + 1, sizeof tally->client - 1);
+        atomic_compare_exchange_strong(family, &(uint8_t){WRITING}, (uint8_t)client->ss_family);
+    } else if (!client || known != client->ss_family || !has_address(tally->client, sizeof tally->client, client)) {
+        *family = SEVERAL;
+    }
+}
+
 /* Extends the client's run of stops, or starts one. A stop whose place is being written by another thread names nobody. */
 static struct cordon_stop *note_stop(uint32_t stamp, uint32_t count, const struct sockaddr_storage *client) {
-    enum { PORT_END = 4 };
     struct cordon_stop *stop = cordon_mailbox->stops;
     for (; stop < cordon_mailbox->stops + CORDON_STOPS; stop++)
-        if (stop->stamp == stamp && !memcmp(stop->client + PORT_END, (const char *)client + PORT_END, sizeof stop->client - PORT_END) &&
+        if (stop->stamp == stamp && has_address(stop->client, sizeof stop->client, client) &&
             atomic_compare_exchange_strong(&stop->last, &(uint32_t){count - 1}, count))
             return stop;
     stop = &cordon_mailbox->stops[cordon_mailbox->stop_count++ % CORDON_STOPS];
@@ -81,6 +99,8 @@ void cordon_count(const struct cordon_fault *fault, enum cordon_outcome outcome)
     struct sockaddr_storage client = {0};
     bool is_stopped = outcome == CORDON_BLOCKED || outcome == CORDON_STOPPED_BY_DETECTOR;
     bool has_client = is_stopped && cordon_current_client(&client);
+    /* The outcomes between those two only say how a stop was contained. */
+    if (is_stopped || outcome > CORDON_STOPPED_BY_DETECTOR) note_only_client(tally, has_client ? &client : NULL);
     uint32_t stamp = (uint32_t)(tally - cordon_mailbox->tallies + 1) << 4 | outcome, count;
     /* The sidecar may read the count at once, so the client comes first. A thread that loses a race takes that back. */
     for (;;) {

@@ -85,7 +85,8 @@ pub struct Tally {
     /// The earliest time for the name's next report.
     pub report_after_ns: AtomicU64,
     pub fault: SharedBytes<FAULT_BYTES>,
-    /// The latest stop's client, from a server that was compiled by 0.2.0 or earlier, and so has no [`Stop`]s.
+    /// The latest stop's client, from a server that was compiled by 0.2.0 or earlier, and so has no [`Stop`]s. A later
+    /// server fills this in only while all its stops have one address.
     pub client: SharedBytes<32>,
     /// One count for each `Outcome`. They wrap around.
     pub counts: [AtomicU32; OUTCOMES],

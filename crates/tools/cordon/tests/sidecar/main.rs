@@ -112,6 +112,23 @@ fn each_stop_names_its_own_client_and_no_other_outcome_names_any() {
     assert_eq!(BTreeSet::from_iter(named.iter().map(|it| it.client)).len(), 20);
 }
 
+/// Such a sidecar blames a tally's one client for all its counts.
+#[test]
+fn a_sidecar_of_the_last_release_is_given_a_client_only_while_that_is_certain() {
+    let (host, table) = (Host::new(), certified([name(1, 2), name(3, 4)]));
+    let (mut server, mut agent) = host.linked("", &table);
+    assert!(server.stops(write(1, 2)) && server.stops(write(1, 2)));
+    assert_eq!(server.ask("old clients"), "1 ");
+    server.tell("next client");
+    assert!(server.stops(write(1, 2)) && server.stops(write(1, 2)));
+    assert_eq!(server.ask("old clients"), "");
+    assert!(server.stops(write(3, 4)));
+    assert_eq!(server.ask("old clients"), "2 ");
+    agent.publish(&Table { observed: true, ..table }, false);
+    while server.stops(write(3, 4)) {}
+    assert_eq!(server.ask("old clients"), "");
+}
+
 /// The agent counts a server as protected only if it has as many signatures as are in force.
 #[test]
 fn a_full_table_is_enforced_and_the_agent_hears_how_much_fitted() {

@@ -139,6 +139,10 @@ int main(int count, char **arguments) {
             puts("spent");
         } else if (strcmp(line, "next client\n") == 0) {
             client[7]++;
+        } else if (strcmp(line, "old clients\n") == 0) {
+            for (const struct cordon_tally *each = cordon_mailbox->tallies; each < cordon_mailbox->tallies + CORDON_TALLIES; each++)
+                if (each->client[0] == AF_INET) printf("%d ", each->client[7]);
+            puts("");
         } else if (strcmp(line, "armed\n") == 0) {
             printf("%zu%s%s\n", armed, armed_everything ? " everything" : "", recording ? " recording" : "");
         } else if (strcmp(line, "worker\n") == 0 || strcmp(line, "daemon\n") == 0) {
