@@ -8,6 +8,8 @@ Two independent tests, of the checks and of other projects' bug reports, found i
 
 **Fix.** `atoi` and its kin stand for their callers, and clones share their function's name. Only those bugs are renamed, and `cordon upgrade` confirms them again.
 
-**What is left** is the part of cc-25 about `-save-temps` and distributed compilers. Counting a line's sites in order would mend it, but would rename every stored signature.
+**What is left** is the part of cc-25 about `-save-temps` and distributed compilers. The separate preprocessor's output has lost the columns.
+
+**Failed attempt.** We counted a line's sites in order instead. Both builds then gave one name, but every site's key changed, so no stored signature or revocation would name its place in a rebuilt server.
 
 **Test.** `each_atoi_has_its_own_name_and_all_clones_have_one` in `crates/native/compiler/tests/compiler/names.rs`. The rest is in `compiler/known_bugs.rs`.

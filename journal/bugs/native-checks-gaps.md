@@ -18,6 +18,8 @@ Ids: checks-8, checks-9, checks-10. Fixed.
 | checks-9 | A wild call that landed in code. Of 200 start-ups of a small program, 86 gave no name with the pointer's two low bytes overwritten | A detector, a replay and a named call look the target up in the unwinder's tables. The middle of a function that Cordon compiled is a fault | The start of a function, the padding before it, and other libraries' code. Checking types would block correct casts, and assembly may have several entries. AddressSanitizer checks no call |
 | checks-10 | An under-read through a stored pointer had no side, so a tolerated over-read excused it | It has no side only if it would also be tolerated as an overrun of the object before | A benign sample's under-read of this kind still excuses both sides |
 
+The seeded comparison also found that a helper's own variables can cover a dead one, since each gap's size is fixed by its key. A detector then misses the first attack.
+
 Moving only a named variable off the stack was considered, and not built. A detector would still miss the first attack, and a collector that scans the stack would free what only that variable holds, in a request that trips nothing.
 
 These narrower gaps have no test:

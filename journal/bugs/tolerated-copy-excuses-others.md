@@ -6,8 +6,8 @@ An independent test of real servers and their clients found it. A harmless dangl
 
 **Cause.** Every such copy is one site, in libstdc++'s header, and a tolerated fault ignores its object.
 
-**Failed attempt.** We made the functions of `std::string` and `std::char_traits` stand for their callers. Two copies then had their own sites at `-O2`, but not at `-O0` or `-Os`. A bug's name would have depended on what the optimiser inlines.
+**Failed attempts.** We made the functions of `std::string` and `std::char_traits` stand for their callers. Two copies then had their own sites at `-O2`, but not at `-O0` or `-Os`. A bug's name would have depended on what the optimiser inlines.
 
-**What to try.** Have a tolerated use after free name its object too. That changes the module's format, and what members of two versions agree on. Making the header's functions stand for their callers would rename stored signatures.
+We also had a tolerated use after free excuse only its own object. A build lists one object for each site, so the second of two benign samples that read freed blocks at one site became a fault. Every enrolled build has such a list. Listing all objects in new builds alone would have two versions judge one input differently, and would still sign a harmless read of any block that the samples lack.
 
 **Test.** `each_copy_into_a_string_is_its_own_site` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.

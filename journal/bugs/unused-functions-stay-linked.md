@@ -12,6 +12,6 @@ With `-fdata-sections`, a global that holds addresses has its record in a sectio
 
 **Failed attempts.** With GNU ld 2.40, `-z start-stop-gc` still kept the function. So did defining the bounds under their own names, which also gave warnings.
 
-**What is left.** GNU ld drops no function from a shared library. The bounds can be defined by address only for sections that surely exist, and a library has no runtime to supply them. The link fails with the absent function's name.
+**What is left.** A shared library still names all that its unused functions call, so with `-z defs` its link fails with the absent function's name. GNU ld drops no function there: the bounds can be defined by address only for sections that surely exist, and a library has no runtime to supply them. lld drops them, but keeps the constructor that looks up each callee.
 
 **Test.** `the_linker_drops_an_unused_function`, `the_linker_drops_an_unused_table_and_the_others_stay_checked` and `collecting_sections_loses_no_fault_and_none_of_the_programs_tables` in `crates/native/compiler/tests/compiler/builds.rs`. The rest is `gnu_ld_drops_a_librarys_unused_function` in `compiler/known_bugs.rs`, which is expected to fail.

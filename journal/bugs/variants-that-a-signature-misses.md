@@ -13,8 +13,9 @@ A review of the journal and the manual found it. A variant passes if it has both
 | K5 | Any signature made a server watch every object, and the variant was a fault | A program with no name of its own no longer stayed dormant. Every server would be a detector, and the variant would still need its own signature |
 | K9 | Addresses never came round, and later blocks got ordinary slots. The test's variant was stopped | A block that was made after those 16 GB could be flushed by 100 others, where it now takes thousands |
 | K10 | Holds had no budget, and each signed fault was stopped | Each unconfirmed name then holds its thread for a whole second, and one request can trip dozens |
+| K20 | A copy that ended inside a stored pointer was a fault. The test's variant was stopped | So was a correct program that put a short text in a union that had held a pointer. The variant's other accesses all stay inside their objects, so no later check can tell either |
 | K21 | A detector reported short reads | That broke the documented order of rules in `a_fault_is_judged_by_the_first_rule_that_applies`. Correct programs make such reads, and each would wait for the committee |
 
-**What to try.** K20 has not been attempted. Each bound guards legitimate traffic, and a false block is worse than a missed variant.
+Each bound guards legitimate traffic, and a false block is worse than a missed variant.
 
 **Test.** The tests in `crates/native/compiler/tests/compiler/known_bugs.rs` that name K5, K8, K9 and K20, and those in `crates/tools/cordon/tests/sidecar/main.rs` that name K10 and K21.
