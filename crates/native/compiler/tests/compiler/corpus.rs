@@ -7,13 +7,14 @@ use rayon::prelude::*;
 
 use crate::rig::{Folder, INCLUDE, Program, absent_key};
 
-const PROGRAMS: [&str; 6] = [
+const PROGRAMS: [&str; 7] = [
     "idioms.c allocators.c",
     "idioms.cpp",
     "ordinary.cpp namesakes.cpp",
     "forks.c -Wl,--wrap=pthread_atfork",
     "own_malloc.c -fno-builtin",
     "habits.c",
+    "habits.cpp",
 ];
 /// The second is Debian's, and the third has most of what Ubuntu and Fedora add.
 const FLAGS: [&str; 4] = [
