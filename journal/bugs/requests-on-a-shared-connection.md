@@ -12,7 +12,7 @@ Overwriting then stopped after 0.4 s for one connection, and sent what it had no
 
 Limits by count alone were built first. An attack of 1 KB with a checksum then took 45 s on a slow server. So a pass through binary data may still end after 0.4 s, but only once 32 bytes in a row have had to stay.
 
-**Cost.** Attacks on slow servers are signed later. That case now takes 11 s, and in one trial on a loaded machine Redis's five bugs took 0.5 to 1.8 s.
+**Cost.** Attacks on slow servers are signed later. That case now takes 11 s, and Redis's five bugs [were late](overwriting-is-late.md).
 
 **Still open.** Binary bytes are tried place by place for 128 replays from each end of the input. Between those, a byte is overwritten only if the fault needs its value nowhere, or if it is in a printable run of six or more. Trying every place would leave any compressed attack of a few kilobytes unsigned. A text's words of one or two letters stay too, as does a word of which the fault needs a part. So can words with 64 needed ones on each side of them, and binary data with a row of 32 needed bytes on each side.
 

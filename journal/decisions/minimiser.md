@@ -19,6 +19,10 @@ A stand-in has its read's length. Text is overwritten word by word. Any other st
 
 A read can be needed [only for its number](../bugs/counted-requests-leave-the-host.md), or [only in part](../bugs/requests-on-a-shared-connection.md). So the third option was later added as a last step, by words to keep it cheap. Filler of one repeated letter is left alone. So was a lone line or datagram, until [that leaked a password](../bugs/requests-on-one-line.md). Cutting reads short was rejected by reasoning: an overflow that is cut to one byte would look fixed in a build with a larger buffer. For that reason, an overwrite must also keep the overflow's extent.
 
+## Within the deadline
+
+That step made [Redis's attacks late](../bugs/overwriting-is-late.md). Most of its replays lack the fault, and each of those waited three virtual seconds for it, through every timer. So if the fault comes before the clients leave, the step's replays end with their last event. And a line between two CRLFs counts as text if it is all printable, even in a read that has binary values.
+
 ## The cost
 
 An attack that needs the exact contents of thousands of different reads now runs out of time, and is logged as `unreproduced`. A plain attack of one read takes one replay to show that the read is needed, and a few for its lines.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use cordon_native::{Abstention, BugName, Class, Clock, Event, Fault, Transcript, Verdict};
 
 use crate::Sandbox;
-use crate::sandbox::Progress;
+use crate::sandbox::{Ending, Progress};
 use draft::Draft;
 use find::Reach;
 
@@ -51,6 +51,7 @@ struct Search<'a> {
     is_wanted: &'a dyn Fn(&Fault) -> bool,
     deadline: Instant,
     replays_left: usize,
+    ending: Ending,
     /// The positions of the events that the server answered in the latest replay that had the fault.
     answered: BTreeSet<usize>,
     /// How far outside its object the fault reached in that replay.
@@ -97,6 +98,7 @@ pub(crate) fn minimise_for(
             is_wanted,
             deadline,
             replays_left,
+            ending: Ending::Usual,
             answered,
             overrun_bytes,
             masked,
@@ -145,7 +147,7 @@ impl Search<'_> {
         let left = self.deadline.checked_duration_since(Instant::now()).ok_or(GaveUp)?;
         let cpu = left.min(REPLAY_PROCESSOR_MAX);
         let (verdict, Progress { played, answered }) =
-            self.sandbox.replay_with_progress(transcript, cpu);
+            self.sandbox.replay_with_progress(transcript, self.ending, cpu);
         let last = positions.iter().take(played).max().copied();
         Ok(match verdict {
             Verdict::Faulted(faults) if faults.iter().any(self.is_wanted) => {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cordon_native::{Event, Transcript};
+use memchr::memmem;
 
 use super::draft::Draft;
 use super::mask::{SECRET_BYTES_MIN, UNMASKED_READS_MAX, own_part};
@@ -31,6 +32,8 @@ const PLACE_REPLAYS_MAX: usize = 128;
 const NEEDED_ROW_MAX: usize = 32;
 /// The events that the replays from one end may have in all.
 const PLACE_EVENTS_MAX: usize = 8192;
+
+const LINE_END: &[u8] = b"\r\n";
 
 /// A read's position, and an offset in that read.
 type Place = (usize, usize);
@@ -67,11 +70,22 @@ fn runs<Kind: PartialEq>(piece: Piece, kind: fn(&u8) -> Kind) -> impl Iterator<I
     })
 }
 
+/// A protocol of text may carry binary values, so each line of a read is text or binary by itself.
+fn lines(((at, offset), read): Piece) -> impl Iterator<Item = Piece> {
+    let ends = memmem::find_iter(read, LINE_END).chain([read.len()]);
+    ends.scan(0, move |start, end| {
+        let start = std::mem::replace(start, end + LINE_END.len());
+        Some(((at, offset + start), &read[start..end]))
+    })
+}
+
 /// A *phrase* is printable, and has no space.
 fn phrases(read: Piece) -> impl Iterator<Item = Piece> {
-    let shortest = if is_text(read.1) { SECRET_BYTES_MIN } else { BINARY_WORD_BYTES_MIN };
-    runs(read, u8::is_ascii_graphic)
-        .filter(move |(_, run)| run[0].is_ascii_graphic() && run.len() >= shortest)
+    lines(read).flat_map(|line| {
+        let shortest = if is_text(line.1) { SECRET_BYTES_MIN } else { BINARY_WORD_BYTES_MIN };
+        runs(line, u8::is_ascii_graphic)
+            .filter(move |(_, run)| run[0].is_ascii_graphic() && run.len() >= shortest)
+    })
 }
 
 fn words(piece: Piece) -> impl Iterator<Item = Piece> {
@@ -196,7 +210,7 @@ impl Search<'_> {
         kept.iter().filter_map(|at| Some(((*at, 0), &self.draft.input(*at)?[..])))
     }
 
-    /// The runs of equal bytes in binary reads, except those that overwriting would not change. A byte or two that
+    /// The runs of equal bytes in binary lines, except those that overwriting would not change. A byte or two that
     /// tell a flood's reads apart are serial numbers, and so is a stand-in's own part.
     fn binary_runs<'a>(&'a self, kept: &'a [usize]) -> impl Iterator<Item = Piece<'a>> {
         let (places, binary): (Vec<_>, Vec<_>) =
@@ -206,7 +220,9 @@ impl Search<'_> {
             let is_serial = binary.len() > UNMASKED_READS_MAX
                 && (own.len() < SECRET_BYTES_MIN.min(binary[nth].len())
                     || binary[nth][own.clone()].iter().all(u8::is_ascii_digit));
-            runs((place, binary[nth]), |byte| *byte)
+            lines((place, binary[nth]))
+                .filter(|line| !is_text(line.1))
+                .flat_map(|line| runs(line, |byte| *byte))
                 .filter(move |((_, offset), _)| !(is_serial && own.contains(offset)))
         });
         runs.filter(|(_, run)| made_up_byte(run[0]) != run[0])

@@ -9,7 +9,8 @@ use cordon_native::{Event, Transcript};
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
 use super::sweep::sweep;
-use super::{GaveUp, Search};
+use super::{GaveUp, Search, Trial};
+use crate::sandbox::Ending;
 
 /// The replays for a step that the search can do without.
 const OPTIONAL_REPLAYS_MAX: usize = 64;
@@ -50,8 +51,20 @@ impl Search<'_> {
             });
         }
         self.deadline = deadline + OVERWRITING_TIME;
+        self.hasten(&kept)?;
         let needed = self.without_spare_lines(&kept);
         self.overwritten(needed, left)
+    }
+
+    /// Most of the remaining replays lack the fault. If that comes before the clients leave, they need not wait for it.
+    fn hasten(&mut self, kept: &[usize]) -> Result<(), GaveUp> {
+        let overrun_bytes = self.overrun_bytes;
+        self.ending = Ending::Abrupt;
+        if !matches!(self.trial(kept)?, Trial::Reproduced(_)) || self.overrun_bytes < overrun_bytes
+        {
+            (self.ending, self.overrun_bytes) = (Ending::Usual, overrun_bytes);
+        }
+        Ok(())
     }
 
     /// Runs a step that leaves a transcript with the fault wherever it stops.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cordon_native::{BugName, Class, Event, Transcript};
 
 use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, of_kind};
-use super::player::LINGER_MS;
+use super::player::{Ending, LINGER_MS};
 use super::renaming::{MADE_UP, renamings};
 use super::snapshot::Conditions;
 use super::watch::Passes;
@@ -34,6 +34,7 @@ pub(super) struct Inquiry<'a> {
     pub sandbox: &'a Sandbox,
     pub snapshot: &'a Snapshot,
     pub transcript: &'a Transcript,
+    pub ending: Ending,
     pub cpu: Duration,
     pub passes: Option<Passes>,
 }
@@ -63,8 +64,8 @@ impl Inquiry<'_> {
                 outcome.doubtful.push(crash);
             }
         }
-        outcome.needs_missing_file =
-            outcome.stop.is_none() && self.may_go_further(lacks, &found)?;
+        outcome.needs_missing_file = outcome.stop.is_none()
+            && (self.ending == Ending::Abrupt || self.may_go_further(lacks, &found)?);
         Ok(outcome)
     }
 
@@ -204,7 +205,7 @@ impl Inquiry<'_> {
         transcript: &Transcript,
         imagined: &[&str],
     ) -> io::Result<Outcome> {
-        snapshot.replay_with(transcript, self.cpu, self.passes.clone(), imagined)
+        snapshot.replay_with(transcript, self.ending, self.cpu, self.passes.clone(), imagined)
     }
 
     fn names(&self, outcome: &Outcome) -> Vec<BugName> {

@@ -46,7 +46,7 @@ pub use judge::{End, Finished, Judged};
 pub(crate) use lacks::{Lack, at_least};
 pub use lifts::may_damage;
 use lifts::{Lifts, play_past};
-pub(crate) use player::{Progress, is_answer};
+pub(crate) use player::{Ending, Progress, is_answer};
 pub(crate) use readings::{Entrance, each_reading, entrances};
 pub use requests::{Mode, Request};
 pub(crate) use snapshot::{Conditions, Outcome, Snapshot};
@@ -238,9 +238,10 @@ impl Sandbox {
     pub(crate) fn replay_with_progress(
         &self,
         transcript: &Transcript,
+        ending: Ending,
         cpu: Duration,
     ) -> (Verdict, Progress) {
-        let Some(outcome) = self.outcome(transcript, cpu) else {
+        let Some(outcome) = self.inquire(transcript, ending, cpu, |it| it.outcome()) else {
             return (Verdict::Abstained(Abstention::Unavailable), Progress::default());
         };
         let played = if outcome.stop.is_some() { outcome.progress.played } else { 0 };
@@ -253,17 +254,19 @@ impl Sandbox {
     }
 
     fn outcome(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
-        self.inquire(transcript, cpu, |it| it.outcome())
+        self.inquire(transcript, Ending::Usual, cpu, |it| it.outcome())
     }
 
     fn inquire(
         &self,
         transcript: &Transcript,
+        ending: Ending,
         cpu: Duration,
         ask: fn(&Inquiry) -> std::io::Result<Outcome>,
     ) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
-            let play = |passes| ask(&Inquiry { sandbox: self, snapshot, transcript, cpu, passes });
+            let play =
+                |passes| ask(&Inquiry { sandbox: self, snapshot, transcript, ending, cpu, passes });
             play_past(self.bundle(), self.0.lifts.get(), play)
         };
         self.0.with_snapshot(replay).ok()
@@ -271,8 +274,8 @@ impl Sandbox {
 
     fn outcome_past_writes(&self, transcript: &Transcript, cpu: Duration) -> Option<Outcome> {
         let replay = |snapshot: &Snapshot| {
-            Inquiry { sandbox: self, snapshot, transcript, cpu, passes: Some(Arc::new(|_| true)) }
-                .outcome()
+            let (ending, passes) = (Ending::Usual, Some(Arc::new(|_: &Fault| true) as _));
+            Inquiry { sandbox: self, snapshot, transcript, ending, cpu, passes }.outcome()
         };
         self.0.with_snapshot(replay).ok()
     }

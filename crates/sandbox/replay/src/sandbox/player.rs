@@ -40,12 +40,21 @@ pub struct Progress {
     pub answered: Vec<usize>,
 }
 
+/// What follows a transcript's last event.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Usual,
+    /// Nothing does. That is several times as quick, but the absence of a fault then shows nothing.
+    Abrupt,
+}
+
 /// The end of a transcript means that the clients have no more to say. A server may act on a request
 /// only after a short wait, or only at the end of the stream, and any client can bring about both. So
 /// some time passes, every client closes, and some more time passes.
 pub fn play(
     watch: &mut Watch,
     transcript: &Transcript,
+    ending: Ending,
     progress: &mut Progress,
     outlook: &mut Outlook,
 ) -> Result<(), Stop> {
@@ -68,6 +77,9 @@ pub fn play(
         progress.answered.extend((!is_silent).then_some(position));
         outlook.silent_events = if is_silent { outlook.silent_events + 1 } else { 0 };
         watch.check_budget_if_due()?;
+    }
+    if ending == Ending::Abrupt {
+        return Ok(());
     }
     if watch.peers.has_open_connection() {
         linger(watch, &LINGER_MS)?;

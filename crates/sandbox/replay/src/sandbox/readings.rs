@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Event, Transcript, Verdict};
 
-use super::player::Outlook;
+use super::player::{Ending, Outlook};
 use super::{End, Judged, Lack, Outcome, Sandbox, Snapshot, Stop, at_least, judge};
 use crate::Bundle;
 use crate::bundle::TLS_HANDSHAKE;
@@ -172,7 +172,8 @@ impl Sandbox {
             Some(_) => Judged::abstained(Abstention::Inconclusive),
             None => judge(bundle, outcome),
         };
-        let replay = |it: &Transcript| self.inquire(it, cpu, |it| it.outcome_for_guard());
+        let replay =
+            |it: &Transcript| self.inquire(it, Ending::Usual, cpu, |it| it.outcome_for_guard());
         self.judge_readings(request, replay, judge, |it| !self.is_lifted(it))
     }
 

@@ -15,6 +15,7 @@ use super::cache::{Check, Unpacked, unpack};
 use super::child::Child;
 use super::jail::{Jail, Namespaces};
 use super::lacks::{KnownFolders, Lacks, MEMORY};
+use super::player::Ending;
 use super::requests::{Mode, Request, Reuse};
 use super::start_up::{self, LeftOut};
 use super::tasks::{Tasks, set_group_niceness, signal};
@@ -245,13 +246,14 @@ impl Snapshot {
 
     /// An error means that the snapshot is of no more use. The transcript cannot cause one.
     pub fn replay(&self, transcript: &Transcript, processor: Duration) -> io::Result<Outcome> {
-        self.replay_with(transcript, processor, None, &[])
+        self.replay_with(transcript, Ending::Usual, processor, None, &[])
     }
 
     /// With `passes`, that decides which faulting writes go ahead. The server finds whatever is `imagined`.
     pub fn replay_with(
         &self,
         transcript: &Transcript,
+        ending: Ending,
         processor: Duration,
         passes: Option<Passes>,
         imagined: &[&str],
@@ -264,7 +266,7 @@ impl Snapshot {
             if !imagined.is_empty() {
                 watch.world.set_imagined(imagined)?;
             }
-            player::play(watch, transcript, progress, outlook)
+            player::play(watch, transcript, ending, progress, outlook)
         })
     }
 

@@ -294,6 +294,14 @@ fn a_request_that_is_no_line_goes_though_it_shares_a_read_with_the_attack() {
 }
 
 #[test]
+fn each_line_of_a_read_is_overwritten_as_text_or_as_binary_data() {
+    let server = Running::shaped("epoll");
+    for secret in [&b"syc"[..], b"\x81\x12", b"\x81s!c\x12"] {
+        assert!(!leaks(&server, "boom\0\r\n", secret, "\r\n"));
+    }
+}
+
+#[test]
 fn requests_that_are_needed_only_for_their_number_are_overwritten() {
     let server = Running::shaped("epoll");
     let visit =
