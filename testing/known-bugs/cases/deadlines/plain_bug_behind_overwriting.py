@@ -2,14 +2,14 @@
 
 Trigger: a fault needs 600 words, since they have a checksum, and its request takes tens of milliseconds of work.
 Control: both bugs are signed in the end. Behind an attack of two words, the plain bug is signed within 2 s.
-Expected failure: behind the long attack it takes several times as long.
+Before the fix: behind the long attack it took several times as long.
 """
 
 import zlib
 
 from rig.program import timed, wait_for
 from rig.recordings import FreshDetector
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 SOURCE = r"""
 static void serve(int client) {
@@ -41,7 +41,7 @@ def seconds_behind(pairs):
     return seconds
 
 
-@open_bug("verdict-285", alone=True, needs=["libssl-dev", "openssl"])
+@fixed_bug("verdict-285", alone=True, needs=["libssl-dev", "openssl"])
 def case():
     assert seconds_behind(1) < 2
     expect(seconds_behind(300) < 2, "the plain bug is signed within 2 s")

@@ -260,7 +260,8 @@ fn prepare_on(
         Some(found) => found,
         // A search for the server's own name could outlast the hold, and another that covers it is as good.
         None if clients == Clients::Last => {
-            shorten(other_name(sandbox, &last_client(&transcript), reported)?).ok_or(FLAKY)?
+            let other = other_name(sandbox, &last_client(&transcript), reported)?;
+            Some(other).filter(|it| *it != reported.name).and_then(shorten).ok_or(FLAKY)?
         }
         None => shorten(other_name(sandbox, &transcript, reported)?).ok_or(FLAKY)?,
     };

@@ -27,7 +27,7 @@ const REPLAY_PROCESSOR_MAX: Duration = Duration::from_secs(1);
 /// Whose events a search may keep.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Clients {
-    /// It soon gives up, unless the last client's input faults by itself.
+    /// It soon gives up, unless the last client's input faults by itself, and is quick to overwrite.
     Last,
     Any,
 }
@@ -111,7 +111,7 @@ pub(crate) fn minimise_for(
     for reach in reaches.into_iter().take(if clients == Clients::Last { 1 } else { usize::MAX }) {
         for nth in 0..searches.len() {
             if let Some(kept) = searches[nth].find(recording.clock, reach).ok()? {
-                return searches.swap_remove(nth).thin(kept).ok();
+                return searches.swap_remove(nth).thin(kept, clients).ok();
             }
         }
     }

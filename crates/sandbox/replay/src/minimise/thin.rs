@@ -9,7 +9,7 @@ use cordon_native::{Event, Transcript};
 use super::draft::{CALLERS_MAX, Draft, Kept, Owner};
 use super::mask::{UNMASKED_READS_MAX, stand_ins};
 use super::sweep::sweep;
-use super::{GaveUp, Search, Trial};
+use super::{Clients, GaveUp, Search, Trial};
 use crate::sandbox::Ending;
 
 /// The replays for a step that the search can do without.
@@ -18,9 +18,11 @@ const OPTIONAL_REPLAYS_MAX: usize = 64;
 const POLISHING_SHARES: u32 = 50;
 /// A fault that has been found earns this much more time, since nothing is reported until its reads are overwritten.
 const OVERWRITING_TIME: Duration = Duration::from_secs(60);
+/// The next report waits for a search among [`Clients::Last`], so that gets only one such share of the time that is left.
+const HASTY_OVERWRITING_SHARES: u32 = 10;
 
 impl Search<'_> {
-    pub(super) fn thin(mut self, mut kept: Kept) -> Result<Transcript, GaveUp> {
+    pub(super) fn thin(mut self, mut kept: Kept, clients: Clients) -> Result<Transcript, GaveUp> {
         self.drop_parts(&mut kept, Self::clients)?;
         let clock = std::mem::take(&mut self.draft.clock);
         if clock != self.draft.clock && !self.reproduces(&kept)? {
@@ -50,7 +52,10 @@ impl Search<'_> {
                 search.drop_parts(&mut kept, |it, kept| it.pairs(kept, skipped))
             });
         }
-        self.deadline = deadline + OVERWRITING_TIME;
+        self.deadline = match clients {
+            Clients::Last => now + left / HASTY_OVERWRITING_SHARES,
+            Clients::Any => deadline + OVERWRITING_TIME,
+        };
         self.hasten(&kept)?;
         let needed = self.without_spare_lines(&kept);
         self.overwritten(needed, left)
