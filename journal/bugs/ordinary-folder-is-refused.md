@@ -8,6 +8,6 @@ Ids: verdict-96. Partly fixed.
 
 **Cause.** Paths and checksums look like keys.
 
-**Fix.** A run with no capital is no key, and nor is a `.sha256` file. A path with capitals, and a private checksum under another name, are still refused. The link is refused on purpose until its target is listed.
+**Fix.** A run is no key unless an eighth of it is capitals, which a line of 64 random digits misses about once in ten million. Nor is a `.sha256` file. A private checksum under another name is still refused: it has the same bytes and mode as an operator's key, so no rule can tell them apart. The link is refused on purpose until its target is listed.
 
-**Test.** `secrets.rs` of `cordon-replay` covers the path. Its expected failure is `a_path_with_capitals_after_a_keys_header_is_no_key`.
+**Test.** `secrets.rs` of `cordon-replay` covers the path. Its expected failure is `a_private_checksum_is_no_key`.

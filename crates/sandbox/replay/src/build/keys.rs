@@ -65,9 +65,9 @@ fn has_headed_key(bytes: &[u8]) -> bool {
         let near = &rest[..rest.len().min(BLOCK_BYTES_MAX)];
         let ends = [memmem::find(near, b"-----"), memchr::memchr(0, near)];
         let end = ends.into_iter().flatten().min().unwrap_or(near.len());
-        // A long path or URL is such a run too, but seldom has capitals.
-        let is_key =
-            |run: &[u8]| run.len() >= LINE_DIGITS_MIN && run.iter().any(u8::is_ascii_uppercase);
+        // A long path or URL is such a run too, but has few capitals. Two in five of a key's digits are.
+        let capitals = |run: &[u8]| run.iter().filter(|it| it.is_ascii_uppercase()).count();
+        let is_key = |run: &[u8]| run.len() >= LINE_DIGITS_MIN && capitals(run) * 8 >= run.len();
         let lines = near[..end].split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii);
         let plain = lines.filter(|line| runs_of_base64(line).nth(1).is_none()).map(<[u8]>::len);
         runs_of_base64(&near[..end.min(PREAMBLE_BYTES_MAX)]).any(is_key)

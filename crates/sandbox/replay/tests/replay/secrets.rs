@@ -102,17 +102,28 @@ fn an_outside_or_hidden_file_is_packed_only_if_it_is_listed() {
     assert!(server.trips("exists data/row") && !server.trips("exists data/password"));
 }
 
+#[test]
+fn a_path_with_capitals_after_a_keys_header_is_no_key() {
+    let builds = |path| {
+        let prose = format!("-----BEGIN PRIVATE KEY-----\nroot = {path}\n");
+        Service::new("epoll", "").with("notes", prose).build().is_ok()
+    };
+    assert!(builds("/var/lib/harborline/storage/objects"));
+    assert!(builds("/var/lib/Harborline/storage/objects"));
+}
+
 mod known_bugs {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]
     #[should_panic(expected = "verdict-96: the folder is refused")]
-    fn a_path_with_capitals_after_a_keys_header_is_no_key() {
-        let builds = |path| {
-            let prose = format!("-----BEGIN PRIVATE KEY-----\nroot = {path}\n");
-            Service::new("epoll", "").with("notes", prose).build().is_ok()
-        };
-        assert!(builds("/var/lib/harborline/storage/objects"));
-        assert!(builds("/var/lib/Harborline/storage/objects"), "verdict-96: the folder is refused");
+    fn a_private_checksum_is_no_key() {
+        let service = Service::new("epoll", "").with("checksum", "5e".repeat(32));
+        assert!(service.build().is_ok());
+        fs::set_permissions(service.path().join("checksum"), fs::Permissions::from_mode(0o640))
+            .unwrap();
+        assert!(service.build().is_ok(), "verdict-96: the folder is refused");
     }
 }
