@@ -1,7 +1,7 @@
 """A harmless request is `unchecked` because start-up has read the figure for memory.
 
-Trigger: the request names a new thread, or counts in a table that start-up sized by that figure and left untouched.
-Control: both are allowed if the figure is a constant.
+Trigger: the request counts in a table that start-up sized by that figure and left untouched.
+Control: it is allowed if the figure is a constant, and so is one that names a new thread in either server.
 Expected failure: `check` answers `unchecked`.
 """
 
@@ -38,6 +38,6 @@ def case():
     for service in FIGURES:
         fleet.confirm(b"name " + b"A" * 40, service)
         assert host.verdict(b"name ada", service)["verdict"] == "allow"
-    for request in (b"job ada", b"count ada"):
-        assert host.verdict(request, "fixed")["verdict"] == "allow"
-        expect(host.verdict(request, "asks")["verdict"] == "allow", f"{request.decode()} is allowed")
+    assert all(host.verdict(b"job ada", service)["verdict"] == "allow" for service in FIGURES)
+    assert host.verdict(b"count ada", "fixed")["verdict"] == "allow"
+    expect(host.verdict(b"count ada", "asks")["verdict"] == "allow", "count ada is allowed")

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use cordon_native::{BugName, Class, Event, Transcript};
 
-use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, of_kind};
+use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, names_a_thread, of_kind};
 use super::player::{Ending, LINGER_MS};
 use super::renaming::{MADE_UP, renamings};
 use super::snapshot::Conditions;
@@ -158,8 +158,8 @@ impl Inquiry<'_> {
     fn differs_after_a_vast_start(&self, lacks: &Lacks, found: &[BugName]) -> io::Result<bool> {
         let has_read = self.snapshot.lacks.contains_key(MEMORY);
         let again = if has_read { self.play_from_start(&[MEMORY])? } else { None };
-        let asks_more =
-            |again: &Outcome| again.heard.lacks.keys().any(|it| !lacks.contains_key(it));
+        let is_new = |name: &String| !lacks.contains_key(name) && !names_a_thread(name);
+        let asks_more = |again: &Outcome| again.heard.lacks.keys().any(is_new);
         Ok(again.is_some_and(|it| self.differs(&it, found) || asks_more(&it)))
     }
 

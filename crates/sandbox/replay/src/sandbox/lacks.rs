@@ -75,10 +75,7 @@ impl KnownFolders {
                 _ if name.starts_with('$') => Lack::Variable,
                 _ if name == BACK_END => Lack::BackEnd,
                 (true, _) if name == MEMORY => Lack::Memory,
-                // The C library opens this to name a thread.
-                (false, _) if name.starts_with("/proc/self/task/") && name.ends_with("/comm") => {
-                    Lack::Asked
-                }
+                (false, _) if names_a_thread(name) => Lack::Asked,
                 _ if name.starts_with("/proc/") || name.starts_with("/sys/") => Lack::OfKernel,
                 (true, _) => Lack::InStartUp,
                 (false, 0) => Lack::Asked,
@@ -87,6 +84,11 @@ impl KnownFolders {
             },
         )
     }
+}
+
+/// The C library opens such a file, whose path differs in each replay.
+pub fn names_a_thread(path: &str) -> bool {
+    path.starts_with("/proc/self/task/") && path.ends_with("/comm")
 }
 
 pub fn note(lacks: &mut Lacks, name: String, lack: Lack) {
