@@ -8,8 +8,8 @@ Ids: verdict-7. Partly fixed.
 
 **Cause.** A reset is recorded as a close, a failed write not at all, and a replay ignores time-outs.
 
-**Fix.** A [note](skipped-tls-handshake.md) after the close makes the replay's `read`, `recv` or `recvmsg` fail with `ECONNRESET`.
+**Fix.** A [note](skipped-tls-handshake.md) after the close makes the replay's `read`, `readv`, `recv` or `recvmsg` fail with `ECONNRESET`. Those calls and `SSL_read` also obey `SO_RCVTIMEO`, in virtual time.
 
-**Still open.** Failed writes, time-outs, and resets that `readv`, a stream or TLS meets. No fix was tried.
+**Still open.** Failed writes, a time-out that a stream meets, and a reset that a stream or TLS meets. No fix was tried for those. The supervisor takes all that a replay writes, so a failed write needs a note, and a diversion of every `write`.
 
-**Tests.** `recordings/reset_is_a_close.py` in `testing/known-bugs/cases`, and the expected failure `read_times_out.py`.
+**Tests.** `recordings/reset_is_a_close.py` and `read_times_out.py` in `testing/known-bugs/cases`, and the expected failure `write_fails.py`.

@@ -1,6 +1,6 @@
 # A crash after deleting many missing files gets no signature
 
-Ids: verdict-281. Open.
+Ids: verdict-281. Fixed.
 
 **Found by** an independent test of fixes to the sandbox. It is a regression since commit b0ebf1a9.
 
@@ -8,4 +8,6 @@ Ids: verdict-281. Open.
 
 **Cause.** `unlink` now asks whether its path exists, so the full machine imagines each. `look_up_to_change` gives up once there is no room for more, and a replay that gave up counts as one that avoided the crash. A loop that ends at the first miss always gets that far.
 
-**Test.** The case `crash_after_clearing_files.py`, an expected failure.
+**Fix.** A file that is only to be deleted needs no room. Once there is none, the call succeeds and records nothing, and a row of names ends after 2,000 as it does for `access`. `rename` and `truncate` still give up there.
+
+**Test.** The case `crash_after_clearing_files.py`.

@@ -8,4 +8,6 @@ Ids: verdict-280. Open.
 
 **Cause.** On the full machine, every program succeeds at once, with no output, and reads nothing. A crash counts only if it comes there too. But a real helper prints something, may exit with 1, and reads its input.
 
+**Why it is open.** No rule can serve the exit status. `if (system(helper) == 0) return; crash();` is this case if the real helper exits with 1, and is the harmless request of `a_crash_for_want_of_another_program_is_not_signed_and_running_one_hides_no_other` if it exits with 0. The build and the input are the same. A stand-in that prints a made-up line was not built: it would sign a crash in a parser that no real output causes.
+
 **Test.** The case `crash_after_a_helper.py`, an expected failure.

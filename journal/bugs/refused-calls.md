@@ -28,6 +28,7 @@ Another program now counts as a missing file. On [the full machine](../decisions
 **Still open.** A fault can be signed if it follows a refusal in start-up, if it is an overflow after a helper's failure, or if only the helper's output avoids it. A real host that refused the call would have that fault too. A stored build has its own library, which reports at most the thirteen calls.
 
 **The fix's cost, sandbox-44.** A bug that follows a refused call has no signature, even if the program ignores the error. A small server made one of 68 groups of calls, and then overran a block. At aa2868e5 every replay found the fault, and after the fix 25 did not.
-The library now also answers reads of extended attributes, `mincore`, `getitimer`, `sockatmark`, an interface's address, and changes of priority. POSIX timers, symbolic links, FIFOs, System V memory and signals to other processes are among those left.
+The library now also answers reads of extended attributes, `mincore`, `getitimer`, `sockatmark`, an interface's address, and changes of priority. Later it gained POSIX timers, symbolic links, System V memory and namespaces. FIFOs, System V's semaphores and queues, timers of processor time and signals to other processes are among those left.
+Going on after any refusal, once with an error and once as if the call had succeeded, was rejected by reasoning: in neither replay is the call's output written, so a correct program that uses it would fault in both.
 
-**Tests.** `calls.rs` of `cordon-sandbox`, which has the expected failures too.
+**Tests.** `calls.rs` of `cordon-sandbox`, which has the expected failures too, and `every_call.c`.

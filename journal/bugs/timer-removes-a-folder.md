@@ -1,6 +1,6 @@
 # A timer that removes a folder makes every check `unchecked`
 
-Ids: verdict-283. Open.
+Ids: verdict-283. Fixed.
 
 **Found by** an independent test of fixes to the sandbox. It is a regression since commit b0ebf1a9.
 
@@ -8,4 +8,6 @@ Ids: verdict-283. Open.
 
 **Cause.** `rmdir` now asks with `IN_FOLDER`, which `note_missing` reports as an opening. `needs_details` doubts any opening, [even a timer's](timer-looks-further.md).
 
-**Test.** The case `timer_removes_a_folder.py`, an expected failure.
+**Fix.** `rmdir` asks only whether its folder exists, as `unlink` does for a file.
+
+**Test.** The case `timer_removes_a_folder.py`.

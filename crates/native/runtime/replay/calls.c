@@ -78,8 +78,8 @@ static size_t prepend_direct(struct sock_filter *filter, size_t at, unsigned num
 
 void divert_calls(void) {
     const struct diversion *const lists[] = {file_calls,   id_calls,      identity_calls, limit_calls,  memory_calls,
-                                             number_calls, process_calls, request_calls,  socket_calls, timer_calls,
-                                             user_calls,   wait_calls,    watch_calls};
+                                             number_calls, process_calls, request_calls,  segment_calls, socket_calls,
+                                             timer_calls,  user_calls,    wait_calls,     watch_calls};
     struct sock_filter filter[TESTS_MAX + 6];
     size_t first = TESTS_MAX, at = TESTS_MAX;
     filter[--first] = RETURN(SECCOMP_RET_ALLOW);

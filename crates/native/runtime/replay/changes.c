@@ -10,6 +10,7 @@ enum { CHANGES_MAX = 1024, SHARED_FILES_MAX = 32 };
 
 static struct table {
     unsigned count;
+    bool has_links;
     /* A descriptor is valid in every process of a replay only if it was made before they parted. */
     unsigned spare_files_taken;
     int spare_files[SHARED_FILES_MAX];
@@ -29,6 +30,11 @@ struct change *change_of(const char *path) {
     return change;
 }
 
+const struct change *link_at(const char *path) {
+    const struct change *change = table->has_links ? change_of(path) : NULL;
+    return change && S_ISLNK(change->mode) ? change : NULL;
+}
+
 static void release(int descriptor) {
     const struct change *change;
     for (unsigned at = 0; (change = change_at(at)); at++)
@@ -45,8 +51,10 @@ long record_change(const char *path, enum change_kind kind, int descriptor, mode
         memcpy(change->path, path, strlen(path) + 1);
     }
     const int replaced = change->kind == WRITTEN ? change->descriptor : -1;
+    change->date.is_set &= replaced == descriptor;
     change->descriptor = descriptor;
-    change->mode = mode & ALLPERMS;
+    change->mode = S_ISLNK(mode) ? mode : mode & ALLPERMS;
+    table->has_links |= S_ISLNK(mode);
     change->kind = kind;
     change->is_imagined &= kind != REMOVED;
     if (replaced >= 0) release(replaced);
@@ -97,5 +105,6 @@ void share_changes(void) {
     struct table *shared = (struct table *)must(address, "share its files");
     for (size_t at = 0; at < SHARED_FILES_MAX; at++) shared->spare_files[at] = store_file(-1);
     for (const struct change *change; (change = change_at(shared->count));) shared->changes[shared->count++] = *change;
+    shared->has_links = table->has_links;
     table = shared;
 }

@@ -11,11 +11,37 @@
 
 static mode_t creation_mask = S_IWGRP | S_IWOTH;
 
+static bool opens_through_link(long flags) { return !(flags & O_NOFOLLOW) && !(flags & O_CREAT && flags & O_EXCL); }
+
+/* Whether the call follows a symbolic link at the end of its first path. */
+static bool follows_link(const struct call *call) {
+    const long *args = call->args;
+    switch (call->number) {
+    case SYS_open: return opens_through_link(args[1]);
+    case SYS_openat: return opens_through_link(args[2]);
+    case SYS_faccessat2:
+    case SYS_newfstatat:
+    case SYS_utimensat: return !(args[3] & AT_SYMLINK_NOFOLLOW);
+    case SYS_fchownat: return !(args[4] & AT_SYMLINK_NOFOLLOW);
+    case SYS_linkat: return args[4] & AT_SYMLINK_FOLLOW;
+    case SYS_access:
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_creat:
+    case SYS_faccessat:
+    case SYS_fchmodat:
+    case SYS_getxattr:
+    case SYS_listxattr:
+    case SYS_stat: return true;
+    default: return false;
+    }
+}
+
 /* Most calls have an older form, which lacks the folder's descriptor. This resolves the first
  * path of either, and points `rest` at the arguments after it. */
 static long first_path(const struct call *call, bool newer, char path[PATH_BYTES], const long **rest) {
     *rest = call->args + 1 + newer;
-    return resolve(newer ? call->args[0] : AT_FDCWD, (const char *)call->args[newer], path);
+    return resolve_name(newer ? call->args[0] : AT_FDCWD, (const char *)call->args[newer], follows_link(call), path);
 }
 
 static long look_up(const char *path, enum interest interest, struct stat *status) {
@@ -35,10 +61,11 @@ static long answer_open(const struct call *call) {
     const long resolved = first_path(call, call->number == SYS_openat, path, &rest);
     if (resolved < 0) return resolved;
     const int flags = call->number == SYS_creat ? O_CREAT | O_WRONLY | O_TRUNC : (int)rest[0];
-    const mode_t mode = rest[call->number != SYS_creat] & ~creation_mask;
+    const mode_t mode = rest[call->number != SYS_creat] & ALLPERMS & ~creation_mask;
     /* The program may read what a real machine has there. */
     if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_EXCL)) == (O_RDWR | O_CREAT) && !replaying) look_up(path, IN_EXISTENCE, &(struct stat){0});
     const bool wants_folder = flags & O_DIRECTORY || ends_in_slash(rest[-1]);
+    if (flags & O_CREAT && ends_in_slash(rest[-1])) return -EISDIR;
     const char *used = flags & O_CREAT ? path : imagine(path, wants_folder ? IN_FOLDER : IN_FILE);
     const long opened = open_path(used, flags | (wants_folder ? O_DIRECTORY : 0), mode);
     /* A start-up that is given a guess finds every file that it asks for. */
@@ -69,16 +96,15 @@ static long answer_stat(const struct call *call) {
     long result;
     if (call->number == SYS_fstat || (newer && call->args[3] & AT_EMPTY_PATH && !(rest[0] && *(char *)rest[0]))) {
         rest += newer;
-        result = stat_descriptor((int)call->args[0], (struct stat *)rest[0]);
+        result = newer && (int)call->args[0] == AT_FDCWD ? resolve(AT_FDCWD, ".", path) ?: stat_path(path, (struct stat *)rest[0])
+                                                         : stat_descriptor((int)call->args[0], (struct stat *)rest[0]);
     } else {
         result = first_path(call, newer, path, &rest) ?: look_up(path, IN_STATUS, (struct stat *)rest[0]);
         if (result == 0 && ends_in_slash(rest[-1]) && !S_ISDIR(((struct stat *)rest[0])->st_mode)) return -ENOTDIR;
     }
     if (result < 0) return result;
     struct stat *status = (struct stat *)rest[0];
-    /* A file in memory would otherwise have the real date, and no name. */
-    if (S_ISREG(status->st_mode) && status->st_nlink == 0)
-        status->st_nlink = 1, status->st_mtim = timespec_of(started_ns());
+    if ((S_ISREG(status->st_mode) || S_ISLNK(status->st_mode)) && status->st_nlink == 0) describe_memory_file(status);
     disguise_random_device(status);
     status->st_uid = status->st_gid = S_ISCHR(status->st_mode) ? 0 : first_user;
     status->st_atim = status->st_ctim = status->st_mtim;
@@ -122,8 +148,17 @@ static long answer_readlink(const struct call *call) {
     const long *rest;
     struct stat status;
     const long found = first_path(call, call->number == SYS_readlinkat, path, &rest) ?: look_up(path, IN_EXISTENCE, &status);
+    if (found == 0 && link_at(path)) return RAW(pread64, link_at(path)->descriptor, rest[0], rest[1], 0);
     if (found < 0 || strcmp(path, "/proc/self/exe") != 0) return found ?: -EINVAL;
     return copy_out(settings.program, strlen(settings.program), rest[0], rest[1]);
+}
+
+static long answer_symlink(const struct call *call) {
+    char path[PATH_BYTES];
+    const char *target = (char *)call->args[0];
+    const bool newer = call->number == SYS_symlinkat;
+    if (!target || !*target) return target ? -ENOENT : -EFAULT;
+    return resolve_name(newer ? call->args[1] : AT_FDCWD, (char *)call->args[1 + newer], false, path) ?: make_link(path, target);
 }
 
 static long answer_getcwd(const struct call *call) {
@@ -145,14 +180,20 @@ static long answer_chdir(const struct call *call) {
 static long answer_mkdir(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
-    return first_path(call, call->number == SYS_mkdirat, path, &rest) ?: make_folder(path, rest[0] & ~creation_mask);
+    return first_path(call, call->number == SYS_mkdirat, path, &rest) ?: make_folder(path, rest[0] & ALLPERMS & ~creation_mask);
 }
 
 /* A real machine may have the file that a request changes. No start-up needs the old files that it clears away. */
 static long look_up_to_change(const char *path, enum interest interest) {
-    if (serves_requests || !world->dozing) return 0;
-    const long found = look_up(path, interest, &(struct stat){0});
-    if (!found && stat_path(path, &(struct stat){0})) give_up("imagine so many files");
+    return serves_requests || !world->dozing ? 0 : look_up(path, interest, &(struct stat){0});
+}
+
+/* Whether that has found the one file that stands in for all those that have no room of their own. */
+static bool has_stand_in(const char *path) { return !serves_requests && world->dozing && stat_path(path, &(struct stat){0}) < 0; }
+
+static long look_up_to_keep(const char *path) {
+    const long found = look_up_to_change(path, IN_EXISTENCE);
+    if (!found && has_stand_in(path)) give_up("imagine so many files");
     return found;
 }
 
@@ -161,7 +202,8 @@ static long answer_unlink(const struct call *call) {
     const long *rest;
     const bool newer = call->number == SYS_unlinkat;
     const bool wants_folder = newer ? call->args[2] & AT_REMOVEDIR : call->number == SYS_rmdir;
-    return first_path(call, newer, path, &rest) ?: look_up_to_change(path, wants_folder ? IN_FOLDER : IN_EXISTENCE) ?: remove_path(path, wants_folder);
+    const long found = first_path(call, newer, path, &rest) ?: look_up_to_change(path, wants_folder ? IN_REMOVING_FOLDER : IN_EXISTENCE);
+    return found || has_stand_in(path) ? found : remove_path(path, wants_folder);
 }
 
 static long answer_rename(const struct call *call) {
@@ -169,16 +211,16 @@ static long answer_rename(const struct call *call) {
     char to[PATH_BYTES];
     const long *rest;
     const bool newer = call->number != SYS_rename && call->number != SYS_link;
-    const long resolved = first_path(call, newer, from, &rest) ?: resolve(newer ? rest[0] : AT_FDCWD, (char *)rest[newer], to);
+    const long resolved = first_path(call, newer, from, &rest) ?: resolve_name(newer ? rest[0] : AT_FDCWD, (char *)rest[newer], false, to);
     const unsigned flags = call->number == SYS_renameat2 ? call->args[4] : 0;
     if (flags & ~RENAME_NOREPLACE) return -ENOSYS;
     if (resolved == 0 && flags && stat_path(to, &(struct stat){0}) == 0) return -EEXIST;
-    return resolved ?: look_up_to_change(from, IN_EXISTENCE) ?: rename_path(from, to, call->number == SYS_link || call->number == SYS_linkat);
+    return resolved ?: look_up_to_keep(from) ?: rename_path(from, to, call->number == SYS_link || call->number == SYS_linkat);
 }
 
 static long answer_truncate(const struct call *call) {
     char path[PATH_BYTES];
-    const long file = resolve(AT_FDCWD, (char *)call->args[0], path) ?: look_up_to_change(path, IN_EXISTENCE) ?: open_path(path, O_WRONLY, 0);
+    const long file = resolve(AT_FDCWD, (char *)call->args[0], path) ?: look_up_to_keep(path) ?: open_path(path, O_WRONLY, 0);
     if (file < 0) return file;
     const long result = RAW(ftruncate, file, call->args[1]);
     RAW(close, file);
@@ -192,7 +234,9 @@ static long answer_getdents(const struct call *call) {
 static long answer_chmod(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
-    const long result = first_path(call, call->number == SYS_fchmodat, path, &rest) ?: set_mode(path, rest[0]);
+    const long found = first_path(call, call->number == SYS_fchmodat, path, &rest) ?: look_up_to_change(path, IN_EXISTENCE);
+    if (found || has_stand_in(path)) return replaying ? found : 0;
+    const long result = set_mode(path, rest[0]);
     /* Start-up sets the modes of its sockets and its logs' folders, which have no files here. */
     return replaying ? note_if_missing(path, result) : 0;
 }
@@ -213,11 +257,22 @@ static long pretend_on_path(const struct call *call) {
     char path[PATH_BYTES];
     const long *rest;
     struct stat status;
-    if (call->number == SYS_utimensat && !call->args[1]) return pretend_on_descriptor(call);
+    if (call->number == SYS_fchownat && call->args[4] & AT_EMPTY_PATH && !*(char *)call->args[1]) return pretend_on_descriptor(call);
     /* Start-up sets the owners of its sockets and its logs' folders, which have no files here. */
     if (!replaying) return 0;
     const bool newer = call->number == SYS_fchownat || call->number == SYS_utimensat;
     return first_path(call, newer, path, &rest) ?: look_up(path, IN_EXISTENCE, &status);
+}
+
+static long answer_utimensat(const struct call *call) {
+    char path[PATH_BYTES];
+    const long *rest;
+    struct stat status = {0};
+    const struct timespec *times = (struct timespec *)call->args[2];
+    const long found = call->args[1] ? first_path(call, true, path, &rest) ?: stat_path(path, &status) : RAW(fstat, call->args[0], &status);
+    if (found < 0) return call->args[1] ? pretend_on_path(call) : found;
+    set_date(&status, times ? times[1] : (struct timespec){.tv_nsec = UTIME_NOW});
+    return call->args[1] ? pretend_on_path(call) : 0;
 }
 
 /* A build keeps no extended attributes, and none can be set. */
@@ -279,7 +334,11 @@ static long answer_close(const struct call *call) {
 
 static long answer_statfs(const struct call *call) {
     const long blocks = 1 << 20;
-    if (call->number == SYS_fstatfs && pretend_on_descriptor(call)) return -EBADF;
+    char path[PATH_BYTES];
+    const long resolved = call->number == SYS_fstatfs ? pretend_on_descriptor(call) : resolve(AT_FDCWD, (char *)call->args[0], path);
+    if (resolved < 0) return resolved;
+    /* A real machine may have any path that the server has not deleted. */
+    if (call->number == SYS_statfs && change_of(path) && change_of(path)->kind == REMOVED) return -ENOENT;
     *(struct statfs *)call->args[1] = (struct statfs){
         .f_bsize = 4096, .f_frsize = 4096, .f_blocks = blocks, .f_bfree = blocks / 2, .f_bavail = blocks / 2,
         .f_type = EXT4_SUPER_MAGIC, .f_files = blocks, .f_ffree = blocks / 2, .f_namelen = 255};
@@ -290,6 +349,7 @@ static long answer_ioctl(const struct call *call) {
     const long result = pass_on(call);
     const unsigned request = call->args[1];
     if (result != -ENOSYS) return result;
+    if (pretend_on_descriptor(call)) return -EBADF;
     switch (request) {
     case FIOASYNC: return 0;
     case FIONCLEX: return RAW(fcntl, call->args[0], F_SETFD, 0);
@@ -315,6 +375,8 @@ const struct diversion file_calls[] = {
     {.number = SYS_faccessat2, answer_access},
     {.number = SYS_readlink, answer_readlink},
     {.number = SYS_readlinkat, answer_readlink},
+    {.number = SYS_symlink, answer_symlink},
+    {.number = SYS_symlinkat, answer_symlink},
     {.number = SYS_getcwd, answer_getcwd},
     {.number = SYS_chdir, answer_chdir},
     {.number = SYS_fchdir, answer_chdir},
@@ -353,7 +415,7 @@ const struct diversion file_calls[] = {
     {.number = SYS_lchown, pretend_on_path},
     {.number = SYS_fchown, pretend_on_descriptor},
     {.number = SYS_fchownat, pretend_on_path},
-    {.number = SYS_utimensat, pretend_on_path},
+    {.number = SYS_utimensat, answer_utimensat},
     {.number = SYS_getxattr, answer_getxattr},
     {.number = SYS_lgetxattr, answer_getxattr},
     {.number = SYS_fgetxattr, answer_getxattr},

@@ -1,13 +1,17 @@
 /* Shows the server the same machine and random bytes on every host. */
 #include "replay.h"
 
+#include <dlfcn.h>
+#include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/sysinfo.h>
 #include <sys/time.h>
 #include <sys/times.h>
+#include <sys/uio.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -86,12 +90,42 @@ EXPORTED int getcpu(unsigned *processor, unsigned *node) {
 
 static long answer_getcpu(const struct call *call) { return getcpu((unsigned *)call->args[0], (unsigned *)call->args[1]); }
 
-static long answer_sched_getparam(const struct call *call) { return call->args[1] ? *(int *)call->args[1] = 0 : -EINVAL; }
+static long answer_sched_setaffinity(const struct call *call) {
+    for (unsigned at = 0; at < (unsigned)call->args[1]; at++)
+        if (((const char *)call->args[2])[at]) return 0;
+    return -EINVAL;
+}
+
+/* These have no effect, but can be read back. */
+static THREAD_LOCAL int policy, rank;
+static int niceness;
+
+static long answer_scheduler(const struct call *call) {
+    if (call->number == SYS_sched_getscheduler) return policy;
+    int *parameters = (int *)call->args[call->number == SYS_sched_setscheduler ? 2 : 1];
+    if (!parameters) return -EINVAL;
+    if (call->number == SYS_sched_setscheduler) policy = (int)call->args[1];
+    if (call->number == SYS_sched_getparam) *parameters = rank;
+    rank = *parameters;
+    return 0;
+}
 
 /* The kernel gives 20 less the niceness. */
-static long answer_getpriority(const struct call *call) { return (unsigned)call->args[0] > PRIO_USER ? -EINVAL : 20; }
+static long answer_getpriority(const struct call *call) { return (unsigned)call->args[0] > PRIO_USER ? -EINVAL : 20 - niceness; }
 
-static long answer_setpriority(const struct call *call) { return (int)call->args[1] < 0 ? -ESRCH : 0; }
+static long answer_setpriority(const struct call *call) {
+    const int whose = (int)call->args[1], wanted = (int)call->args[2];
+    if (!whose || whose == virtual_process) niceness = wanted < PRIO_MIN ? PRIO_MIN : wanted < PRIO_MAX ? wanted : PRIO_MAX - 1;
+    return whose < 0 ? -ESRCH : 0;
+}
+
+static long answer_mlockall(const struct call *call) { return call->args[0] & (MCL_CURRENT | MCL_FUTURE) ? 0 : -EINVAL; }
+
+/* Libraries find out what the kernel has by the errors for calls that cannot succeed. */
+static long answer_seccomp(const struct call *call) {
+    if ((int)call->args[0] == SECCOMP_SET_MODE_STRICT) return (int)call->args[1] || call->args[2] ? -EINVAL : 0;
+    return call->args[2] ? 0 : -EFAULT;
+}
 
 /* Every page is in memory. `msync` fails for the same ranges. */
 static long answer_mincore(const struct call *call) {
@@ -125,9 +159,16 @@ EXPORTED ssize_t getrandom(void *bytes, size_t size, unsigned flags) {
 
 ssize_t __read(int descriptor, void *bytes, size_t size);
 
+static ssize_t with_errno(long result) { return result < -1 ? (errno = (int)-result, -1) : result; }
+
 static ssize_t read_or_fail(int descriptor, void *bytes, size_t size) {
-    const long result = fail_if_reset(descriptor, __read(descriptor, bytes, size));
-    return result == -ECONNRESET ? (errno = ECONNRESET, -1) : result;
+    return with_errno(await_input(descriptor, size ? 0 : MSG_DONTWAIT) ?: fail_if_reset(descriptor, __read(descriptor, bytes, size)));
+}
+
+EXPORTED ssize_t readv(int descriptor, const struct iovec *parts, int count) {
+    static __typeof__(&readv) real;
+    if (!real) real = dlsym(RTLD_NEXT, "readv");
+    return with_errno(await_input(descriptor, count > 0 ? 0 : MSG_DONTWAIT) ?: fail_if_reset(descriptor, real(descriptor, parts, count)));
 }
 
 /* A file stands in for /dev/urandom, except while the transcript has bytes for it. */
@@ -162,21 +203,21 @@ const struct diversion identity_calls[] = {
     {.number = SYS_times, answer_times},
     {.number = SYS_getcpu, answer_getcpu},
     {.number = SYS_getpriority, answer_getpriority},
-    {.number = SYS_sched_getparam, answer_sched_getparam},
-    {.number = SYS_sched_getscheduler, succeed},
+    {.number = SYS_sched_getparam, answer_scheduler},
+    {.number = SYS_sched_getscheduler, answer_scheduler},
     {.number = SYS_ioprio_get, succeed},
     {.number = SYS_mincore, answer_mincore},
     {.number = SYS_getrandom, answer_getrandom},
     /* A server that hardens or tunes itself carries on as if it had. */
     {.number = SYS_setpriority, answer_setpriority},
-    {.number = SYS_sched_setaffinity, succeed},
-    {.number = SYS_sched_setscheduler, succeed},
-    {.number = SYS_sched_setparam, succeed},
+    {.number = SYS_sched_setaffinity, answer_sched_setaffinity},
+    {.number = SYS_sched_setscheduler, answer_scheduler},
+    {.number = SYS_sched_setparam, answer_scheduler},
     {.number = SYS_ioprio_set, succeed},
-    {.number = SYS_seccomp, succeed},
+    {.number = SYS_seccomp, answer_seccomp},
     {.number = SYS_mlock, succeed},
     {.number = SYS_mlock2, succeed},
-    {.number = SYS_mlockall, succeed},
+    {.number = SYS_mlockall, answer_mlockall},
     {.number = SYS_munlock, succeed},
     {.number = SYS_munlockall, succeed},
     {0},

@@ -11,6 +11,7 @@ static struct table {
     unsigned newest;
     struct task {
         int real;
+        int group; /* It is zero until some process sets it. */
         bool has_exited;
     } tasks[IDS_MAX];
 } own_table, *table = &own_table;
@@ -32,6 +33,8 @@ static struct task *task_of(int id) {
     const unsigned at = (unsigned)id - FIRST_ID;
     return at < IDS_MAX && at <= table->newest ? &table->tasks[at] : NULL;
 }
+
+static int group_of(int id) { return task_of(id) && task_of(id)->group ? task_of(id)->group : group; }
 
 static int new_id(void) {
     const unsigned at = __atomic_add_fetch(&table->newest, 1, __ATOMIC_RELAXED) % IDS_MAX;
@@ -62,6 +65,7 @@ void forget_other_ids(void) {
 }
 
 int begin_fork(void) {
+    group = group_of(virtual_process);
     if (table == &own_table) table = shared_copy(&own_table, sizeof own_table);
     if (task_of(virtual_process)) task_of(virtual_process)->real = (int)RAW(getpid);
     return needs_real_ids ? 0 : new_id();
@@ -93,16 +97,26 @@ static long answer_gettid(const struct call *call) {
     return as_seen(virtual_thread);
 }
 
-static long answer_getpgid(const struct call *call) { return call->number == SYS_getsid ? session : group; }
+static long answer_getpgid(const struct call *call) {
+    if (call->number == SYS_getsid) return session;
+    return group_of((call->number == SYS_getpgid ? (int)call->args[0] : 0) ?: virtual_process);
+}
+
+static int set_group(int process, int chosen) {
+    if (task_of(process)) task_of(process)->group = chosen;
+    if (process == virtual_process) group = chosen;
+    return chosen;
+}
 
 static long answer_setsid(const struct call *call) {
     (void)call;
-    if (group == virtual_process) return -EPERM;
-    return session = group = virtual_process;
+    if (group_of(virtual_process) == virtual_process) return -EPERM;
+    return session = set_group(virtual_process, virtual_process);
 }
 
 static long answer_setpgid(const struct call *call) {
-    if (((int)call->args[0] ?: virtual_process) == virtual_process) group = (int)call->args[1] ?: virtual_process;
+    const int process = (int)call->args[0] ?: virtual_process;
+    set_group(process, (int)call->args[1] ?: process);
     return 0;
 }
 
@@ -116,7 +130,7 @@ static long answer_waitid(const struct call *call) {
     const long *args = call->args;
     siginfo_t *about = (siginfo_t *)args[2];
     const long result = RAW(waitid, args[0] == P_PGID ? P_ALL : args[0], real_id((int)args[1]), about, args[3], args[4]);
-    if (result == 0 && about) about->si_pid = virtual_id(about->si_pid);
+    if (result == 0 && about) translate_sender(about);
     return result;
 }
 
@@ -127,8 +141,9 @@ static long answer_signalfd(const struct call *call) {
 }
 
 void translate_sender(siginfo_t *about) {
+    describe_if_timers(about);
     if (about->si_signo == SIGCHLD || about->si_code == SI_USER || about->si_code == SI_TKILL)
-        about->si_pid = virtual_id(about->si_pid);
+        about->si_pid = virtual_id(about->si_pid), about->si_uid = real_user();
 }
 
 long translate_signals(unsigned descriptor, void *bytes, long size) {
@@ -136,9 +151,13 @@ long translate_signals(unsigned descriptor, void *bytes, long size) {
     for (size_t at = 0; at + sizeof(struct signalfd_siginfo) <= (size_t)size; at += sizeof(struct signalfd_siginfo)) {
         struct signalfd_siginfo given;
         memcpy(&given, (char *)bytes + at, sizeof given);
-        siginfo_t about = {.si_signo = (int)given.ssi_signo, .si_code = given.ssi_code, .si_pid = (int)given.ssi_pid};
+        siginfo_t about = {.si_signo = (int)given.ssi_signo, .si_code = given.ssi_code, .si_pid = (int)given.ssi_pid, .si_uid = given.ssi_uid};
         translate_sender(&about);
-        given.ssi_pid = about.si_pid;
+        given.ssi_pid = about.si_pid, given.ssi_uid = about.si_uid, given.ssi_code = about.si_code;
+        if (about.si_code == SI_TIMER) {
+            given.ssi_pid = given.ssi_uid = 0, given.ssi_tid = about.si_timerid, given.ssi_overrun = about.si_overrun;
+            given.ssi_ptr = (uintptr_t)about.si_ptr, given.ssi_int = about.si_int;
+        }
         memcpy((char *)bytes + at, &given, sizeof given);
     }
     return size;

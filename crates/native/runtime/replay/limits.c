@@ -3,6 +3,7 @@
 #include "replay.h"
 
 #include <linux/capability.h>
+#include <linux/seccomp.h>
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -77,6 +78,7 @@ static long answer_prctl(const struct call *call) {
     static THREAD_LOCAL char name[NAME_BYTES];
     const int option = (int)call->args[0];
     const long argument = call->args[1];
+    if (option == PR_SET_SECCOMP && argument == SECCOMP_MODE_FILTER && !call->args[2]) return -EFAULT;
     for (struct attribute *it = attributes; it < attributes + COUNT(attributes); it++) {
         if (option == it->setter) it->value = argument;
         if (option == it->getter && !it->is_stored) return it->value;

@@ -14,7 +14,7 @@ void note_missing(const char *name, enum interest interest) {
     struct {
         struct message message;
         char name[NAME_BYTES];
-    } note = {.message = {.kind = MESSAGE_MISSING, .number = interest == IN_FOLDER ? IN_FILE : interest}};
+    } note = {.message = {.kind = MESSAGE_MISSING, .number = interest == IN_FOLDER ? IN_FILE : interest == IN_REMOVING_FOLDER ? IN_EXISTENCE : interest}};
     const size_t length = strnlen(name, NAME_BYTES);
     memcpy(note.name, name, length);
     must(send_with(channel, &note, sizeof note.message + length, -1), "reach the supervisor");
@@ -64,7 +64,7 @@ const char *imagine(const char *path, enum interest interest) {
     if (change || !is_imagined(path, interest == IN_FILE || interest == IN_FOLDER ? "*" : "?")) return path;
     if (stat_path(path, &(struct stat){0}) != -ENOENT || (!is_imagined(path, "") && ends_row(path))) return path;
     note_missing(path, interest);
-    const bool is_folder = interest == IN_FOLDER;
+    const bool is_folder = interest == IN_FOLDER || (interest == IN_REMOVING_FOLDER && can_spare_file());
     if (!is_folder && !can_spare_file()) path = "/.cordon/stand-in";
     if (!change_of(path)) record_change(path, is_folder ? FOLDER : WRITTEN, is_folder ? -1 : store_file(-1), S_IRWXU);
     change_of(path)->is_imagined = true;

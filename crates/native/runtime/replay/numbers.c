@@ -12,7 +12,7 @@ static long check_number(long descriptor, long error) {
     return descriptor >= SERVER_DESCRIPTORS ? -ENOSYS : 0;
 }
 
-static long admit(long descriptor) {
+long admit(long descriptor) {
     static uint32_t opened;
     const long refusal = check_number(descriptor, -EMFILE);
     if (refusal) return RAW(close, descriptor), refusal;
@@ -61,7 +61,6 @@ long admit_descriptors(const struct call *call, long result) {
     case SYS_epoll_create1:
     case SYS_eventfd:
     case SYS_eventfd2:
-    case SYS_timerfd_create:
     case SYS_inotify_init:
     case SYS_inotify_init1:
     case SYS_memfd_create: return admit(result);

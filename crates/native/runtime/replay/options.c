@@ -3,7 +3,9 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 
 enum { BUFFER_BYTES = 1 << 17, SEGMENT_BYTES = 1448, MTU = 1500, HOPS = 64, ORIGINAL_DESTINATION = 80 };
 
@@ -42,6 +44,23 @@ bool has_option(struct virtual_socket *socket, int level, int name) {
     return option && option->size && option->value[0];
 }
 
+static bool has_timed_reads;
+
+int library_poll(struct pollfd *watched, nfds_t count, int ms) __asm__("__poll");
+
+long await_input(long descriptor, long flags) {
+    struct virtual_socket *socket = has_timed_reads && !(flags & (MSG_DONTWAIT | MSG_ERRQUEUE | MSG_OOB)) ? socket_of(descriptor) : NULL;
+    const struct socket_option *option = socket ? slot_of(socket, SOL_SOCKET, SO_RCVTIMEO) : NULL;
+    struct timeval limit = {0};
+    if (option && option->size == sizeof limit) memcpy(&limit, option->value, sizeof limit);
+    if (!timerisset(&limit) || (uint64_t)limit.tv_sec >= INT32_MAX / 1000 || RAW(fcntl, descriptor, F_GETFL) & O_NONBLOCK) return 0;
+    /* The C library's own wait lets the thread be cancelled. */
+    const int saved_errno = errno;
+    const int ready = library_poll(&(struct pollfd){(int)descriptor, POLLIN, 0}, 1, (int)(limit.tv_sec * 1000 + (limit.tv_usec + 999) / 1000));
+    errno = saved_errno;
+    return ready > 0 ? 0 : ready ? -EINTR : -EAGAIN;
+}
+
 long set_option(struct virtual_socket *socket, const struct call *call) {
     const int level = (int)call->args[1], name = (int)call->args[2];
     const socklen_t size = call->args[4];
@@ -54,6 +73,7 @@ long set_option(struct virtual_socket *socket, const struct call *call) {
         const unsigned half = option.value[0];
         option.value[0] = 2 * (int)(half < HALF_MIN ? HALF_MIN : half > HALF_MAX ? HALF_MAX : half);
     }
+    has_timed_reads |= level == SOL_SOCKET && name == SO_RCVTIMEO;
     *slot = option;
     return 0;
 }

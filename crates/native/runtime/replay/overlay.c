@@ -3,6 +3,9 @@
 
 #include <dirent.h>
 
+/* Linux follows more links in one path, but each takes a page of the stack. */
+enum { LINKS_MAX = 4 };
+
 /* The folder that each descriptor was last opened for. */
 static struct open_folder {
     uint64_t inode;
@@ -33,14 +36,55 @@ static const char *rest_after(const char *folder, const char *path) {
 
 static bool lists_descriptors(const char *path) { return strcmp(path, "/proc/self/fd") == 0 || strcmp(path, "/dev/fd") == 0; }
 
+struct walk {
+    char *resolved;
+    size_t length;
+    bool follows;
+    unsigned links;
+};
+
+static long walk_on(struct walk walk, const char *path);
+
+/* It is apart, so that only a server with links needs the stack. */
+static __attribute__((noinline)) long walk_through(struct walk walk, const struct change *link, const char *rest) { /* NOLINT(misc-no-recursion) */
+    char path[PATH_BYTES];
+    const long length = RAW(pread64, link->descriptor, path, sizeof path, 0);
+    if (length < 1 || length + strlen(rest) >= sizeof path || ++walk.links > LINKS_MAX) return -ENOSYS;
+    stpcpy(path + length, rest);
+    const char *end = *path == '/' ? stpcpy(walk.resolved, root_folder[1] ? root_folder : "") : strrchr(walk.resolved, '/');
+    walk.length = end - walk.resolved;
+    return walk_on(walk, path);
+}
+
 /* A bundle has no symbolic links, so dots can be removed without looking at it. */
-long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
-    const size_t root_length = strlen(settings.root);
+static long walk_on(struct walk walk, const char *path) { /* NOLINT(misc-no-recursion): LINKS_MAX bounds it. */
+    char *resolved = walk.resolved;
+    for (size_t part; *path; path += part + (path[part] == '/')) {
+        part = strcspn(path, "/");
+        if (part == 2 && path[0] == '.' && path[1] == '.') {
+            const char *slash = memrchr(resolved, '/', walk.length);
+            if (root_folder[walk.length] || strncmp(resolved, root_folder, walk.length) != 0) walk.length = slash ? slash - resolved : 0;
+        } else if (part > 1 || (part == 1 && *path != '.')) {
+            if (part > NAME_MAX || strlen(settings.root) + walk.length + part + 2 > PATH_BYTES) return -ENAMETOOLONG;
+            resolved[walk.length++] = '/';
+            *(char *)mempcpy(resolved + walk.length, path, part) = 0;
+            walk.length += part;
+            const struct change *link = walk.follows || path[part] ? link_at(resolved) : NULL;
+            if (link) return walk_through(walk, link, path + part);
+        }
+    }
+    if (!walk.length) resolved[walk.length++] = '/';
+    resolved[walk.length] = 0;
+    return 0;
+}
+
+long resolve_name(long folder, const char *path, bool follows, char resolved[PATH_BYTES]) {
     const char *base = working_folder;
     if (!path) return -EFAULT;
+    if (!*path) return -ENOENT;
     /* The loader knows the libraries by their real paths. */
     if (rest_after(settings.root, path)) {
-        path += root_length, base = "/";
+        path += strlen(settings.root), base = "/";
     } else if (*path == '/') {
         base = root_folder;
     } else if ((int)folder != AT_FDCWD) {
@@ -48,24 +92,10 @@ long resolve(long folder, const char *path, char resolved[PATH_BYTES]) {
         if (found < 0) return found;
         base = open_folders[(int)folder].path;
     }
-    if (!*path) return -ENOENT;
-    size_t length = base[1] ? stpcpy(resolved, base) - resolved : 0;
-    for (size_t part; *path; path += part + (path[part] == '/')) {
-        part = strcspn(path, "/");
-        if (part == 2 && path[0] == '.' && path[1] == '.') {
-            const char *slash = memrchr(resolved, '/', length);
-            if (root_folder[length] || strncmp(resolved, root_folder, length) != 0) length = slash ? slash - resolved : 0;
-        } else if (part > 1 || (part == 1 && *path != '.')) {
-            if (part > NAME_MAX || root_length + length + part + 2 > PATH_BYTES) return -ENAMETOOLONG;
-            resolved[length++] = '/';
-            memcpy(resolved + length, path, part);
-            length += part;
-        }
-    }
-    if (!length) resolved[length++] = '/';
-    resolved[length] = 0;
-    return 0;
+    return walk_on((struct walk){resolved, base[1] ? stpcpy(resolved, base) - resolved : 0, follows, 0}, path);
 }
+
+long resolve(long folder, const char *path, char resolved[PATH_BYTES]) { return resolve_name(folder, path, true, resolved); }
 
 /* Returns the real file that stands behind a path which has not been changed. */
 static const char *packed(const char *path, char real[PATH_BYTES]) {
@@ -90,7 +120,10 @@ static const char *packed_folder(const char *path) {
 }
 
 static long with_mode(const struct change *change, struct stat *status) {
-    if (change) status->st_mode = (status->st_mode & S_IFMT) | change->mode;
+    if (!change) return 0;
+    status->st_mode = (status->st_mode & S_IFMT) | change->mode;
+    /* One real folder stands in for all that the server makes, and a walk through them would take that for a loop. */
+    if (change->kind == FOLDER && packed_folder(change->path) != change->path) status->st_ino = INT32_MAX - (change - change_at(0));
     return 0;
 }
 
@@ -118,6 +151,22 @@ long stat_descriptor(int descriptor, struct stat *status) {
     if (S_ISREG(status->st_mode) && status->st_nlink == 0) status->st_mode = S_IFREG | S_IRUSR | S_IWUSR;
     const char *path = path_of(descriptor, status);
     return with_mode(path ? change_of(path) : NULL, status);
+}
+
+void describe_memory_file(struct stat *status) {
+    const char *path = path_of(-1, status);
+    const struct change *first = path ? change_of(path) : NULL, *change;
+    status->st_mtim = timespec_of(started_ns());
+    for (unsigned at = 0; first && (change = change_at(at)); at++) {
+        if (change->kind != WRITTEN || change->descriptor != first->descriptor) continue;
+        status->st_nlink++;
+        if (change->date.is_set && change->date.size == status->st_size) status->st_mtim = change->date.time;
+    }
+}
+
+void set_date(const struct stat *status, struct timespec time) {
+    const char *path = S_ISDIR(status->st_mode) ? NULL : path_of(-1, status);
+    if (path && time.tv_nsec != UTIME_OMIT) change_of(path)->date = (struct date){time.tv_nsec != UTIME_NOW, status->st_size, time};
 }
 
 /* The real server may run as root. */
@@ -162,7 +211,7 @@ static long open_unchanged(const char *path, int flags) {
 
 static long open_folder(const char *path, int flags) {
     if ((flags & O_TMPFILE) == O_TMPFILE) return copy_file(-1);
-    if ((flags & O_ACCMODE) != O_RDONLY) return -EISDIR;
+    if ((flags & O_ACCMODE) != O_RDONLY || flags & O_CREAT) return -EISDIR;
     const long descriptor = open_unchanged(packed_folder(path), flags);
     struct stat status = {0};
     if (descriptor < 0 || descriptor >= SERVER_DESCRIPTORS || RAW(fstat, descriptor, &status) < 0) return descriptor;
@@ -188,6 +237,7 @@ long open_path(const char *path, int flags, mode_t mode) {
     const long found = stat_path(path, &status);
     if (found < 0 && (found != -ENOENT || !(flags & O_CREAT))) return found;
     if (found == 0 && flags & O_CREAT && flags & O_EXCL) return -EEXIST;
+    if (found == 0 && S_ISLNK(status.st_mode)) return flags & O_PATH ? -ENOSYS : -ELOOP;
     if (found == 0 && S_ISDIR(status.st_mode)) return open_folder(path, flags);
     if (flags & O_DIRECTORY) return -ENOTDIR;
     long result = found < 0 ? check_making(path) ?: store_path(path, false, mode) : check_access(&status, ways[flags & O_ACCMODE]);
@@ -197,7 +247,7 @@ long open_path(const char *path, int flags, mode_t mode) {
     }
     if (result < 0) return result;
     const int stored = change_of(path)->descriptor;
-    if (flags & O_TRUNC) RAW(ftruncate, stored, 0);
+    if (flags & O_TRUNC) RAW(ftruncate, stored, 0), change_of(path)->date.is_set = false;
     return reopen(stored, flags);
 }
 
@@ -210,6 +260,7 @@ static long link_file(const char *from, const char *to, mode_t mode) {
 long set_mode(const char *path, mode_t mode) {
     struct stat status;
     const long found = stat_path(path, &status);
+    mode &= ALLPERMS;
     if (found < 0 || S_ISREG(status.st_mode)) return found ?: link_file(path, path, mode);
     return S_ISDIR(status.st_mode) ? record_change(path, FOLDER, -1, mode) : 0;
 }
@@ -217,6 +268,14 @@ long set_mode(const char *path, mode_t mode) {
 long make_folder(const char *path, mode_t mode) {
     struct stat status;
     return stat_path(path, &status) == 0 ? -EEXIST : check_making(path) ?: record_change(path, FOLDER, -1, mode);
+}
+
+long make_link(const char *path, const char *target) {
+    const long allowed = stat_path(path, &(struct stat){0}) == 0 ? -EEXIST : check_making(path);
+    if (allowed < 0) return allowed;
+    const int file = store_file(-1);
+    RAW(pwrite64, file, target, strlen(target), 0);
+    return record_change(path, WRITTEN, file, S_IFLNK | ACCESSPERMS);
 }
 
 static bool is_empty(const char *path) {
@@ -267,11 +326,11 @@ long rename_path(const char *from, const char *to, bool keep) {
     const long found = stat_path(from, &status);
     if (found < 0 || strcmp(from, to) == 0) return found;
     if (S_ISDIR(status.st_mode)) return keep ? -EPERM : rename_folder(from, to);
-    if (!S_ISREG(status.st_mode)) return -EXDEV;
+    if (!S_ISREG(status.st_mode) && !S_ISLNK(status.st_mode)) return -EXDEV;
     const bool replaces = stat_path(to, &replaced) == 0;
     if (replaces && (keep || S_ISDIR(replaced.st_mode))) return keep ? -EEXIST : -EISDIR;
     const long linked = (replaces ? 0 : check_making(to)) ?: link_file(from, to, status.st_mode);
-    if (linked == 0) change_of(to)->is_imagined = change_of(from)->is_imagined;
+    if (linked == 0) change_of(to)->is_imagined = change_of(from)->is_imagined, change_of(to)->date = change_of(from)->date;
     return linked < 0 || keep ? linked : record_change(from, REMOVED, -1, 0);
 }
 
@@ -320,7 +379,7 @@ long list_folder(int descriptor, char *entries, size_t size) {
     while (listed == 0 && change_at(folder->extras_listed)) {
         const struct change *change = change_at(folder->extras_listed++);
         const char *name = name_made_inside(folder->path, change);
-        if (name) return list_one(folder, name, change->kind == FOLDER ? DT_DIR : DT_REG, entries, size);
+        if (name) return list_one(folder, name, change->kind == FOLDER ? DT_DIR : S_ISLNK(change->mode) ? DT_LNK : DT_REG, entries, size);
     }
     return listed;
 }

@@ -57,7 +57,7 @@ static long answer_fork(const struct call *call) {
     set_signal_mask(mask);
     if (result > 0) __atomic_add_fetch(&world->children, 1, __ATOMIC_RELAXED);
     if (result == 0 && spawns) _exit(0);
-    if (result == 0) cancel_alarm();
+    if (result == 0) cancel_timers();
     if (result == 0 && isolation & CLONE_NEWPID) become_init();
     if (result == 0 && !replaying) tell(MESSAGE_FORKED, RAW(getpid), ordinal, -1);
     return result;
@@ -81,7 +81,7 @@ EXPORTED pid_t fork(void) {
 }
 
 /* The C library knows each thread by the real id that it had at first, and the server by what `gettid` said. */
-static long signal_thread(long process, int thread, long signal) {
+long signal_thread(long process, int thread, long signal) {
     const long result = RAW(tgkill, process, thread == virtual_thread ? RAW(gettid) : current_thread_id(thread), signal);
     return result == -ESRCH ? RAW(tgkill, process, real_id(thread), signal) : result;
 }
@@ -105,9 +105,9 @@ static void inform_handler(int signal, siginfo_t *about, void *context) {
 }
 
 /* The C library keeps the first real-time signals for `setuid` and `pthread_cancel`, and checks their sender. */
-static bool has_sender(int signal) {
+bool has_sender(int signal) {
     return signal == SIGCHLD || signal == SIGHUP || signal == SIGINT || signal == SIGQUIT || signal == SIGTERM ||
-           signal == SIGUSR1 || signal == SIGUSR2 || (signal >= __SIGRTMIN && signal < WAKE_SIGNAL);
+           signal == SIGALRM || signal == SIGUSR1 || signal == SIGUSR2 || (signal >= __SIGRTMIN && signal < WAKE_SIGNAL);
 }
 
 static long answer_sigaction(const struct call *call) {

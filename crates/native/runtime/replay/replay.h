@@ -68,7 +68,7 @@ struct diversion {
 
 /* Each list ends with an entry that has no answer. */
 extern const struct diversion file_calls[], id_calls[], identity_calls[], limit_calls[], memory_calls[], number_calls[],
-    process_calls[], request_calls[], socket_calls[], timer_calls[], user_calls[], wait_calls[], watch_calls[];
+    process_calls[], request_calls[], segment_calls[], socket_calls[], timer_calls[], user_calls[], wait_calls[], watch_calls[];
 
 void divert_calls(void);
 /* Makes the call as the server gave it. */
@@ -139,6 +139,8 @@ uint64_t uptime_ns(void);
 uint64_t started_ns(void);
 /* Whether this replay has called `started_ns`. */
 extern bool has_used_date;
+/* Whether the kernel would take it, as it does null. */
+bool is_time(const struct timespec *time);
 /* Returns the uptime at which a time on `clock`, or a time from now, comes. Null never comes. */
 uint64_t deadline_of(const struct timespec *time, clockid_t clock, bool absolute);
 struct timespec timespec_of(uint64_t ns);
@@ -147,9 +149,13 @@ void wake_at(uint64_t deadline_ns);
 /* The same, for each thread that has its bit in `threads`. */
 void wake_threads_at(uint64_t deadline_ns, uint64_t threads);
 long sleep_until(uint64_t deadline_ns);
-/* Makes the timer descriptors that are due readable, and rings the alarm if that is due. */
-void fire_timers(void);
-void cancel_alarm(void);
+/* Makes the timer descriptors that are due readable, and sends the other timers' signals. This thread was interrupted
+ * with the signals in `blocked`. */
+void fire_timers(uint64_t blocked);
+/* A child inherits only the timers that have descriptors. */
+void cancel_timers(void);
+/* Gives a signal that a timer has sent the details that the kernel would. */
+void describe_if_timers(siginfo_t *about);
 
 /* ---- sockets.c */
 
@@ -199,6 +205,8 @@ void note_wait_for(long descriptor);
 
 long get_option(struct virtual_socket *socket, const struct call *call);
 long set_option(struct virtual_socket *socket, const struct call *call);
+/* Comes before a read with these flags. It returns an error if the socket's SO_RCVTIMEO runs out first. */
+long await_input(long descriptor, long flags);
 /* Whether the server has turned this option on. */
 bool has_option(struct virtual_socket *socket, int level, int name);
 
@@ -213,13 +221,20 @@ void describe_datagram(struct virtual_socket *socket, struct msghdr *message, si
 
 /* ---- overlay.c: the bundle's files, under what this process has written. */
 
-/* Makes `path` absolute, with no dots. */
+/* Makes `path` absolute, with no dots and no links. */
 long resolve(long folder, const char *path, char resolved[PATH_BYTES]);
+/* The same, but its last part may be a link unless it `follows`. */
+long resolve_name(long folder, const char *path, bool follows, char resolved[PATH_BYTES]);
+long make_link(const char *path, const char *target);
 long open_path(const char *path, int flags, mode_t mode);
 long stat_path(const char *path, struct stat *status);
 long stat_descriptor(int descriptor, struct stat *status);
 /* Returns the path of an open folder or of a written file, or null. */
 const char *path_of(int descriptor, const struct stat *status);
+/* A file in memory would otherwise have the real date, and no name. */
+void describe_memory_file(struct stat *status);
+/* Only a written file keeps it. */
+void set_date(const struct stat *status, struct timespec time);
 /* Returns 0, or the error for using such a file in these ways, as `access` names them. */
 long check_access(const struct stat *status, int ways);
 long set_mode(const char *path, mode_t mode);
@@ -238,14 +253,22 @@ void copy_open_folder(int original, int copy);
 struct change {
     enum change_kind { UNUSED, WRITTEN, FOLDER, REMOVED } kind;
     int descriptor; /* For a written file, one from `store_file`. */
-    mode_t mode;
+    mode_t mode;    /* A symbolic link is a written file that holds its target, and has S_IFLNK here. */
     bool is_imagined;
+    /* The library sees no write, so a date that the server has set lasts while the size does. */
+    struct date {
+        bool is_set;
+        off_t size;
+        struct timespec time;
+    } date;
     char path[PATH_BYTES];
 };
 
 /* Both return null if there is no such change. */
 struct change *change_at(unsigned position);
 struct change *change_of(const char *path);
+/* Returns null unless the server has made a symbolic link there. */
+const struct change *link_at(const char *path);
 long record_change(const char *path, enum change_kind kind, int descriptor, mode_t mode);
 /* Opens the file behind `descriptor` again, with an offset of its own. */
 long reopen(long descriptor, int flags);
@@ -285,6 +308,8 @@ void share_locks(int child);
 extern uint64_t openings[SERVER_DESCRIPTORS];
 /* The number of a signalfd has this bit. */
 #define GIVES_SIGNALS (UINT64_C(1) << 31)
+/* Gives a new descriptor its number in `openings`, and returns it or an error. */
+long admit(long descriptor);
 /* Takes the result of any call, and returns the one that the server is to get. */
 long admit_descriptors(const struct call *call, long result);
 /* Returns one of this process's descriptors for that opening, or a negative number. */
@@ -293,7 +318,7 @@ int descriptor_of(uint64_t opening);
 /* ---- missing.c */
 
 /* What the program wants to know. MESSAGE_MISSING has the numbers of the first three. */
-enum interest { IN_EXISTENCE, IN_FILE, IN_STATUS, IN_FOLDER };
+enum interest { IN_EXISTENCE, IN_FILE, IN_STATUS, IN_FOLDER, IN_REMOVING_FOLDER };
 void note_missing(const char *name, enum interest interest);
 /* Returns the `result` of looking for a file. If it was not found, a real machine may yet have it. */
 long note_if_missing(const char *path, long result);
@@ -385,6 +410,7 @@ void note_exit(void);
 /* The user that starts the server, and owns every file. */
 extern uid_t first_user;
 void choose_user(void);
+uid_t real_user(void);
 bool is_privileged(int capability);
 /* Whether the real user is now one who neither owns the files, nor may ignore their modes. */
 bool has_given_up_root(void);
@@ -403,6 +429,9 @@ struct kernel_action {
     uint64_t handler, flags, restorer, mask;
 };
 
+long signal_thread(long process, int thread, long signal);
+/* Whether a handler's details of this signal go through `translate_sender`. */
+bool has_sender(int signal);
 void set_signal_mask(uint64_t mask);
 /* Handles any signal, even a reserved one, on the alternate stack. */
 void set_handler(int signal, void *handler);

@@ -110,7 +110,7 @@ static void become_snapshot(void) {
 
 /* Every signal is blocked in here, so none of the server's handlers runs in the snapshot. */
 static void on_wake(int signal, siginfo_t *info, void *context) {
-    (void)signal, (void)context;
+    (void)signal;
     wakes++;
     if (!replaying && freezing) freeze_this_thread();
     /* The supervisor asks for a snapshot with `kill`, and wakes threads with `tgkill`. */
@@ -118,7 +118,7 @@ static void on_wake(int signal, siginfo_t *info, void *context) {
     const uint64_t wake = SIGNAL_BIT(WAKE_SIGNAL);
     while (__atomic_load_n(&world->held, __ATOMIC_ACQUIRE)) RAW(rt_sigtimedwait, &wake, NULL, NULL, sizeof wake);
     drop_locks(false);
-    fire_timers();
+    fire_timers(*(uint64_t *)&((ucontext_t *)context)->uc_sigmask);
 }
 
 void prepare_snapshot(int landlock_rules) {

@@ -118,9 +118,7 @@ static long answer_socketpair(const struct call *call) {
     return result;
 }
 
-static long answer_listen(const struct call *call) {
-    struct virtual_socket *socket = socket_of(call->args[0]);
-    if (!socket) return no_socket(call);
+static long take_clients(struct virtual_socket *socket) {
     if (socket->position) return 0;
     socket->position = __atomic_add_fetch(&positions_given, 1, __ATOMIC_RELAXED);
     if (!socket->address_hash) socket->address_hash = socket->position;
@@ -128,21 +126,28 @@ static long answer_listen(const struct call *call) {
     return 0;
 }
 
+static long answer_listen(const struct call *call) {
+    struct virtual_socket *socket = socket_of(call->args[0]);
+    if (!socket) return no_socket(call);
+    return socket->datagrams && socket->family != AF_UNIX ? -EOPNOTSUPP : take_clients(socket);
+}
+
 static long answer_bind(const struct call *call) {
     struct virtual_socket *socket = socket_of(call->args[0]);
     if (!socket) return no_socket(call);
     if (socket->family == AF_NETLINK) return 0;
+    if (socket->port || (socket->family != AF_UNIX && (socklen_t)call->args[2] < sizeof(struct sockaddr_in))) return -EINVAL;
     socket->port = port_of(socket, call->args[1]);
     /* The supervisor treats listeners that share an address, as with SO_REUSEPORT, as one. */
     for (socklen_t at = 0; socket->port && at < (socklen_t)call->args[2]; at++)
         socket->address_hash = (socket->address_hash ^ ((const uint8_t *)call->args[1])[at]) * 16777619U;
     if (!socket->port) socket->port = FIRST_CLIENT_PORT - 1;
-    return socket->datagrams && socket->family != AF_UNIX ? answer_listen(call) : 0;
+    return socket->datagrams && socket->family != AF_UNIX ? take_clients(socket) : 0;
 }
 
 static long answer_accept(const struct call *call) {
     const struct virtual_socket *listener = socket_of(call->args[0]);
-    if (!listener || !listener->position) return listener ? -EINVAL : -EBADF;
+    if (!listener || !listener->position) return listener ? -EINVAL : no_socket(call);
     note_wait_for(call->args[0]);
     bool plaintext;
     int received[3];
@@ -193,7 +198,7 @@ static long answer_name(const struct call *call) {
     if (!socket) return no_socket(call);
     const bool peer = call->number == SYS_getpeername;
     if (peer && !socket->peer_port && !socket->twin) return -ENOTCONN;
-    return write_address(socket, peer ? socket->peer_port : socket->port, call->args[1], call->args[2]);
+    return write_address(socket, peer ? socket->peer_port : socket->port ?: socket->peer_port ? FIRST_CLIENT_PORT - 1 : 0, call->args[1], call->args[2]);
 }
 
 static long answer_getsockopt(const struct call *call) {
@@ -233,7 +238,7 @@ static long answer_recvfrom(const struct call *call) {
     const long *args = call->args;
     note_wait_for(args[0]);
     const socklen_t room = args[4] ? *(socklen_t *)args[5] : 0;
-    const long result = fail_if_reset(args[0], pass_on(call));
+    const long result = await_input(args[0], args[3]) ?: fail_if_reset(args[0], pass_on(call));
     struct virtual_socket *socket = args[4] || args[3] & MSG_PEEK ? socket_of(args[0]) : NULL;
     if (result < 0 || !socket) return result;
     if (args[4] && socket->datagrams) *(socklen_t *)args[5] = room;
@@ -247,7 +252,7 @@ static long receive_message(long descriptor, struct msghdr *message, long flags)
     note_wait_for(descriptor);
     const socklen_t room = message->msg_namelen;
     const size_t control_room = message->msg_controllen;
-    const long result = fail_if_reset(descriptor, RAW(recvmsg, descriptor, message, flags));
+    const long result = await_input(descriptor, flags) ?: fail_if_reset(descriptor, RAW(recvmsg, descriptor, message, flags));
     struct virtual_socket *socket = message->msg_name || control_room ? socket_of(descriptor) : NULL;
     if (result < 0 || !socket || !socket->datagrams) return result;
     describe_datagram(socket, message, control_room);

@@ -47,7 +47,7 @@ static long outcome(long result, int would_block) {
 }
 
 static long receive(void *tls, void *bytes, size_t size, int flags) {
-    const long result = RAW(recvfrom, REAL(SSL_get_fd)(tls), bytes, size, flags);
+    const long result = await_input(REAL(SSL_get_fd)(tls), flags) ?: RAW(recvfrom, REAL(SSL_get_fd)(tls), bytes, size, flags);
     struct virtual_socket *socket = skipped(tls);
     if (socket) socket->tls.record_left = result == (long)size && size < RECORD_BYTES_MAX ? RECORD_BYTES_MAX - size : 0;
     return outcome(result, ERROR_WANT_READ);

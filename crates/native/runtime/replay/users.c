@@ -35,6 +35,8 @@ bool is_privileged(int capability) {
            capabilities[0].effective >> capability & 1;
 }
 
+uid_t real_user(void) { return users[REAL]; }
+
 bool has_given_up_root(void) {
     return users[REAL] != ROOT && users[REAL] != first_user && !(capabilities[0].effective >> CAP_DAC_OVERRIDE & 1);
 }

@@ -68,6 +68,7 @@ static void note_epoll_wait(long set) {
 }
 
 static long answer_epoll(const struct call *call) {
+    if (call->number == SYS_epoll_pwait2 && !is_time((void *)call->args[3])) return -EINVAL;
     note_epoll_wait((int)call->args[0]);
     const uint64_t deadline = call->number == SYS_epoll_pwait2 ? after(call->args[3]) : after_ms((int)call->args[3]);
     const uint64_t *mask = call->number == SYS_epoll_wait ? NULL : (uint64_t *)call->args[4];
@@ -81,6 +82,7 @@ static long attempt_poll(const struct call *call, struct timespec timeout, const
 static long answer_poll(const struct call *call) {
     for (unsigned at = 0; at < (unsigned)call->args[1]; at++) note_wait_for(((struct pollfd *)call->args[0])[at].fd);
     const bool plain = call->number == SYS_poll;
+    if (!plain && !is_time((void *)call->args[2])) return -EINVAL;
     const uint64_t deadline = plain ? after_ms((int)call->args[2]) : after(call->args[2]);
     return wait_for_descriptors((struct wait){call, deadline, plain ? NULL : (uint64_t *)call->args[3], attempt_poll});
 }
@@ -97,6 +99,7 @@ static long answer_select(const struct call *call) {
     /* The older call counts microseconds, in a structure of the same shape. */
     const long unit_ns = call->number == SYS_select ? 1000 : 1;
     struct timespec *timeout = (struct timespec *)call->args[4];
+    if (timeout && (unit_ns == 1 ? !is_time(timeout) : timeout->tv_sec < 0 || timeout->tv_nsec < 0)) return -EINVAL;
     const uint64_t deadline = timeout ? after((long)&(struct timespec){timeout->tv_sec, timeout->tv_nsec * unit_ns}) : NEVER;
     const uint64_t *mask = call->number == SYS_pselect6 && call->args[5] ? *(uint64_t **)call->args[5] : NULL;
     const long result = wait_for_descriptors((struct wait){call, deadline, mask, attempt_select});
@@ -124,6 +127,7 @@ static long doze_until(uint64_t deadline_ns) {
 static long answer_sleep(const struct call *call) {
     const bool plain = call->number == SYS_nanosleep;
     const long *args = plain ? call->args : call->args + 2;
+    if (!is_time((void *)args[0])) return -EINVAL;
     const bool absolute = !plain && call->args[1] & TIMER_ABSTIME;
     const uint64_t deadline = deadline_of((struct timespec *)args[0], (clockid_t)call->args[0], absolute);
     const long result = doze_until(deadline);
@@ -145,18 +149,22 @@ static long attempt_sigtimedwait(const struct call *call, struct timespec timeou
 }
 
 static long answer_sigtimedwait(const struct call *call) {
+    if (!is_time((void *)call->args[2])) return -EINVAL;
     return wait_for((struct wait){call, after(call->args[2]), NULL, attempt_sigtimedwait});
 }
 
 static long attempt_futex(const struct call *call, struct timespec timeout, const uint64_t *mask) {
     (void)mask;
     const long *args = call->args;
+    /* The kernel would sleep for its timer's slack, and the supervisor might take that for the end of all work. */
+    if (!timeout.tv_sec) return __atomic_load_n((uint32_t *)args[0], __ATOMIC_SEQ_CST) == (uint32_t)args[2] ? -ETIMEDOUT : -EAGAIN;
     return RAW(futex, args[0], args[1] & ~FUTEX_CLOCK_REALTIME, args[2], &timeout, args[4], args[5]);
 }
 
 static long answer_futex(const struct call *call) {
     const int operation = (int)call->args[1] & FUTEX_CMD_MASK;
     if (operation != FUTEX_WAIT && operation != FUTEX_WAIT_BITSET) return pass_on(call);
+    if (!is_time((void *)call->args[3])) return -EINVAL;
     const clockid_t clock = call->args[1] & FUTEX_CLOCK_REALTIME ? CLOCK_REALTIME : CLOCK_MONOTONIC;
     const uint64_t deadline = deadline_of((struct timespec *)call->args[3], clock, operation == FUTEX_WAIT_BITSET);
     return wait_for((struct wait){call, deadline, NULL, attempt_futex});

@@ -20,7 +20,7 @@ fn verdicts_behind<const N: usize>(calls: [i64; N]) -> [Verdict; N] {
 #[test]
 fn a_request_that_needs_a_facility_that_the_sandbox_lacks_is_unchecked() {
     assert_eq!(verdicts_behind([libc::SYS_getpid]), [Verdict::Block]);
-    let calls = [libc::SYS_inotify_init1, libc::SYS_shmget, libc::SYS_timer_create];
+    let calls = [libc::SYS_inotify_init1, libc::SYS_semget, libc::SYS_mq_open];
     assert!(verdicts_behind(calls).iter().all(|it| *it == Verdict::Unchecked));
 }
 

@@ -43,6 +43,41 @@ fn each_imitated_call_acts_as_it_does_outside_the_sandbox() {
     check_cases(include_str!("cases/fidelity/imitations.c"), Native::with_sanitizer);
 }
 
+const EVERY_CALL: &str = include_str!("cases/fidelity/every_call.c");
+
+#[test]
+fn each_imitated_call_has_the_results_and_the_errors_that_it_has_outside_the_sandbox() {
+    check_cases(EVERY_CALL, Native::with_sanitizer);
+}
+
+/// The stand-ins for OpenSSL are left to the tests of servers, since a harness has no TLS.
+#[test]
+fn no_imitated_call_lacks_a_comparison() {
+    let is_name = |letter: char| letter == '_' || letter.is_ascii_alphanumeric();
+    let library = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../native/runtime/replay");
+    let (mut calls, mut functions) = (Vec::new(), Vec::new());
+    for file in std::fs::read_dir(library).unwrap().map(Result::unwrap) {
+        let source = std::fs::read_to_string(file.path()).unwrap();
+        let before = |text: &str, end| text.split(end).next().unwrap().to_owned();
+        calls.extend(source.split(".number = SYS_").skip(1).map(|it| before(it, ',')));
+        if !file.file_name().as_encoded_bytes().starts_with(b"tls") {
+            let exported = source.split("\nEXPORTED ").skip(1).map(|it| before(it, '('));
+            functions
+                .extend(exported.map(|it| it.rsplit(|it| !is_name(it)).next().unwrap().to_owned()));
+        }
+    }
+    assert!(calls.len() > 150 && functions.len() > 10, "the library's lists were found");
+    let words = Vec::from_iter(EVERY_CALL.split(|it| !is_name(it)));
+    // A real `sync` waits for every disk of the machine, and only the C library can call `vfork`.
+    calls.retain(|it| {
+        it != "sync" && it != "vfork" && !words.windows(2).any(|two| two == ["CALL", it])
+    });
+    // The last is C++'s, and has only random results.
+    functions.retain(|it| !it.starts_with("cordon_") && it != "random_device_value");
+    functions.retain(|it| !words.windows(2).any(|two| two[0] != "CALL" && two[1] == it));
+    assert_eq!((calls, functions), Default::default());
+}
+
 #[test]
 fn a_bit_field_is_checked_only_as_far_as_it_is_stored() {
     check_cases(include_str!("cases/fidelity/bit_fields.c"), Native::with_sanitizer);

@@ -2,11 +2,11 @@
 
 Trigger: the client outwaits `SO_RCVTIMEO`.
 Control: the same server's plain bug is signed.
-Expected failure: the detector sees the fault, and it gets no signature.
+Before the fix: the detector saw the fault, and it got no signature.
 """
 
 from rig.recordings import Detector
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SERVE = r"""
     setsockopt(client, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
@@ -15,7 +15,7 @@ SERVE = r"""
 """
 
 
-@open_bug("verdict-7")
+@fixed_bug("verdict-7")
 def case():
     detector = Detector(SERVE)
     with detector.connect() as client:

@@ -2,13 +2,13 @@
 
 Trigger: before its null pointer, a request deletes numbered files until one is missing, or tries all of 256.
 Control: the real server reaches the crash with both. With eight files, the crash is accepted.
-Expected failure: each detection is refused.
+Before the fix: each detection was refused.
 """
 
 from rig.fleet import LabFleet
 from rig.program import WORK, wait_for
 from rig.servers import Server, command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <unistd.h>
@@ -25,7 +25,7 @@ __attribute__((noinline)) void do_row(char *text) { for (int part = 0; clear(par
 """
 
 
-@open_bug("verdict-281")
+@fixed_bug("verdict-281")
 def case():
     folder = command_server("app", SOURCE, flags=[f'-DDATA="{WORK}/data"'])
     host = LabFleet(services=[folder]).split()[1][0]

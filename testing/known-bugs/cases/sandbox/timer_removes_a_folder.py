@@ -2,13 +2,13 @@
 
 Trigger: a thread calls `rmdir` on its spool twice a second, and ignores the result.
 Control: with `unlink` in its place, the request is allowed.
-Expected failure: `check` answers `unchecked`.
+Before the fix: `check` answered `unchecked`.
 """
 
 from rig.fleet import LabFleet
 from rig.program import WORK
 from rig.servers import command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 
 SOURCE = r"""
 #include <pthread.h>
@@ -20,7 +20,7 @@ __attribute__((constructor)) static void start(void) { pthread_create(&(pthread_
 CALLS = "unlink", "rmdir"
 
 
-@open_bug("verdict-283")
+@fixed_bug("verdict-283")
 def case():
     flags = "-pthread", f'-DSPOOL="{WORK}/data/spool"'
     fleet = LabFleet(services=[command_server(it, SOURCE, flags=[*flags, f"-DREMOVE={it}"]) for it in CALLS])
