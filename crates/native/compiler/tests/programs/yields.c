@@ -104,3 +104,19 @@ CASE(array_after_a_throw_past_a_handler) {
     pause_task = fail_inside;
     start_on(0, serve_after_failure);
 }
+
+static void give_up(void) { longjmp(scheduler, 1); }
+
+static void clear(volatile char *array, size_t bytes) {
+    for (size_t at = 0; at < bytes; at++) array[at] = 0;
+    exit(0);
+}
+
+static void cover(void) { probe_cover(clear); }
+
+/* To the runtime, this jump is like a library's yield. */
+CASE(array_of_an_abandoned_task_rightly) {
+    pause_task = give_up;
+    if (!setjmp(scheduler)) start_on(0, serve);
+    start_on(0, cover);
+}
