@@ -14,4 +14,6 @@ A yield by `setjmp` or `getcontext` and then a jump is followed too. The jump se
 
 **What is left.** A switch by hand-written code still drops the records of suspended coroutines. So does an unchecked library that yields by a jump, or resumes by `setcontext`, by `uc_link` or from a copy of its context. Nothing says when such a stack is abandoned, and a record that outlived its frame would block legitimate requests. A yield by a jump also loses the arrays on the thread's own stack, and those beyond 2 KB of frames that have none.
 
+**Failed attempt.** We kept a coroutine's records across every jump. The library's yield then hid nothing, but `array_of_an_abandoned_task_rightly`, a correct program, had a fault once other code used the abandoned stack.
+
 **Test.** `array_after_a_yield`, `array_after_a_yield_in_a_library` and `array_on_a_stack_from_the_heap` in `crates/native/compiler/tests/programs/disguises.cpp`, and `yields.c` beside it. The rest is `an_array_is_checked_after_a_yield_by_a_librarys_longjmp` in `crates/native/compiler/tests/compiler/known_bugs.rs`, which is expected to fail.
