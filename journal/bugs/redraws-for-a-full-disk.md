@@ -10,6 +10,6 @@ An independent test of [the redraw](crowded-datacenter.md) found it. That fix ca
 
 **Fix.** The members' call has a nonce of its own, and a host answers it only if it is fit to be a nominee. The status leaves out hosts that say that a disk is failing, or that lack a module.
 
-**The bound.** A host that answers and then does not accept, because it lies or only its `keys` is full, still draws redraws. Their gap doubles to over five times `replace_after`, and they bring no new list.
+**The bound.** A host that answers and then does not accept, because it lies, still draws redraws. Their gap doubles to over five times `replace_after`, and they bring no new list.
 
 **Tests.** The simulator's `members_do_not_redraw_for_hosts_whose_disks_are_full`, and [`redraws_for_a_full_disk.py`](../../testing/known-bugs/cases/network/redraws_for_a_full_disk.py).

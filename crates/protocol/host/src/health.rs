@@ -17,6 +17,8 @@ pub(crate) struct Health {
     pub overridden: bool,
     /// Whether the shell's last write of the store failed.
     pub disk_failing: bool,
+    /// Whether one to the key folder has.
+    pub keys_failing: bool,
     /// Since when a sync has been awaited, without any being answered.
     syncing_since: Option<Time>,
     pub sandboxes: Sandboxes,

@@ -2,7 +2,7 @@
 
 Trigger: the only host of one of four datacenters loses its seat, and returns with no room beside its keys.
 Control: once there is room, it gets its seat back.
-Expected failure: meanwhile the seats change hands without end.
+Before the fix: meanwhile the seats change hands without end.
 """
 
 import shutil
@@ -12,7 +12,7 @@ from contextlib import suppress
 from rig.fleet import Fleet, FoundedFleet
 from rig.program import WORK, each, spawn, wait_for
 from rig.services import toy
-from rig.verdict import expect, never, open_bug
+from rig.verdict import expect, never, fixed_bug
 
 DATACENTERS = ["lone", "a", "a", "b", "b", "c", "c", "c"]
 
@@ -42,7 +42,7 @@ def fill_keys(host):
         (host.keys / "filler").write_bytes(bytes(32 << 20))
 
 
-@open_bug("core-283", alone=True)
+@fixed_bug("core-283", alone=True)
 def case():
     fleet = UnevenFleet()
     lone = next(host for host in fleet.hosts if host.name == "h0")

@@ -17,6 +17,7 @@ use crate::shared::{Agent, EngineEvent};
 pub(crate) struct Fitness {
     /// What the host was last told.
     told: (bool, Sandboxes),
+    told_keys_failing: bool,
     /// When to look for sandboxes to try. It is [`Time::MAX`] during a trial.
     trial_at: Time,
     pause: Time,
@@ -28,6 +29,10 @@ impl Engine {
         let is_failing = flusher.is_failing() || flusher.is_hung(now);
         if std::mem::replace(&mut self.state.fitness.told.0, is_failing) != is_failing {
             self.step(protocol, Input::DiskFailing(is_failing));
+        }
+        let is_failing = self.state.failed_key_writes.is_failing(now);
+        if std::mem::replace(&mut self.state.fitness.told_keys_failing, is_failing) != is_failing {
+            self.step(protocol, Input::KeysFailing(is_failing));
         }
         let has_unsaved_module = self.agent.programs.has_unsaved();
         let sandboxes =

@@ -24,6 +24,11 @@ impl Host {
         }
     }
 
+    /// Whether a draw would be of use to this host. A nominee tries to save its key in any case.
+    pub(super) fn could_take_a_seat(&self) -> bool {
+        self.unfit_for(Role::Nominee).is_none() && !self.health.keys_failing
+    }
+
     /// Whether the last write of the store failed, or a write or a sync is overdue.
     pub fn is_disk_failing(&self) -> bool {
         self.health.is_disk_failing(self.now)

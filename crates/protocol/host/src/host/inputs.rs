@@ -40,6 +40,7 @@ impl Host {
                 self.intake.set_lag(lag);
             }
             Input::DiskFailing(failing) => self.health.disk_failing = failing,
+            Input::KeysFailing(failing) => self.health.keys_failing = failing,
             Input::Sandboxes(sandboxes) => self.health.sandboxes = sandboxes,
             Input::Date(date) => {
                 self.membership.set_date(cx.now, date);
@@ -275,7 +276,7 @@ impl Host {
     /// restarts all at once can resume.
     fn answer_recovery_query(&mut self, to: HostId, nonce: u64) {
         let is_call = nonce == CALL_FOR_SEATS && self.chain.committee().has(to);
-        if is_call && self.unfit_for(Role::Nominee).is_some() {
+        if is_call && !self.could_take_a_seat() {
             return;
         }
         let (cx, mut presence) = (cx!(self), self.status().presence);

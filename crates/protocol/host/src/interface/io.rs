@@ -97,6 +97,8 @@ pub enum Input {
     Overridden(bool),
     /// Writes of the store have begun to fail or to hang, or work again.
     DiskFailing(bool),
+    /// Whether a write to the key folder has lately failed.
+    KeysFailing(bool),
     /// Every sandbox is taken to work until this says otherwise.
     Sandboxes(Sandboxes),
     /// How long inputs have lately waited for the shell, for want of processor time. It is zero until this says otherwise.
