@@ -11,6 +11,8 @@ Eight that did not ran while `31-seats` did, and their own work filled all twelv
 The audit's relays then lose millions of datagrams, so these runs still cannot tell Cordon's share of the delay from the audit's. One run also met a stall of the disk.
 Of the other two fleets, one was late while the hypervisor took a quarter of the cores. The other waited for more than f nominees that had been killed, which is not this bug.
 
+[One miss among liars](late-under-bad-leaders.md) probably has the same cause.
+
 **The unanswered requests.** In the earlier runs, a host left ten requests for a candidate unanswered, although it had that candidate on its disk. That did not happen again in the 48 parts of the later runs, and its cause is not known.
 One guess comes from reading `reply_limiter.rs`, and has not been tested. A peer is charged eight times a read's processor time for each account that is in debt, with no upper limit. So one very slow read could silence a member towards an operator for seconds.
 

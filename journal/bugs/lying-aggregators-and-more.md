@@ -16,6 +16,8 @@ A staged member could also give a few claimants leave once its candidate is stuc
 **Narrowed.** A detector whose datacenter has fewer than five aggregators no longer takes the long wait, since no storm comes from there. Seed 1000000268 with four seats had found the first case in such a fleet.
 A gap of 300 ms between blocks, in place of 450, made the first case's test pass. It was not kept, because every host would check half as many blocks again in a stream.
 
+A wait of at most 300 ms, in place of 500, also made that test pass, and not the second case's. But in a simulated storm of 400 detectors whose certificate reached the last of them after 285 to 375 ms, the members got 2,400 to 2,800 claims in place of 730. That load grows with the storm, so it was not kept.
+
 **Tests.** `testing/sim/src/adversary/known_bugs/lying_aggregators.rs`, which is expected to fail. It bounds the first case at 1.2 s, and `racy_input.rs` the second at 3 s.
 
 **In a random run.** At a6269a2e, `cordon-sim trace --seats 4 --seed 21000771209` fails for this reason. Three lying aggregators said `Adopted`, so the detector waited 445 ms before its claim. The bug was confirmed after 0.72 s. A stream of the liars' own bugs had lengthened the gap between blocks to 450 ms, and its entry came after 1.06 s. The seed passes at later commits, which have no fix for this.
