@@ -1,6 +1,6 @@
 # Every outbreak in a harness that is slow to start misses the deadlines
 
-Ids: stress-7. Open.
+Ids: stress-7. Fixed.
 
 **Found by** an independent stress test.
 
@@ -8,6 +8,8 @@ Ids: stress-7. Open.
 
 **Cause.** An ordinary host stops a sandbox after 10 s of rest, unless it is slow to start. That is measured only for real servers. So the detector starts the harness, and then its witnesses do.
 
-**The fix to try.** Record the start-up's time in the build, and keep slow harnesses warm. There was no time to try it.
+**Fix.** A harness is treated as a server is: each host tries one start once it has caught up, and keeps it warm if that takes over 200 ms. Recording the time in the build would spare that start, but two builds of one folder could then differ.
+
+**Cost.** Each host starts each harness once for each boot, unless its code cache already says that it is quick, which takes about 6 ms for a small one. A slow one stays in every host's memory.
 
 **Test.** `testing/known-bugs/run stress-7`.

@@ -2,14 +2,14 @@
 
 Trigger: the harness fills a table at its start, and the fleet has rested for 15 s.
 Control: the next outbreak, with no rest, is in time.
-Expected failure: the one after the rest takes over 1 s to confirm.
+Before the fix: the one after the rest took over 1 s to confirm.
 """
 
 import time
 
 from rig.fleet import FoundedFleet
 from rig.services import bug, changed_toy
-from rig.verdict import expect, open_bug, say
+from rig.verdict import expect, fixed_bug, say
 
 START_UP = """static volatile char table[1 << 20];
 int LLVMFuzzerInitialize(int *count, char ***words) {
@@ -19,7 +19,7 @@ int LLVMFuzzerInitialize(int *count, char ***words) {
 int LLVMFuzzerTestOneInput"""
 
 
-@open_bug("stress-7", alone=True)
+@fixed_bug("stress-7", alone=True)
 def case():
     detector = FoundedFleet(service=changed_toy(0, ("int LLVMFuzzerTestOneInput", START_UP))).split()[1][0]
 

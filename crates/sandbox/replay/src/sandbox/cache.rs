@@ -25,6 +25,8 @@ const USE_NOTED_EVERY: Duration = Duration::from_secs(600);
 const MODIFIED: Duration = Duration::from_secs(1_750_000_000);
 /// This file in a copy has the hash of all the others, as they were written.
 const HASH: &str = "hash";
+/// A copy has this file once its program is known to start quickly.
+const QUICK: &str = "quick";
 const URANDOM: &str = "/dev/urandom";
 const URANDOM_BYTES: u64 = 1 << 20;
 
@@ -92,6 +94,14 @@ pub fn discard(bundle: &Bundle, cache: &Path) -> io::Result<()> {
     let (copy, _) = locate(&bundle.manifest.launch, &cache)?;
     guard.lock()?;
     remove_if_unused(&copy).and(guard.unlock())
+}
+
+pub fn note_quick_start(bundle: &Bundle, cache: &Path) -> io::Result<()> {
+    fs::write(locate(&bundle.manifest.launch, cache)?.0.join(QUICK), "")
+}
+
+pub fn starts_quickly(bundle: &Bundle, cache: &Path) -> bool {
+    locate(&bundle.manifest.launch, cache).is_ok_and(|(copy, _)| copy.join(QUICK).exists())
 }
 
 /// Returns the folder of a bundle's copy, and the ending that all of this boot's copies have.

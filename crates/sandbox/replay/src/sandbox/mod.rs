@@ -60,7 +60,7 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 /// the smallest one's 3 MB are files.
 const SMALL_BYTES_MAX: u64 = 8 << 20;
 const SMALL_IDLE_MAX: Duration = Duration::from_secs(300);
-/// A server that takes more processor time than this to start is never stopped, or each witness would be late.
+/// A program that takes more processor time than this to start is never stopped, or each witness would be late.
 const COLD_START_MAX: Duration = Duration::from_millis(200);
 /// The processor time for one benign request. It is generous, so that a busy machine builds the same bundle.
 pub(crate) const BENIGN_PROCESSOR: Duration = Duration::from_secs(20);
@@ -160,13 +160,12 @@ impl Sandbox {
         drop(snapshot);
     }
 
-    /// A warm sandbox starts at once, in the background, and does not stop when it is idle. A server that
+    /// A warm sandbox starts at once, in the background, and does not stop when it is idle. A program that
     /// is slow to start is kept warm in any case, so the first call tries a start.
     pub fn keep_warm(&self, warm: bool) {
         let was_warm = self.0.state().warm.replace(warm);
         _ = self.0.time_idleness(&mut self.0.state());
-        let is_trial = was_warm.is_none() && self.bundle().harness().is_none();
-        if is_trial || (warm && was_warm != Some(true)) {
+        if was_warm.is_none() || (warm && was_warm != Some(true)) {
             let shared = self.0.clone();
             _ = spawn(move || shared.warm_up());
         }
@@ -298,7 +297,7 @@ impl Shared {
 
     fn is_kept(&self, state: &State) -> bool {
         let Some((snapshot, warm)) = state.snapshot.as_ref().zip(state.warm) else { return false };
-        warm || snapshot.start_up_processor.is_some_and(|it| it > COLD_START_MAX)
+        warm || snapshot.start_up_processor > COLD_START_MAX
     }
 
     /// A fork that waits has descriptors in flight, of which a user may have only 2,048. So the many sandboxes that
@@ -320,8 +319,18 @@ impl Shared {
     }
 
     fn warm_up(self: &Arc<Self>) {
-        if let Err(error) = self.snapshot() {
-            return self.complain(&error);
+        // Most harnesses are quick, and an agent that has restarted is busy catching up.
+        let is_harness = self.bundle.harness().is_some();
+        let is_known = is_harness && cache::starts_quickly(&self.bundle, &self.cache);
+        if is_known && self.state().warm != Some(true) {
+            return;
+        }
+        let is_quick = match self.snapshot() {
+            Ok(snapshot) => snapshot.start_up_processor <= COLD_START_MAX,
+            Err(error) => return self.complain(&error),
+        };
+        if is_harness && is_quick && !is_known {
+            _ = cache::note_quick_start(&self.bundle, &self.cache);
         }
         let mut state = self.state();
         self.fork_ahead(&state);

@@ -91,8 +91,7 @@ pub struct Snapshot {
     pub uptime_ns: u64,
     /// The uptime until which a replay is still starting.
     listening_ns: u64,
-    /// It is not measured for a harness.
-    pub start_up_processor: Option<Duration>,
+    pub start_up_processor: Duration,
     /// The memory of a harness that has one thread. Its forks need no look through `/proc` before their input.
     pub lone_bytes: Option<u64>,
     pub start_up_faults: Vec<Fault>,
@@ -179,7 +178,7 @@ impl Snapshot {
         let left_out = left_out.inspect_err(|_| signal(-first, libc::SIGKILL))?;
         Ok(Self {
             uptime_ns: watch.world.get(Word::UptimeNs)?,
-            start_up_processor: watch.harness.is_none().then(|| watch.tasks.processor_time()),
+            start_up_processor: watch.tasks.processor_time(),
             lone_bytes: watch.heard.lone_process.map(|process| {
                 let mut tasks = Tasks::new(process, true);
                 tasks.assume_alone();
