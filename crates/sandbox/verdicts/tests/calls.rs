@@ -157,6 +157,18 @@ fn a_crash_for_want_of_another_program_is_not_signed_and_running_one_hides_no_ot
     }
 }
 
+#[test]
+fn a_short_time_out_hides_no_fault_at_the_end_of_the_stream() {
+    let reads_to_end = "setsockopt(client, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){1}, 16);
+        if (read(client, request, 2) == 2 && !read(client, &(char){0}, 1))";
+    let source = include_str!("cases/tiny_server.c");
+    let (program, _) =
+        common::load_server(&source.replace("if (read(client, request, 2) == 2)", reads_to_end));
+    let signatures = Vec::from_iter(common::bugs(&program, b"a\x14"));
+    let verdicts = [b"a\x01", b"a\x15"].map(|it| common::verdict(&program, &signatures, it));
+    assert_eq!(verdicts, [Verdict::Allow, Verdict::Block]);
+}
+
 mod known_bugs {
     use super::*;
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cordon_native::{BugName, Class, Event, Transcript};
 
 use super::lacks::{BACK_END, Lack, Lacks, MEMORY, at_least, names_a_thread, of_kind};
-use super::player::{Ending, LINGER_MS};
+use super::player::{Ending, lingering};
 use super::renaming::{MADE_UP, renamings};
 use super::snapshot::Conditions;
 use super::watch::Passes;
@@ -181,7 +181,7 @@ impl Inquiry<'_> {
 
     fn no_client(&self) -> Transcript {
         let pauses = self.transcript.events.iter().filter(|it| matches!(it, Event::Pause { .. }));
-        let events = pauses.cloned().chain(LINGER_MS.map(|ms| Event::Pause { ns: ms * 1_000_000 }));
+        let events = pauses.cloned().chain(lingering());
         Transcript { events: events.collect(), ..self.transcript.clone() }
     }
 

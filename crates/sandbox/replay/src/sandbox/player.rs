@@ -27,6 +27,8 @@ pub struct Outlook {
     pub has_timer: bool,
     /// Whether the server still held a connection at the end, although its other side had closed.
     pub is_stuck: bool,
+    /// Whether the server hung up with no reply while its client stayed, as at a short time-out.
+    pub has_timed_out: bool,
     /// How many of the last events drew no reply, and left no thread asleep in the middle of its work.
     pub silent_events: usize,
 }
@@ -82,7 +84,10 @@ pub fn play(
         return Ok(());
     }
     if watch.peers.has_open_connection() {
+        let was_waiting = outlook.silent_events > 0 && watch.peers.server_holds_connection();
         linger(watch, &LINGER_MS)?;
+        outlook.has_timed_out =
+            was_waiting && !watch.peers.has_answered && !watch.peers.server_holds_connection();
         outlook.has_timer = has_timer(watch)?;
         watch.peers.close(None);
         flush(watch)?;
@@ -179,6 +184,11 @@ fn flush(watch: &mut Watch) -> Result<(), Stop> {
             return Ok(());
         }
     }
+}
+
+/// The pauses that follow a transcript's last event while its clients stay.
+pub fn lingering() -> [Event; LINGER_MS.len()] {
+    LINGER_MS.map(|ms| Event::Pause { ns: ms * 1_000_000 })
 }
 
 pub fn linger(watch: &mut Watch, steps_ms: &[u64]) -> Result<(), Stop> {

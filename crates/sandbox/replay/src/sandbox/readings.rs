@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cordon_native::{Abstention, BugName, Event, Transcript, Verdict};
 
-use super::player::{Ending, Outlook};
+use super::player::{Ending, Outlook, lingering};
 use super::{End, Judged, Lack, Outcome, Sandbox, Snapshot, Stop, at_least, judge};
 use crate::Bundle;
 use crate::bundle::TLS_HANDSHAKE;
@@ -128,6 +128,11 @@ pub(crate) fn each_reading<T>(
     for &entrance in entrances {
         let transcript = entrance.transcript_of(request.clone());
         let outlook = replay(entrance, &transcript)?;
+        if outlook.has_timed_out {
+            let mut leaving = transcript.clone();
+            leaving.events.extend([Event::Close { connection: 0 }].into_iter().chain(lingering()));
+            replay(entrance, &leaving)?;
+        }
         hasty.push((entrance, transcript, outlook));
     }
     let mut has_finished = true;
