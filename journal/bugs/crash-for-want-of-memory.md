@@ -8,4 +8,6 @@ Ids: verdict-191. Open.
 
 **Cause.** A regression from [the second replay with 1 TiB](made-up-figures-are-believed.md). Reading the figures counts as missing a file, so `avoided_by` doubts each crash that the larger figures avoid.
 
+**Why it is open.** On a fleet with 1 TiB the same build and request do not crash, and a replay does not know which fleet it is in.
+
 **Test.** The case `crash_for_want_of_memory.py`, an expected failure.

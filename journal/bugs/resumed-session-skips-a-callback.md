@@ -8,4 +8,6 @@ Ids: verdict-210. Open.
 
 **Cause.** No note says that a session was resumed, and `imitate_verification` calls the callback for every recorded certificate. Without the certificate, one of the two replays still calls it.
 
+**The fix to try.** A note for a resumed session is not enough. A liar could add it to a harmless request for a server that keeps the account in the session, and get that crash signed. The replay would have to run the first handshake too, and resume its session.
+
 **Test.** `recordings/resumed_session_skips_a_callback.py` in `testing/known-bugs/cases`, an expected failure.

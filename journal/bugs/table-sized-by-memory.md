@@ -8,4 +8,6 @@ Ids: verdict-190. Open.
 
 **Cause.** A regression from [the second replay with 1 TiB](made-up-figures-are-believed.md). There the table has 1 GiB, which passes the budget of a replay.
 
+**Why it is open.** Believing the first replay whenever the second runs out would allow an exploit that 4 GiB turns away, if it first fills that table. The two look the same up to that point, and `unchecked` is the lesser harm.
+
 **Test.** The case `table_sized_by_memory.py`, an expected failure.
