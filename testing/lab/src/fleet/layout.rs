@@ -1,10 +1,11 @@
 //! Which hosts run on which machine, at which address, in which folder.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cordon_control_block::wan;
 
 use crate::history::HostId;
@@ -25,9 +26,32 @@ pub struct Layout {
 }
 
 enum Addresses {
-    /// 127.a.b.x, with a and b taken from the folder's name, so that fleets can run side by side.
-    Loopback([u8; 2]),
+    /// 127.a.b.x, so that fleets can run side by side. The socket keeps other labs away until the hosts are up.
+    Loopback {
+        network: [u8; 2],
+        _claim: UdpSocket,
+    },
     Machines(Vec<Ipv4Addr>),
+}
+
+impl Addresses {
+    /// Begins at a network that the folder's name picks, and takes the first that no other lab has.
+    fn free_loopback(dir: &Path, hosts: u32) -> Result<Self> {
+        let [a, first, ..] = *fingerprint(dir).as_bytes();
+        for step in 0..=u8::MAX {
+            let network @ [a, b] = [1 + a % 254, first.wrapping_add(step)];
+            let bind = |port| UdpSocket::bind((Ipv4Addr::new(127, a, b, 1), port as u16));
+            let mut ports = FIRST_PORT..FIRST_PORT + hosts.min(HOSTS_PER_ADDRESS);
+            let claim = bind(FIRST_PORT - 1);
+            match claim.and_then(|it| ports.try_for_each(|port| bind(port).map(drop)).map(|()| it))
+            {
+                Ok(_claim) => return Ok(Self::Loopback { network, _claim }),
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+                Err(error) => return Err(error).context("cannot use a loopback address"),
+            }
+        }
+        bail!("another program holds one of the UDP ports from {} on", FIRST_PORT - 1)
+    }
 }
 
 impl Layout {
@@ -36,8 +60,7 @@ impl Layout {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
         let dir = dir.canonicalize()?;
         let addresses = if machines.is_empty() {
-            let [a, b, ..] = *fingerprint(&dir).as_bytes();
-            Addresses::Loopback([1 + a % 254, b])
+            Addresses::free_loopback(&dir, hosts)?
         } else {
             let count = machines.len() as u32;
             ensure!(count <= hosts, "there are more machines than hosts");
@@ -52,7 +75,7 @@ impl Layout {
 
     pub fn machines(&self) -> u32 {
         match &self.addresses {
-            Addresses::Loopback(_) => 1,
+            Addresses::Loopback { .. } => 1,
             Addresses::Machines(machines) => machines.len() as u32,
         }
     }
@@ -72,7 +95,7 @@ impl Layout {
 
     pub fn address(&self, host: HostId) -> SocketAddrV4 {
         let (ip, slot) = match &self.addresses {
-            Addresses::Loopback([a, b]) => {
+            Addresses::Loopback { network: [a, b], .. } => {
                 let last = 1 + (host / HOSTS_PER_ADDRESS) as u8;
                 (Ipv4Addr::new(127, *a, *b, last), host % HOSTS_PER_ADDRESS)
             }
@@ -127,4 +150,22 @@ pub fn sockets(dir: &Path) -> PathBuf {
 
 fn fingerprint(dir: &Path) -> blake3::Hash {
     blake3::hash(dir.as_os_str().as_encoded_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn labs_whose_folders_pick_one_network_get_different_ones() {
+        let folder = tempfile::tempdir().unwrap();
+        let layout = || Layout::new(folder.path(), 8, Vec::new(), 0).unwrap();
+        let (starting, up) = (layout(), layout());
+        assert_ne!(starting.address(7), up.address(7));
+
+        // `lab up` ends, and leaves only its hosts.
+        let host = UdpSocket::bind(up.address(7)).unwrap();
+        drop(up);
+        assert_ne!(host.local_addr().unwrap(), layout().address(7).into());
+    }
 }
