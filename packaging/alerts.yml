@@ -7,8 +7,11 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations: { summary: "The agent on {{ $labels.instance }} is down, so its servers get no new signatures" }
+      # A Prometheus for one datacenter may scrape no member. A host that is ready has the word of a quorum.
       - alert: CordonPaused
-        expr: count(cordon_paused == 1) > count(cordon_member == 1) / 3 or (absent(cordon_member == 1) and on () count(up{job="cordon"}))
+        expr: >
+          count(cordon_paused == 1) > count(cordon_member == 1) / 3
+          or (absent(cordon_member == 1) and on () count(up{job="cordon"}) unless on () cordon_ready == 1)
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Over a third of the committee cannot vote, so nothing new is confirmed" }
