@@ -67,8 +67,8 @@ pub const STOPS_FILE_BYTES_MAX: u64 = 1024 * STOPS_KEPT_MAX as u64;
 /// How long after a new record they are saved.
 pub const STOPS_SAVED_AFTER: Duration = Duration::from_secs(2);
 
-/// How many of the newest are written at once, for an agent that is killed before then.
-pub const STOPS_LATEST_MAX: usize = 256;
+/// How many of the newest are written at once, for an agent that is killed before then. So are any others that are unsaved.
+pub const STOPS_LATEST_MIN: usize = 256;
 
 /// How long such a record waits to hear how the fault was contained. A sidecar reports each second.
 pub const STOP_OPEN_FOR: Duration = Duration::from_millis(1500);

@@ -19,7 +19,7 @@ use crate::files::{hashed, latest};
 use crate::guard::lanes::Lane;
 use crate::locks::lock_mutex;
 use crate::servers::limits::{
-    STOP_OPEN_FOR, STOPS_FILE_BYTES_MAX, STOPS_KEPT_MAX, STOPS_LATEST_MAX, STOPS_SAVED_AFTER,
+    STOP_OPEN_FOR, STOPS_FILE_BYTES_MAX, STOPS_KEPT_MAX, STOPS_LATEST_MIN, STOPS_SAVED_AFTER,
 };
 use crate::shared::Agent;
 
@@ -39,6 +39,8 @@ pub(crate) struct Stops {
     file: PathBuf,
     next: Id,
     kept: VecDeque<Kept>,
+    /// The last record in `file`.
+    last_saved: Option<Id>,
 }
 
 /// Saves the records a moment after each new one or failed attempt, until the process ends.
@@ -58,7 +60,7 @@ pub(super) async fn keep_saving(agent: Arc<Agent>) {
 pub(super) async fn keep_latest(agent: Arc<Agent>) {
     let shared = agent.clone();
     let write = move || {
-        let newest = lock_mutex(&shared.servers.stops).newest(STOPS_LATEST_MAX);
+        let newest = lock_mutex(&shared.servers.stops).latest();
         newest.map_or(Ok(()), |(file, bytes)| latest::write(&file, &bytes))
     };
     latest::keep_writing(&agent.servers.stops_changed, write).await
@@ -67,7 +69,11 @@ pub(super) async fn keep_latest(agent: Arc<Agent>) {
 /// Adds what `latest` has beyond the `saved` records. Either may be the newer.
 fn merge(mut saved: Vec<(Id, Stop)>, latest: Vec<(Id, Stop)>) -> Vec<(Id, Stop)> {
     let progress = |it: &Stop| (it.count, it.detail.as_ref().map(|it| it.contained));
-    if saved.last().is_none_or(|last| latest.iter().any(|it| it.0 == last.0)) {
+    let follows = |last: Id| match &latest[..] {
+        [(first, _), ..] if latest.len() == STOPS_KEPT_MAX && *first > last => true,
+        latest => latest.iter().any(|it| it.0 == last),
+    };
+    if saved.last().is_none_or(|last| follows(last.0)) {
         for (id, stop) in latest {
             match saved.iter_mut().rfind(|it| it.0 == id) {
                 Some(old) if progress(&old.1) < progress(&stop) => old.1 = stop,
@@ -81,23 +87,37 @@ fn merge(mut saved: Vec<(Id, Stop)>, latest: Vec<(Id, Stop)>) -> Vec<(Id, Stop)>
 
 pub(crate) fn save(agent: &Agent) -> io::Result<()> {
     let _alone = lock_mutex(&agent.servers.saving_stops);
-    let Some((file, bytes)) = lock_mutex(&agent.servers.stops).to_save() else { return Ok(()) };
-    replace(&file, &[&bytes], false)
+    let stops = lock_mutex(&agent.servers.stops);
+    let (Some((file, bytes)), last) = (stops.to_save(), stops.kept.back().map(|it| it.id)) else {
+        return Ok(());
+    };
+    drop(stops);
+    replace(&file, &[&bytes], false)?;
+    lock_mutex(&agent.servers.stops).last_saved = last;
+    Ok(())
 }
 
 impl Stops {
     /// Begins with the records that earlier agents left in `file`.
     pub(super) fn load(file: PathBuf, started_us: u64) -> Self {
         let read = |path: &Path| hashed::read(path, STOPS_FILE_BYTES_MAX).unwrap_or_default();
-        let saved = merge(read(&file), read(&latest::path(&file)));
+        let saved: Vec<(Id, Stop)> = read(&file);
+        let last_saved = saved.last().map(|it| it.0);
+        let saved = merge(saved, read(&latest::path(&file)));
         let dropped = saved.len().saturating_sub(STOPS_KEPT_MAX);
         let closed = |(id, stop)| Kept { id, closes: Time::ZERO, origin: None, stop };
         let kept = saved.into_iter().skip(dropped).map(closed).collect();
-        Self { file, next: (started_us, 0), kept }
+        Self { file, next: (started_us, 0), kept, last_saved }
     }
 
     fn to_save(&self) -> Option<(PathBuf, Vec<u8>)> {
         self.newest(STOPS_KEPT_MAX)
+    }
+
+    /// It reaches back to the last saved record, by which [`merge`] knows it to be the newer.
+    fn latest(&self) -> Option<(PathBuf, Vec<u8>)> {
+        let unsaved = self.kept.iter().rev().take_while(|it| Some(it.id) != self.last_saved);
+        self.newest(STOPS_LATEST_MIN.max(unsaved.count() + 1))
     }
 
     fn newest(&self, count: usize) -> Option<(PathBuf, Vec<u8>)> {
@@ -189,6 +209,23 @@ mod tests {
         for (old, new) in [(&[][..], &[1][..]), (&[1, 2], &[1, 3]), (&[1, 2], &[1, 3, 4])] {
             assert_eq!(merge(records(old), records(new)), records(new));
             assert_eq!(merge(records(new), records(old)), records(new));
+        }
+    }
+
+    #[test]
+    fn a_killed_agent_keeps_a_burst_that_came_after_its_last_save() {
+        for burst in [1, STOPS_LATEST_MIN, STOPS_KEPT_MAX + 1] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut stops = Stops::load(folder.path().join("stops"), 7);
+            stops.add(Time::ZERO, None, flood(1));
+            let (file, bytes) = stops.to_save().unwrap();
+            std::fs::write(&file, bytes).unwrap();
+
+            let mut stops = Stops::load(file.clone(), 8);
+            (0..burst as u32).for_each(|it| stops.add(it * STOP_OPEN_FOR, None, flood(1)));
+            latest::write(&file, &stops.latest().unwrap().1).unwrap();
+            let ids = |stops: &Stops| Vec::from_iter(stops.kept.iter().map(|it| it.id));
+            assert!(ids(&Stops::load(file, 9)) == ids(&stops), "a burst of {burst} is lost");
         }
     }
 
