@@ -116,13 +116,15 @@ pub(crate) fn await_outcome(
         );
         if began.elapsed() >= timeout {
             let why = match is_current {
-                false => "the current log could not be read; see `cordon status`",
-                true => {
+                false => "the current log could not be read; see `cordon status`".into(),
+                true => format!(
                     "the command is not in the log, and no block has been added during this wait. Any other \
-                     command settles it. It is also safe to give the same one again"
-                }
+                     command or signature settles it, as `cordon outcome {}` will then show. It is also \
+                     safe to give the same one again",
+                    Expired { id, attested }
+                ),
             };
-            bail!(Unknown(why.into()));
+            bail!(Unknown(why));
         }
     }
 }
