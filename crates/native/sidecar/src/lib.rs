@@ -24,6 +24,7 @@ mod standby;
 mod successor;
 mod table;
 mod title;
+mod unsent;
 mod workers;
 
 pub use priority::wake_promptly;

@@ -140,6 +140,11 @@ impl Mailbox {
         self.untold().take(COUNTS_MAX).map(tell).collect()
     }
 
+    /// What [`Self::new_counts`] has yet to give.
+    pub fn untold_counts(&self) -> Vec<Count> {
+        self.untold().map(|it| it.0).collect()
+    }
+
     fn untold(&self) -> impl Iterator<Item = (Count, &AtomicU32)> {
         let tallies = self.shared.tallies.iter().zip(&self.told.0).enumerate();
         let used = tallies.filter(|(_, (tally, _))| tally.has_fault.load(SeqCst) != 0);

@@ -25,6 +25,7 @@ use crate::run::{Choice, Link, leave_at};
 use crate::standby::{self, Predecessor, Role};
 use crate::successor::Executable;
 use crate::table::TableWriter;
+use crate::unsent::Unsent;
 use crate::workers::Workers;
 
 /// How long a server's start waits for a stuck agent. It then starts with the table on the disk.
@@ -432,11 +433,16 @@ impl Shared {
     /// A report keeps its slot until it is answered, so an agent that restarts is sent it again.
     fn serve_mailbox(&self) {
         let (mut last_slot, mut executable, mut workers) = (0, Executable::new(), Workers::new());
-        let mut unfinished_since = [None; REPORTS];
+        let (mut unfinished_since, mut unsent) = ([None; REPORTS], None);
         loop {
             let (rings, has_ended) = (self.mailbox.rings(), self.mailbox.has_server_ended());
             self.free_abandoned_slots(&mut unfinished_since);
             let (stream, mut messages) = self.news(&mut last_slot, has_ended);
+            if stream.is_some() {
+                unsent.take().into_iter().for_each(Unsent::withdraw);
+            } else if has_ended && unsent.is_none() && self.mailbox.has_new_counts() {
+                unsent = self.arguments.link.leave_unsent(&self.mailbox.untold_counts());
+            }
             let is_done = has_ended && !self.mailbox.has_report() && !self.mailbox.has_new_counts();
             // The agent then closes the connection, and the next one names the new program.
             let is_replaced = self.follow_execution(&mut executable, &mut workers);
@@ -493,6 +499,7 @@ impl Shared {
         let Some(connection) = connection.as_mut().filter(|it| it.is_linked) else {
             return (None, messages);
         };
+        let is_first = connection.told.is_none();
         if connection.told.replace(armed) != Some(armed) {
             messages.push(ToAgent::Armed(armed));
         }
@@ -513,6 +520,9 @@ impl Shared {
         drop(state);
 
         messages.extend(wanted.map(|it| ToAgent::Transcript(self.mailbox.transcript(it.slot))));
+        if is_first {
+            messages.extend(self.arguments.link.take_unsent());
+        }
         // A stuck agent is likely to be killed, with all that it has not read. So counts wait in the mailbox.
         if has_ended || has_read_all(&stream) {
             let counts = self.mailbox.new_counts();

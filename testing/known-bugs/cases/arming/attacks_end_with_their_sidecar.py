@@ -1,15 +1,15 @@
-"""An attack has no record if its server's sidecar ends before an agent has taken it.
+"""An attack has no record if its sidecar ends before an agent has taken it, and its service does not start again.
 
 Trigger: the server's unit is stopped while the agent is down.
-Control: another server, which runs on, has its attack logged when the agent returns.
-Expected failure: the first server's attack is never logged.
+Control: the attack is logged once a server of that service runs again.
+Expected failure: until then it is not.
 """
 
 import os
 import signal
 from contextlib import suppress
 
-from rig.names import NAME, TOWN, helpers, names_fleet
+from rig.names import NAME, helpers, names_fleet
 from rig.program import wait_for
 from rig.servers import Server, armed_server
 from rig.verdict import eventually, expect, open_bug
@@ -19,17 +19,21 @@ from rig.verdict import eventually, expect, open_bug
 def case():
     fleet, folder = names_fleet()
     fleet.confirm(NAME)
-    fleet.confirm(TOWN)
     host = fleet.split()[1][1]
     ended = armed_server(host, folder)
     host.stop()
     earlier = len(host.said())
+
+    def is_logged():
+        return "do_NAME" in host.said()[earlier:]
+
     assert not ended.serves(NAME)
     for process in ended.process.pid, *helpers():
         with suppress(ProcessLookupError):
             os.kill(process, signal.SIGTERM)
     wait_for(lambda: not helpers())
-    assert not Server(host, folder).serves(TOWN)
     host.start()
-    wait_for(lambda: "do_TOWN" in host.said()[earlier:])
-    expect(eventually(lambda: "do_NAME" in host.said()[earlier:]), "the ended server's attack is logged")
+    fleet.settle()
+    expect(eventually(is_logged), "the ended server's attack is logged")
+    Server(host, folder)
+    wait_for(is_logged)
