@@ -311,6 +311,9 @@ pub const WEBHOOK_GAP: Duration = Duration::from_secs(1);
 /// The longest such pause, and so the longest that events wait once the webhook is back.
 pub const WEBHOOK_GAP_MAX: Duration = Duration::from_secs(60);
 
+/// How long `events` goes on posting once it must end. Kubernetes kills a container 30 s after SIGTERM.
+pub const WEBHOOK_FINISH_WITHIN: Duration = Duration::from_secs(25);
+
 /// How long one post may take, so that a webhook which hangs is tried again.
 pub const WEBHOOK_TIMEOUT_SECONDS: &str = "10";
 

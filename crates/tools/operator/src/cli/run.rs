@@ -94,16 +94,19 @@ fn run_read(command: ReadSubcommand) -> Result<()> {
             let mut webhook = webhook.map(|url| Webhook::start(url, options.json)).transpose()?;
             let mut poller = EventPoller::new(options.read_log()?, from.map(LogIndex));
             eprintln!("following the fleet's events");
-            loop {
+            let mut follow = || loop {
                 let events = poller.poll();
+                webhook.iter_mut().for_each(|webhook| webhook.post(&events));
                 for event in &events {
                     // This loop must end when its reader does, so it does not use `print`, which
                     // ignores a closed pipe.
                     std::io::stdout().write_all(options.render(event)?.as_bytes())?;
                 }
-                webhook.iter_mut().for_each(|webhook| webhook.post(&events));
                 std::thread::sleep(every);
-            }
+            };
+            let failure = follow();
+            webhook.into_iter().for_each(Webhook::finish);
+            failure
         }
         ReadSubcommand::Explain { subject, request: Some(request), options } => {
             let request = file::read(&request)?;

@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::limits;
 use crate::monitoring::events::Line;
@@ -25,6 +26,8 @@ const NO_PANIC: &str = "nothing panics with the lock";
 struct Queues {
     proved: VecDeque<Queued>,
     claimed: VecDeque<Queued>,
+    /// How many events the post that is under way has.
+    posting: usize,
 }
 
 impl Queues {
@@ -37,7 +40,12 @@ impl Queues {
             bytes += next.1.as_ref().map_or(0, |it| it.to_string().len());
             batch.push(next);
         }
+        self.posting = batch.len();
         batch
+    }
+
+    fn unposted(&self) -> usize {
+        self.proved.len() + self.claimed.len() + self.posting
     }
 }
 
@@ -65,11 +73,12 @@ impl Webhook {
         let webhook = Self { with_json, ..Self::default() };
         let queues = webhook.queues.clone();
         std::thread::Builder::new().spawn(move || deliver(&url, &queues))?;
+        finish_on_sigterm(webhook.queues.clone())?;
         Ok(webhook)
     }
 
     pub fn post(&mut self, lines: &[Line]) {
-        let Queues { proved, claimed } = &mut *self.queues.0.lock().expect(NO_PANIC);
+        let Queues { proved, claimed, .. } = &mut *self.queues.0.lock().expect(NO_PANIC);
         let queued =
             |line: &Line| (line.to_string().trim_end().into(), self.with_json.then(|| json!(line)));
         for line in lines {
@@ -86,8 +95,35 @@ impl Webhook {
         if claimed.len() < limits::WEBHOOK_QUEUE_MAX {
             claimed.extend(Line::omitted(std::mem::take(&mut self.omitted)).map(|it| queued(&it)));
         }
-        self.queues.1.notify_one();
+        self.queues.1.notify_all();
     }
+
+    /// Posts the events that wait, since no later run can ask the hosts for them.
+    pub fn finish(self) {
+        drop(finish(&self.queues));
+    }
+}
+
+/// Waits a while for the queues to empty, and warns of what is left.
+fn finish((queues, changed): &(Mutex<Queues>, Condvar)) -> MutexGuard<'_, Queues> {
+    let (queues, patience) = (queues.lock().expect(NO_PANIC), limits::WEBHOOK_FINISH_WITHIN);
+    let waited = changed.wait_timeout_while(queues, patience, |it| it.unposted() > 0);
+    let queues = waited.expect(NO_PANIC).0;
+    if queues.unposted() > 0 {
+        warn(&format!("{} events were not posted", queues.unposted()));
+    }
+    queues
+}
+
+fn finish_on_sigterm(queues: Arc<(Mutex<Queues>, Condvar)>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let mut sigterm = runtime.block_on(async { signal(SignalKind::terminate()) })?;
+    std::thread::Builder::new().spawn(move || {
+        runtime.block_on(sigterm.recv());
+        let left = finish(&queues);
+        std::process::exit((left.unposted() > 0).into())
+    })?;
+    Ok(())
 }
 
 /// Posting goes on even if standard error is on a full disk.
@@ -96,10 +132,10 @@ fn warn(text: &str) {
 }
 
 /// Posts each queue's lines in order. A post is retried until the webhook accepts it or refuses its content.
-fn deliver(url: &str, (queues, arrived): &(Mutex<Queues>, Condvar)) {
+fn deliver(url: &str, (queues, changed): &(Mutex<Queues>, Condvar)) {
     loop {
         let is_empty = |it: &mut Queues| it.proved.is_empty() && it.claimed.is_empty();
-        let next = arrived
+        let next = changed
             .wait_while(queues.lock().expect(NO_PANIC), is_empty)
             .expect(NO_PANIC)
             .take_batch();
@@ -124,6 +160,8 @@ fn deliver(url: &str, (queues, arrived): &(Mutex<Queues>, Condvar)) {
                 }
             }
         }
+        queues.lock().expect(NO_PANIC).posting = 0;
+        changed.notify_all();
         std::thread::sleep(limits::WEBHOOK_GAP);
     }
 }
