@@ -10,4 +10,4 @@ Ids: K7. Open.
 
 **Fix.** None was tried.
 
-**Test.** `recordings/costly_attack.py` in `testing/known-bugs/cases` shows the first. The others have no test.
+**Test.** `recordings/costly_attack.py` in `testing/known-bugs/cases` shows the first, and `tls_that_is_not_followed.py` shows memory BIOs and `STARTTLS`. The other three have no test.

@@ -10,4 +10,4 @@ Ids: verdict-6. Partly fixed.
 
 **Fix.** The program's own calls are recorded, and so is any thread just after an `accept`. The device gives the transcript's bytes while there are any. A shared library's calls stay unrecorded, since OpenSSL seeds its keys with them, and so does `fread` of the device.
 
-**Test.** `recordings/what_the_bytes_do_not_say.py` and `datagram_from_afar.py` in `testing/known-bugs/cases`.
+**Test.** `recordings/what_the_bytes_do_not_say.py` and `datagram_from_afar.py` in `testing/known-bugs/cases`. `token_from_a_stream.py` is an expected failure, for `fread`.

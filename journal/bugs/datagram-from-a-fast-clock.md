@@ -41,4 +41,4 @@ A host whose own clock was behind takes all its peers to have been ahead. Once t
 
 **Test.** [`datagram_from_a_fast_clock.py`](../../testing/known-bugs/cases/network/datagram_from_a_fast_clock.py). Run `testing/known-bugs/run network-14`.
 Also `a_restarted_receiver_refuses_a_recorded_datagram_whatever_the_senders_clock` and the three tests after it, in `crates/protocol/link/src/tests.rs`. [`datagram_before_its_note.py`](../../testing/known-bugs/cases/network/datagram_before_its_note.py) kills a host that cannot write the note. It fails without the wait.
-`a_receiver_whose_clock_is_set_back_across_a_restart_refuses_a_recorded_datagram` covers the receiver's clock, with a crash at each of 200 moments.
+`a_receiver_whose_clock_is_set_back_across_a_restart_refuses_a_recorded_datagram` covers the receiver's clock, with a crash at each of 200 moments. K41's expected failure is [`datagram_after_the_clock_goes_back.py`](../../testing/known-bugs/cases/network/datagram_after_the_clock_goes_back.py).

@@ -10,6 +10,6 @@ An independent test of the core found it.
 
 **Fix.** If the build lacks the site of a reported write, a faulting write of the same class stands for it.
 
-**What is left.** A reported read is still dropped, since nothing tells it from a harmless read of the new build. That has no test.
+**What is left.** A reported read is still dropped, since nothing tells it from a harmless read of the new build.
 
-**Test.** [`report_outlives_its_build.py`](../../testing/known-bugs/cases/upgrades/report_outlives_its_build.py).
+**Test.** [`report_outlives_its_build.py`](../../testing/known-bugs/cases/upgrades/report_outlives_its_build.py). `reported_read_outlives_its_build.py`, beside it, is an expected failure.
