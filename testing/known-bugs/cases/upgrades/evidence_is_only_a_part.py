@@ -3,7 +3,7 @@
 Trigger: the new build renames two bugs, and reaches them only after a login. A detector's host has cut the login out of
 one attack, and a liar has submitted the other without it.
 Control: both attacks are stopped on the old build, and the new build's detector stops them too.
-Expected failure: the upgrade succeeds, and the new build's other servers pass both.
+Before the fix: the upgrade succeeds, and the new build's other servers pass both.
 """
 
 import socket
@@ -12,7 +12,7 @@ from contextlib import suppress
 from rig.fleet import FoundedFleet
 from rig.program import PATIENCE, wait_for
 from rig.servers import command_server
-from rig.verdict import expect, open_bug
+from rig.verdict import expect, fixed_bug
 from rig.versions import linked_server, overrun, sign
 
 COMMAND = """
@@ -42,7 +42,7 @@ def detector(host, folder):
     return server
 
 
-@open_bug("tools-37", "K17")
+@fixed_bug("tools-37", "K17")
 def case():
     old, new = build(0), build(1)
     fleet = FoundedFleet(hosts=7, service=old)

@@ -2,17 +2,17 @@
 
 Trigger: the attack has a valid version and two lines, so its evidence has a made-up word for that version.
 Control: the attack itself still overflows the new build.
-Expected failure: the upgrade calls the bug fixed, and the new build's server lets the same attack through.
+Before the fix: the upgrade calls the bug fixed, and the new build's server lets the same attack through.
 It runs alone because overwriting stops at a deadline in real time.
 """
 
 import json
 from pathlib import Path
 
-from rig.program import cordon, wait_for
+from rig.program import cordon, summary, wait_for
 from rig.recordings import BUGS, LOOP, Detector
 from rig.servers import Server, command_server
-from rig.verdict import eventually, expect, open_bug, say
+from rig.verdict import eventually, expect, fixed_bug, say
 
 SOURCE = r"""
 static char *volatile user;
@@ -33,7 +33,7 @@ class PlainDetector(Detector):
         self.start(command_server("old", "", BUGS + SOURCE.replace("IS_VALID", "1") + LOOP))
 
 
-@open_bug("verdict-212", alone=True)
+@fixed_bug("verdict-212", alone=True)
 def case():
     stricter = SOURCE.replace("IS_VALID", 'strstr(request, " HTTP/1.1")').replace("greet", "welcome")
     new = command_server("new", "", BUGS + stricter + LOOP)
@@ -43,6 +43,9 @@ def case():
     detector = PlainDetector()
     assert not detector.server.serves(ATTACK)
     wait_for(lambda: all(any(it["kind"] == "signature" for it in host.log()) for host in detector.fleet.hosts))
-    say(detector.fleet.command("upgrade", new))
+    say(summary(done := detector.fleet.attempt("upgrade", new)))
     server = Server(detector.fleet.hosts[1], new)
-    expect(eventually(lambda: not server.serves(ATTACK)), "the new build's server stops the attack")
+    expect(
+        "may have a new name" in done.stderr or eventually(lambda: not server.serves(ATTACK)),
+        "the upgrade stops, or the new build's server stops the attack",
+    )

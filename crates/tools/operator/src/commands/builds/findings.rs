@@ -14,6 +14,7 @@ use cordon_sandbox::{Elsewhere, Program, trimmed_from};
 use super::decisions::{Decision, Observation, Origin, decisions, foreign};
 use super::observing::translate;
 use super::receipts::Receipt;
+use super::renamed::may_be_renamed;
 use crate::audit::export::OpenExport;
 use crate::client::copies::{Copies, fetch_copies};
 use crate::client::evidence::{
@@ -313,6 +314,13 @@ impl Findings {
                     finding.doubt.get_or_insert(why);
                 }
             }
+            let looks_fixed = finding.names.is_empty() && finding.doubt.is_none();
+            if looks_fixed
+                && keys[0].0 == Origin::Shared
+                && may_be_renamed(session, (&old, signature), &copies, &self.new)?
+            {
+                finding.doubt = Some(MAY_BE_RENAMED);
+            }
             finding.is_partial = retired.as_ref().is_some_and(|sites| {
                 let mut same = finding.names.iter().filter(|it| it.1.is_same);
                 same.any(|(&name, _)| !sites.is_whole(signature.bug, name))
@@ -449,6 +457,8 @@ const NO_EVIDENCE: &str = "fewer than f+1 members that answer have its evidence"
 const OTHER_OBSERVERS: &str = "its observation named hosts or datacenters that this fleet lacks; give `cordon observe` for it again";
 
 const HEARSAY: &str = "every copy of its evidence may be a liar's, since too few of the hosts that ordered it have one";
+
+const MAY_BE_RENAMED: &str = "its evidence trips nothing, but is only a part of the attack, and its function may have a new name";
 
 /// This is no doubt on a build that shares the signature.
 pub(super) const STILL_STOPPED: &str =

@@ -15,6 +15,7 @@ mod notes;
 pub mod observing;
 mod plan;
 pub mod receipts;
+mod renamed;
 #[cfg(test)]
 mod retired_tests;
 pub mod standing;
