@@ -14,4 +14,6 @@ Evidence also held a victim's certificate, if the fault needed each client to ha
 
 **What remains.** The first client's certificate stays, and that client need not be the attacker. A crash is still unsigned if the real server trusted the chain, and the build lacks a part of it. Adding the issuers to the build mends that.
 
+An upgrade also stops at such a crash that 0.2.0 signed, since that evidence has no certificate, and the new build's replay proves nothing. We repeated that with the program of 0.2.0. After `--lift`, a server of the same source still had the signature, since the bug kept its name. To let such an upgrade through unasked was not built: it would also hide a new build on which `check` can no longer block the exploit.
+
 **Test.** `recordings/callback_reads_a_strangers_certificate.py` and `recordings/callback_reads_a_victims_certificate.py` in `testing/known-bugs/cases`.
