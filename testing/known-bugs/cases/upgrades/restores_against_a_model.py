@@ -53,11 +53,13 @@ class WideModel(Model):
 
     def observe_service(self):
         """It lasts for one more step, which is one that has to carry it."""
-        for self.is_service_observed, step in (True, self.rng.choice([self.upgrade, self.enrol_again])), (False, None):
-            self.give("observe", "app", "on" if self.is_service_observed else "off")
-            if step:
-                step()
-                assert self.agrees()
+        step = self.rng.choice([self.upgrade, self.enrol_again])
+        self.give("observe", "app", "on")
+        self.is_service_observed = True
+        step()
+        assert self.agrees()
+        self.give("observe", "app", "off")
+        self.is_service_observed = False
 
     def export(self):
         self.give("audit", "--export", file := WORK / f"export{len(self.imported) // 2}")
