@@ -1,0 +1,15 @@
+# A registration that nobody has seen makes a null pointer end the worker
+
+Ids: undo-300, undo-301, undo-302. Open.
+
+**Found by** an independent test of [the fix for registrations that another thread has used](rewind-undoes-anothers-registration.md). All three are regressions of that fix.
+
+**How it shows.** A request calls `epoll_ctl`, and then follows a signed null pointer. Three servers with other clients each ended within two attacks, where they used to outlive all 200.
+
+- Two threads wait on one epoll descriptor, and the request only re-arms its own connection (undo-300).
+- Each thread has its own epoll descriptor and 4,000 subscribers, and the request publishes to those of its thread (undo-301).
+- `main` has waited once, before it started the only thread that waits from then on (undo-302).
+
+**Cause.** Every change commits once two threads have ever waited on the epoll descriptor. And registrations share 65,536 cells by a hash, so a change to one counts as a use of another.
+
+**Test.** `testing/known-bugs/run undo-300`.
