@@ -390,8 +390,9 @@ bool cordon_is_on_own_stack(void);
 /* Whether it is, and this much more would fit in the top of that many equal parts, or for a named variable of these. */
 enum { NAMED_STACK_PARTS = 8 };
 bool cordon_stack_can_spare(size_t bytes, unsigned parts, bool is_named);
-/* How many calls of one recursion get a room, or a gap, for a named variable. Either kind then takes under 128 KB. */
-enum { NAMED_ROOMS_MAX = 3, NAMED_GAPS_MAX = 2 };
+/* How many calls of one recursion get a room, a wide gap, or any gap, for a named variable. Rooms then take under 128 KB,
+ * and gaps under 160 KB. */
+enum { NAMED_ROOMS_MAX = 3, WIDE_GAPS_MAX = 2, NAMED_GAPS_MAX = 32 };
 /* Drops all but this many of the thread's oldest records, because the calls that made the others will not return. */
 void cordon_stack_keep(uint32_t count);
 bool cordon_find_variable(const char *address, struct object *found);

@@ -4,6 +4,7 @@
 #include "checks.h"
 
 enum { GAP_BYTES = 2 << 10, GAP_STEP = 64, GAP_STEPS = 32, NAMED_GAP_BYTES = 32 << 10, NAMED_GAP_STEP = 1 << 10 };
+enum { NESTED_GAP_BYTES = 1 << 10 };
 /* The use of a named variable waits up to 50 ms for its thread to rest. */
 enum { NAP_NS = 100000, NAPS_MAX = 500 };
 
@@ -23,7 +24,7 @@ static bool is_running(const struct variables *own, uint64_t key, unsigned calls
     return !calls;
 }
 
-/* Gaps use only the top of the stack. A named variable gets only a few in a recursion, and any other only one. */
+/* Gaps use only the top of the stack. A named variable gets a limited number in a recursion, and any other only one. */
 bool cordon_stack_wants_gap(const struct cordon_variable *layout) {
     cordon_thread_attach();
     const struct variables *own = cordon_variables;
@@ -34,10 +35,11 @@ bool cordon_stack_wants_gap(const struct cordon_variable *layout) {
            !is_running(own, layout->key, is_named ? NAMED_GAPS_MAX : 1);
 }
 
-/* Calls with a named variable take turns at many depths. Any other's gap is fixed, so that all replays agree. */
+/* The outer calls with a named variable take turns at many depths. Any other gap is fixed, so that all replays agree. */
 size_t cordon_stack_gap_bytes(const struct cordon_variable *layout) {
     static __thread size_t turn;
     if (has_named(layout)) {
+        if (is_running(cordon_variables, layout->key, WIDE_GAPS_MAX)) return NESTED_GAP_BYTES;
         size_t bytes = NAMED_GAP_BYTES + turn++ * 13 % GAP_STEPS * NAMED_GAP_STEP;
         if (cordon_stack_can_spare(bytes, NAMED_STACK_PARTS, true)) return bytes;
     }
